@@ -139,6 +139,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [review-of-corrections-and-sets](review-of-corrections-and-sets.md): what a model tried against erasure, corrections and partitions, and the five things that broke.
 - [backup](backup.md): copying by the log, and lineages by which a restored party knows whom to believe.
 - [release](release.md): one reproducible build for the archive and the wheel.
+- [transactions](transactions.md): changes that stay in memory until the commit, and tables that stay readable.
 - [invitations](invitations.md): a registrar, and invitations that are on no disk.
 - [review-of-upgrades](review-of-upgrades.md): what a model tried against the switch of releases, also with restores.
 - [review-of-backup](review-of-backup.md): what a model tried against backups and invitations.

@@ -9,7 +9,7 @@ use hyper::{Body, Response, StatusCode};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use trefoil_client::query::{self, Answer, Progress};
+use trefoil_client::query::{Answer, Progress};
 use trefoil_client::{export, fit};
 use trefoil_models::Request;
 use trefoil_operators::{Heading, Kind, Rows};
@@ -77,7 +77,7 @@ impl Api {
         let Some(last) = self.up_to_last_query(sql, pinned, Effect::Lasting, report).await? else {
             return Ok(None);
         };
-        let answer = query::run(&self.network.profile, &last.whole.sql, last.whole.snapshot, report).await;
+        let answer = last.whole.run(&self.network.profile, report).await;
         let mut answer = answer.map_err(|error| last.problem(error))?;
         if let Ok(Some((model, _))) = Request::take(sql) {
             fit::add_tests(&mut answer.rows, model.family);

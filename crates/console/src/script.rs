@@ -26,17 +26,6 @@ impl LastQuery<'_> {
     }
 }
 
-/// A text that fails or is cancelled within a transaction has that undone.
-struct Undoing(Session);
-
-impl Drop for Undoing {
-    fn drop(&mut self) {
-        if let Err(error) = self.0.roll_back() {
-            eprintln!("An unfinished transaction cannot be undone: {}", error.message);
-        }
-    }
-}
-
 impl Api {
     /// Each text has a session of its own.
     pub async fn up_to_last_query<'a>(
@@ -56,9 +45,9 @@ impl Api {
             |error: trefoil_proxy::Error| Problem::of_query(error.without_place().into(), sql, sql);
         let session = match effect {
             Effect::Lasting => Session::new(self.network.clone()),
-            Effect::Rehearsal => Session::rehearsal(self.network.clone()).map_err(unplaced)?,
+            Effect::Rehearsal => Session::rehearsal(self.network.clone()),
         };
-        let Undoing(session) = &Undoing(session.on(pinned).await.map_err(unplaced)?);
+        let session = &session.on(pinned);
         let script = Script::new(session, sql).map_err(unplaced)?;
         if script.statements.iter().any(|it| Script::is_query(it)) {
             return Err(Problem::bad_input(
@@ -67,10 +56,15 @@ impl Api {
         }
         for statement in &script.statements {
             let outcome = session.execute(statement, &mut progress).await;
-            outcome.map_err(|error| Problem::of_query(error.into(), statement, sql))?;
+            if let Err(error) = outcome {
+                session.close().await;
+                return Err(Problem::of_query(error.into(), statement, sql));
+            }
         }
         let written = script.last_query.unwrap_or_default();
-        let whole = script.ending().await.map_err(|error| Problem::of_query(error, written, sql))?;
+        let whole = script.ending().await;
+        session.close().await;
+        let whole = whole.map_err(|error| Problem::of_query(error, written, sql))?;
         Ok(whole.map(|whole| LastQuery { whole, written, sql }))
     }
 }

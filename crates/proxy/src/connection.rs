@@ -30,6 +30,8 @@ pub struct Connection {
     /// The unnamed one has the empty name.
     pub statements: BTreeMap<String, Statement>,
     pub portals: BTreeMap<String, Portal>,
+    /// The `COPY` whose rows the client is sending.
+    pub load: Option<copy::Load>,
 }
 
 pub struct Statement {
@@ -60,11 +62,13 @@ pub enum Reply {
     /// With the command's tag, unless rows may be left.
     Rows(Answer, Option<String>),
     Copy(Answer, copy::Options),
+    /// The client is to send rows of so many columns.
+    Load(usize),
 }
 
 impl Connection {
     pub fn new(session: Arc<Session>) -> Connection {
-        Connection { session, statements: BTreeMap::new(), portals: BTreeMap::new() }
+        Connection { session, statements: BTreeMap::new(), portals: BTreeMap::new(), load: None }
     }
 
     /// Ends what the client sent together.
@@ -251,7 +255,14 @@ impl Connection {
                 "CLOSE CURSOR"
             }
             ("copy", _) => {
-                let (query, options) = copy::parse(&text)?;
+                let copy::Request { query, target, options } = copy::parse(&text)?;
+                if let Some(target) = target {
+                    let name = Text::new(&target).map(|target| target.word(target.after_schema(0)))?;
+                    self.session.check_insertion(&name).await?;
+                    let columns = self.session.describe(&query).await.map_err(Error::without_place)?;
+                    let load = copy::Load::new(target, columns.map_or(0, |it| it.types.len()), options)?;
+                    return Ok(Reply::Load(self.load.insert(load).columns));
+                }
                 return Ok(Reply::Copy(
                     self.answer(&query, report).await.map_err(Error::without_place)?,
                     options,
@@ -271,6 +282,16 @@ impl Connection {
             },
         };
         Ok(Reply::Done(tag.to_owned()))
+    }
+
+    /// Inserts the rows that the client has sent.
+    pub async fn end_load(&mut self, report: Report<'_>) -> Result<Reply, Error> {
+        let load = self.load.take().ok_or_else(|| Error::new(PROTOCOL_VIOLATION, "no COPY has begun"))?;
+        let (insertion, rows) = load.insertion()?;
+        if rows > 0 {
+            self.session.run(&insertion, report).await.map_err(Error::without_place)?;
+        }
+        Ok(Reply::Done(format!("COPY {rows}")))
     }
 
     async fn answer(&self, query: &str, report: Report<'_>) -> Result<Answer, Error> {

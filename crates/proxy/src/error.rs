@@ -13,6 +13,8 @@ pub const PROTOCOL_VIOLATION: &str = "08P01";
 pub const NOT_SUPPORTED: &str = "0A000";
 pub const DATA_EXCEPTION: &str = "22000";
 pub const INVALID_TEXT: &str = "22P02";
+pub const BAD_COPY_FORMAT: &str = "22P04";
+pub const NOT_NULL_VIOLATION: &str = "23502";
 pub const ACTIVE_TRANSACTION: &str = "25001";
 pub const READ_ONLY: &str = "25006";
 pub const NO_TRANSACTION: &str = "25P01";
@@ -29,6 +31,7 @@ pub const UNDEFINED_TABLE: &str = "42P01";
 pub const DUPLICATE_CURSOR: &str = "42P03";
 pub const DUPLICATE_STATEMENT: &str = "42P05";
 pub const DUPLICATE_TABLE: &str = "42P07";
+pub const LIMIT_EXCEEDED: &str = "54000";
 pub const CANCELLED: &str = "57014";
 pub const IO_ERROR: &str = "58030";
 /// Tampering was detected.

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::{Sink, SinkExt};
+use pgwire::api::copy::CopyHandler;
 use pgwire::api::portal::Portal;
 use pgwire::api::query::{ExtendedQueryHandler, SimpleQueryHandler};
 use pgwire::api::results::{FieldFormat, Response};
 use pgwire::api::stmt::NoopQueryParser;
-use pgwire::api::{ClientInfo, ConnectionHandle};
+use pgwire::api::{ClientInfo, ConnectionHandle, PgWireConnectionState};
 use pgwire::error::{ErrorInfo, PgWireResult};
 use pgwire::messages::PgWireBackendMessage as Message;
+use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse};
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
     self, Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
@@ -26,7 +28,9 @@ use tokio::sync::{Mutex, watch};
 use trefoil_client::query::Progress;
 
 use crate::connection::{Connection, Reply, formats};
-use crate::error::{CANCELLED, DATA_EXCEPTION, Error, IO_ERROR, PROTOCOL_VIOLATION, UNDEFINED_OBJECT};
+use crate::error::{
+    CANCELLED, DATA_EXCEPTION, Error, IO_ERROR, NOT_SUPPORTED, PROTOCOL_VIOLATION, UNDEFINED_OBJECT,
+};
 use crate::session::Session;
 use crate::settings;
 use crate::text::Text;
@@ -79,6 +83,13 @@ fn messages(reply: Reply, formats: Option<&[FieldFormat]>) -> Result<Vec<Message
     let (answer, mut messages, end) = match reply {
         Reply::Empty => return Ok(vec![Message::EmptyQueryResponse(EmptyQueryResponse::new())]),
         Reply::Done(tag) => return Ok(vec![complete(tag)]),
+        Reply::Load(columns) => {
+            return Ok(vec![Message::CopyInResponse(CopyInResponse::new(
+                0,
+                columns as i16,
+                vec![0; columns],
+            ))]);
+        }
         Reply::Rows(answer, tag) => {
             let text = vec![FieldFormat::Text; answer.types.len()];
             let description = formats.is_none().then(|| Ok(answer.description(&text)));
@@ -97,6 +108,16 @@ fn messages(reply: Reply, formats: Option<&[FieldFormat]>) -> Result<Vec<Message
     messages.splice(..0, answer.rows.suppression.map(notice));
     messages.push(end);
     Ok(messages)
+}
+
+impl From<Status> for TransactionStatus {
+    fn from(status: Status) -> TransactionStatus {
+        match status {
+            Status::Implicit => TransactionStatus::Idle,
+            Status::Begun => TransactionStatus::Transaction,
+            Status::Failed => TransactionStatus::Error,
+        }
+    }
 }
 
 impl Queries {
@@ -143,15 +164,32 @@ impl Queries {
     /// Ends what the client sent together.
     async fn sync(&self, client: &mut impl Client) -> PgWireResult<()> {
         let mut connection = self.connection.lock().await;
-        let status = match connection.sync().await {
-            Status::Implicit => TransactionStatus::Idle,
-            Status::Begun => TransactionStatus::Transaction,
-            Status::Failed => TransactionStatus::Error,
-        };
+        if let Err(error) = self.session.commit_implicit() {
+            feed(client, [Message::ErrorResponse((*error.into_info()).into())]).await?;
+        }
+        let status = connection.sync().await.into();
         for (name, value) in self.changed_settings() {
             feed(client, [Message::ParameterStatus(ParameterStatus::new(name, value))]).await?;
         }
         Ok(client.send(Message::ReadyForQuery(ReadyForQuery::new(status))).await.map_err(gone)?)
+    }
+
+    /// Sends a statement's reply. Only the extended protocol has `formats`.
+    async fn reply(
+        &self,
+        client: &mut impl Client,
+        reply: Reply,
+        formats: Option<&[FieldFormat]>,
+    ) -> Result<(), Error> {
+        let awaits_rows = matches!(reply, Reply::Load(_));
+        feed(client, messages(reply, formats)?).await?;
+        if awaits_rows {
+            client.set_state(PgWireConnectionState::CopyInProgress(formats.is_some()));
+            // After a `COPY`, the library tells the client the status.
+            client.set_transaction_status(self.session.status().into());
+            client.flush().await.map_err(gone)?;
+        }
+        Ok(())
     }
 
     async fn run_all(
@@ -162,9 +200,19 @@ impl Queries {
     ) -> Result<(), Error> {
         connection.statements.remove("");
         let commands = settings::commands(&text_of(sql)?)?;
-        for command in if commands.is_empty() { vec![""] } else { commands } {
+        let commands = if commands.is_empty() { vec![""] } else { commands };
+        for (number, command) in (1..).zip(&commands) {
             let reply = self.attend(client, connection.run(command, &self.report())).await;
-            feed(client, messages(reply.map_err(|error| error.within(command, sql))?, None)?).await?;
+            let reply = reply.map_err(|error| error.within(command, sql))?;
+            match (matches!(reply, Reply::Load(_)), number == commands.len()) {
+                (true, false) => {
+                    return Err(Error::new(NOT_SUPPORTED, "COPY FROM must be the last statement of its text"));
+                }
+                // The last tag confirms them all.
+                (false, true) => self.session.commit_implicit()?,
+                _ => {}
+            }
+            self.reply(client, reply, None).await?;
             connection.portals.remove("");
         }
         Ok(())
@@ -176,15 +224,35 @@ impl SimpleQueryHandler for Queries {
     async fn on_query<C: Client>(&self, client: &mut C, query: Query) -> PgWireResult<()> {
         let mut connection = self.connection.lock().await;
         if let Err(error) = self.run_all(client, &mut connection, &query.query).await {
-            let error = self.session.fail().err().unwrap_or(error);
+            self.session.fail();
             feed(client, [Message::ErrorResponse((*error.into_info()).into())]).await?;
         }
         drop(connection);
+        if matches!(client.state(), PgWireConnectionState::CopyInProgress(_)) {
+            return Ok(());
+        }
         self.sync(client).await
     }
 
     async fn do_query<C: Send>(&self, _: &mut C, _: &str) -> PgWireResult<Vec<Response>> {
         unreachable!("only the library's own `on_query` calls it")
+    }
+}
+
+#[async_trait]
+impl CopyHandler for Queries {
+    async fn on_copy_data<C: Client>(&self, _: &mut C, message: CopyData) -> PgWireResult<()> {
+        Ok(self.connection.lock().await.load.as_mut().map_or(Ok(()), |load| load.push(&message.data))?)
+    }
+
+    async fn on_copy_done<C: Client>(&self, client: &mut C, _: CopyDone) -> PgWireResult<()> {
+        let mut connection = self.connection.lock().await;
+        let reply = self.attend(client, connection.end_load(&self.report())).await?;
+        if matches!(client.state(), PgWireConnectionState::CopyInProgress(false)) {
+            self.session.commit_implicit()?;
+            connection.sync().await;
+        }
+        Ok(self.reply(client, reply, None).await?)
     }
 }
 
@@ -250,7 +318,7 @@ impl ExtendedQueryHandler for Queries {
         let count = usize::try_from(message.max_rows).ok().filter(|&count| count > 0).unwrap_or(usize::MAX);
         let formats = connection.portal(&name)?.formats.clone();
         let reply = self.attend(client, connection.execute(&name, count, &self.report())).await?;
-        Ok(feed(client, messages(reply, Some(&formats))?).await?)
+        Ok(self.reply(client, reply, Some(&formats)).await?)
     }
 
     async fn on_close<C: Client>(&self, client: &mut C, message: Close) -> PgWireResult<()> {

@@ -8,7 +8,9 @@
 mod answer;
 mod catalog;
 mod connection;
+mod control;
 mod copy;
+mod draft;
 mod error;
 mod handlers;
 mod login;
@@ -24,6 +26,7 @@ mod transaction;
 mod types;
 mod views;
 mod with_views;
+mod words;
 mod zone;
 
 use std::io;
@@ -78,11 +81,14 @@ impl Proxy {
             let session = Arc::new(Session::new(self.network.clone()));
             let handlers = Handlers {
                 queries: Arc::new(Queries::new(session.clone())),
-                session,
+                session: session.clone(),
                 secret: self.secret.clone(),
                 connections: connections.clone(),
             };
-            tokio::spawn(pgwire::tokio::process_socket(socket, None, handlers));
+            tokio::spawn(async move {
+                _ = pgwire::tokio::process_socket(socket, None, handlers).await;
+                session.close().await;
+            });
         }
     }
 }

@@ -19,7 +19,8 @@ impl<'s, 'a> Script<'s, 'a> {
     /// Any other text goes to the parties as it was written, since a steward may have approved it so.
     pub fn needs_session(sql: &str) -> bool {
         let needs_one = |text: Text<'_>| match text.word(0).as_str() {
-            "create" | "drop" | "insert" | "delete" | "truncate" | "refresh" | "analyze" | "begin" => true,
+            "create" | "drop" | "insert" | "delete" | "truncate" | "refresh" | "revert" | "analyze"
+            | "begin" | "start" => true,
             "set" => text.word(1) == "snapshot",
             _ => false,
         };

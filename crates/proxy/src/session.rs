@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -20,18 +21,21 @@ use trefoil_wire::{Endpoint, Profile};
 
 use crate::answer::Answer;
 use crate::catalog::{self, Question};
+use crate::control::Control;
+use crate::draft::Draft;
 use crate::error::{
     ACTIVE_TRANSACTION, BAD_QUERY, CANCELLED, Error, FAILED_TRANSACTION, NOT_SUPPORTED, READ_ONLY,
 };
 use crate::parameter::Parameter;
-use crate::settings::{Settings, check_transaction};
-use crate::tables::{self, Leases, Statement, Tables};
+use crate::settings::Settings;
+use crate::tables::{self, Leases, Shares, Statement, Tables};
 use crate::text::Text;
 use crate::today::Dates;
 use crate::transaction::{Status, Transaction};
 use crate::types;
 use crate::views::{self, View, Views};
 use crate::with_views::WithViews;
+use crate::words::Words;
 use crate::zone::Zone;
 
 /// How long the parties are waited for, where the schema from the proxy's start would do.
@@ -77,6 +81,7 @@ enum Command {
 
 impl Command {
     fn of(text: &Text<'_>) -> Result<Command, Error> {
+        let of_two_words = |command| Words { text, at: 2 }.finish().map(|()| command);
         Ok(match (text.word(0).as_str(), text.word(1).as_str()) {
             _ if text.is_query() => Command::Query,
             ("explain", _) => Command::Explain,
@@ -87,12 +92,12 @@ impl Command {
                 Command::Transaction
             }
             _ if Statement::begins(text) => Command::Table,
-            ("analyze", _) => Command::Needless("ANALYZE"),
+            ("analyze", _) => Words { text, at: 1 }.analyzed().map(|()| Command::Needless("ANALYZE"))?,
             ("create", _) => Command::CreateView,
             ("drop", "view") => Command::DropView,
-            ("discard", "all") => Command::DiscardAll,
-            ("discard", "plans") => Command::Needless("DISCARD PLANS"),
-            ("unlisten", _) => Command::Needless("UNLISTEN"),
+            ("discard", "all") => of_two_words(Command::DiscardAll)?,
+            ("discard", "plans") => of_two_words(Command::Needless("DISCARD PLANS"))?,
+            ("unlisten", _) => of_two_words(Command::Needless("UNLISTEN"))?,
             ("update" | "delete" | "alter" | "drop", _) => {
                 return Err(
                     read_only().with_hint("a saved table takes INSERT, DELETE, TRUNCATE and DROP TABLE")
@@ -112,14 +117,26 @@ pub(crate) fn read_only() -> Error {
     Error::new(READ_ONLY, "the network's tables are read-only; hospitals add rows with `trefoil upload`")
 }
 
-/// What can be gone back to: the settings, and the number of changes of views.
-type Point = (Settings, usize);
+/// What can be gone back to.
+type Point = (Settings, Arc<Draft>);
+
+/// Fails the transaction of a statement that does not come to its end.
+struct Unfinished<'a>(&'a Session);
+
+impl Drop for Unfinished<'_> {
+    fn drop(&mut self) {
+        self.0.fail();
+    }
+}
 
 /// One connection.
 pub struct Session {
     network: Arc<Network>,
     settings: Mutex<Settings>,
     views: Views,
+    shares: Shares,
+    /// Whether a table's statement has run since the last [`Session::settle`].
+    is_unsettled: AtomicBool,
     leases: Leases,
     transaction: Mutex<Transaction<Point>>,
     /// Until the next [`Session::sync`].
@@ -136,13 +153,22 @@ struct Fetched {
 impl Session {
     /// With no settings and no temporary views.
     pub fn new(network: Arc<Network>) -> Session {
-        let (settings, leases, transaction, fetched) = Default::default();
-        Session { views: Views::new(network.notes.clone()), network, settings, leases, transaction, fetched }
+        let (shares, is_unsettled, settings, leases, transaction, fetched) = Default::default();
+        Session {
+            views: Views::new(network.notes.clone()),
+            network,
+            shares,
+            is_unsettled,
+            settings,
+            leases,
+            transaction,
+            fetched,
+        }
     }
 
     /// One in which nothing lasts: it changes no file, and has the parties keep and compute nothing.
-    pub fn rehearsal(network: Arc<Network>) -> Result<Session, Error> {
-        Ok(Session { views: Views::rehearsal(&network.notes)?, ..Session::new(network) })
+    pub fn rehearsal(network: Arc<Network>) -> Session {
+        Session { views: Views::rehearsal(network.notes.clone()), ..Session::new(network) }
     }
 
     pub(crate) fn is_rehearsal(&self) -> bool {
@@ -150,18 +176,20 @@ impl Session {
     }
 
     /// The same session, on the retained snapshot `pinned` if there is one.
-    pub async fn on(self, pinned: Option<u64>) -> Result<Session, Error> {
+    pub fn on(mut self, pinned: Option<u64>) -> Session {
         if let Some(number) = pinned {
-            self.execute(&format!("SET snapshot = {number}"), drop).await?;
+            self.settings.get_mut().start_on(number);
         }
-        Ok(self)
+        self
     }
 
     /// A query as the parties would be sent it now.
     pub async fn with_views(&self, query: &str) -> Result<WithViews, QueryError> {
         let settings = self.settings.lock().clone();
-        let whole = WithViews::of(&self.network.profile, &self.views()?, query, settings.snapshot()).await?;
-        Ok(whole.after(&settings.as_sql()))
+        let dated = Dates::in_session(&settings, query);
+        let zone_use = self.zone_use(&Text::new(&dated.0)?).await.map_err(Error::without_place)?;
+        let whole = WithViews::of(&self.network.profile, &self.views()?, dated, settings.snapshot()).await?;
+        Ok(whole.after(&settings, zone_use))
     }
 
     /// The lasting views, and this session's temporary ones.
@@ -256,22 +284,28 @@ impl Session {
 
     /// Runs a statement that was sent by itself. Dropping the future cancels it on the cluster.
     pub async fn execute(&self, statement: &str, progress: impl FnMut(Progress)) -> Result<Outcome, Error> {
-        let outcome = self.run(statement, progress).await;
-        if outcome.is_err() {
-            self.fail()?;
-        }
-        self.sync().await;
+        let outcome = self.confirm(statement, progress).await;
+        self.settle().await;
         outcome
     }
 
-    /// Runs one of the statements that end with the next [`Session::sync`] or [`Session::fail`].
+    /// The same without [`Session::settle`]. It waits for nothing after a commit, so a statement that is dropped has failed.
+    pub async fn confirm(&self, statement: &str, progress: impl FnMut(Progress)) -> Result<Outcome, Error> {
+        self.fetched.lock().take();
+        let unfinished = Unfinished(self);
+        let outcome = self.run(statement, progress).await?;
+        std::mem::forget(unfinished);
+        self.commit_implicit().map(|()| outcome)
+    }
+
+    /// Runs one of the statements that end with the next [`Session::commit_implicit`] or [`Session::fail`].
     pub(crate) async fn run(
         &self,
         statement: &str,
         progress: impl FnMut(Progress),
     ) -> Result<Outcome, Error> {
         self.check_usable(statement)?;
-        self.transaction.lock().enter(self.point());
+        self.enter();
         let text = self.settings.lock().apply_leading(statement)?;
         Ok(match Command::of(&text)? {
             Command::Query => {
@@ -281,27 +315,27 @@ impl Session {
             Command::Explain => Outcome::Rows(self.explain(&Text::new(text.from(1))?).await?.into()),
             Command::Show => Outcome::Rows(self.show(&text)?.into()),
             Command::Set(tag) => self.settings.lock().apply(&text).map(|()| Outcome::Done(tag))?,
-            Command::Transaction => self.control_transaction(&text)?,
+            Command::Transaction => self.control(Control::parse(&text)?)?,
             Command::CreateView => {
+                self.check_writable(None)?;
                 let schema = self.likely_schema().await;
                 block_in_place(|| self.views.create(&text, &schema))?;
                 Outcome::Done("CREATE VIEW")
             }
             Command::DropView => {
+                self.check_writable(None)?;
                 let schema = self.likely_schema().await;
                 block_in_place(|| self.views.drop(&text, &schema))?;
                 Outcome::Done("DROP VIEW")
             }
             Command::Table => {
-                let (change, schema) = (Statement::parse(&text)?, self.likely_schema().await);
-                let (query, settings) = (change.query().unwrap_or_default(), self.settings.lock().clone());
-                let tables = Tables {
-                    network: &self.network,
-                    views: &self.views,
-                    leases: &self.leases,
-                    settings,
-                    schema,
-                };
+                let change = Statement::parse(&text)?;
+                self.check_writable(match &change {
+                    Statement::Insert { name, .. } | Statement::Delete { name, .. } => Some(name),
+                    _ => None,
+                })?;
+                self.is_unsettled.store(true, Ordering::Relaxed);
+                let (query, tables) = (change.query().unwrap_or_default(), self.tables().await);
                 let tag = self.in_time(tables.run(change, progress)).await;
                 Outcome::Done(tag.map_err(|error| error.within(&query, statement))?)
             }
@@ -319,10 +353,30 @@ impl Session {
         })
     }
 
+    async fn tables(&self) -> Tables<'_> {
+        let Session { network, views, leases, shares, .. } = self;
+        let schema = self.likely_schema().await;
+        Tables { network, views, leases, shares, settings: self.settings.lock().clone(), schema }
+    }
+
+    /// As in PostgreSQL, a read-only transaction may change only the `rows_of` a temporary table.
+    fn check_writable(&self, rows_of: Option<&str>) -> Result<(), Error> {
+        if self.settings.lock().is_read_only && !rows_of.is_some_and(|name| self.views.is_temporary(name)) {
+            return Err(Error::new(READ_ONLY, "cannot change a table or a view in a read-only transaction"));
+        }
+        Ok(())
+    }
+
+    /// Refuses a `COPY` into a table that takes no rows, before the client sends them.
+    pub(crate) async fn check_insertion(&self, name: &str) -> Result<(), Error> {
+        self.enter();
+        self.check_writable(Some(name))?;
+        self.tables().await.own(name).map(drop)
+    }
+
     async fn in_time<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
-        let timeout = self.settings.lock().timeout().unwrap_or(Duration::MAX);
-        let ended = tokio::time::timeout(timeout, work).await;
-        ended.map_err(|_| Error::new(CANCELLED, "canceling statement due to statement timeout"))?
+        let timeout = self.settings.lock().timeout();
+        in_time(timeout, work).await?
     }
 
     /// A failed transaction takes only the statements that end it.
@@ -346,62 +400,102 @@ impl Session {
     }
 
     fn point(&self) -> Point {
-        (self.settings.lock().clone(), self.views.changes_made())
+        (self.settings.lock().clone(), self.views.draft())
     }
 
-    fn go_back(&self, (settings, changes): Point) -> Result<(), Error> {
-        *self.settings.lock() = settings;
-        block_in_place(|| self.views.undo_since(changes))
+    fn go_back(&self, point: Option<Point>) {
+        if let Some((settings, draft)) = point {
+            *self.settings.lock() = settings;
+            self.views.go_back(draft);
+        }
+    }
+
+    /// Opens a transaction, unless one is open.
+    fn enter(&self) {
+        let mut transaction = self.transaction.lock();
+        if !transaction.is_open() {
+            self.settings.lock().open_transaction();
+            transaction.open(self.point());
+        }
     }
 
     /// A statement has failed. An implicit transaction is undone at once, and another can only be rolled back.
-    pub(crate) fn fail(&self) -> Result<(), Error> {
-        let start = self.transaction.lock().fail();
-        start.map_or(Ok(()), |start| self.go_back(start))
+    pub fn fail(&self) {
+        self.go_back(self.transaction.lock().fail());
     }
 
-    /// Undoes a transaction that has not ended, if there is one.
-    pub fn roll_back(&self) -> Result<(), Error> {
+    fn roll_back(&self) {
+        self.go_back(self.transaction.lock().end());
+    }
+
+    /// A transaction that cannot be committed is rolled back.
+    fn commit(&self) -> Result<(), Error> {
         let start = self.transaction.lock().end();
-        start.map_or(Ok(()), |start| self.go_back(start))
+        self.views.commit().inspect_err(|_| self.go_back(start))
     }
 
-    /// The statements that were sent together have ended, and so has an implicit transaction.
-    pub(crate) async fn sync(&self) -> Status {
+    /// Commits the statements that were sent together, unless a `BEGIN` has come before.
+    pub(crate) fn commit_implicit(&self) -> Result<(), Error> {
+        if self.status() == Status::Implicit { self.commit() } else { Ok(()) }
+    }
+
+    /// Whether its transaction has changed a lasting view or table.
+    pub fn has_uncommitted(&self) -> bool {
+        self.views.has_uncommitted()
+    }
+
+    /// Rolls back a transaction that has not ended. To drop the session does that too, but tells the parties nothing.
+    pub async fn close(&self) {
+        self.roll_back();
+        self.settle().await;
+    }
+
+    /// Between transactions, gives up the shares and leases that no table needs. What the parties are not told expires.
+    pub async fn settle(&self) {
         self.fetched.lock().take();
-        if self.status() == Status::Implicit {
-            self.transaction.lock().end();
-            // What the parties are not told now runs out by itself.
-            if !self.views.commit().is_empty() || self.leases.is_unsettled() {
-                self.leases.settle(&self.network, &self.views.all().unwrap_or_default()).await;
-            }
+        let is_due = !self.transaction.lock().is_open() && (self.is_unsettled.swap(false, Ordering::Relaxed) || self.leases.is_unsettled());
+        if is_due
+            && !self.is_rehearsal()
+            && let Ok(views) = self.views()
+        {
+            self.shares.settle(&self.network.profile, &views).await;
+            self.leases.settle(&self.network, &views).await;
         }
+    }
+
+    /// The statements that were sent together have been committed, or have failed, or wait for a `COMMIT`.
+    pub(crate) async fn sync(&self) -> Status {
+        self.settle().await;
         self.status()
     }
 
-    /// No row is ever written, so all that a transaction can undo is settings and changes of views and saved tables.
-    fn control_transaction(&self, text: &Text<'_>) -> Result<Outcome, Error> {
-        let (words, mut transaction) = (text.words(), self.transaction.lock());
-        let (has, last) = (|word: &str| words.iter().any(|it| it == word), text.word(words.len() - 1));
-        let (now, go_back) = (self.point(), |point| self.go_back(point));
-        match words[0].as_str() {
-            "begin" | "start" => {
-                check_transaction(text).map(|()| transaction.begin()).map(|()| Outcome::Done("BEGIN"))
+    fn control(&self, control: Control) -> Result<Outcome, Error> {
+        Ok(match control {
+            Control::Begin { is_read_only } => {
+                self.transaction.lock().begin();
+                if let Some(is_read_only) = is_read_only {
+                    self.settings.lock().is_read_only = is_read_only;
+                }
+                Outcome::Done("BEGIN")
             }
-            "savepoint" => transaction.save(last, now).map(|()| Outcome::Done("SAVEPOINT")),
-            "release" => transaction.release(&last).map(|()| Outcome::Done("RELEASE")),
-            "rollback" if has("to") => {
-                go_back(transaction.back_to(&last)?).map(|()| Outcome::Done("ROLLBACK"))
+            Control::Savepoint(name) => {
+                self.transaction.lock().save(name, self.point()).map(|()| Outcome::Done("SAVEPOINT"))?
             }
-            _ if has("prepared") || has("chain") && !has("no") => {
-                Err(Error::new(NOT_SUPPORTED, "write a plain COMMIT or ROLLBACK"))
+            Control::Release(name) => {
+                self.transaction.lock().release(&name).map(|()| Outcome::Done("RELEASE"))?
             }
-            "commit" | "end" if transaction.status() != Status::Failed => {
-                transaction.end();
-                Ok(Outcome::Ended("COMMIT"))
+            Control::RollbackTo(name) => {
+                self.go_back(Some(self.transaction.lock().back_to(&name)?));
+                Outcome::Done("ROLLBACK")
             }
-            _ => transaction.end().map_or(Ok(()), go_back).map(|()| Outcome::Ended("ROLLBACK")),
-        }
+            Control::Commit if self.status() != Status::Failed => {
+                self.commit().map(|()| Outcome::Ended("COMMIT"))?
+            }
+            Control::Commit | Control::Rollback => {
+                self.roll_back();
+                Outcome::Ended("ROLLBACK")
+            }
+        })
     }
 
     /// The tables of the snapshot that a query would read now.
@@ -505,6 +599,11 @@ impl Session {
         let name = text.words()[1..].join("_");
         Ok(one_column(&name, [self.settings.lock().show(&name)?.as_str()]))
     }
+}
+
+pub(crate) async fn in_time<T>(timeout: Option<Duration>, work: impl Future<Output = T>) -> Result<T, Error> {
+    let ended = tokio::time::timeout(timeout.unwrap_or(Duration::MAX), work).await;
+    ended.map_err(|_| Error::new(CANCELLED, "canceling statement due to statement timeout"))
 }
 
 /// The tables of the retained snapshot `pinned`, or else of the newest.

@@ -5,8 +5,10 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::catalog::SERVER_VERSION;
+use crate::control;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
 use crate::text::Text;
+use crate::words::Words;
 use crate::zone::Zone;
 
 /// These are sent along with each query.
@@ -16,9 +18,17 @@ const SNAPSHOT: &str = "snapshot";
 /// JDBC sends its machine's, so any is taken. It is not sent on: a query whose answer may depend on it is refused.
 const TIME_ZONE: &str = "timezone";
 const TIMEOUT: &str = "statement_timeout";
+/// Whether the transaction is read-only, and whether later ones begin so.
+const READ_ONLY: &str = "transaction_read_only";
+const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 /// What `SHOW` gives for these until they are set.
-const DEFAULTS: [(&str, &str); 4] =
-    [("application_name", ""), ("jit", "off"), (TIMEOUT, "0"), (TIME_ZONE, "UTC")];
+const DEFAULTS: [(&str, &str); 5] = [
+    (DEFAULT_READ_ONLY, "off"),
+    ("application_name", ""),
+    ("jit", "off"),
+    (TIMEOUT, "0"),
+    (TIME_ZONE, "UTC"),
+];
 /// Each query reads its own snapshot, which is what PostgreSQL does at both of these levels.
 const ISOLATION: &[&str] = &["read committed", "read uncommitted"];
 
@@ -46,14 +56,13 @@ const FIXED: [(&str, &[&str]); 16] = [
 ];
 
 /// Drivers and scripts set these, by these names or with these beginnings. No answer depends on them: there are no
-/// intervals or bytes in an answer, and nothing to write.
-const HARMLESS: [&str; 23] = [
+/// intervals or bytes in an answer.
+const HARMLESS: [&str; 21] = [
     "application_name",
     "bytea_output",
     "client_connection_check_interval",
     "client_min_messages",
     "default_transaction_deferrable",
-    "default_transaction_read_only",
     "enable_",
     "escape_string_warning",
     "geqo",
@@ -69,7 +78,6 @@ const HARMLESS: [&str; 23] = [
     "synchronous_commit",
     "tcp_",
     "transaction_deferrable",
-    "transaction_read_only",
     "work_mem",
 ];
 
@@ -79,6 +87,8 @@ pub struct Settings {
     values: BTreeMap<String, String>,
     /// As the connection began. `RESET` goes back to these.
     initial: BTreeMap<String, String>,
+    /// Of the transaction.
+    pub is_read_only: bool,
 }
 
 impl Settings {
@@ -95,6 +105,16 @@ impl Settings {
         }
         settings.initial = settings.values.clone();
         Ok(settings)
+    }
+
+    /// Begins on a retained snapshot, to which `RESET` goes back.
+    pub fn start_on(&mut self, snapshot: u64) {
+        self.values.insert(SNAPSHOT.to_owned(), snapshot.to_string());
+        self.initial = self.values.clone();
+    }
+
+    pub fn open_transaction(&mut self) {
+        self.is_read_only = self.values.get(DEFAULT_READ_ONLY).is_some_and(|value| value == "on");
     }
 
     /// The retained snapshot that queries read, if it is not the newest.
@@ -132,23 +152,32 @@ impl Settings {
     pub fn apply(&mut self, text: &Text<'_>) -> Result<(), Error> {
         let at = if matches!(text.word(1).as_str(), "session" | "local") { 2 } else { 1 };
         let (name, value_at) = match (text.word(at).as_str(), text.word(at + 1).as_str()) {
-            ("transaction" | "characteristics", _) => return check_transaction(text),
+            ("transaction" | "characteristics", _) => return self.set_modes(Words { text, at }),
             ("time", "zone") => (TIME_ZONE.to_owned(), at + 2),
             ("names", _) => ("client_encoding".to_owned(), at + 1),
             ("schema", _) => ("search_path".to_owned(), at + 1),
             (name, _) => (name.to_lowercase(), at + 2),
         };
-        if text.word(1) == "local" && (name == TIMEOUT || is_harmless(&name)) {
-            return Ok(());
+        let usage = || Error::new(BAD_QUERY, format!("write SET {name} = VALUE"));
+        if text.word(1) == "local" && ([TIMEOUT, DEFAULT_READ_ONLY].contains(&&*name) || is_harmless(&name)) {
+            return text.list_from(value_at).map(drop).ok_or_else(usage);
         } else if text.word(1) == "local" && is_honoured(&name) {
             return Err(Error::new(NOT_SUPPORTED, format!("SET LOCAL is not supported; write SET {name}")));
         }
         let value = text.word(value_at);
         if text.word(0) == "reset" || value == "default" || name == TIME_ZONE && value == "local" {
+            let name_end = at + 1 + usize::from(text.word(at) == "time");
+            Words { text, at: if text.word(0) == "reset" { name_end } else { value_at + 1 } }.finish()?;
             return self.reset(&name);
         }
-        let value = text.list_from(value_at);
-        self.assign(&name, &value.ok_or_else(|| Error::new(BAD_QUERY, format!("write SET {name} = VALUE")))?)
+        self.assign(&name, &text.list_from(value_at).ok_or_else(usage)?)
+    }
+
+    /// `TRANSACTION modes`, or `CHARACTERISTICS AS TRANSACTION modes`.
+    fn set_modes(&mut self, mut words: Words<'_, '_>) -> Result<(), Error> {
+        let name = if words.take(&["characteristics", "as"]) { DEFAULT_READ_ONLY } else { READ_ONLY };
+        words.take(&["transaction"]);
+        control::modes(&mut words)?.map_or(Ok(()), |is_read_only| self.assign(name, on_or_off(is_read_only)))
     }
 
     pub fn timeout(&self) -> Option<Duration> {
@@ -157,6 +186,7 @@ impl Settings {
 
     pub fn all(&self) -> BTreeMap<String, String> {
         let unset = FIXED.iter().map(|(name, values)| (*name, values[0])).chain(DEFAULTS);
+        let unset = unset.chain([(READ_ONLY, on_or_off(self.is_read_only))]);
         unset.map(|(name, value)| (name.to_owned(), value.to_owned())).chain(self.values.clone()).collect()
     }
 
@@ -176,6 +206,8 @@ impl Settings {
     pub fn reset(&mut self, name: &str) -> Result<(), Error> {
         if name == "all" {
             self.values = self.initial.clone();
+        } else if name == READ_ONLY {
+            self.open_transaction();
         } else if is_honoured(name) || is_harmless(name) {
             self.values.remove(name);
             self.values.extend(self.initial.get(name).map(|value| (name.to_owned(), value.clone())));
@@ -192,6 +224,10 @@ impl Settings {
         if name == TIMEOUT && duration(value).is_none() {
             return Err(Error::new(BAD_QUERY, format!("write SET {TIMEOUT} = '30s', or 0 for none")));
         }
+        if name == READ_ONLY {
+            return boolean(name, value).map(|is_on| self.is_read_only = is_on);
+        }
+        let value = if name == DEFAULT_READ_ONLY { on_or_off(boolean(name, value)?) } else { value };
         if is_honoured(name) || is_harmless(name) {
             let value = if name == TIME_ZONE && value == "utc" { "UTC" } else { value };
             self.values.insert(name.to_owned(), value.to_owned());
@@ -224,18 +260,20 @@ pub fn commands<'a>(text: &Text<'a>) -> Result<Vec<&'a str>, Error> {
     Ok(commands.into_iter().rev().map(|place| &text.text[place]).collect())
 }
 
-/// Refuses a `BEGIN` or a `SET TRANSACTION` that asks for one snapshot throughout.
-pub fn check_transaction(text: &Text<'_>) -> Result<(), Error> {
-    if text.words().iter().any(|word| ["repeatable", "serializable", "snapshot"].contains(&word.as_str())) {
-        let why = "each query reads its own snapshot, as in READ COMMITTED. For several queries on one, keep it with \
-                   `trefoil snapshots keep`, and write SET snapshot = N";
-        return Err(Error::new(NOT_SUPPORTED, why));
+fn boolean(name: &str, value: &str) -> Result<bool, Error> {
+    match &*value.to_lowercase() {
+        "on" | "true" | "t" | "yes" | "y" | "1" => Ok(true),
+        "off" | "false" | "f" | "no" | "n" | "0" => Ok(false),
+        _ => Err(Error::new(BAD_QUERY, format!("write SET {name} = on, or off"))),
     }
-    Ok(())
+}
+
+fn on_or_off(is_on: bool) -> &'static str {
+    if is_on { "on" } else { "off" }
 }
 
 fn is_honoured(name: &str) -> bool {
-    [SNAPSHOT, TIME_ZONE, TIMEOUT].contains(&name) || QUERY_SETTINGS.contains(&name)
+    [SNAPSHOT, TIME_ZONE, TIMEOUT, DEFAULT_READ_ONLY].contains(&name) || QUERY_SETTINGS.contains(&name)
 }
 
 pub fn is_harmless(name: &str) -> bool {

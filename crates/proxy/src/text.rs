@@ -98,6 +98,10 @@ impl<'a> Text<'a> {
         (0..self.tokens.len()).map(|index| self.word(index)).collect()
     }
 
+    pub(crate) fn token_count(&self) -> usize {
+        self.tokens.len()
+    }
+
     /// The text from token number `index` on.
     pub fn from(&self, index: usize) -> &'a str {
         self.tokens.get(index).map_or("", |(_, place)| &self.text[place.start..])

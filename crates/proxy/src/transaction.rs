@@ -25,11 +25,14 @@ impl<State: Clone> Transaction<State> {
         self.status
     }
 
-    /// A statement is about to run in this `state`.
-    pub fn enter(&mut self, state: State) {
-        if self.points.is_empty() {
-            self.points.push((String::new(), state));
-        }
+    /// Whether it has had a statement.
+    pub fn is_open(&self) -> bool {
+        !self.points.is_empty()
+    }
+
+    /// Its first statement is about to run in this `state`.
+    pub fn open(&mut self, state: State) {
+        self.points.push((String::new(), state));
     }
 
     pub fn begin(&mut self) {

@@ -6,16 +6,15 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 use trefoil_client::notes::Notes;
 use trefoil_operators::Heading;
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{Describe, ZoneUse};
 use trefoil_schema::Schema;
 
-use crate::error::{
-    BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, SERIALIZATION_FAILURE,
-    UNDEFINED_OBJECT,
-};
+use crate::draft::{Draft, conflict};
+use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
 use crate::tables::{Table, quoted};
 use crate::text::Text;
 
@@ -62,6 +61,12 @@ impl View {
         self.table.as_ref()?.snapshot
     }
 
+    /// Whether a statement that was right for one is right for the other.
+    pub(crate) fn is_same(&self, other: &View) -> bool {
+        self.definition == other.definition
+            && self.table.as_ref().map(Table::terms) == other.table.as_ref().map(Table::terms)
+    }
+
     /// Its definition, without its name.
     pub(crate) fn query(&self) -> Option<&str> {
         let text = Text::new(&self.definition).ok()?;
@@ -70,100 +75,70 @@ impl View {
     }
 }
 
-/// The researcher's lasting views, which are in a file, and one connection's temporary ones.
+/// The researcher's lasting views, which are in a file, as one session sees them.
 pub struct Views {
-    /// A rehearsal has none, and takes every view for a temporary one.
-    notes: Option<Notes>,
-    temporary: Mutex<Vec<View>>,
-    /// This connection's, oldest first.
-    changes: Mutex<Vec<Change>>,
-}
-
-/// What it takes to undo the making, replacing or dropping of one view.
-struct Change {
-    is_temporary: bool,
-    name: String,
-    /// With its place in its list.
-    before: Option<(usize, View)>,
-    definition_after: Option<String>,
-}
-
-impl Change {
-    /// What another connection has since done to the same view stays.
-    fn undo(self, views: &mut Vec<View>) {
-        let now = views.iter().position(|view| view.name == self.name);
-        if now.map(|place| &views[place].definition) != self.definition_after.as_ref() {
-            return;
-        }
-        views.retain(|view| view.name != self.name);
-        if let Some((place, view)) = self.before {
-            views.insert(now.unwrap_or(place).min(views.len()), view);
-        }
-    }
+    notes: Notes,
+    /// A rehearsal never commits.
+    is_rehearsal: bool,
+    draft: Mutex<Arc<Draft>>,
 }
 
 impl Views {
     pub fn new(notes: Notes) -> Views {
-        Views { notes: Some(notes), temporary: Mutex::default(), changes: Mutex::default() }
+        Views { notes, is_rehearsal: false, draft: Mutex::default() }
     }
 
     /// The same views, with changes that do not last.
-    pub fn rehearsal(notes: &Notes) -> Result<Views, Error> {
-        Ok(Views { notes: None, temporary: View::lasting(notes)?.into(), changes: Mutex::default() })
+    pub fn rehearsal(notes: Notes) -> Views {
+        Views { is_rehearsal: true, ..Views::new(notes) }
     }
 
     pub fn is_rehearsal(&self) -> bool {
-        self.notes.is_none()
+        self.is_rehearsal
     }
 
     pub fn is_temporary(&self, name: &str) -> bool {
-        self.temporary.lock().iter().any(|view| view.name == name)
-    }
-
-    fn lasting(&self) -> std::io::Result<Vec<View>> {
-        self.notes.as_ref().map_or(Ok(Vec::new()), View::lasting)
+        named(&self.draft().temporary, name).is_some()
     }
 
     pub fn discard_temporary(&self) {
-        self.temporary.lock().clear();
+        Arc::make_mut(&mut self.draft.lock()).temporary.clear();
     }
 
-    pub fn changes_made(&self) -> usize {
-        self.changes.lock().len()
+    pub fn draft(&self) -> Arc<Draft> {
+        self.draft.lock().clone()
     }
 
-    /// Forgets the changes, which can no longer be undone. Returns the saved tables that they have replaced or dropped.
-    pub fn commit(&self) -> Vec<View> {
-        let replaced =
-            std::mem::take(&mut *self.changes.lock()).into_iter().filter_map(|change| change.before);
-        replaced
-            .map(|(_, view)| view)
-            .filter(|view| view.snapshot().is_some() && !self.is_rehearsal())
-            .collect()
+    pub fn go_back(&self, earlier: Arc<Draft>) {
+        *self.draft.lock() = earlier;
     }
 
-    /// Undoes all but the first `count` of this connection's changes.
-    pub fn undo_since(&self, count: usize) -> Result<(), Error> {
-        let undone: Vec<Change> = self.changes.lock().drain(count..).collect();
-        for change in undone.into_iter().rev() {
-            match self.notes.as_ref().filter(|_| !change.is_temporary) {
-                Some(notes) => notes.change(FILE, |views| change.undo(views))?,
-                None => change.undo(&mut self.temporary.lock()),
-            }
+    pub fn has_uncommitted(&self) -> bool {
+        !self.is_rehearsal && self.draft().has_changes()
+    }
+
+    /// The one place where a session changes the file.
+    pub fn commit(&self) -> Result<(), Error> {
+        if self.has_uncommitted() {
+            let draft = self.draft();
+            block_in_place(|| self.notes.change(FILE, |committed| draft.commit(committed)))??;
+            *self.draft.lock() = draft.committed().into();
         }
         Ok(())
     }
 
     /// The lasting views and then the temporary ones. Each may use those before it.
     pub fn all(&self) -> Result<Vec<View>, Error> {
-        let (mut views, temporary) = (self.lasting()?, self.temporary.lock());
+        let draft = self.draft();
+        let mut views = draft.over(View::lasting(&self.notes)?);
         // Another connection may have taken a name since. As in PostgreSQL, the temporary view is the one meant.
-        views.retain(|lasting| temporary.iter().all(|view| view.name != lasting.name));
-        Ok([&views[..], &temporary[..]].concat())
+        views.retain(|lasting| named(&draft.temporary, &lasting.name).is_none());
+        views.extend_from_slice(&draft.temporary);
+        Ok(views)
     }
 
     /// `CREATE [OR REPLACE] [TEMPORARY] VIEW name [(columns)] AS query`.
-    pub fn create(&self, text: &Text<'_>, schema: &Schema) -> Result<(), Error> {
+    pub fn create(&self, text: &Text<'_>, schema: &Arc<Schema>) -> Result<(), Error> {
         let words = text.words();
         let replaces = words[1..].starts_with(&["or".into(), "replace".into()]);
         let kind = if replaces { 3 } else { 1 };
@@ -214,17 +189,13 @@ impl Views {
 
     pub fn replace_table(&self, old: &View, new: View) -> Result<(), Error> {
         self.change(self.is_temporary(&old.name), &old.name, None, |views| {
-            let place = views
-                .iter_mut()
-                .find(|view| (&view.definition, view.snapshot()) == (&old.definition, old.snapshot()));
-            let why = || format!("another session has just changed \"{}\"; try again", old.name);
-            *place.ok_or_else(|| Error::new(SERIALIZATION_FAILURE, why()))? = new;
+            *views.iter_mut().find(|view| view.is_same(old)).ok_or_else(|| conflict(&old.name))? = new;
             Ok(())
         })
     }
 
     /// `DROP VIEW [IF EXISTS] name`.
-    pub fn drop(&self, text: &Text<'_>, schema: &Schema) -> Result<(), Error> {
+    pub fn drop(&self, text: &Text<'_>, schema: &Arc<Schema>) -> Result<(), Error> {
         let is_optional = text.word(2) == "if";
         let at = text.after_schema(if is_optional { 4 } else { 2 });
         let name = text.word(at);
@@ -244,7 +215,7 @@ impl Views {
     }
 
     /// Drops a view or a saved table, unless a view depends on it.
-    pub fn remove(&self, name: &str, schema: &Schema) -> Result<(), Error> {
+    pub fn remove(&self, name: &str, schema: &Arc<Schema>) -> Result<(), Error> {
         let dropped = self.change(self.is_temporary(name), name, Some(schema), |views| {
             views.retain(|view| view.name != name);
             Ok(())
@@ -255,48 +226,65 @@ impl Views {
         })
     }
 
-    /// Changes the temporary views or the lasting ones, if all views still make sense afterwards under any `schema`.
+    /// Changes a temporary view or a lasting one in the draft, if that breaks no view under any `schema`.
     fn change(
         &self,
         is_temporary: bool,
         name: &str,
-        schema: Option<&Schema>,
+        schema: Option<&Arc<Schema>>,
         change: impl FnOnce(&mut Vec<View>) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (mut temporary, is_temporary) = (self.temporary.lock(), is_temporary || self.is_rehearsal());
-        let apply = |lasting: &mut Vec<View>| {
-            let mut lists = [lasting.clone(), temporary.clone()];
-            let list = &mut lists[usize::from(is_temporary)];
-            let find = |list: &[View]| list.iter().cloned().enumerate().find(|(_, view)| view.name == name);
-            let before = find(list);
-            change(list)?;
-            let definition_after = find(list).map(|(_, view)| view.definition);
-            let mut views = lists.concat();
-            for last in 0..views.len() {
-                let Some(schema) = schema.filter(|_| views[last].table.is_none()) else { continue };
-                let select = format!("SELECT * FROM {}", quoted(&views[last].name));
-                let columns = columns(&views[..=last], &Text::new(&select)?, schema);
-                let (columns, view) = (columns.map_err(Error::without_place)?, &mut views[last]);
-                // Another view keeps its names. If it would have others, it is refused while this change stands.
-                if view.name == name || names(&view.columns) == names(&columns) {
-                    view.columns = columns;
-                }
-            }
-            *temporary = views.split_off(lists[0].len());
-            *lasting = views;
-            self.changes.lock().push(Change {
-                is_temporary,
-                name: name.to_owned(),
-                before,
-                definition_after,
-            });
-            Ok(())
+        let mut draft = self.draft.lock();
+        let before = [draft.over(View::lasting(&self.notes)?), draft.temporary.clone()];
+        let [mut views, mut temporary] = before.clone();
+        change(if is_temporary { &mut temporary } else { &mut views })?;
+        let lasting = views.len();
+        views.append(&mut temporary);
+        if let Some(schema) = schema {
+            describe_users(name, &before.concat(), &mut views, schema)?;
+        }
+        let draft = Arc::make_mut(&mut draft);
+        draft.temporary = views.split_off(lasting);
+        if !is_temporary {
+            draft.record(
+                name,
+                (named(&before[0], name).cloned(), named(&views, name).cloned()),
+                schema.cloned(),
+            );
+        }
+        Ok(())
+    }
+}
+
+pub fn named<'a>(views: &'a [View], name: &str) -> Option<&'a View> {
+    views.iter().find(|view| view.name == name)
+}
+
+/// Finds the columns of the changed view `name`, and of the views that use it. Fails if the change has broken one.
+pub fn describe_users(name: &str, before: &[View], views: &mut [View], schema: &Schema) -> Result<(), Error> {
+    let mut affected = vec![name.to_owned()];
+    for last in 0..views.len() {
+        let View { name: own, definition, table: None, .. } = &views[last] else { continue };
+        if !Text::new(definition)?.words().iter().any(|word| affected.contains(word)) {
+            continue;
+        }
+        affected.push(own.clone());
+        let select = format!("SELECT * FROM {}", quoted(own));
+        let select = Text::new(&select)?;
+        let was_broken = || {
+            let place = before.iter().rposition(|view| view.name == *own).filter(|_| own != name);
+            place.is_some_and(|place| columns(&before[..=place], &select, schema).is_err())
         };
-        match self.notes.as_ref().filter(|_| !is_temporary) {
-            Some(notes) => notes.change(FILE, apply)?,
-            None => apply(&mut self.lasting()?),
+        match columns(&views[..=last], &select, schema) {
+            // Another view keeps its names. If it would have others, it is refused while this change stands.
+            Ok(columns) if own == name || names(&views[last].columns) == names(&columns) => {
+                views[last].columns = columns;
+            }
+            Err(error) if !was_broken() => return Err(error.without_place()),
+            _ => {}
         }
     }
+    Ok(())
 }
 
 fn taken(name: &str) -> Error {

@@ -1,16 +1,20 @@
 //! The researcher's lasting views, for the clients that have no session: the command line and the console.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use trefoil_client::notes::Notes;
-use trefoil_client::query::QueryError;
+use trefoil_client::query::{self, Answer, Progress, QueryError};
+use trefoil_sandbox::planning::ZoneUse;
 use trefoil_wire::Profile;
 
-use crate::session::schema_of;
+use crate::session::{in_time, schema_of};
+use crate::settings::Settings;
 use crate::tables;
 use crate::text::Text;
 use crate::today::Dates;
 use crate::views::{self, View};
+use crate::zone::Zone;
 
 /// A query, perhaps after its settings, with the views that it uses and today's date spelled out.
 pub struct WithViews {
@@ -25,6 +29,10 @@ pub struct WithViews {
     /// The bytes that have been put before the query.
     inserted: Range<usize>,
     dates: Dates,
+    /// A session's `statement_timeout`.
+    timeout: Option<Duration>,
+    /// A session's time zone, and what it could change in the answer.
+    zone: Option<(Zone, ZoneUse)>,
 }
 
 impl WithViews {
@@ -35,16 +43,16 @@ impl WithViews {
         sql: &str,
         pinned: Option<u64>,
     ) -> Result<WithViews, QueryError> {
-        WithViews::of(profile, &View::lasting(notes).map_err(crate::Error::from)?, sql, pinned).await
+        WithViews::of(profile, &View::lasting(notes).map_err(crate::Error::from)?, Dates::today(sql), pinned)
+            .await
     }
 
     pub(crate) async fn of(
         profile: &Profile,
         views: &[View],
-        sql: &str,
+        (sql, dates): (String, Dates),
         pinned: Option<u64>,
     ) -> Result<WithViews, QueryError> {
-        let (sql, dates) = Dates::today(sql);
         let sql = sql.as_str();
         let unchanged = WithViews {
             sql: sql.into(),
@@ -53,6 +61,8 @@ impl WithViews {
             settings_len: 0,
             inserted: 0..0,
             dates,
+            timeout: None,
+            zone: None,
         };
         // The planner says what is wrong with any other text.
         let Some(place) = Text::new(sql).ok().and_then(|text| text.statement_places().next_back()) else {
@@ -90,11 +100,29 @@ impl WithViews {
             of_tables: None,
             inserted: 0..0,
             dates,
+            timeout: None,
+            zone: None,
         })
     }
 
-    pub(crate) fn after(self, settings: &str) -> WithViews {
-        WithViews { sql: format!("{settings}{}", self.sql), settings_len: settings.len(), ..self }
+    pub(crate) fn after(self, settings: &Settings, zone_use: ZoneUse) -> WithViews {
+        let (sent, timeout) = (settings.as_sql(), settings.timeout());
+        WithViews {
+            sql: format!("{sent}{}", self.sql),
+            settings_len: sent.len(),
+            timeout,
+            zone: Some((settings.zone(), zone_use)),
+            ..self
+        }
+    }
+
+    /// Asks the parties, under its script's timeout and time zone.
+    pub async fn run(&self, profile: &Profile, progress: impl FnMut(Progress)) -> Result<Answer, QueryError> {
+        let answer = in_time(self.timeout, query::run(profile, &self.sql, self.snapshot, progress)).await??;
+        if let Some((zone, zone_use)) = &self.zone {
+            zone.check_answer(zone_use, &answer.rows)?;
+        }
+        Ok(answer)
     }
 
     /// An error in [`WithViews::sql`], with its place in the text as it was written.

@@ -5,6 +5,7 @@
 //! one [`Work`] from its standard input and writes the result to its standard output. It ends as soon as its input
 //! is closed, and so cannot outlive its parent.
 
+pub mod constants;
 pub mod permit;
 pub mod planning;
 

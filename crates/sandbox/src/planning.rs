@@ -85,7 +85,7 @@ fn cost_model(sizes: &Sizes, links: Links) -> CostModel {
 }
 
 /// A vocabulary that cannot be read, and a table that is not stored, are not the query's fault.
-fn refusal(error: PlanError) -> Refusal {
+pub(crate) fn refusal(error: PlanError) -> Refusal {
     if error.lacks_vocabulary() {
         return Failure::Unavailable(format!("{LACKS_VOCABULARY}{}", error.message)).into();
     }

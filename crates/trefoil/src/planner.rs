@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use trefoil_client::explain::Explain;
 use trefoil_coordinator::Compile;
+use trefoil_sandbox::constants::Compute;
 use trefoil_sandbox::planning::{Describe, HasNoRows, Survey, TypeParameters};
 use trefoil_sandbox::{self as sandbox, COMMAND, Work, serve};
 
@@ -24,6 +25,7 @@ pub fn serve_if_child() -> Option<ExitCode> {
         Compile::NAME => serve::<Compile>(),
         Explain::NAME => serve::<Explain>(),
         Describe::NAME => serve::<Describe>(),
+        Compute::NAME => serve::<Compute>(),
         HasNoRows::NAME => serve::<HasNoRows>(),
         Survey::NAME => serve::<Survey>(),
         TypeParameters::NAME => serve::<TypeParameters>(),

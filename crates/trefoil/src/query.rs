@@ -94,7 +94,8 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let Some((sql, whole)) = script.up_to_last_query(&sql).await? else { return Ok(()) };
     let failure = |error| explain_failure(whole.locate(error), sql);
     if !arguments.detach && !arguments.for_release {
-        return arguments.destination.write(ask(&profile, &whole.sql, whole.snapshot, failure)).await;
+        let run = async |show: Show<'_>| whole.run(&profile, show).await;
+        return arguments.destination.write(async { watch(CANCELLED, run).await?.map_err(failure) }).await;
     }
     let detach = async |_: Show<'_>| match arguments.for_release {
         true => query::for_release(&profile, &whole.sql, whole.snapshot).await,

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use trefoil_proxy::{Outcome, Script as Statements, Session, WithViews};
 
-use crate::failure::{Exit, Failure};
+use crate::failure::{Blame, Exit, Failure};
 use crate::files::ProfileOption;
 use crate::output::{self, Format};
 use crate::query::{CANCELLED, Show, explain_failure, watch};
+
+const REST_CANCELLED: &str = "the statements that were left are cancelled";
 
 /// How a command runs a text.
 pub struct Script<'a> {
@@ -29,32 +32,75 @@ impl Script<'_> {
             return Ok(Some((sql, whole.map_err(|error| explain_failure(error, sql))?)));
         }
         let session = self.session().await?;
-        let script = Statements::new(&session, sql)?;
+        let last = self.run(&session, sql).await;
+        close(&session).await;
+        last
+    }
+
+    async fn run<'t>(
+        &self,
+        session: &Session,
+        sql: &'t str,
+    ) -> Result<Option<(&'t str, WithViews)>, Failure> {
+        let (script, mut interrupts) = (Statements::new(session, sql)?, Interrupts::listen()?);
         for statement in &script.statements {
             if self.format == Some(Format::Parquet) && Statements::is_query(statement) {
                 return Err(Failure::bad_input(
                     "Parquet holds one answer, which must be that of the last statement",
                 ));
             }
-            execute(&session, statement, self.format.unwrap_or(Format::Table)).await?;
+            execute(session, statement, self.format.unwrap_or(Format::Table), &mut interrupts).await?;
         }
         let last = script.last_query.unwrap_or_default();
         let whole = script.ending().await.map_err(|error| explain_failure(error, last))?;
+        interrupts.check(session).await?;
         Ok(whole.map(|whole| (last, whole)))
     }
 
     pub async fn session(&self) -> Result<Session, Failure> {
         let network = Arc::new(self.profile.network().await?);
-        let session =
-            if self.format.is_some() { Session::new(network) } else { Session::rehearsal(network)? };
-        Ok(session.on(self.snapshot).await?)
+        let session = if self.format.is_some() { Session::new(network) } else { Session::rehearsal(network) };
+        Ok(session.on(self.snapshot))
     }
 }
 
+/// Hears Ctrl-C through a run of statements, also while one that cannot be cancelled is at work.
+pub struct Interrupts(Signal);
+
+impl Interrupts {
+    pub fn listen() -> Result<Interrupts, Failure> {
+        signal(SignalKind::interrupt()).map(Interrupts).or_unavailable("listening for Ctrl-C")
+    }
+
+    /// Fails, with the session's transaction, if there has been one.
+    pub async fn check(&mut self, session: &Session) -> Result<(), Failure> {
+        tokio::select! {
+            biased;
+            _ = tokio::task::unconstrained(self.0.recv()) => session.fail(),
+            () = std::future::ready(()) => return Ok(()),
+        }
+        Err(Failure::new(Exit::Interrupted, REST_CANCELLED))
+    }
+}
+
+/// Ends a session, and says so if that undoes anything.
+pub async fn close(session: &Session) {
+    if session.has_uncommitted() {
+        eprintln!("ROLLBACK: the transaction had no COMMIT, so its changes are not saved");
+    }
+    session.close().await;
+}
+
 /// Runs one statement with a progress line, and writes its answer.
-pub async fn execute(session: &Session, statement: &str, format: Format) -> Result<(), Failure> {
+pub async fn execute(
+    session: &Session,
+    statement: &str,
+    format: Format,
+    interrupts: &mut Interrupts,
+) -> Result<(), Failure> {
+    interrupts.check(session).await?;
     let started = Instant::now();
-    let execute = async |show: Show<'_>| session.execute(statement, show).await;
+    let execute = async |show: Show<'_>| session.confirm(statement, show).await;
     match watch(CANCELLED, execute).await?.map_err(|error| failure_in(statement, error))? {
         Outcome::Rows(answer) => {
             output::print(&answer.rows, format)?;
@@ -62,7 +108,13 @@ pub async fn execute(session: &Session, statement: &str, format: Format) -> Resu
         }
         Outcome::Done(tag) | Outcome::Ended(tag) => eprintln!("{tag}"),
     }
-    Ok(())
+    tokio::select! {
+        () = session.settle() => Ok(()),
+        _ = interrupts.0.recv() => {
+            session.fail();
+            Err(Failure::new(Exit::Interrupted, REST_CANCELLED))
+        }
+    }
 }
 
 pub fn failure_in(statement: &str, error: trefoil_proxy::Error) -> Failure {

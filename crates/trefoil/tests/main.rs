@@ -34,5 +34,6 @@ mod stewards;
 mod stolen_keys;
 mod support;
 mod totals;
+mod transactions;
 mod upgrades;
 mod uploads;

@@ -282,6 +282,21 @@ fn a_constant_keeps_its_type_in_a_query_of_the_catalog() {
 }
 
 #[test]
+fn random_transactions_of_three_connections_leave_only_what_was_committed() {
+    beside_postgresql("transactions.py", "interleaved", false);
+}
+
+#[test]
+fn no_commit_leaves_a_view_without_its_table() {
+    beside_postgresql("transactions.py", "dependents", false);
+}
+
+#[test]
+fn copy_from_adds_all_its_rows_or_none() {
+    beside_postgresql("transactions.py", "copies", false);
+}
+
+#[test]
 fn a_rollback_undoes_settings_and_views() {
     as_in_postgresql("rollbacks", true);
 }

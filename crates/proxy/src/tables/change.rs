@@ -10,8 +10,8 @@ use trefoil_sandbox::planning::TableColumn;
 use trefoil_schema::Schema;
 
 use super::statement::{Create, Statement};
-use super::{Leases, Part, Reading, Table, leases, listed, quoted};
-use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
+use super::{Leases, Part, Reading, Shares, Table, leases, listed, quoted, readable};
+use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::session::{Network, read_only, schema_of};
 use crate::settings::Settings;
 use crate::text::Text;
@@ -24,6 +24,7 @@ pub struct Tables<'a> {
     pub network: &'a Network,
     pub views: &'a Views,
     pub leases: &'a Leases,
+    pub shares: &'a Shares,
     pub settings: Settings,
     /// The tables that the session sees.
     pub schema: Arc<Schema>,
@@ -44,15 +45,18 @@ impl Tables<'_> {
             Statement::Insert { name, columns, query } => {
                 self.insert(&name, &columns, query).await.map(|()| "INSERT")
             }
-            Statement::Delete { name, condition: None } => self.truncate(&name).await.map(|()| "DELETE"),
+            Statement::Delete { name, condition: None } => {
+                self.truncate(self.own(&name)?).await.map(|()| "DELETE")
+            }
             Statement::Delete { name, condition: Some(condition) } => {
                 self.delete(&name, condition).await.map(|()| "DELETE")
             }
             Statement::Refresh(names) => self.refresh(&names).await.map(|()| "REFRESH TABLE"),
+            Statement::Revert(name) => self.revert(&name).await.map(|()| "REVERT TABLE"),
             Statement::Index(name) => self.own(&name).map(|_| "CREATE INDEX"),
             Statement::Truncate(names) => {
                 for name in names {
-                    self.truncate(&name).await?;
+                    self.truncate(self.own(&name)?).await?;
                 }
                 Ok("TRUNCATE TABLE")
             }
@@ -63,7 +67,7 @@ impl Tables<'_> {
                         own => {
                             let (old, _) = own?;
                             block_in_place(|| self.views.remove(&name, &self.schema))?;
-                            self.delete_shares(&old).await;
+                            self.shares.doubt(&old);
                         }
                     }
                 }
@@ -72,20 +76,17 @@ impl Tables<'_> {
         }
     }
 
-    pub(super) async fn truncate(&self, name: &str) -> Result<(), Error> {
-        let (old, table) = self.own(name)?;
-        let empty =
-            self.view_of(name, Table { parts: Vec::new(), snapshot: None, digest: None, ..table }).await?;
-        self.replace(&old, View { columns: old.columns.clone(), ..empty }).await
+    pub(super) async fn truncate(&self, (old, table): (View, Table)) -> Result<(), Error> {
+        let empty = self.view_of(&old.name, Table { parts: Vec::new(), ..table.without_snapshot() }).await?;
+        self.replace(&old, View { columns: old.columns.clone(), ..empty })
     }
 
-    pub(super) async fn replace(&self, old: &View, new: View) -> Result<(), Error> {
-        self.views.replace_table(old, new)?;
-        self.delete_shares(old).await;
-        Ok(())
+    /// Fails unless the table is still the `old` one that the statement has read.
+    pub(super) fn replace(&self, old: &View, new: View) -> Result<(), Error> {
+        self.views.replace_table(old, new).map(|()| self.shares.doubt(old))
     }
 
-    pub(super) fn own(&self, name: &str) -> Result<(View, Table), Error> {
+    pub fn own(&self, name: &str) -> Result<(View, Table), Error> {
         match self.views.all()?.into_iter().find(|view| view.name == name) {
             Some(view) => match view.table.clone() {
                 Some(table) => Ok((view, table)),
@@ -99,12 +100,27 @@ impl Tables<'_> {
     async fn create(&self, create: Create<'_>, progress: impl FnMut(Progress)) -> Result<(), Error> {
         let Create { name, is_temporary, is_optional, columns, max_rows, query, with_data } = create;
         match self.views.check_free(&name, &self.schema) {
-            Err(error) if is_optional && error.code == DUPLICATE_TABLE => return Ok(()),
+            // A script would take a table of the other kind for its own.
+            Err(error)
+                if is_optional
+                    && error.code == DUPLICATE_TABLE
+                    && is_temporary == self.views.is_temporary(&name) =>
+            {
+                return Ok(());
+            }
             checked => checked?,
         }
-        let (snapshot, digest, join_rows, parts) = Default::default();
-        let mut table =
-            Table { snapshot, digest, max_rows, join_rows, columns, is_declared: query.is_none(), parts };
+        let (snapshot, digest, join_rows, parts, steps) = Default::default();
+        let mut table = Table {
+            snapshot,
+            digest,
+            max_rows,
+            join_rows,
+            columns,
+            is_declared: query.is_none(),
+            parts,
+            steps,
+        };
         if let Some(query) = query {
             let reading = self.read(query).await?;
             if table.columns.len() > reading.found.columns.len() {
@@ -126,6 +142,7 @@ impl Tables<'_> {
         check_distinct(&Vec::from_iter(table.columns.iter().map(|column| column.name.clone())))?;
         let view = self.view_of(&name, table).await?;
         if let Some(sql) = view.storing().filter(|_| !self.views.is_rehearsal()) {
+            self.shares.doubt(&view);
             let stored =
                 trefoil_client::query::run(&self.network.profile, &sql, view.snapshot(), progress).await;
             stored.map_err(|error| Error::of_query(error, usize::MAX, ""))?;
@@ -153,7 +170,7 @@ impl Tables<'_> {
                     );
                     return Err(Error::new(NOT_SUPPORTED, why));
                 }
-                self.replace(&old, new).await?;
+                self.replace(&old, new)?;
             }
         }
         Ok(())
@@ -172,23 +189,20 @@ impl Tables<'_> {
         }
     }
 
-    /// Shares that are not deleted now expire, and those that a rollback misses are made again.
-    async fn delete_shares(&self, old: &View) {
-        if let Some(snapshot) =
-            old.snapshot().filter(|_| old.storing().is_some() && !self.views.is_rehearsal())
-            && let Ok(parties) = RetentionClient::new(&self.network.profile)
-        {
-            _ = parties.drop_table(&old.name, snapshot).await;
-        }
-    }
-
     async fn insert(&self, name: &str, names: &[String], query: &str) -> Result<(), Error> {
         let (old, mut table) = self.own(name)?;
         let reading = match with_typed_cells(&table, names, query)? {
             Some(typed) => self.read(&typed).await.map_err(Error::without_place)?,
-            None => self.read(query).await?,
+            None => self.read_to_change(name, query).await?,
         };
         let places = places_of(&table, names, reading.found.columns.len())?;
+        let mut left_out = table.columns.iter().enumerate().filter(|(place, _)| !places.contains(place));
+        if let Some((_, TableColumn { name, .. })) = left_out.find(|(_, column)| column.is_never_null) {
+            return Err(Error::new(
+                NOT_NULL_VIOLATION,
+                format!("the column \"{name}\" is NOT NULL, and is given no value"),
+            ));
+        }
         let mut targets = Vec::new();
         for (source, &place) in reading.found.columns.iter().zip(&places) {
             let TableColumn { name, is_never_null, .. } = &table.columns[place];
@@ -209,21 +223,45 @@ impl Tables<'_> {
                 .zip(&given)
                 .try_for_each(|(&place, given)| check_scale(&old.columns[place], given))?;
         }
-        let parts = table.parts.len();
+        let before = table.clone();
         self.add(&mut table, reading, targets, self.views.is_temporary(name)).await?;
-        // To read all rows again for each one more would take quadratic time.
-        let new = match table.parts.len() == parts && cells(query).is_some_and(|rows| rows.len() == 1) {
-            true => View { definition: table.definition(name), table: Some(table), ..old.clone() },
+        table.note_insertion(&before);
+        // To plan all rows again for each one more would take quadratic time.
+        let new = match table.parts.len() == before.parts.len()
+            && cells(query).is_some_and(|rows| rows.len() == 1)
+        {
+            true => View {
+                definition: readable::sendable(table.definition(name))?,
+                table: Some(table),
+                ..old.clone()
+            },
             false => self.view_of(name, table).await?,
         };
-        self.replace(&old, new).await
+        self.replace(&old, new)
+    }
+
+    async fn read(&self, query: &str) -> Result<Reading, Error> {
+        self.read_among(self.views.all()?, query).await
+    }
+
+    /// A query that will be a part of the table `name`. The table's earlier rows are then no stored table of their own:
+    /// they have no shares, and need not fit `max_rows`.
+    pub(super) async fn read_to_change(&self, name: &str, query: &str) -> Result<Reading, Error> {
+        let mut views = self.views.all()?;
+        if let Some(View { definition, table: Some(table), .. }) =
+            views.iter_mut().find(|view| view.name == name)
+        {
+            table.max_rows = None;
+            *definition = table.definition(name);
+        }
+        self.read_among(views, query).await
     }
 
     /// A table has the date of the day on which it was filled.
-    pub(super) async fn read(&self, query: &str) -> Result<Reading, Error> {
+    async fn read_among(&self, views: Vec<View>, query: &str) -> Result<Reading, Error> {
         // A list of constants needs no word from the parties.
         let known = cells(query).map(|_| &self.schema);
-        let (views, dated) = (self.views.all()?, Dates::in_session(&self.settings, query).0);
+        let dated = Dates::in_session(&self.settings, query).0;
         let reading = Reading::of(
             &self.network.profile,
             &views,
@@ -262,6 +300,9 @@ impl Tables<'_> {
             let may_be_later = chosen.or(table.snapshot).is_none();
             leases::verify_table(&self.network.profile, "the table", table).await?;
             self.keep(table, wanted, may_be_later, is_temporary).await?;
+        } else {
+            let part = Part { query: reading.sql.clone(), targets: targets.clone(), is_list: false };
+            readable::check_constants(reading.schema, table.operand(&part)).await?;
         }
         table.join_rows =
             table.join_rows.max(self.settings.show("join_rows").ok().and_then(|it| it.parse().ok()));
@@ -276,7 +317,7 @@ impl Tables<'_> {
 
     pub(super) async fn view_of(&self, name: &str, table: Table) -> Result<View, Error> {
         let schema = schema_of(&self.network.profile, table.snapshot).await?;
-        let view = View::of_table(name, table.definition(name), table, &schema)?;
+        let view = View::of_table(name, readable::sendable(table.definition(name))?, table, &schema)?;
         let select = format!("SELECT * FROM {}", quoted(name));
         let described =
             views::describe(std::slice::from_ref(&view), &Text::new(&select)?, schema, false).await;

@@ -14,9 +14,11 @@ pub(super) fn rows_left(name: &str, condition: &str) -> String {
 impl Tables<'_> {
     pub(super) async fn delete(&self, name: &str, condition: &str) -> Result<(), Error> {
         let (old, mut table) = self.own(name)?;
-        let left = self.read(&rows_left(name, condition)).await.map_err(Error::without_place)?;
+        let left =
+            self.read_to_change(name, &rows_left(name, condition)).await.map_err(Error::without_place)?;
+        let before = table.clone();
         match whole_parts_left(name, &table, condition, &left).await {
-            Some(parts) if parts.is_empty() => return self.truncate(name).await,
+            Some(parts) if parts.is_empty() => return self.truncate((old, table)).await,
             Some(parts) if parts.len() == table.parts.len() => return Ok(()),
             Some(parts) => table.parts = parts,
             None => {
@@ -25,7 +27,8 @@ impl Tables<'_> {
                 self.add(&mut table, left, targets, self.views.is_temporary(name)).await?;
             }
         }
-        self.replace(&old, self.view_of(name, table).await?).await
+        table.note_deletion(&before);
+        self.replace(&old, self.view_of(name, table).await?)
     }
 }
 

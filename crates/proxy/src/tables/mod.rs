@@ -3,6 +3,9 @@
 mod change;
 mod delete;
 mod leases;
+mod readable;
+mod revert;
+mod shares;
 mod statement;
 
 use std::collections::BTreeSet;
@@ -24,6 +27,8 @@ use crate::views::{self, AFTER_QUERY, View};
 pub(crate) use change::Tables;
 pub(crate) use leases::Leases;
 pub use leases::{settled_claims, tables_by_snapshot};
+pub(crate) use readable::{MAX_TEXT_BYTES, too_long};
+pub(crate) use shares::Shares;
 pub(crate) use statement::Statement;
 
 /// What a saved table has beside its [`View`].
@@ -43,6 +48,9 @@ pub struct Table {
     /// Whether the types were declared. If not, the precision that a `numeric` has in PostgreSQL is not known.
     is_declared: bool,
     parts: Vec<Part>,
+    /// For `REVERT TABLE`, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    steps: Vec<revert::Step>,
 }
 
 /// The rows that one statement has added.
@@ -66,6 +74,15 @@ fn listed(items: impl Iterator<Item = String>) -> String {
 }
 
 impl Table {
+    /// What its definition does not say.
+    pub(crate) fn terms(&self) -> (Option<u64>, Option<usize>, &[TableColumn], bool) {
+        (self.snapshot, self.max_rows, &self.columns, self.is_declared)
+    }
+
+    fn without_snapshot(self) -> Table {
+        Table { snapshot: None, digest: None, steps: Vec::new(), ..self }
+    }
+
     /// As a common table expression.
     fn definition(&self, name: &str) -> String {
         let query = match &self.parts[..] {

@@ -8,6 +8,7 @@ use trefoil_sql::MAX_ROWS;
 use super::delete::rows_left;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
 use crate::text::Text;
+use crate::words::Words;
 
 pub enum Statement<'a> {
     Create(Create<'a>),
@@ -22,6 +23,7 @@ pub enum Statement<'a> {
     },
     Truncate(Vec<String>),
     Refresh(Vec<String>),
+    Revert(String),
     Drop {
         names: Vec<String>,
         is_optional: bool,
@@ -56,6 +58,7 @@ impl<'a> Statement<'a> {
                     || words.take(&["truncate"])
                     || words.take(&["drop", "table"])
                     || words.take(&["refresh", "table"])
+                    || words.take(&["revert", "table"])
             }
         }
     }
@@ -79,6 +82,9 @@ impl<'a> Statement<'a> {
             return words.names().map(Statement::Truncate);
         } else if words.take(&["refresh", "table"]) {
             return words.names().map(Statement::Refresh);
+        } else if words.take(&["revert", "table"]) {
+            let name = words.name()?;
+            return words.end().map(|()| Statement::Revert(name));
         } else if words.take(&["drop", "table"]) {
             let is_optional = words.take(&["if", "exists"]);
             return Ok(Statement::Drop { names: words.names()?, is_optional });
@@ -86,7 +92,7 @@ impl<'a> Statement<'a> {
             return Err(Error::new(NOT_SUPPORTED, "a unique index is not supported"));
         } else if words.take(&["create", "index"]) {
             words.at = text.words().iter().position(|word| word == "on").map_or(usize::MAX / 2, |at| at + 1);
-            return words.name().map(Statement::Index);
+            return words.indexed().map(Statement::Index);
         }
         words.create().map(Statement::Create)
     }
@@ -102,29 +108,7 @@ impl<'a> Statement<'a> {
     }
 }
 
-/// A statement, and how much of it has been read.
-struct Words<'t, 'a> {
-    text: &'t Text<'a>,
-    at: usize,
-}
-
 impl<'a> Words<'_, 'a> {
-    fn take(&mut self, words: &[&str]) -> bool {
-        let are_next = words.iter().zip(self.at..).all(|(word, at)| self.text.word(at) == *word);
-        self.at += if are_next { words.len() } else { 0 };
-        are_next
-    }
-
-    fn rest(&self) -> &'a str {
-        self.text.from(self.at)
-    }
-
-    fn list(&mut self) -> Option<Vec<&'a str>> {
-        let items;
-        (items, self.at) = self.text.list(self.at)?;
-        Some(items)
-    }
-
     /// Whether what is created is temporary.
     fn lifetime(&mut self) -> bool {
         _ = self.take(&["local"]) || self.take(&["global"]) || self.take(&["unlogged"]);
@@ -140,6 +124,17 @@ impl<'a> Words<'_, 'a> {
             }
             name => Ok(name),
         }
+    }
+
+    /// `table [USING method] (columns) [INCLUDE (columns)] [WITH (options)]`.
+    fn indexed(&mut self) -> Result<String, Error> {
+        let name = self.name()?;
+        self.take(&["using"]).then(|| self.word()).transpose()?;
+        self.list();
+        for clause in ["include", "with"] {
+            _ = self.take(&[clause]) && self.list().is_some();
+        }
+        self.end().map(|()| name)
     }
 
     /// Those with which the statement ends.
@@ -309,6 +304,7 @@ mod tests {
             "CREATE TABLE other.t AS SELECT 1",
             "CREATE TABLE",
             "CREATE INDEX i",
+            "CREATE INDEX ON t (a) TRUNCATE t",
             "INSERT t SELECT 1",
             "INSERT INTO t DEFAULT VALUES",
             "DELETE FROM t USING u WHERE t.a = u.a",

@@ -17,7 +17,7 @@ use trefoil_schema::{Column, Domain, Privacy};
 use crate::failure::{Blame, Failure};
 use crate::files::ProfileOption;
 use crate::output::{Format, excerpt, grid};
-use crate::script::{execute, failure_in};
+use crate::script::{Interrupts, close, execute, failure_in};
 
 const HISTORY_FILE: &str = "shell-history";
 const HISTORY_ENTRIES: usize = 2000;
@@ -36,10 +36,17 @@ struct Shell {
     network: Arc<Network>,
     session: Session,
     format: Format,
+    interrupts: Interrupts,
 }
 
 pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
     let mut shell = Shell::new(&profile).await?;
+    let ended = converse(&mut shell).await;
+    close(&shell.session).await;
+    ended
+}
+
+async fn converse(shell: &mut Shell) -> Result<(), Failure> {
     let config = Config::builder().completion_type(CompletionType::List).max_history_size(HISTORY_ENTRIES);
     let editor = config.and_then(|config| Editor::<Input, FileHistory>::with_config(config.build()));
     let mut editor = editor.or_unavailable("the terminal")?;
@@ -55,6 +62,7 @@ pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
     let mut pending = VecDeque::new();
     loop {
         editor.set_helper(Some(Input::new(&shell.network.schema, &shell.session.views()?)));
+        let is_typed = is_interactive && pending.is_empty();
         let entry = match tokio::task::block_in_place(|| input::read(&mut editor, &mut pending)) {
             Ok(entry) if entry.trim() == "\\q" => return Ok(()),
             Ok(entry) => entry,
@@ -62,6 +70,10 @@ pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
             Err(ReadlineError::Eof) => return Ok(()),
             Err(error) => return Err(error).or_bad_input("standard input"),
         };
+        if is_typed {
+            // An earlier Ctrl-C was meant for earlier statements.
+            shell.interrupts = Interrupts::listen()?;
+        }
         if let Some(history) = &history {
             _ = editor.add_history_entry(entry.trim()).and_then(|_| editor.append_history(history));
         }
@@ -79,13 +91,18 @@ pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
 impl Shell {
     async fn new(profile: &ProfileOption) -> Result<Shell, Failure> {
         let network = Arc::new(profile.network().await?);
-        Ok(Shell { session: Session::new(network.clone()), network, format: Format::Table })
+        Ok(Shell {
+            session: Session::new(network.clone()),
+            network,
+            format: Format::Table,
+            interrupts: Interrupts::listen()?,
+        })
     }
 
     async fn obey(&mut self, entry: &str) -> Result<(), Failure> {
         let Some(command) = entry.strip_prefix('\\') else {
             for statement in Text::new(entry)?.statements() {
-                execute(&self.session, statement, self.format).await?;
+                execute(&self.session, statement, self.format, &mut self.interrupts).await?;
             }
             return Ok(());
         };

@@ -1,4 +1,6 @@
-//! `COPY ... TO STDOUT`, by which `\copy`, ADBC and polars fetch a result.
+//! `COPY ... TO STDOUT`, by which `\copy`, ADBC and polars fetch a result, and the options of any `COPY`.
+
+mod load;
 
 use bytes::BufMut;
 use pgwire::api::results::FieldFormat;
@@ -15,6 +17,7 @@ use trefoil_schema::Datum;
 use crate::answer;
 use crate::error::{BAD_QUERY, DATA_EXCEPTION, Error, NOT_SUPPORTED, READ_ONLY};
 use crate::text::Text;
+pub use load::Load;
 
 /// A signature, no flags, and no extension.
 const BINARY_HEADER: &[u8] = b"PGCOPY\n\xFF\r\n\0\0\0\0\0\0\0\0\0";
@@ -37,25 +40,39 @@ pub struct Options {
     quote: Option<char>,
 }
 
-/// The query whose rows the statement asks for, and how they are to be written.
-pub fn parse(text: &Text<'_>) -> Result<(String, Options), Error> {
+/// What a `COPY` asks for.
+pub struct Request {
+    /// It gives the rows that go out, or has the columns of those that come in.
+    pub query: String,
+    /// Set if rows come in: their table, and any list of columns.
+    pub target: Option<String>,
+    pub options: Options,
+}
+
+pub fn parse(text: &Text<'_>) -> Result<Request, Error> {
     // The query is cut out of the text, since it is to be signed as it was written.
     let (query, statement) = match text.list(1) {
         Some((_, end)) => (Some(text.between(2..end - 1)), format!("COPY t {};", text.from(end))),
+        None if text.from(1).starts_with('(') => {
+            return Err(Error::new(BAD_QUERY, "syntax error: the query's parentheses do not match"));
+        }
         None => (None, format!("{};", text.text)),
     };
     let parsed = Parser::parse_sql(&PostgreSqlDialect {}, &statement);
     let Some(Statement::Copy {
         source: CopySource::Table { table_name, columns },
-        to: true,
-        target: CopyTarget::Stdout,
+        to,
+        target: CopyTarget::Stdout | CopyTarget::Stdin,
         options: given,
         legacy_options,
         ..
     }) = parsed.map_err(|error| Error::new(BAD_QUERY, error))?.pop()
     else {
-        return Err(Error::new(READ_ONLY, "COPY only writes to STDOUT here; in psql, use \\copy ... to"));
+        return Err(Error::new(READ_ONLY, "COPY takes only STDOUT and STDIN here; in psql, use \\copy"));
     };
+    if !to && query.is_some() {
+        return Err(Error::new(BAD_QUERY, "COPY FROM needs a table"));
+    }
     let mut options = Options::default();
     given.into_iter().chain(modernized(legacy_options)?).try_for_each(|option| options.take(option))?;
     // In the text format, a backslash before any of these would mean something else.
@@ -68,8 +85,10 @@ pub fn parse(text: &Text<'_>) -> Result<(String, Options), Error> {
         return Err(Error::new(DATA_EXCEPTION, "COPY cannot have this delimiter"));
     }
     let columns: Vec<String> = columns.iter().map(Ident::to_string).collect();
+    let list = if columns.is_empty() { String::new() } else { format!(" ({})", columns.join(", ")) };
     let columns = if columns.is_empty() { "*".to_owned() } else { columns.join(", ") };
-    Ok((query.map_or_else(|| format!("SELECT {columns} FROM {table_name}"), str::to_owned), options))
+    let query = query.map_or_else(|| format!("SELECT {columns} FROM {table_name}"), str::to_owned);
+    Ok(Request { query, target: (!to).then(|| format!("{table_name}{list}")), options })
 }
 
 /// The options of the syntax without parentheses, as those of the one with them.
@@ -160,10 +179,17 @@ impl Options {
             .collect())
     }
 
+    fn delimiter(&self) -> char {
+        self.delimiter.unwrap_or(if self.format == Format::Csv { ',' } else { '\t' })
+    }
+
+    fn null(&self) -> &str {
+        self.null.as_deref().unwrap_or(if self.format == Format::Csv { "" } else { "\\N" })
+    }
+
     fn line(&self, values: impl Iterator<Item = Option<String>>) -> String {
         let is_csv = self.format == Format::Csv;
-        let delimiter = self.delimiter.unwrap_or(if is_csv { ',' } else { '\t' });
-        let null = self.null.as_deref().unwrap_or(if is_csv { "" } else { "\\N" });
+        let (delimiter, null) = (self.delimiter(), self.null());
         let quote = self.quote.unwrap_or('"');
         let field = |text: String| match text {
             text if !is_csv => text.chars().map(|character| escaped(character, delimiter)).collect(),
@@ -199,7 +225,7 @@ mod tests {
         let row = [None, Some(String::new()), Some("a,\"\t\\".into())];
         let line = |sql| {
             parse(&Text::new(sql).unwrap())
-                .map(|(query, options)| (query, options.line(row.iter().cloned())))
+                .map(|Request { query, options, .. }| (query, options.line(row.iter().cloned())))
                 .unwrap()
         };
         assert_eq!(line("COPY v (a) TO STDOUT"), ("SELECT a FROM v".into(), "\\N\t\ta,\"\\t\\\\\n".into()));

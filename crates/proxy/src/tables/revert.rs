@@ -1,0 +1,78 @@
+//! Takes back an `INSERT` or a `DELETE`. Whether one fails on the secret rows shows only when its table is read.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Part, Table, Tables};
+use crate::error::{BAD_QUERY, Error};
+
+/// Of one table's steps. The oldest are forgotten. A table's whole text fits twice.
+const MAX_BYTES: usize = 2_000_000;
+
+/// What gives a table the rows that it had before one statement.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Step {
+    had_snapshot: bool,
+    parts: Earlier,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Earlier {
+    WithoutLast,
+    /// The list in this place was so long.
+    Shorter {
+        place: usize,
+        bytes: usize,
+    },
+    Others(Vec<Part>),
+}
+
+impl Step {
+    fn bytes(&self) -> usize {
+        let Earlier::Others(parts) = &self.parts else { return size_of::<Step>() };
+        size_of::<Step>() + parts.iter().map(|part| part.query.len()).sum::<usize>()
+    }
+}
+
+impl Table {
+    /// Notes the way back to the table as it was `before` an `INSERT`.
+    pub(super) fn note_insertion(&mut self, before: &Table) {
+        let grown =
+            before.parts.iter().zip(&self.parts).position(|(old, new)| old.query.len() != new.query.len());
+        let shorter = |place: usize| Earlier::Shorter { place, bytes: before.parts[place].query.len() };
+        self.note(before, grown.map_or(Earlier::WithoutLast, shorter));
+    }
+
+    /// The same for a `DELETE`.
+    pub(super) fn note_deletion(&mut self, before: &Table) {
+        self.note(before, Earlier::Others(before.parts.clone()));
+    }
+
+    fn note(&mut self, before: &Table, parts: Earlier) {
+        // A table of constants is computed before its statement is confirmed.
+        if self.snapshot.is_none() {
+            return;
+        }
+        self.steps.push(Step { had_snapshot: before.snapshot.is_some(), parts });
+        while self.steps.iter().map(Step::bytes).sum::<usize>() > MAX_BYTES {
+            self.steps.remove(0);
+        }
+    }
+}
+
+impl Tables<'_> {
+    pub(super) async fn revert(&self, name: &str) -> Result<(), Error> {
+        let (old, mut table) = self.own(name)?;
+        let none =
+            || Error::new(BAD_QUERY, format!("\"{name}\" has no INSERT or DELETE that can be taken back"));
+        let Step { had_snapshot, parts } = table.steps.pop().ok_or_else(none)?;
+        match parts {
+            Earlier::WithoutLast => drop(table.parts.pop()),
+            Earlier::Shorter { place, bytes } => {
+                table.parts.get_mut(place).ok_or_else(none)?.query.truncate(bytes)
+            }
+            Earlier::Others(parts) => table.parts = parts,
+        }
+        let table = if had_snapshot { table } else { table.without_snapshot() };
+        self.replace(&old, self.view_of(name, table).await?)
+    }
+}

@@ -1,0 +1,61 @@
+//! Reads a statement word by word.
+
+use crate::error::{BAD_QUERY, Error};
+use crate::text::Text;
+
+/// A statement, and how much of it has been read.
+pub struct Words<'t, 'a> {
+    pub text: &'t Text<'a>,
+    pub at: usize,
+}
+
+impl<'a> Words<'_, 'a> {
+    pub fn take(&mut self, words: &[&str]) -> bool {
+        let are_next = words.iter().zip(self.at..).all(|(word, at)| self.text.word(at) == *word);
+        self.at += if are_next { words.len() } else { 0 };
+        are_next
+    }
+
+    pub fn take_sign(&mut self, sign: char) -> bool {
+        let is_next = self.rest().starts_with(sign);
+        self.at += usize::from(is_next);
+        is_next
+    }
+
+    pub fn word(&mut self) -> Result<String, Error> {
+        self.at += 1;
+        let word = Some(self.text.word(self.at - 1)).filter(|word| !word.is_empty());
+        word.ok_or_else(|| Error::new(BAD_QUERY, "syntax error: a name is missing"))
+    }
+
+    pub fn rest(&self) -> &'a str {
+        self.text.from(self.at)
+    }
+
+    pub fn list(&mut self) -> Option<Vec<&'a str>> {
+        let items;
+        (items, self.at) = self.text.list(self.at)?;
+        Some(items)
+    }
+
+    /// Words that are left may be the next statement, after a missing semicolon.
+    pub fn finish(&self) -> Result<(), Error> {
+        match self.rest().lines().next() {
+            Some(rest) => Err(Error::new(BAD_QUERY, format!("syntax error at `{rest}`"))),
+            None => Ok(()),
+        }
+    }
+
+    /// What follows `ANALYZE`.
+    pub fn analyzed(&mut self) -> Result<(), Error> {
+        _ = self.list().is_some() || self.take(&["verbose"]);
+        while !self.rest().is_empty() {
+            self.word()?;
+            self.list();
+            if !self.take_sign('.') && !self.take_sign(',') {
+                break;
+            }
+        }
+        self.finish()
+    }
+}
