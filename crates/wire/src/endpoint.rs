@@ -29,11 +29,11 @@ use crate::{
 };
 
 /// Changes whenever a circuit or a message between nodes does. Nodes that differ refuse each other.
-pub(crate) const ENGINE: u32 = 30;
+pub(crate) const ENGINE: u32 = 31;
 /// Changes whenever this release can store something that the one before could not read.
 pub(crate) const STORED: u32 = 3;
 /// Changes whenever something does that a client sends, reads or checks.
-pub const CLIENT: u32 = 28;
+pub const CLIENT: u32 = 29;
 /// A coordinator serves clients from this version to its own [`CLIENT`].
 pub const OLDEST_CLIENT: u32 = 27;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

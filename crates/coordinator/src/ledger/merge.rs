@@ -13,7 +13,7 @@ use trefoil_ingest::{Merge, Origin};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
-use trefoil_store::{
+use trefoil_store::{BatchKind, 
     Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
     Revision, SchemaId, Snapshot, shares_of,
 };
