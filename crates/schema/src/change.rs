@@ -214,7 +214,7 @@ impl Comparison {
 }
 
 /// A value that `old` allows and `new` does not, as a message would quote it.
-fn lost_value(old: &Column, new: &Column, factor: i128) -> Option<String> {
+pub(crate) fn lost_value(old: &Column, new: &Column, factor: i128) -> Option<String> {
     let is_lost = |ordinal: &i128| !ordinal.checked_mul(factor).is_some_and(|it| new.domain.has_ordinal(it));
     let ordinal = match (&old.domain, &new.domain) {
         (&Domain::Range { min, max }, Domain::Range { .. }) => [min, max].into_iter().find(is_lost),

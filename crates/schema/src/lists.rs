@@ -3,6 +3,7 @@
 //! Each list is a further table with no index, so it is encoded, padded, shared and checked as rows are. No record
 //! spells out these tables' planes: how they are laid out here is part of the manifest's format.
 
+use crate::change::lost_value;
 use crate::{Column, Field, Layout, Schema, Table, TableGroup, TableLayout, TablePrivacy};
 
 /// The name of the list of patients who have withdrawn.
@@ -13,7 +14,7 @@ pub const WITHDRAWN_PATIENTS: &str = "the withdrawn patients";
 pub struct List {
     /// Its name as a table of [`Schema::with_lists`].
     pub name: String,
-    /// The tables whose rows it names, each with the columns that an entry has values of.
+    /// The tables whose rows it names, each with the columns that an entry has values of. It is encoded like the first.
     pub targets: Vec<(usize, Vec<usize>)>,
 }
 
@@ -48,7 +49,8 @@ impl Table {
 }
 
 impl Schema {
-    /// A list of deletions for each table that has a key. Then one of patients, if all columns of patients are alike.
+    /// A list of deletions for each table that has a key. Then one of patients, if some column of patients admits the
+    /// values of all. That one is its first target.
     pub fn lists(&self) -> Vec<List> {
         let keyed = self.tables.iter().enumerate().filter(|(_, table)| !table.row_key.is_empty());
         let deletions = |(number, table): (usize, &Table)| List {
@@ -57,19 +59,41 @@ impl Schema {
         };
         let patients =
             self.tables.iter().enumerate().filter_map(|(at, it)| Some((at, vec![it.patient_column()?])));
-        let patients = List { name: WITHDRAWN_PATIENTS.into(), targets: patients.collect() };
-        let mut columns = patients.targets.iter().map(|(table, key)| &self.tables[*table].columns[key[0]]);
-        let first = columns.next();
-        let are_alike =
-            first.is_some_and(|first| columns.all(|it| (it.ty, &it.domain) == (first.ty, &first.domain)));
-        keyed.map(deletions).chain(are_alike.then_some(patients)).collect()
+        let (mut targets, columns) = (Vec::from_iter(patients), self.patient_columns());
+        let admits = |wide: &Column, other: &Column| {
+            other.ty.factor_to(wide.ty) == Some(1)
+                && (other.domain == wide.domain || lost_value(other, wide, 1).is_none())
+        };
+        let widest = columns.iter().position(|wide| columns.iter().all(|other| admits(wide, other)));
+        let patients = widest.map(|widest| {
+            targets.swap(0, widest);
+            List { name: WITHDRAWN_PATIENTS.into(), targets }
+        });
+        keyed.map(deletions).chain(patients).collect()
+    }
+
+    fn patient_columns(&self) -> Vec<&Column> {
+        self.tables.iter().filter_map(|table| Some(&table.columns[table.patient_column()?])).collect()
     }
 
     /// The schema of a batch that has lists: these tables, and then the lists, each in a table group of its own.
     pub fn with_lists(&self) -> Schema {
+        self.with(self.lists())
+    }
+
+    /// The same for a batch that names no patients. Its format has their empty list only if their columns are all alike.
+    pub fn with_deletions(&self) -> Schema {
+        let are_alike = self
+            .patient_columns()
+            .windows(2)
+            .all(|it| (it[0].ty, &it[0].domain) == (it[1].ty, &it[1].domain));
+        self.with(self.lists().into_iter().filter(|list| are_alike || list.name != WITHDRAWN_PATIENTS))
+    }
+
+    fn with(&self, lists: impl IntoIterator<Item = List>) -> Schema {
         let (tables, table_groups) = (self.tables.clone(), self.table_groups.clone());
         let mut schema = Schema { tables, table_groups, ..Schema::of_nothing() };
-        for List { name, targets } in self.lists() {
+        for List { name, targets } in lists {
             schema.add_list(name, &self.tables[targets[0].0], &targets[0].1);
         }
         schema

@@ -82,9 +82,12 @@ pub struct AtStake {
     /// Those batches of [`Request::TableMacs`] that a list of patients applies to.
     #[n(0)]
     pub batches_before_lists: Vec<String>,
-    /// The tables in which the replaced batch has rows, and its lists of deletions that have entries.
+    /// The tables in which the replaced batch has rows.
     #[n(1)]
     pub replaced_tables: Vec<String>,
+    /// Its lists of deletions that have entries.
+    #[n(8)]
+    pub replaced_lists: Option<Vec<String>>,
     /// How many lists of patients apply to a new batch. `None` until the stored format has such lists.
     #[n(9)]
     pub standing_lists: Option<usize>,

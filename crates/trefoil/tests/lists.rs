@@ -30,6 +30,12 @@ fn a_list_stands_for_later_batches_and_tables_until_it_is_withdrawn() {
     night("wednesday", "1,1,13,5").succeeds();
     assert_holds(&network, "visits", "1,1,13,5 1,2,10,3 2,1,11,2");
     assert_eq!(rows(&network, "labs"), ",3 2,2");
+
+    // The columns of patients are no longer alike.
+    withdraw(&network, "--name last --wait", "person 2").succeeds();
+    Ended::of(&mut network.client("withdraw --batch last", "hospital-1")).succeeds();
+    assert_holds(&network, "labs", ",3");
+    assert_eq!(rows(&network, "visits"), "1,1,13,5 1,2,10,3");
 }
 
 #[test]

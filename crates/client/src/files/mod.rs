@@ -88,7 +88,11 @@ impl Export {
     /// The tables of its batch in a network with this `schema`.
     pub(crate) fn batch_schema(&self, schema: &Arc<Schema>) -> Arc<Schema> {
         let has_lists = self.actions().iter().any(|action| !matches!(action, Action::Insert(_)));
-        if has_lists { schema.with_lists().into() } else { schema.clone() }
+        match self.kind() {
+            BatchKind::Patients => schema.with_lists().into(),
+            _ if has_lists => schema.with_deletions().into(),
+            _ => schema.clone(),
+        }
     }
 
     /// What the shares of its batch hold.

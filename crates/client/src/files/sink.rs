@@ -253,8 +253,7 @@ fn destination(schema: &Schema, action: &Action) -> Result<(usize, Option<usize>
         Action::Update(_) => (number()?, Some(list()?)),
         Action::Delete(_) => (list()?, None),
         Action::Withdraw => {
-            let why =
-                "patients can withdraw only if the schema has columns of patients, all of one type and range";
+            let why = "patients can withdraw only if the schema has columns of patients, one of which admits the values of all";
             (schema.table_number(name).ok_or(why)?, None)
         }
     })

@@ -81,17 +81,21 @@ impl Earlier {
 /// which that one took some.
 pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), Failure> {
     let Some(old) = &input.export.replaces else { return Ok(()) };
-    let had =
-        |name: &String| earlier.at_stake.iter().filter(|it| it.replaced_tables.contains(name)).count() >= 2;
+    let two_say =
+        |it: &dyn Fn(&AtStake) -> bool| earlier.at_stake.iter().filter(|word| it(word)).count() >= 2;
     for table in &input.schema.tables {
         let (name, actions) = (&table.name, || input.export.actions_on(table));
-        if had(name) && actions().all(|it| matches!(it, Action::Delete(_))) {
+        if two_say(&|it| it.replaced_tables.contains(name))
+            && actions().all(|it| matches!(it, Action::Delete(_)))
+        {
             return Err(Failure::Refused(format!(
                 "batch {old:?} has rows of {name} too, which would be gone, so nothing was sent; give that table \
                  again, or a file with only its header to remove them"
             )));
         }
-        if had(&table.deletions_name()) && actions().all(|it| matches!(it, Action::Insert(_))) {
+        if two_say(&|it| it.replaced_lists.iter().flatten().any(|list| *list == table.deletions_name()))
+            && actions().all(|it| matches!(it, Action::Insert(_)))
+        {
             let remedy = match table.row_key.is_empty() {
                 true => "the table has no key now, so that batch can only be withdrawn",
                 false => {

@@ -395,9 +395,9 @@ impl UploadSession {
             let recorded = self.ledger.schema_of(&manifest).await?;
             let with_lists = recorded.version.schema.with_lists();
             let tables = with_lists.tables.iter().zip(manifest.sizes.table_rows);
-            at_stake
-                .replaced_tables
-                .extend(tables.filter(|(_, rows)| *rows > 0).map(|(it, _)| it.name.clone()));
+            let names = tables.filter(|(_, rows)| *rows > 0).map(|(it, _)| it.name.clone());
+            let (tables, lists) = names.partition(|name| recorded.version.schema.table(name).is_some());
+            (at_stake.replaced_tables, at_stake.replaced_lists) = (tables, Some(lists));
         }
         if self.ledger.stored_format().await? >= super::merge::STANDING_LISTS_FORMAT {
             at_stake.standing_lists = Some(self.ledger.log.history().standing_lists(self.hospital).count());

@@ -73,8 +73,11 @@ impl Corrections<'_> {
 
 /// The tables of a batch of these sizes: those of its `schema`, and the [lists](Schema::with_lists) if it has any.
 pub fn batch_schema<'a>(schema: &'a Schema, sizes: &Sizes) -> Cow<'a, Schema> {
-    let has_lists = sizes.table_rows.len() > schema.tables.len();
-    if has_lists { Cow::Owned(schema.with_lists()) } else { Cow::Borrowed(schema) }
+    match sizes.table_rows.len().saturating_sub(schema.tables.len()) {
+        0 => Cow::Borrowed(schema),
+        lists if lists == schema.lists().len() => Cow::Owned(schema.with_lists()),
+        _ => Cow::Owned(schema.with_deletions()),
+    }
 }
 
 /// Whether the rows that this batch's lists can name say in a timeline of `schema` which hospital sent them. If not, the

@@ -179,7 +179,8 @@ fn a_list_matches_a_char_however_either_is_padded() {
 fn rows_leave_the_narrowest_tables_and_wide_ones() {
     let narrow = "CREATE TABLE t (hospital_id INT, id INT PRIMARY KEY CHECK (id BETWEEN 1 AND 8)";
     check_history(&[format!("{narrow});")], 2, [300, 1]);
-    check_history(&[format!("{narrow}, note VARCHAR(200));")], 2, [3000, 1]);
+    let notes = String::from_iter((0..12).map(|n| format!(", note{n} VARCHAR(13)")));
+    check_history(&[format!("{narrow}{notes});")], 2, [3000, 1]);
 }
 
 #[test]

@@ -261,7 +261,11 @@ impl Cluster {
         // A replacement must name each table of the old batch.
         let no_notes = tempfile::NamedTempFile::new().unwrap();
         fs::write(&no_notes, "note\n").unwrap();
+        let no_visits = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&no_visits, "person,hospital_id\n").unwrap();
+        let lacks_rows = replaces.is_some() && matches!(action, Action::Delete(_));
         let mut files = vec![(action, file.path().into())];
+        files.extend(lacks_rows.then(|| (Action::Insert("visits".into()), no_visits.path().into())));
         files.extend(replaces.map(|_| (Action::Insert("notes".into()), no_notes.path().into())));
         let export = Export {
             sources: Sources::Files(files),

@@ -23,8 +23,10 @@ const SMALL: &str = "small";
 
 /// The only one that corrections reach.
 const LARGE: &str = "large";
-/// The patient who withdraws.
-const LEAVING: u64 = 1000;
+/// The patient who withdraws in a trial. Each has its own, since a list stands.
+fn leaving(trial: u64) -> u64 {
+    trial % 997
+}
 
 /// What the clients do in a trial.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,9 +96,12 @@ impl Arena {
         if operation == Operation::Erasure {
             // Of a hospital of its own, so that no other batch is rewritten.
             let (name, cluster) = (format!("visited-{number}"), &self.network.cluster);
-            cluster.upload_tables(3, &name, [&[LEAVING, 999], &[]]).await.unwrap();
+            cluster.upload_tables(3, &name, [&[leaving(number), 999], &[]]).await.unwrap();
+            for list in self.kept.iter().filter(|name| name.starts_with("list-")) {
+                await_erasure(&cluster.hospitals[&3], list).await.unwrap();
+            }
             self.newest = cluster.newest(0).await;
-            self.sent.insert(name.clone(), [vec![LEAVING, 999], vec![]]);
+            self.sent.insert(name.clone(), [vec![leaving(number), 999], vec![]]);
             self.kept.insert(name);
         }
         if operation == Operation::Repair {
@@ -184,9 +189,14 @@ impl Arena {
             Operation::Erasure => {
                 let (list, cluster) = (format!("list-{number}"), &self.network.cluster);
                 self.sent.insert(list.clone(), Default::default());
-                self.deleted.insert(list.clone(), (format!("visited-{number}"), LEAVING));
-                cluster.correct(3, &list, Action::Withdraw, &[LEAVING], None).await?;
+                self.deleted.insert(list.clone(), (format!("visited-{number}"), leaving(number)));
+                cluster.correct(3, &list, Action::Withdraw, &[leaving(number)], None).await?;
                 self.kept.insert(list.clone());
+                // No cheat may get the patient past the list.
+                let again = format!("again-{number}");
+                self.sent.insert(again.clone(), Default::default());
+                cluster.upload_tables(3, &again, [&[leaving(number)], &[]]).await?;
+                self.kept.insert(again);
                 await_erasure(&cluster.hospitals[&3], &list).await
             }
             // A party gives its receipt again only when it has all its shares.
