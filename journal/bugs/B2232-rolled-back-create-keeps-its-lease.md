@@ -4,4 +4,4 @@
 - **How it showed.** Two leases of a year were left with no table.
 - **Cause.** Only a committed drop shortened leases.
 - **Fix.** Leases are settled after every transaction on tables.
-- **Test.** `transactions::a_rollback_leaves_a_table_its_snapshot`.
+- **Test.** None in the project yet. The review's reproduction passes on running nodes.

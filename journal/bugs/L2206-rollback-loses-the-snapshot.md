@@ -4,4 +4,4 @@
 - **How it showed.** After `DROP`, `CREATE` and `ROLLBACK` the snapshot was not kept.
 - **Cause.** A lease was released for a drop that was not committed.
 - **Fix.** Leases are settled only between transactions.
-- **Test.** `transactions::a_rollback_leaves_a_table_its_snapshot`.
+- **Test.** None in the project yet. The review's reproduction passes on running nodes.

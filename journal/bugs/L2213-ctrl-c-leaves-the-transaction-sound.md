@@ -4,4 +4,4 @@
 - **How it showed.** `COMMIT` saved the half before a cancelled statement.
 - **Cause.** A dropped statement told its session nothing, and each had its own listener.
 - **Fix.** A guard fails the transaction, and one listener lasts through the script.
-- **Test.** `postgres::the_shell_runs_whole_statements_at_a_terminal`.
+- **Test.** None in the project yet. The review's reproduction passes on running nodes.

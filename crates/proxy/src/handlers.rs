@@ -206,7 +206,10 @@ impl Queries {
             let reply = reply.map_err(|error| error.within(command, sql))?;
             match (matches!(reply, Reply::Load(_)), number == commands.len()) {
                 (true, false) => {
-                    return Err(Error::new(NOT_SUPPORTED, "COPY FROM must be the last statement of its text"));
+                    return Err(Error::new(
+                        NOT_SUPPORTED,
+                        "COPY FROM must be the last statement of its text",
+                    ));
                 }
                 // The last tag confirms them all.
                 (false, true) => self.session.commit_implicit()?,

@@ -453,7 +453,8 @@ impl Session {
     /// Between transactions, gives up the shares and leases that no table needs. What the parties are not told expires.
     pub async fn settle(&self) {
         self.fetched.lock().take();
-        let is_due = !self.transaction.lock().is_open() && (self.is_unsettled.swap(false, Ordering::Relaxed) || self.leases.is_unsettled());
+        let is_due = !self.transaction.lock().is_open()
+            && (self.is_unsettled.swap(false, Ordering::Relaxed) || self.leases.is_unsettled());
         if is_due
             && !self.is_rehearsal()
             && let Ok(views) = self.views()

@@ -73,7 +73,13 @@ async fn saved(
     };
     let session = Script { profile, snapshot, format: Some(Format::Table) }.session().await?;
     let room = max_rows.map_or(String::new(), |rows| format!("WITH (max_rows = {rows})"));
-    execute(&session, &format!("CREATE TABLE {name}\n{room} AS {cohort}"), Format::Table, &mut crate::script::Interrupts::listen()?).await?;
+    execute(
+        &session,
+        &format!("CREATE TABLE {name}\n{room} AS {cohort}"),
+        Format::Table,
+        &mut crate::script::Interrupts::listen()?,
+    )
+    .await?;
     Ok(session.views()?.iter().find(|view| view.name == *folded).and_then(trefoil_proxy::View::snapshot))
 }
 

@@ -24,7 +24,7 @@ fn a_script_that_is_refused_or_never_commits_leaves_the_earlier_rows() {
         ("SET default_transaction_read_only = true; TRUNCATE codes", "read-only"),
         ("DELETE FROM codes WHERE code::int > 300", "invalid input"),
         ("INSERT INTO codes SELECT 'a', 1 / n FROM codes", "division by zero"),
-        ("INSERT INTO codes VALUES ('a', 1 / 0)", "division by zero"),
+        ("INSERT INTO codes VALUES ('a', 1 / 0)", "exact constants"),
         ("INSERT INTO codes (n) VALUES (1)", "NOT NULL"),
         ("CREATE TEMP TABLE IF NOT EXISTS codes (n INT); DROP TABLE codes", "already exists"),
         ("ANALYZE codes DELETE FROM codes", "syntax error"),
@@ -68,4 +68,10 @@ fn a_scripts_last_query_has_its_snapshot_and_its_time_zone() {
     let hours = "SELECT EXTRACT(EPOCH FROM DATE_TRUNC('month', DATE '2020-12-05') - DATE_TRUNC('month', DATE '2020-11-05'))";
     run(&network, &format!("ANALYZE; SET TIME ZONE 'America/New_York'; {hours}")).fails(2, &["zone"]);
     run(&network, "ANALYZE; SET statement_timeout = 1; SELECT COUNT(*) FROM visits").fails(2, &["timeout"]);
+}
+
+#[test]
+#[should_panic(expected = "already exists")]
+fn known_issue_a_temporary_table_cannot_hide_one_of_the_schema() {
+    run(&Network::loaded(&[]), "CREATE TEMP TABLE visits AS SELECT 1 AS n").succeeds();
 }

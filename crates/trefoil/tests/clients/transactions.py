@@ -40,7 +40,7 @@ def interleaved():
         try:
             getattr(db, ending)()
             if ending == "commit":
-                judge.execute(";".join(pending))
+                judge.execute(";".join(["BEGIN", *pending, "COMMIT"]))
         except psycopg.errors.SerializationFailure:
             conflicts += 1
         sessions[at] = (psycopg.connect() if db.closed else db, [])
