@@ -95,14 +95,14 @@ def revision_in(call: Event) -> int | None:
     return int(named[1]) if named else None
 
 
-def turns(judge: Any) -> dict[str, tuple[int, bool, str]]:
+def turns(judge: Any) -> dict[str, tuple[int, float]]:
     """By content: a list reaches its hospital's batches with a lower one. A replacement has that of the batch that it replaces."""
     # The first call says what a batch is: a replacement may later be repeated as a plain upload.
     calls = {(it["hospital"], it["batch"]): it for it in reversed(judge.of("upload"))}
 
-    def turn(batch: Batch) -> tuple[int, bool, str]:
+    def turn(batch: Batch) -> tuple[int, float]:
         old = batch[0], calls[batch].get("replaces")
-        return turn(old) if old in judge.fates else (judge.fates[batch]["added"], bool(calls[batch].get("patients")), batch[1])
+        return turn(old) if old in judge.fates else (judge.fates[batch]["added"], calls[batch]["began"])
     return {content: turn(batch) for batch, content in judge.contents.items() if batch in judge.fates and batch in calls}
 
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::turns::Places;
 use super::{Promise, REFUSED, Verdict};
 use crate::data::{Content, Kind, PATIENTS, Tables};
 use crate::record::{Call, Entry, Name, Outcome, Phase, Receipt, Reply};
@@ -11,6 +12,8 @@ pub struct Batch {
     pub receipt: Receipt,
     tables: Tables,
     pub first_sent_ms: u64,
+    /// When it was first acknowledged or, if never, when its last call ended.
+    last_sent_ms: u64,
     content: Content,
 }
 
@@ -82,7 +85,7 @@ impl History {
 
     /// Its rows: each batch's in their turn, once its keys have taken out its hospital's earlier ones. Lists of
     /// patients stand, so they come after all.
-    pub fn rows_in(&self, number: u64) -> Tables {
+    pub fn rows_in(&self, number: u64, places: &Places) -> Tables {
         let (mut batches, mut tables) = (Vec::from_iter(self.in_snapshot(number)), Tables::default());
         let since = self.origin_of(number) + 1..number;
         batches.extend(
@@ -90,7 +93,7 @@ impl History {
                 .values()
                 .filter(|it| it.content.kind == Kind::Patients && since.contains(&it.receipt.added)),
         );
-        batches.sort_by_key(|batch| (batch.content.kind == Kind::Patients, self.turn_of(batch)));
+        batches.sort_by_key(|batch| (batch.content.kind == Kind::Patients, self.turn_of(batch, places)));
         for Batch { receipt, tables: sent, content, .. } in batches {
             for (table, (rows, own)) in tables.iter_mut().zip(sent).enumerate() {
                 if content.kind != Kind::Insert {
@@ -106,12 +109,27 @@ impl History {
         tables
     }
 
-    /// Within a snapshot, batches go by name, and lists of patients last. One that replaces another takes its turn.
-    fn turn_of<'a>(&'a self, batch: &'a Batch) -> (u64, bool, &'a Name) {
-        let Batch { receipt, content, .. } = batch;
+    /// The batches that one hospital has added in one snapshot, wherever their order can matter, oldest first.
+    pub fn shared_merges(&self) -> impl Iterator<Item = Vec<&Batch>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for batch @ Batch { receipt, content, .. } in self.batches.values() {
+            if content.kind != Kind::Patients && receipt.name.replaced().is_none() {
+                groups.entry((receipt.added, receipt.name.hospital)).or_default().push(batch);
+            }
+        }
+        groups.into_values().filter(|group| group.len() > 1 && !group.iter().all(|it| self.only_adds(it)))
+    }
+
+    /// Whether nothing ever takes rows out in this batch's turn.
+    pub fn only_adds(&self, batch: &Batch) -> bool {
+        batch.content.kind == Kind::Insert
+            && !self.batches.keys().any(|it| it.replaced().as_ref() == Some(&batch.receipt.name))
+    }
+
+    /// A batch that replaces another takes its turn.
+    fn turn_of(&self, Batch { receipt, .. }: &Batch, places: &Places) -> (u64, Option<usize>) {
         let replaced = receipt.name.replaced().and_then(|old| self.batches.get(&old));
-        replaced
-            .map_or((receipt.added, content.kind == Kind::Patients, &receipt.name), |old| self.turn_of(old))
+        replaced.map_or((receipt.added, places.get(&receipt.name).copied()), |old| self.turn_of(old, places))
     }
 
     /// The first snapshot after `number` that adds a batch. An entry before it may be empty.
@@ -180,6 +198,10 @@ impl History {
 }
 
 impl Batch {
+    pub fn was_sent_before(&self, other: &Batch) -> bool {
+        self.last_sent_ms < other.first_sent_ms
+    }
+
     fn is_in(&self, number: u64) -> bool {
         self.receipt.added <= number && self.receipt.withdrawn.is_none_or(|gone| number < gone)
     }
@@ -201,9 +223,11 @@ impl Batch {
             _ if !was_refused(content) => 1,
             _ => 2,
         })?;
-        let first_sent_ms =
-            uploads.filter(|(_, it)| *it == content).map(|(entry, _)| entry.began_ms).min()?;
+        let calls = uploads.filter(|(_, it)| *it == content).map(|(entry, _)| entry);
+        let first_sent_ms = calls.clone().map(|it| it.began_ms).min()?;
+        let acknowledged = calls.clone().filter(|it| matches!(it.outcome, Outcome::Done(_)));
+        let last_sent_ms = acknowledged.map(|it| it.ended_ms).min().or(calls.map(|it| it.ended_ms).max())?;
         let tables = content.tables(receipt.name.hospital);
-        Some(Batch { receipt: receipt.clone(), tables, first_sent_ms, content })
+        Some(Batch { receipt: receipt.clone(), tables, first_sent_ms, last_sent_ms, content })
     }
 }

@@ -8,6 +8,7 @@ mod history;
 mod retention;
 #[cfg(test)]
 mod tests;
+mod turns;
 
 use std::collections::BTreeMap;
 
@@ -140,11 +141,11 @@ fn check_ending(entry: &Entry, history: Option<&History>, verdict: &mut Verdict)
 }
 
 fn check_answers(answered: &[Answered], history: &History, verdict: &mut Verdict) {
-    let mut known = BTreeMap::new();
+    let (places, mut known) = (turns::settle(history, answered), BTreeMap::new());
     for &(entry, question, Answer { lines, snapshot, .. }) in answered {
         let right: &Vec<String> = known
             .entry((question, snapshot))
-            .or_insert_with(|| question.answer(&[&history.rows_in(*snapshot)]));
+            .or_insert_with(|| question.answer(&[&history.rows_in(*snapshot, &places)]));
         let promise = match question {
             _ if lines == right => continue,
             _ if right.starts_with(lines) => Promise::NotCutShort,

@@ -306,3 +306,39 @@ fn an_update_must_take_the_place_of_the_earlier_rows() {
     };
     assert!(broken(updated).contains(&Promise::OneSnapshot));
 }
+
+#[test]
+fn changes_in_one_snapshot_go_in_one_order_that_the_calls_allow() {
+    let judged = |deletion_sent_ms: u64, deleted: [bool; 2]| {
+        let entry = |began_ms, call, outcome| Entry {
+            began_ms,
+            ended_ms: began_ms + 5,
+            phase: Phase::After,
+            call,
+            outcome,
+        };
+        let query = |question, is_deleted| {
+            let left = if is_deleted { Tables::default() } else { FIRST.tables(1) };
+            entry(20, Call::Query(question), answered(question, 1, &[left]))
+        };
+        let deletion = Call::Upload(name("a"), Content { kind: Kind::Delete, ..FIRST });
+        let record = [
+            entry(0, Call::Upload(name("b"), FIRST), Outcome::Abandoned),
+            entry(deletion_sent_ms, deletion, acknowledged("a", 1)),
+            query(Question::Census, deleted[0]),
+            query(Question::Exposure, deleted[1]),
+            entry(
+                30,
+                Call::List(1),
+                Outcome::Done(Reply::Receipts(vec![receipt("a", 1, None), receipt("b", 1, None)])),
+            ),
+        ];
+        let is_about_rows = |it: &Violation| {
+            matches!(it.promise, Promise::OneSnapshot | Promise::RightAnswer | Promise::NotCutShort)
+        };
+        !check(&record).violations.iter().any(is_about_rows)
+    };
+    assert!(judged(10, [true; 2]) && !judged(10, [false; 2]), "the deletion was sent later");
+    assert!(judged(3, [true; 2]) && judged(3, [false; 2]), "the calls overlap");
+    assert!(!judged(3, [true, false]), "no one order gives both answers");
+}

@@ -104,10 +104,13 @@ impl Recorder {
 fn blanked(field: &str, value: Value) -> Value {
     let is_byte = |item: &Value| item.as_u64().is_some_and(|number| number < 256);
     let is_digest = |text: &str| text.len() == 64 && text.chars().all(|c| c.is_ascii_hexdigit());
-    let is_now = |time: &Value| time.as_u64().is_some_and(|time_s| time_s.abs_diff(now_s()) < MAX_AGE_S);
+    let is_now =
+        |time: &Value, per_s: u64| time.as_u64().is_some_and(|it| (it / per_s).abs_diff(now_s()) < MAX_AGE_S);
     match value {
         _ if UNTIMED_FIELDS.contains(&field) => Value::Null,
-        time if field == "time_s" && is_now(&time) => "now".into(),
+        time if field == "time_s" && is_now(&time, 1) => "now".into(),
+        // A change's stamp comes from the parties' clocks.
+        time if ["last", "place", "sent"].contains(&field) && is_now(&time, 1_000_000) => "now".into(),
         Value::Array(times) if field == "times_s" => {
             times.into_iter().map(|it| blanked("time_s", it)).collect()
         }
