@@ -82,7 +82,7 @@ impl Guard<'_> {
         let Rel::Scan { table, columns } = rows else {
             return rows.inputs().into_iter().any(|input| self.has_patient(wanted, input));
         };
-        let patient = self.schema.tables[*table].patient_column();
+        let patient = self.schema.tables[*table].counted_column();
         columns.iter().any(|(id, place)| patient == Some(*place) && wanted.contains(id))
     }
 }

@@ -86,8 +86,8 @@ pub(crate) struct Known<'a> {
     pub contributors: Set,
     /// The aggregates that are zero just if nobody is behind them.
     pub tallies: ColumnSet,
-    /// The columns that are made only of a list which has repeated patients' rows.
-    pub listed: ColumnSet,
+    /// The columns that are made of a list which has repeated patients' rows, and whether of nothing else.
+    pub listed: BTreeMap<ColumnId, bool>,
     /// The row numbers that stand for patients, each with its table.
     pub numbered: BTreeMap<ColumnId, usize>,
 }
@@ -194,7 +194,7 @@ impl Guard<'_> {
         let declared = &self.schema.tables[table];
         let (node, id) = if declared.privacy == TablePrivacy::Public {
             return (Rel::Scan { table, columns }, Supports::default());
-        } else if let Some(place) = declared.patient_column() {
+        } else if let Some(place) = declared.counted_column() {
             // Rows of nobody would count as none.
             self.disclosure.shows_zeros &= !declared.columns[place].nullable;
             let id = self.find_or_add(&mut columns, place, Type::of(declared.columns[place].ty));

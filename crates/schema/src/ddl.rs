@@ -58,7 +58,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     let mut statements =
         Parser::parse_sql(&PostgreSqlDialect {}, ddl).map_err(|error| SchemaError(error.to_string()))?;
     let declared = Declarations::take(&mut statements);
-    let (statements, alterations) = alter::apply(statements, &declared.tables).map_err(SchemaError)?;
+    let (statements, alterations, words) = alter::apply(statements, &declared.tables).map_err(SchemaError)?;
     let (mut tables, mut inserts) = (Vec::<Table>::new(), Vec::new());
     let (mut unheeded, mut misread) = (Vec::new(), BTreeMap::new());
     for statement in &statements {
@@ -108,7 +108,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     if tables.is_empty() {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
-    privacy::complete(&mut tables).map_err(SchemaError)?;
+    privacy::complete(&mut tables, &words).map_err(SchemaError)?;
     unheeded.extend(references.iter().filter_map(|reference| reference.unknown.clone()));
     unheeded.extend(privacy::declare_tables(&statements, &mut tables, &references));
     unheeded.extend(partition::restricted(&tables));

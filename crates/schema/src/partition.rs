@@ -183,7 +183,7 @@ pub(crate) fn restricted(tables: &[Table]) -> impl Iterator<Item = String> {
         let is_restricted = |column: &&Column| {
             table.privacy == TablePrivacy::Sensitive
                 || column.is_sensitive
-                || matches!(column.privacy, Privacy::Patient | Privacy::Identifier)
+                || matches!(column.privacy, Privacy::Patient | Privacy::Counted | Privacy::Identifier)
         };
         let why = "its counts become public, so it must be neither sensitive nor an identifier";
         let columns = listed.into_iter().chain(date).map(|column| &table.columns[column]);

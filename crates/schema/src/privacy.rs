@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use sqlparser::ast::{CommentObject, ObjectName, Statement};
 
+use crate::alter::Declared;
 use crate::{Column, Domain, Reference, Schema, SchemaError, Table, Type, ddl, set};
 
 pub(crate) const PREFIX: &str = "trefoil:";
@@ -21,6 +22,9 @@ const MAX_CODE_BYTES: usize = 8;
 pub enum Privacy {
     /// It says whom the row is about.
     Patient,
+    /// It has the patient's name, and is declared only as something stricter. The policy counts patients by it all the same.
+    /// No list of patients reaches it, and no token key.
+    Counted,
     /// It names a person, a visit or a record.
     Identifier,
     /// It is declared to be neither.
@@ -34,7 +38,7 @@ impl Privacy {
     pub fn name(self) -> &'static str {
         match self {
             Privacy::Patient => "patient",
-            Privacy::Identifier => "identifier",
+            Privacy::Counted | Privacy::Identifier => "identifier",
             Privacy::Ordinary => "ordinary",
             Privacy::Undeclared => "undeclared",
         }
@@ -84,7 +88,9 @@ impl Schema {
                 let Some(declared) = later.column(&column.name) else { continue };
                 column.is_sensitive |= declared.is_sensitive;
                 column.privacy = match (column.privacy, declared.privacy) {
-                    (Privacy::Patient, Privacy::Ordinary | Privacy::Undeclared) => Privacy::Identifier,
+                    (Privacy::Patient | Privacy::Counted, Privacy::Ordinary | Privacy::Undeclared) => {
+                        Privacy::Identifier
+                    }
                     (own, Privacy::Ordinary) => own,
                     (own, Privacy::Undeclared) if own != Privacy::Ordinary => own,
                     _ => declared.privacy,
@@ -117,7 +123,7 @@ impl Column {
 
     fn identifies_beyond(&self, max_values: u128) -> bool {
         match (self.privacy, &self.domain) {
-            (Privacy::Patient | Privacy::Identifier, _) => true,
+            (Privacy::Patient | Privacy::Counted | Privacy::Identifier, _) => true,
             (Privacy::Undeclared, Domain::Text { bytes }) => *bytes > MAX_CODE_BYTES,
             (Privacy::Undeclared, Domain::Range { min, max }) => {
                 let is_whole =
@@ -130,6 +136,11 @@ impl Column {
 }
 
 impl Table {
+    /// The number of the column by which the policy counts its patients.
+    pub fn counted_column(&self) -> Option<usize> {
+        self.columns.iter().position(|column| column.privacy == Privacy::Counted).or(self.patient_column())
+    }
+
     /// The number of the column that says whom a row is about.
     pub fn patient_column(&self) -> Option<usize> {
         self.columns.iter().position(|column| column.privacy == Privacy::Patient)
@@ -247,17 +258,11 @@ pub(crate) fn declare(name: &ObjectName, comment: &str, tables: &mut [Table]) ->
     match (column.privacy, privacy) {
         (Privacy::Undeclared, _) => column.privacy = privacy,
         (Privacy::Patient, Privacy::Identifier) | (Privacy::Identifier, Privacy::Patient) => {
-            restrict_patient(column)
+            (column.privacy, column.is_sensitive) = (Privacy::Patient, true);
         }
         _ => return Err("the column is declared twice".to_owned()),
     }
     Ok(())
-}
-
-/// The stricter reading of a patient's column that is declared something else too: patients are counted by it, and its table
-/// needs a study, as one without a patient does.
-fn restrict_patient(column: &mut Column) {
-    (column.privacy, column.is_sensitive) = (Privacy::Patient, true);
 }
 
 /// The table and the number of the column that a comment is on.
@@ -272,41 +277,71 @@ pub(crate) fn commented_column<'t>(
     Ok((table, number))
 }
 
-/// Extends each restriction to the undeclared columns of the same name. If no patient is declared, it is the
-/// column that the most tables are indexed by.
-pub(crate) fn complete(tables: &mut [Table]) -> Result<(), String> {
-    let restricts = |column: &&Column| !matches!(column.privacy, Privacy::Ordinary | Privacy::Undeclared);
-    let declared = tables.iter().flat_map(|table| &table.columns).filter(restricts);
-    let mut restrictions: Vec<_> = declared.map(|column| (column.name.clone(), column.privacy)).collect();
-    if tables.iter().all(|table| table.patient_column().is_none()) {
-        let keys: Vec<_> = tables.iter().filter_map(|it| Some(&it.columns[it.key_column?].name)).collect();
-        let commonest = keys.iter().rev().max_by_key(|&key| keys.iter().filter(|&it| it == key).count());
-        restrictions.extend(commonest.map(|&name| (name.clone(), Privacy::Patient)));
-    }
-    let sensitive = tables.iter().flat_map(|table| &table.columns).filter(|column| column.is_sensitive);
-    let sensitive = BTreeSet::from_iter(sensitive.map(|column| column.name.clone()));
-    for table in tables {
-        for column in table
-            .columns
-            .iter_mut()
-            .filter(|it| matches!(it.privacy, Privacy::Undeclared | Privacy::Identifier))
-        {
-            column.is_sensitive |= sensitive.contains(&column.name);
-            if column.privacy == Privacy::Undeclared
-                && let Some(&(_, privacy)) = restrictions.iter().find(|(name, _)| *name == column.name)
-            {
-                column.privacy = if column.is_sensitive { Privacy::Identifier } else { privacy };
+/// Settles the patient columns by each column's one comment. Then adds the further `words` of patterns and renamings, and
+/// extends each restriction to the columns of the same name.
+///
+/// The order matters: stored batches depend on the patient columns, so the second step never moves one.
+pub(crate) fn complete(tables: &mut [Table], words: &BTreeSet<Declared>) -> Result<(), String> {
+    let mut patients = names(tables, |it| it.privacy == Privacy::Patient);
+    let presumed = commonest_key(tables).filter(|_| patients.is_empty());
+    patients.extend(words.iter().filter(|it| it.word == Privacy::Patient.name()).map(|it| it.column.clone()));
+    patients.extend(presumed.clone().filter(|_| patients.is_empty()));
+    extend_patients(tables, presumed.clone())?;
+
+    for Declared { table, column, word } in words {
+        let columns = tables.iter_mut().filter(|it| it.name == *table).flat_map(|it| &mut it.columns);
+        for column in columns.filter(|it| it.name == *column) {
+            column.is_sensitive |= word == SENSITIVE;
+            if word == Privacy::Identifier.name() && column.privacy != Privacy::Patient {
+                column.privacy = Privacy::Identifier;
             }
         }
-        // No restriction takes a table's patient away.
-        let names_patients = |column: &&mut Column| {
-            column.privacy == Privacy::Identifier
-                && restrictions.contains(&(column.name.clone(), Privacy::Patient))
-        };
-        if table.patient_column().is_none()
-            && let Some(column) = table.columns.iter_mut().find(names_patients)
+    }
+    let mut sensitive = names(tables, |it| it.is_sensitive);
+    // A patient who is presumed although a pattern names another needs a study.
+    sensitive.extend(presumed.clone().filter(|it| !patients.contains(it)));
+    let mut identifiers = &names(tables, |it| it.privacy == Privacy::Identifier) | &patients;
+    identifiers.extend(presumed);
+    for table in tables {
+        let mut is_counted =
+            table.patient_column().is_some_and(|it| patients.contains(&table.columns[it].name));
+        for column in table.columns.iter_mut().filter(|it| it.privacy != Privacy::Ordinary) {
+            column.is_sensitive |= sensitive.contains(&column.name);
+            match (column.privacy, patients.contains(&column.name)) {
+                (Privacy::Patient, _) => {}
+                (_, true) if !is_counted => (column.privacy, is_counted) = (Privacy::Counted, true),
+                _ if identifiers.contains(&column.name) => column.privacy = Privacy::Identifier,
+                _ => {}
+            }
+        }
+    }
+    Ok(())
+}
+
+fn names(tables: &[Table], fits: impl Fn(&&Column) -> bool) -> BTreeSet<String> {
+    tables.iter().flat_map(|table| &table.columns).filter(fits).map(|it| it.name.clone()).collect()
+}
+
+/// The column that the most tables are indexed by.
+fn commonest_key(tables: &[Table]) -> Option<String> {
+    let keys: Vec<_> = tables.iter().filter_map(|it| Some(&it.columns[it.key_column?].name)).collect();
+    keys.iter().rev().max_by_key(|&key| keys.iter().filter(|&it| it == key).count()).map(|&it| it.clone())
+}
+
+/// An undeclared column is a patient column if the first restriction of its name says so, or if it has none and is `presumed`.
+fn extend_patients(tables: &mut [Table], presumed: Option<String>) -> Result<(), String> {
+    let restricts =
+        |it: &&Column| it.is_sensitive || matches!(it.privacy, Privacy::Patient | Privacy::Identifier);
+    let declared = tables.iter().flat_map(|table| &table.columns).filter(restricts);
+    let declared = declared.map(|it| (it.name.clone(), it.privacy == Privacy::Patient));
+    let restrictions = Vec::from_iter(declared.chain(presumed.map(|name| (name, true))));
+    for table in tables {
+        for column in
+            table.columns.iter_mut().filter(|it| it.privacy == Privacy::Undeclared && !it.is_sensitive)
         {
-            restrict_patient(column);
+            if let Some((_, true)) = restrictions.iter().find(|(name, _)| *name == column.name) {
+                column.privacy = Privacy::Patient;
+            }
         }
         if table.columns.iter().filter(|column| column.privacy == Privacy::Patient).count() > 1 {
             return Err(format!("table {} has two patient columns; declare one an identifier", table.name));

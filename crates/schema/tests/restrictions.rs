@@ -1,6 +1,6 @@
 //! A further `sensitive` or `identifier` takes no restriction away, whatever else the schema declares.
 
-use trefoil_schema::Schema;
+use trefoil_schema::{Schema, Table};
 
 const TABLES: &str = "CREATE TABLE a (who INT, code SMALLINT, note VARCHAR(40)); CREATE INDEX ON a (who);
     CREATE TABLE b (who INT, code SMALLINT, note VARCHAR(40)); CREATE INDEX ON b (who);
@@ -19,9 +19,14 @@ fn parse(comments: &str) -> Option<Schema> {
     Schema::parse(&format!("{TABLES} {comments}"), 1).ok()
 }
 
+fn needs_study(table: &Table) -> bool {
+    table.patient_column().is_none_or(|it| table.columns[it].is_sensitive)
+}
+
 fn is_as_strict(new: &Schema, old: &Schema) -> bool {
     new.tables.iter().zip(&old.tables).all(|(new, old)| {
-        old.patient_column().is_none_or(|it| new.patient_column() == Some(it))
+        old.counted_column().is_none_or(|it| new.counted_column() == Some(it))
+            && needs_study(new) >= needs_study(old)
             && new.columns.iter().zip(&old.columns).all(|(new, old)| {
                 new.is_sensitive >= old.is_sensitive
                     && new.may_identify() >= old.may_identify()
@@ -64,5 +69,24 @@ fn a_restriction_goes_with_a_renamed_column() {
                 && old("identifier").may_identify()
                 && old("patient").may_identify()
         );
+    }
+}
+
+/// Stored lists are laid out by the patient columns, and stored tokens were keyed in them.
+#[test]
+fn restrictions_do_not_move_the_patient_columns_of_stored_batches() {
+    for (declared, wanted) in [
+        (&[(r#"b."*""#, "sensitive")][..], [None, None, None]),
+        (&[("b.who", "identifier")], [None, None, None]),
+        (&[("a.who", "patient"), ("b.who", "sensitive")], [Some(0), None, Some(0)]),
+        (&[("a.who", "sensitive"), ("b.who", "patient")], [None, Some(0), None]),
+        (&[(r#""*".who"#, "patient"), (r#"b."*""#, "sensitive")], [Some(0), None, Some(0)]),
+        (&[(r#""*".code"#, "patient"), ("b.code", "identifier")], [Some(0); 3]),
+    ] {
+        let comments =
+            declared.iter().map(|(on, word)| format!("COMMENT ON COLUMN {on} IS 'trefoil: {word}';"));
+        let tables = parse(&String::from_iter(comments)).unwrap().tables;
+        assert_eq!(Vec::from_iter(tables.iter().map(Table::patient_column)), wanted, "{declared:?}");
+        assert!(tables.iter().all(|table| table.counted_column().is_some()), "{declared:?}");
     }
 }

@@ -131,3 +131,24 @@ fn no_cells_along_a_list_step_at_one_patients_value() {
         ]);
     }
 }
+
+#[test]
+fn others_who_come_and_go_along_a_list_do_not_cover_for_one_patient() {
+    let mut network = Network::new(Disclosure::self_service(11));
+    let count = |of: &str, condition: &str, key: &str| {
+        format!(
+            "SELECT COUNT({of}) FILTER (WHERE {condition}) FROM patients JOIN encounters USING (patient_id),
+             generate_series(228, 235) AS s (k) GROUP BY {key}"
+        )
+    };
+    let decoys = "sex = 'F' AND (birth_year = 1951 OR k IN (228, 229, 235))";
+    let steady = "sex = 'F' AND birth_year = 1951";
+    network.answers(&[&count("*", decoys, "k")]);
+    network.hides(&[
+        &count("*", &format!("{decoys} OR VICTIM AND k IN (228, zip3, 235)"), "k"),
+        &count("*", &format!("{steady} OR VICTIM AND (dx_group = 3 OR dx_group = 4 AND zip3 > k)"), "k"),
+        &count("DISTINCT patient_id", &format!("{steady} OR VICTIM AND zip3 > k"), "k + zip3 / 500"),
+        // Five patients lie between the two.
+        "SELECT COUNT(*) FILTER (WHERE charge > h) FROM encounters, (VALUES (25), (30)) AS v (h) GROUP BY h",
+    ]);
+}

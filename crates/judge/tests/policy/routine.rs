@@ -14,7 +14,9 @@ fn a_percentile_needs_enough_patients_on_each_side() {
     let [least, low, third, half, high, most] = ["0", "0.25", "0.3", "0.5", "0.75", "1"].map(of);
     network().answers(&["SELECT PERCENTILE_CONT(0.5) WITHIN GROUP (ORDER BY charge) FROM encounters"]);
     network().shows(&[
-        (&format!("SELECT {least}, {low}, {third}, {high}, {most} FROM encounters"), "? ? 14.50 ? ?"),
+        (&format!("SELECT {least}, {low}, {third}, {high}, {most} FROM encounters"), "? ? ? ? ?"),
+        // Ten patients have a charge of up to 19.50, and eleven one of up to 20.50.
+        (&format!("SELECT {}, {} FROM encounters", of("0.4"), of("0.41")), "? 20.50"),
         (
             &format!(
                 "SELECT sex, {half} FROM encounters JOIN patients USING (patient_id) GROUP BY 1 ORDER BY 1"
@@ -96,7 +98,7 @@ fn rows_may_be_joined_to_a_short_list() {
         "SELECT y, SUM(LEAST(last, MAKE_DATE(y, 12, 31)) - GREATEST(first, MAKE_DATE(y, 1, 1)) + 1)
          FROM (SELECT MIN(admit_date) AS first, MAX(admit_date) + 400 AS last FROM encounters GROUP BY patient_id) AS t
          JOIN generate_series(2018, 2024) AS s (y) ON y BETWEEN EXTRACT(YEAR FROM first) AND EXTRACT(YEAR FROM last) GROUP BY 1",
-        "SELECT h, COUNT(*) FILTER (WHERE charge > h) FROM encounters, (VALUES (25), (30)) AS v (h) GROUP BY 1",
+        "SELECT h, COUNT(*) FILTER (WHERE charge > h) FROM encounters, (VALUES (25), (36)) AS v (h) GROUP BY 1",
     ]);
     network().hides(&[
         "SELECT g, COUNT(*) FROM patients JOIN generate_series(1, 250) AS s (g) ON g <= zip3 WHERE VICTIM GROUP BY 1",

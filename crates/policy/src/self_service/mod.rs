@@ -22,7 +22,8 @@ pub(crate) use bounds::Bounds;
 use failures::Failures;
 pub(crate) use failures::check_faults;
 use identifiers::Identifiers;
-use repeats::{MAX_LIST_ROWS, Repeats};
+pub(crate) use repeats::MAX_LIST_ROWS;
+use repeats::Repeats;
 
 /// Refuses `rel` unless it is on the allow-list.
 pub(crate) fn check(rel: &Rel, schema: &Schema, places: &Places, suppresses: bool) -> crate::Result<()> {

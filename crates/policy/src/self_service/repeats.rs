@@ -9,7 +9,7 @@ use super::{Identifiers, Result, needs_steward};
 use crate::joins::can_repeat;
 
 /// The most rows in a list.
-pub(super) const MAX_LIST_ROWS: usize = 256;
+pub(crate) const MAX_LIST_ROWS: usize = 256;
 
 /// What can have repeated the rows of a relation.
 #[derive(Clone, Default)]

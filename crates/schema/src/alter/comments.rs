@@ -1,6 +1,6 @@
 //! Comments on a pattern of columns. Each becomes a plain comment on every column that it fits, and is checked as one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use sqlparser::ast::{CommentObject, Ident, ObjectName, Statement};
 
@@ -12,17 +12,20 @@ use crate::privacy::{PREFIX, Privacy, SENSITIVE, declared_word};
 /// The declarations that no statement spells out.
 #[derive(Default)]
 pub(super) struct Patterns {
+    /// For each table and column, the word of the last pattern that fits. That of a partition is kept apart.
+    last: BTreeMap<(String, String, bool), String>,
     /// Those of patterns, unless a later one has overridden them.
     fitted: BTreeSet<Declared>,
     /// The restrictions that renamed columns had under an earlier name.
     carried: BTreeSet<Declared>,
 }
 
+/// One word on one column.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-struct Declared {
-    table: String,
-    column: String,
-    word: String,
+pub(crate) struct Declared {
+    pub table: String,
+    pub column: String,
+    pub word: String,
 }
 
 impl Declared {
@@ -72,6 +75,8 @@ impl Patterns {
             for column in table.columns.iter().map(|it| name(&it.name)).filter(|it| matches(&columns, it)) {
                 let new = Declared { table: last_name(&table.name), column, word: word.clone() };
                 self.fitted.retain(|old| !(old.is_on(&new.table, &new.column) && new.overrides(old)));
+                self.last
+                    .insert((new.table.clone(), new.column.clone(), word == partition::WORD), word.clone());
                 self.fitted.insert(new);
                 fits = true;
             }
@@ -83,6 +88,7 @@ impl Patterns {
     pub fn forget(&mut self, table: &str, column: &str, statements: &mut Vec<Statement>) {
         self.fitted.retain(|it| !it.is_on(table, column));
         self.carried.retain(|it| !it.is_on(table, column));
+        self.last.retain(|it, _| (&*it.0, &*it.1) != (table, column));
         statements.retain(|statement| parts(statement).is_none_or(|it| (&*it.0, &*it.1) != (table, column)));
     }
 
@@ -101,7 +107,8 @@ impl Patterns {
     }
 
     /// A declaration without a pattern comes first, and so does its restriction of the same name in other tables.
-    pub fn spell_out(self, statements: &mut Vec<Statement>) {
+    /// A column gets one comment. Returns all the words that still hold, since restrictions add up.
+    pub fn spell_out(mut self, statements: &mut Vec<Statement>) -> BTreeSet<Declared> {
         let mut all = self.fitted;
         all.retain(|old| {
             !self.carried.iter().any(|new| old.is_on(&new.table, &new.column) && new.overrides(old))
@@ -109,15 +116,20 @@ impl Patterns {
         all.extend(self.carried);
         for plain in statements.iter().filter_map(Declared::by) {
             let restricts = ![partition::WORD, Privacy::Ordinary.name()].contains(&&*plain.word);
+            let is_partition = plain.word == partition::WORD;
+            self.last.retain(|it, _| {
+                it.1 != plain.column || it.2 != is_partition || it.0 != plain.table && !restricts
+            });
             all.retain(|it| {
                 !(it.column == plain.column && (restricts || it.table == plain.table) && plain.overrides(it))
             });
         }
-        statements.extend(all.into_iter().map(|Declared { table, column, word }| Statement::Comment {
+        statements.extend(self.last.into_iter().map(|((table, column, _), word)| Statement::Comment {
             object_type: CommentObject::Column,
             object_name: ObjectName::from([table, column].map(|it| Ident::with_quote('"', it)).to_vec()),
             comment: Some(format!("{PREFIX} {word}")),
             if_exists: false,
         }));
+        all
     }
 }

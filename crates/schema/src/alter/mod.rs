@@ -16,6 +16,7 @@ use sqlparser::ast::{
     CreateTable, Expr, Ident, Statement, TableConstraint, visit_expressions, visit_expressions_mut,
 };
 
+pub(crate) use self::comments::Declared;
 use crate::Table;
 use crate::ddl::{last_name, name};
 
@@ -65,11 +66,12 @@ impl Alterations {
     }
 }
 
-/// The statements as they would be had the tables been created as they end up. Those in `vocabulary` fit no pattern.
+/// The statements as they would be had the tables been created as they end up, and what patterns and renamings declare.
+/// The tables in `vocabulary` fit no pattern.
 pub(crate) fn apply(
     statements: Vec<Statement>,
     vocabulary: &BTreeSet<String>,
-) -> Result<(Vec<Statement>, Alterations), String> {
+) -> Result<(Vec<Statement>, Alterations, BTreeSet<Declared>), String> {
     let (mut kept, mut alterations) = (Vec::new(), Alterations::default());
     let mut comments = comments::Patterns::default();
     for statement in statements {
@@ -94,8 +96,8 @@ pub(crate) fn apply(
         };
         applied.map_err(|why| format!("`{statement}`: {why}"))?;
     }
-    comments.spell_out(&mut kept);
-    Ok((kept, alterations))
+    let words = comments.spell_out(&mut kept);
+    Ok((kept, alterations, words))
 }
 
 fn columns_in(constraint: &TableConstraint) -> Vec<Ident> {
