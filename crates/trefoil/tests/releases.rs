@@ -5,7 +5,7 @@ use std::fs::File;
 use std::time::UNIX_EPOCH;
 
 use crate::support::aged::{await_status, shell, start_all};
-use crate::support::site::Site;
+use crate::support::site::{Site, stop};
 use crate::support::{Ended, eventually};
 use serde_json::Value;
 use trefoil_schema::SchemaRecord;
@@ -27,6 +27,30 @@ fn a_network_of_8b0ad91_opens_whole() {
 #[test]
 fn a_network_of_e31de846_opens_whole() {
     opens_whole("e31de846");
+}
+
+#[test]
+fn a_network_of_6f922d06_opens_whole() {
+    opens_whole("6f922d06");
+}
+
+#[test]
+fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
+    let mut site = unpack("6f922d06");
+    start_all(&mut site);
+    site.nodes.values_mut().for_each(stop);
+    shell(&site, "rm -r store-? catalog-?");
+    (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
+    start_all(&mut site);
+    (0..3).for_each(|p| drop(site.ok(&format!("reopen --config coordinator-{p} --accept-loss"))));
+    await_status(&site, Some(0), "");
+    has_its_audit_log(&site);
+    has_its_batches(&site);
+    has_its_kept_snapshot(&site);
+    site.ok("upload --profile 2 --work-dir work-2 --batch third visits=mistaken.csv");
+    site.certify("cy", [9; 3]);
+    site.write("cohort.sql", "SELECT SUM(cost) FROM cohort");
+    site.expect("query --profile cy --file cohort.sql", 0, "1640.00");
 }
 
 /// Its schema has a code, by which format 2 has a clustered index. Each layout has a record of its own.
