@@ -53,7 +53,7 @@ pub struct Batch {
     pub nonce: Digest,
     /// Its raw shares, and how they are encoded.
     pub manifest: Manifest,
-    /// A MAC of each table's rows and the nonce, by which the hospital knows a stale export. There may be none.
+    /// MACs of its rows and the nonce, by which the hospital knows a stale export. There may be none.
     pub table_macs: Vec<Digest>,
     /// The name of its hospital's batch whose place it takes. The entry that adds this one withdraws that one.
     pub replaces: Option<String>,

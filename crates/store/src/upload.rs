@@ -120,6 +120,9 @@ pub struct Effect {
     pub replaced: Option<String>,
 }
 
+/// [`Batch::table_macs`] has two digests of rows for each table, and this many more.
+pub const SPARE_MACS: usize = 16;
+
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
 pub type TableMacs = BTreeMap<String, (Digest, Vec<Digest>)>;
 
@@ -139,6 +142,15 @@ pub struct AtStake {
     /// How many lists of patients apply to a new batch. `None` until the stored format has such lists.
     #[n(9)]
     pub standing_lists: Option<usize>,
+    /// The replaced batch, and all others that have had its place or wait for it.
+    #[n(10)]
+    pub forerunners: Option<Vec<String>>,
+    /// The batches that are not in yet, and may go in.
+    #[n(11)]
+    pub waiting: Option<Vec<String>>,
+    /// For each table, the batch that changes it last, counting those that wait.
+    #[n(12)]
+    pub last_changes: Option<BTreeMap<String, String>>,
 }
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.

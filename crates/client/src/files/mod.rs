@@ -14,6 +14,7 @@ mod keys;
 mod numbers;
 mod padding;
 mod parquet;
+mod portion;
 mod postgresql;
 mod problem;
 mod sink;
@@ -31,6 +32,7 @@ pub(crate) use dialect::may_mark_null;
 pub use dialect::{Dialect, Encoding, TimeZone};
 use flate2::read::MultiGzDecoder;
 pub(crate) use keys::Keys;
+pub(crate) use portion::Portion;
 pub use postgresql::Database;
 pub use problem::{Problem, RowPlace};
 use sink::{Reading, Sink};
@@ -69,7 +71,7 @@ pub enum Action {
 
 impl Action {
     /// The name of the table, as it was given.
-    fn table(&self) -> &str {
+    pub(crate) fn table(&self) -> &str {
         match self {
             Self::Insert(table) | Self::Update(table) | Self::Delete(table) => table,
             Self::Withdraw => WITHDRAWN_PATIENTS,
@@ -100,19 +102,9 @@ impl Export {
         if self.actions().contains(&&Action::Withdraw) { BatchKind::Patients } else { BatchKind::Rows }
     }
 
-    /// Whether any of its sources is for this table.
-    pub(crate) fn names(&self, table: &Table) -> bool {
-        self.actions_on(table).next().is_some()
-    }
-
     /// What its sources do to this table.
     pub(crate) fn actions_on(&self, table: &Table) -> impl Iterator<Item = &Action> {
         self.actions().into_iter().filter(|action| action.table().eq_ignore_ascii_case(&table.name))
-    }
-
-    /// Whether it adds rows to this table that replace no others.
-    pub(crate) fn inserts_into(&self, table: &Table) -> bool {
-        self.actions_on(table).any(|action| matches!(action, Action::Insert(_)))
     }
 }
 
@@ -148,8 +140,10 @@ pub(crate) fn read_export<'schema>(
     builder: &mut BatchBuilder<'schema>,
     keys: &mut Keys,
     relief: Relief<'_, 'schema>,
-) -> Result<(), Problem> {
-    read_sources(&export.sources, &mut Reading::new(schema, &export.dialect, builder, keys, relief, &mut Err))
+) -> Result<Vec<Portion>, Problem> {
+    let stop = &mut Err;
+    let mut reading = Reading::new(schema, &export.dialect, builder, keys, relief, stop);
+    read_sources(&export.sources, &mut reading).map(|()| Portion::all(reading.portions))
 }
 
 /// Reports every problem that would make an upload refuse, and returns the number of rows that are good by themselves.

@@ -7,7 +7,7 @@ use trefoil_schema::{Column, Datum, HOSPITAL_COLUMN, Privacy, Schema, Table};
 
 use super::column::ColumnReader;
 use super::problem::quoted;
-use super::{Action, Dialect, Keys, OnProblem, Problem, Relief, RowPlace, STRIDE_ROWS};
+use super::{Action, Dialect, Keys, OnProblem, Portion, Problem, Relief, RowPlace, STRIDE_ROWS};
 
 /// One pass over all the sources of an export.
 pub(super) struct Reading<'a, 'schema> {
@@ -19,6 +19,8 @@ pub(super) struct Reading<'a, 'schema> {
     on_problem: OnProblem<'a>,
     pushed_rows: u64,
     pub(super) good_rows: u64,
+    /// One for each source so far.
+    pub(super) portions: Vec<Portion>,
 }
 
 impl<'a, 'schema> Reading<'a, 'schema> {
@@ -30,7 +32,7 @@ impl<'a, 'schema> Reading<'a, 'schema> {
         relief: Relief<'a, 'schema>,
         on_problem: OnProblem<'a>,
     ) -> Self {
-        Reading { schema, dialect, builder, keys, relief, on_problem, pushed_rows: 0, good_rows: 0 }
+        Reading { schema, dialect, builder, keys, relief, on_problem, pushed_rows: 0, good_rows: 0, portions: Vec::new() }
     }
 
     /// Takes the rows that `read` finds in one `source`.
@@ -82,6 +84,7 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
         }
         let table = &schema.tables[table_number];
         reading.keys.begin(&source, table);
+        reading.portions.push(Portion::empty(schema, action, table));
         let columns = table.columns.iter().map(|column| ColumnReader::new(column, dialect)).collect();
         let (row, values) = (RowPlace::default(), vec![Datum::Null; table.columns.len()]);
         Ok(Sink { reading, source, table, table_number, list, columns, row, values, faulty: Vec::new() })
@@ -178,6 +181,8 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
         let reading = &mut *self.reading;
         if self.faulty.is_empty() {
             reading.good_rows += 1;
+            let portion = reading.portions.last_mut().expect("the source has one");
+            portion.tally.add(&self.table.columns, &self.values);
             reading.keys.add(self.table, self.row, &self.values)?;
         }
         if let Some(list) = self.list {

@@ -1,5 +1,6 @@
 //! What a hospital does: upload a batch, list its batches, withdraw one.
 
+mod macs;
 mod party;
 mod receipts;
 mod recovery;
@@ -10,9 +11,10 @@ pub(crate) mod spool;
 mod stale;
 #[cfg(test)]
 mod tests;
+mod turn;
 mod verdict;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,10 +23,12 @@ use futures::future::{try_join, try_join_all};
 use party::{Conversation, Offer, Outcome};
 use receipts::{Options, Saved};
 pub use recovery::give_up;
+use resume_token::ResumeToken;
 use serde::{Deserialize, Serialize};
 use sharing::{Input, SharedBatch};
+use turn::Turn;
 
-use crate::files::Export;
+use crate::files::{Action, Export};
 use crate::notes::Notes;
 use crate::schema::SchemaClient;
 use tokio::sync::watch;
@@ -201,6 +205,7 @@ async fn try_upload(
         schema: export.batch_schema(&schema.version.schema),
         export,
     };
+    let input = hospital.as_first_read(input).await?;
     let (report, mut reported) = watch::channel(Progress::Reading { rows: 0 });
     let preparing = tokio::task::spawn_blocking({
         let input = input.clone();
@@ -224,23 +229,22 @@ async fn try_upload(
     let admitted = async {
         let admitted = losses.admit_batch(&name.name, &options);
         let again = hospital.unless_in_the_way(admitted, options.replaces.as_deref()).await?;
-        match again.and_then(|lost| lost.awaited_rows()) {
-            Some(receipt) => hospital.check_same_rows(receipt, &shared, &input).await?,
-            None => {
-                check_new(&input, &shared, duplicates, &earlier)?;
-                // Another batch may have come in meanwhile.
-                check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
-            }
+        if let Some(receipt) = again.and_then(|lost| lost.awaited_rows()) {
+            return hospital.check_same_rows(receipt, &shared, &input).await.map(|()| (again, None));
         }
-        Ok(again)
+        check_new(&input, &shared, duplicates, &earlier)?;
+        // Another batch may have come meanwhile.
+        let turn = Turn::take(&workspace.folder).await?;
+        check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
+        Ok((again, turn))
     };
     let admitted = admitted.await;
     if matches!(admitted, Err(Failure::Refused(_))) {
         shared.resume_token.spend();
     }
-    let (again, stamp) = (admitted?, hospital.stamp(shared.batch.intent()).await?);
+    let ((again, turn), stamp) = (admitted?, hospital.stamp(shared.batch.intent()).await?);
 
-    let outcomes = hospital.submit(&shared, Offer::At(stamp), &progress).await;
+    let outcomes = hospital.submit(&shared, Offer::At(stamp), turn, &progress).await;
     let effect = outcomes.as_deref().ok().and_then(verdict::effect);
     let receipts = match outcomes {
         Ok(outcomes) => match verdict::lost_sharing(&outcomes) {
@@ -253,6 +257,7 @@ async fn try_upload(
         shared.resume_token.spend();
     }
     let acknowledgment = agree_on(&name, receipts?)?;
+    ResumeToken::spend_for(&workspace.folder, acknowledgment.receipt.content);
     if acknowledgment.receipt.fate.withdrawn.is_some() {
         return Err(Failure::Refused(format!(
             "{name} was withdrawn, and a name is used once; choose another"
@@ -278,7 +283,7 @@ fn check_new(
     }
     let verdict = match (&shared.bad_keys, duplicates) {
         (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
-        (None, Duplicates::Refuse) => stale::check_fresh(input, &shared.tallies, earlier),
+        (None, Duplicates::Refuse) => stale::check_fresh(input, shared, earlier),
         (None, Duplicates::Allow) => Ok(()),
     };
     verdict.and(stale::check_replacement(input, earlier)).inspect_err(|_| shared.resume_token.spend())
@@ -499,6 +504,22 @@ impl Hospital {
         })
     }
 
+    /// An update's list is made by the table's key, and a list's file has the key's columns. So if the batch is in the log,
+    /// and its lists had other columns than they would have now, its files are read under its own schema.
+    async fn as_first_read(&self, input: Input) -> Result<Input, Failure> {
+        if input.schema_id.version <= 1 || input.export.actions().iter().all(|it| matches!(it, Action::Insert(_))) {
+            return Ok(input);
+        }
+        if !self.earlier(&input).await?.has(&input.name.name) {
+            return Ok(input);
+        }
+        let logs = try_join_all(self.parties.iter().map(Conversation::logged)).await.map_err(verdict::turned_away)?;
+        let ids = Vec::from_iter(logs.iter().filter_map(|log| Some(log.iter().find(|it| it.name == input.name)?.schema)));
+        let Some(&id) = ids.iter().find(|&id| ids.iter().filter(|&it| it == id).count() >= 2) else { return Ok(input) };
+        let first = self.under_schema(id, &input).await?;
+        Ok(if first.listed_columns() == input.listed_columns() { input } else { first })
+    }
+
     async fn under_schema(&self, id: SchemaId, input: &Input) -> Result<Input, Failure> {
         let mut input = input.clone();
         if id != input.schema_id {
@@ -524,7 +545,7 @@ impl Hospital {
             shared.map_err(|error| Failure::Unavailable(format!("cannot share the rows again: {error}")))?;
         let shared = Arc::new(shared.ok_or_else(|| other_rows(&name))?);
         let receipts =
-            self.submit(&shared, Offer::Instead(lost.folder), progress).await.and_then(verdict::receipts);
+            self.submit(&shared, Offer::Instead(lost.folder), None, progress).await.and_then(verdict::receipts);
         if !matches!(receipts, Err(Failure::Unavailable(_))) {
             shared.resume_token.spend();
         }
@@ -535,13 +556,19 @@ impl Hospital {
         &self,
         shared: &Arc<SharedBatch>,
         offer: Offer,
+        turn: Option<Turn>,
         progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Vec<Outcome>, Failure> {
         let needed: [u64; PARTIES] = std::array::from_fn(|party| shared.bytes_for(party));
         let (total_bytes, left) = (needed.iter().sum(), &std::sync::Mutex::new(needed));
         let wait = &watch::Sender::new(Wait::Check);
+        let offered = &std::sync::Mutex::new((BTreeSet::new(), turn));
         let submit = async |conversation: &Conversation| {
             let on_left = |bytes| {
+                let (parties, turn) = &mut *offered.lock().expect("showing progress does not panic");
+                parties.insert(conversation.party);
+                // What two parties say counts.
+                turn.take_if(|_| parties.len() >= 2);
                 let mut left = left.lock().expect("showing progress does not panic");
                 left[conversation.party] = bytes;
                 progress(match left.iter().sum::<u64>() {

@@ -29,7 +29,7 @@ impl ResumeToken {
     /// used, all that is lost is resuming.
     pub(super) fn claim(folder: &Path, profile: &Profile, content: Digest) -> Self {
         _ = remove_stale(folder);
-        let path = folder.join(format!("{content}.{EXTENSION}"));
+        let path = path_of(folder, content);
         let kept = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok());
         let random: [u8; 32] = kept.unwrap_or_else(|| {
             let fresh = random_bytes();
@@ -51,6 +51,15 @@ impl ResumeToken {
         // Another upload of the same rows may have got there first.
         _ = fs::remove_file(&self.path);
     }
+
+    /// Spends the ticket of the try that has gone in. It may have been under another schema or key than this one.
+    pub(super) fn spend_for(folder: &Path, content: Digest) {
+        _ = fs::remove_file(path_of(folder, content));
+    }
+}
+
+fn path_of(folder: &Path, content: Digest) -> PathBuf {
+    folder.join(format!("{content}.{EXTENSION}"))
 }
 
 pub(super) fn make_private_folder(folder: &Path) -> io::Result<()> {

@@ -3,7 +3,7 @@
 //! There are three passes, each from one spool to the next: files to sorted runs, runs to chunks of planes, and
 //! chunks to shares. The third waits for the second to end, because the masks depend on all of the rows.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 
@@ -18,18 +18,19 @@ use trefoil_store::{
 };
 use trefoil_wire::{PrivateKey, Profile};
 
+use super::macs::Macs;
 use super::resume_token::ResumeToken;
 use super::sorting::Runs;
 use super::spool::{Slot, Spool};
-use super::stale::table_macs;
 use super::{Failure, Progress, Workspace};
-use crate::files::{Export, Keys, Problem, STRIDE_ROWS, read_export};
+use crate::files::{Action, Export, Keys, Portion, Problem, STRIDE_ROWS, read_export};
 
 /// One try at an upload: its public description, and all three shares.
 pub(super) struct SharedBatch {
     pub(super) batch: Batch,
     pub(super) resume_token: ResumeToken,
     pub(super) tallies: Vec<TableTally>,
+    pub(super) portions: Vec<Portion>,
     /// Why the rows' keys are not known to be unique. A new batch is refused for that.
     pub(super) bad_keys: Option<Problem>,
     spool: Spool,
@@ -62,10 +63,20 @@ pub(super) struct Input {
     pub(super) schema: Arc<Schema>,
 }
 
+impl Input {
+    /// The names of the lists that the export has entries for, each with those of its columns.
+    pub(super) fn listed_columns(&self) -> BTreeSet<(&String, &String)> {
+        let corrects = |table: &&Table| self.export.actions_on(table).any(|it| !matches!(it, Action::Insert(_)));
+        let list_of = |table| self.schema.table(&Table::deletions_name(table)).unwrap_or(table);
+        let lists = self.schema.tables.iter().filter(corrects).map(list_of);
+        lists.flat_map(|list| list.columns.iter().map(|column| (&list.name, &column.name))).collect()
+    }
+}
+
 impl SharedBatch {
     pub(super) fn prepare(input: &Input, progress: &dyn Fn(Progress)) -> Result<Self, Failure> {
         let mut keys = Keys::new(input.workspace.spool());
-        let (runs, sizes, tallies) = read_runs(input, &mut keys, progress)?;
+        let ((runs, sizes, tallies), portions) = read_runs(input, &mut keys, progress)?;
         let bad_keys = keys.check(&mut Err).err();
         let (mut done, total) = (0, sizes.table_groups.iter().map(|extent| 2 * extent.chunks as u64).sum());
         let mut step = || {
@@ -76,7 +87,7 @@ impl SharedBatch {
         let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, chunks.contents[0]);
         Ok(Self {
             bad_keys,
-            ..Self::share(input, chunks, tallies, resume_token, &mut step).map_err(refused)?
+            ..Self::share(input, chunks, tallies, portions, resume_token, &mut step).map_err(refused)?
         })
     }
 
@@ -84,6 +95,7 @@ impl SharedBatch {
         input: &Input,
         plain: Chunks,
         tallies: Vec<TableTally>,
+        portions: Vec<Portion>,
         resume_token: ResumeToken,
         step: &mut dyn FnMut(),
     ) -> io::Result<Self> {
@@ -107,10 +119,10 @@ impl SharedBatch {
             datasets.push(Dataset { folder: name.folder(&nonce), size, chunks });
         }
         let manifest = Manifest::new(input.schema_id, plain.sizes.clone(), datasets);
-        let table_macs = table_macs(input, &nonce, &tallies);
+        let table_macs = Macs::new(&input.profile.key, nonce).of_batch(input, &tallies, &portions);
         let (replaces, kind) = (input.export.replaces.clone(), input.export.kind());
         let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs, replaces, kind };
-        Ok(Self { batch, resume_token, tallies, bad_keys: None, spool, plain, objects })
+        Ok(Self { batch, resume_token, tallies, portions, bad_keys: None, spool, plain, objects })
     }
 
     /// Whether `content` is the MAC of these rows, which were read as `input`, under the schema of `earlier`.
@@ -141,7 +153,7 @@ impl SharedBatch {
         // Not the ticket of the first try, which may still be there, and would give the same shares.
         let purpose = Digest::of("trefoil new sharing", &(lost.content, lost.folder));
         let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, purpose);
-        let mut shared = Self::share(earlier, chunks, tallies, resume_token, &mut || ())?;
+        let mut shared = Self::share(earlier, chunks, tallies, self.portions.clone(), resume_token, &mut || ())?;
         shared.batch.content = lost.content;
         Ok(Some(shared))
     }
@@ -177,7 +189,7 @@ impl Workspace {
     }
 }
 
-fn read_runs(input: &Input, keys: &mut Keys, progress: &dyn Fn(Progress)) -> Result<Rows, Failure> {
+fn read_runs(input: &Input, keys: &mut Keys, progress: &dyn Fn(Progress)) -> Result<(Rows, Vec<Portion>), Failure> {
     let Input { schema, name, export, workspace, .. } = input;
     let mut runs = Runs::new(workspace.spool(), schema.table_groups.len());
     let (mut builder, mut rows) = (BatchBuilder::new(schema, name.hospital), 0);
@@ -186,13 +198,13 @@ fn read_runs(input: &Input, keys: &mut Keys, progress: &dyn Fn(Progress)) -> Res
         progress(Progress::Reading { rows });
         workspace.relieve(builder, &mut runs)
     };
-    read_export(schema, export, &mut builder, keys, &mut relief).map_err(refused)?;
+    let portions = read_export(schema, export, &mut builder, keys, &mut relief).map_err(refused)?;
     let sizes = builder.sizes_in(this_year()).map_err(refused)?;
     if export.kind() == BatchKind::Patients && builder.tallies().iter().all(|tally| tally.rows == 0) {
         return Err(refused("the list names no patient"));
     }
     runs.take(builder.held()).map_err(refused)?;
-    Ok((runs, sizes, builder.tallies().to_vec()))
+    Ok(((runs, sizes, builder.tallies().to_vec()), portions))
 }
 
 impl Chunks {

@@ -1,38 +1,14 @@
 //! Refuses an export that was sent before under another name, as when a nightly job fails to renew it.
 //!
-//! The hospital keeps no state for this. Each batch has a MAC of each table's rows, and the parties give those back.
-//! A MAC also covers the batch's nonce, so the parties cannot tell that two batches, or two tries under one name, have a
-//! table in common. An empty table has a MAC too, so their number follows from the schema alone.
+//! The hospital keeps no state for this: each batch has [MACs](super::macs) of its rows, and the parties give those back.
+//! No [portion](Portion) of an export may repeat one of an earlier batch, unless that can change no row.
 
-use trefoil_ingest::TableTally;
+use trefoil_store::Digest;
 use trefoil_store::upload::{AtStake, Failure, TableMacs};
-use trefoil_store::{Digest, encode};
 
-use super::sharing::Input;
-use crate::files::Action;
-
-/// Fewer rows than this may well be the same on two nights, unless they have a key. They count only if the other
-/// tables' rows are the same too.
-const TELLING_ROWS: usize = 16;
-
-/// The MAC that each table would have in a batch with this nonce.
-pub(super) fn table_macs(input: &Input, nonce: &Digest, tallies: &[TableTally]) -> Vec<Digest> {
-    macs_under(&input.profile.key.secret(KEY_PURPOSE), input, nonce, tallies).collect()
-}
-
-const KEY_PURPOSE: &str = "trefoil table content";
-
-fn macs_under(
-    key: &[u8; 32],
-    input: &Input,
-    nonce: &Digest,
-    tallies: &[TableTally],
-) -> impl Iterator<Item = Digest> {
-    input.schema.tables.iter().zip(tallies).map(move |(table, tally)| {
-        let mac = blake3::keyed_hash(key, &encode(&(nonce, &table.name, tally.rows, tally.checksum)));
-        Digest(mac.into())
-    })
-}
+use super::macs::Macs;
+use super::sharing::{Input, SharedBatch};
+use crate::files::{Action, Portion};
 
 /// What each party says of the hospital's latest batches. Only what two say counts, so one alone can neither hide a
 /// batch nor bring back one that was withdrawn.
@@ -53,39 +29,40 @@ impl Earlier {
         *counts.get(counts.len() / 2)?
     }
 
-    fn is_before_a_list(&self, name: &String) -> bool {
-        self.at_stake.iter().filter(|it| it.batches_before_lists.contains(name)).count() >= 2
+    fn two_say(&self, it: impl Fn(&AtStake) -> bool) -> bool {
+        self.at_stake.iter().filter(|word| it(word)).count() >= 2
     }
 
-    /// For each batch that stays, under each of the hospital's keys: whether each table has just that batch's rows.
-    fn repeats(&self, input: &Input, tallies: &[TableTally]) -> Vec<(&String, Vec<bool>)> {
-        let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
-        let (keys, mut repeats) = (Vec::from_iter(keys.map(|key| key.secret(KEY_PURPOSE))), Vec::new());
+    /// Each batch, under each of the hospital's keys.
+    fn batches(&self, input: &Input) -> Vec<Known<'_>> {
+        let mut seconded = std::collections::BTreeMap::new();
         for (party, list) in self.macs.iter().enumerate() {
-            let is_seconded =
-                |name, macs| self.macs[party + 1..].iter().any(|other| other.get(name) == Some(macs));
-            let stays = |name: &String| Some(name) != input.export.replaces.as_ref();
-            for (name, (nonce, macs)) in
-                list.iter().filter(|&(name, macs)| stays(name) && is_seconded(name, macs))
-            {
-                let under =
-                    |key| macs_under(key, input, nonce, tallies).map(|mac| macs.contains(&mac)).collect();
-                repeats.extend(keys.iter().map(|key| (name, under(key))));
-            }
+            let others = &self.macs[party + 1..];
+            seconded.extend(list.iter().filter(|&(name, macs)| others.iter().any(|it| it.get(name) == Some(macs))));
         }
-        repeats
+        let mut batches = Vec::new();
+        for (name, (nonce, stored)) in seconded {
+            let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
+            batches.extend(keys.map(|key| Known { name, macs: Macs::new(key, *nonce), stored }));
+        }
+        batches
     }
+}
+
+/// An earlier batch.
+struct Known<'a> {
+    name: &'a String,
+    macs: Macs,
+    stored: &'a [Digest],
 }
 
 /// Fails unless the batch has rows for each table to which the one that it replaces added some, and keys for each from
 /// which that one took some.
 pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), Failure> {
     let Some(old) = &input.export.replaces else { return Ok(()) };
-    let two_say =
-        |it: &dyn Fn(&AtStake) -> bool| earlier.at_stake.iter().filter(|word| it(word)).count() >= 2;
     for table in &input.schema.tables {
         let (name, actions) = (&table.name, || input.export.actions_on(table));
-        if two_say(&|it| it.replaced_tables.contains(name))
+        if earlier.two_say(|it| it.replaced_tables.contains(name))
             && actions().all(|it| matches!(it, Action::Delete(_)))
         {
             return Err(Failure::Refused(format!(
@@ -93,7 +70,7 @@ pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), 
                  again, or a file with only its header to remove them"
             )));
         }
-        if two_say(&|it| it.replaced_lists.iter().flatten().any(|list| *list == table.deletions_name()))
+        if earlier.two_say(|it| it.replaced_lists.iter().flatten().any(|list| *list == table.deletions_name()))
             && actions().all(|it| matches!(it, Action::Insert(_)))
         {
             let remedy = match table.row_key.is_empty() {
@@ -110,53 +87,64 @@ pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), 
     Ok(())
 }
 
-/// Fails if an earlier batch brought just these rows, and they would count twice or bring withdrawn patients back.
-pub(super) fn check_fresh(input: &Input, tallies: &[TableTally], earlier: &Earlier) -> Result<(), Failure> {
-    let refuse = |tables: &str, name, effect| {
-        Err(Failure::Refused(format!(
-            "the rows for {tables} are just those of batch {name:?}, so the export looks stale and nothing was sent; \
-             renew it, or give --allow-duplicates {effect}"
-        )))
+/// Fails if an earlier batch had some portion of this one, which would count twice or undo a later change.
+pub(super) fn check_fresh(input: &Input, shared: &SharedBatch, earlier: &Earlier) -> Result<(), Failure> {
+    let batches = earlier.batches(input);
+    let repeats = shared.portions.iter().filter_map(|it| Some((it, repeated(input, shared, earlier, &batches, it)?)));
+    let mut repeats = Vec::from_iter(repeats);
+    repeats.sort_by_key(|(it, _)| input.schema.table_number(it.action.table()));
+    let Some(&(first, name)) = repeats.first() else { return Ok(()) };
+    let mut tables = Vec::from_iter(repeats.iter().filter(|it| it.1 == name).map(|it| it.0.action.table()));
+    tables.dedup();
+    let effect = match first.action {
+        Action::Insert(_) => "to count those rows twice",
+        Action::Update(_) if earlier.two_say(|it| it.batches_before_lists.contains(name)) => {
+            "if it has none of the patients who have withdrawn since, and is to undo any later changes to those rows"
+        }
+        _ => "to undo any later changes to those rows",
     };
-    let repeats = earlier.repeats(input, tallies);
-    for (name, is_repeated) in &repeats {
-        let tables = telling_repeats(input, tallies, is_repeated.iter().copied());
-        if !tables.is_empty() {
-            return refuse(&tables.join(" and "), *name, "to count those rows twice");
-        }
-    }
-    // The lists apply to it as they do to the batch that it replaces.
-    if input.export.replaces.as_ref().is_some_and(|name| earlier.is_before_a_list(name)) {
-        return Ok(());
-    }
-    for (number, table) in input.schema.tables.iter().enumerate() {
-        let alike =
-            Vec::from_iter(repeats.iter().filter(|(_, is_repeated)| is_repeated[number]).map(|it| it.0));
-        // Rows that were taken after the last list are known to be meant.
-        if let Some(name) = alike.last()
-            && alike.iter().all(|name| earlier.is_before_a_list(name))
-            && tallies[number].rows > 0
-            && table.patient_column().is_some()
-            && input.export.names(table)
-        {
-            return refuse(&table.name, name, "if it has none of the patients who have withdrawn since");
-        }
-    }
-    Ok(())
+    let waits = match earlier.two_say(|it| it.waiting.iter().flatten().any(|it| it == name)) {
+        true => ". That batch still waits, and may go in: its own command gets its receipt",
+        false => "",
+    };
+    Err(Failure::Refused(format!(
+        "the rows for {} are just those of batch {name:?}, so the export looks stale and nothing was sent; \
+         renew it, or give --allow-duplicates {effect}{waits}",
+        tables.join(" and ")
+    )))
 }
 
-/// The names of the tables whose repeated rows show a stale export. Updates and lists can come again, and count no row twice.
-fn telling_repeats<'a>(
-    input: &'a Input,
-    tallies: &[TableTally],
-    is_repeated: impl Iterator<Item = bool>,
-) -> Vec<&'a str> {
-    let tables = input.schema.tables.iter().zip(tallies).zip(is_repeated);
-    let (repeated, fresh): (Vec<_>, Vec<_>) =
-        tables.filter(|((_, tally), _)| tally.rows > 0).partition(|&(_, is_repeated)| is_repeated);
-    let telling = repeated.into_iter().filter(|((table, tally), _)| {
-        input.export.inserts_into(table)
-            && (fresh.is_empty() || !table.unique_keys.is_empty() || tally.rows >= TELLING_ROWS)
-    });
-    telling.map(|((table, _), _)| table.name.as_str()).collect()
+/// The name of the batch that makes this `portion` stale, if any does.
+fn repeated<'a>(
+    input: &Input,
+    shared: &SharedBatch,
+    earlier: &Earlier,
+    batches: &[Known<'a>],
+    portion: &Portion,
+) -> Option<&'a String> {
+    let table = input.schema.table(portion.action.table())?;
+    let gives_way = |it: &&Known| {
+        Some(it.name) == input.export.replaces.as_ref()
+            || earlier.two_say(|word| word.forerunners.iter().flatten().any(|name| name == it.name))
+    };
+    let alike = batches.iter().filter(|it| it.macs.have_portion(it.stored, portion));
+    let (forerunners, others): (Vec<_>, Vec<_>) = alike.partition(gives_way);
+    // The last batch to change the table did just the same to it, and no list has come since.
+    let is_in_effect = |it: &&Known| {
+        let tallies = input.schema.tables.iter().map(|it| &it.name).zip(&shared.tallies);
+        let mut own = tallies.filter(|(name, _)| **name == table.name || **name == table.deletions_name());
+        let passes_list = matches!(portion.action, Action::Update(_))
+            && table.patient_column().is_some()
+            && earlier.two_say(|word| word.batches_before_lists.contains(it.name));
+        earlier.two_say(|word| word.last_changes.iter().any(|last| last.get(&table.name) == Some(it.name)))
+            && own.all(|(name, tally)| it.macs.have_table(it.stored, name, tally))
+            && !passes_list
+    };
+    let is_harmless = match portion.action {
+        Action::Insert(_) => false,
+        // A replacement takes the place of the old batch, so later changes apply to it as well.
+        Action::Update(_) | Action::Delete(_) => !forerunners.is_empty() || others.iter().any(is_in_effect),
+        Action::Withdraw => true,
+    };
+    others.last().filter(|_| !is_harmless).map(|it| it.name)
 }

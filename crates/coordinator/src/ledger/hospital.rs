@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
-use trefoil_store::upload::{
+use trefoil_store::upload::{SPARE_MACS, 
     AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request,
     SignedReceipt, Stamp, Statement, TableMacs, check_name,
 };
@@ -32,8 +32,6 @@ use super::{Ledger, POLL, blocking};
 /// A batch's sizes take a few bytes for each table, and up to 1 KB for each that has partitions.
 pub(super) const MAX_SIZES_BYTES: usize = 64 << 10;
 const RECEIPTS_PER_PAGE: usize = 1000;
-/// An export is compared with this many of its hospital's latest batches.
-const COMPARED_BATCHES: usize = 400;
 /// An uploader that has begun an object, and has sent no byte for this long, is paused or cut off.
 const MAX_SILENCE: Duration = Duration::from_secs(10);
 
@@ -410,46 +408,12 @@ impl UploadSession {
 
     async fn table_macs(&self, name: String) -> Result<TableMacs, Failure> {
         self.uploads.repair.await_restored().await?;
-        let history = self.ledger.log.history();
-        let macs = |batch: &Batch| (batch.name.name.clone(), (batch.nonce, batch.table_macs.clone()));
-        if let Some((batch, _)) = history.batch(&BatchName { hospital: self.hospital, name }) {
-            return Ok([macs(batch)].into());
-        }
-        Ok(self.live_batches(&history).into_iter().take(COMPARED_BATCHES).map(macs).collect())
+        Ok(self.ledger.table_macs(&BatchName { hospital: self.hospital, name }))
     }
 
     async fn at_stake(&self, replaced: Option<String>) -> Result<AtStake, Failure> {
         self.uploads.repair.await_restored().await?;
-        let (mut at_stake, replaced) = {
-            let history = self.ledger.log.history();
-            let (live, turn) = (self.live_batches(&history), |batch: &&Batch| history.turn_of(batch, 0));
-            let last_list = live.iter().filter(|batch| batch.kind == BatchKind::Patients).map(turn).max();
-            let earlier = live.iter().take(COMPARED_BATCHES).filter(|batch| Some(turn(batch)) < last_list);
-            let batches_before_lists = earlier.map(|batch| batch.name.name.clone()).collect();
-            let replaced = live.iter().find(|batch| Some(&batch.name.name) == replaced.as_ref());
-            (AtStake { batches_before_lists, ..AtStake::default() }, replaced.map(|it| it.manifest.clone()))
-        };
-        if let Some(manifest) = replaced {
-            let recorded = self.ledger.schema_of(&manifest).await?;
-            let with_lists = recorded.version.schema.with_lists();
-            let tables = with_lists.tables.iter().zip(manifest.sizes.table_rows);
-            let names = tables.filter(|(_, rows)| *rows > 0).map(|(it, _)| it.name.clone());
-            let (tables, lists) = names.partition(|name| recorded.version.schema.table(name).is_some());
-            (at_stake.replaced_tables, at_stake.replaced_lists) = (tables, Some(lists));
-        }
-        if self.ledger.stored_format().await? >= super::merge::STANDING_LISTS_FORMAT {
-            at_stake.standing_lists = Some(self.ledger.log.history().standing_lists(self.hospital).count());
-        }
-        Ok(at_stake)
-    }
-
-    /// Those of this hospital that are not withdrawn, the latest first.
-    fn live_batches<'a>(&self, history: &'a History) -> Vec<&'a Batch> {
-        let is_live =
-            |(batch, fate): &(&Batch, Fate)| batch.name.hospital == self.hospital && fate.withdrawn.is_none();
-        let mut live: Vec<_> = history.batches().filter(is_live).collect();
-        live.sort_by_key(|(_, fate)| fate.added);
-        live.into_iter().rev().map(|(batch, _)| batch).collect()
+        self.ledger.at_stake(self.hospital, replaced).await
     }
 
     /// This hospital's next few batches, by name.
@@ -559,7 +523,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         Request::Submit(batch) | Request::SubmitAt(batch, _) | Request::Resend { batch, .. } => {
             let Manifest { sizes, datasets, .. } = &batch.manifest;
             datasets.len() == sizes.table_groups.len()
-                && batch.table_macs.len() <= sizes.table_rows.len()
+                && batch.table_macs.len() <= 2 * sizes.table_rows.len() + SPARE_MACS + 1
                 && encode(sizes).len() <= MAX_SIZES_BYTES
                 && encode(batch).len() <= PART_BYTES
         }

@@ -19,6 +19,7 @@ pub(crate) mod check;
 mod clock;
 mod collect;
 mod custody;
+mod earlier;
 mod empty_entry;
 mod erasure;
 pub(crate) mod hospital;

@@ -1,0 +1,67 @@
+//! The MACs by which a hospital knows rows that it has sent before. The parties keep them, in [`Batch::table_macs`].
+//!
+//! Each covers the batch's nonce, so the parties cannot tell that two batches, or two tries under one name, have rows in
+//! common. Their number follows from the schema alone. First comes one for each table, empty or not. Then come short ones
+//! for the [portions](Portion), filled up with others that look the same.
+//!
+//! [`Batch::table_macs`]: trefoil_store::Batch::table_macs
+
+use serde::Serialize;
+use trefoil_ingest::TableTally;
+use trefoil_store::upload::SPARE_MACS;
+use trefoil_store::{Digest, encode};
+use trefoil_wire::PrivateKey;
+
+use super::sharing::Input;
+use crate::files::{Action, Portion};
+
+type Short = [u8; 8];
+
+/// The MACs of a batch, as one of its hospital's keys makes them.
+#[derive(Clone, Copy)]
+pub(super) struct Macs {
+    key: [u8; 32],
+    nonce: Digest,
+}
+
+impl Macs {
+    pub fn new(key: &PrivateKey, nonce: Digest) -> Self {
+        Self { key: key.secret("trefoil table content"), nonce }
+    }
+
+    /// All that go with a batch.
+    pub fn of_batch(&self, input: &Input, tallies: &[TableTally], portions: &[Portion]) -> Vec<Digest> {
+        let tables = input.schema.tables.iter().zip(tallies).map(|(it, tally)| self.of_table(&it.name, tally));
+        let mut seen = std::collections::BTreeSet::new();
+        let portions = portions.iter().map(|it| self.of_portion(it)).filter(|&mac| seen.insert(mac));
+        let mut bytes = portions.flatten().chain((0_u64..).flat_map(|filler| self.of(&("", filler)).0));
+        let packed = std::iter::repeat_with(|| Digest(std::array::from_fn(|_| bytes.next().expect("they are endless"))));
+        tables.chain(packed.take(tallies.len() + SPARE_MACS)).collect()
+    }
+
+    /// Whether these are all the rows of a table, or all the entries of a list, in the batch that has the `stored` MACs.
+    pub fn have_table(&self, stored: &[Digest], table: &str, tally: &TableTally) -> bool {
+        stored.contains(&self.of_table(table, tally))
+    }
+
+    /// Whether that batch has this portion too. Those of earlier releases have MACs only of whole tables.
+    pub fn have_portion(&self, stored: &[Digest], portion: &Portion) -> bool {
+        let (mac, table) = (self.of_portion(portion), portion.action.table());
+        stored.iter().any(|it| it.0.as_chunks().0.contains(&mac))
+            || self.have_table(stored, &portion.destination, &portion.tally)
+                // Beside rows, a list's entries may be those of an update.
+                && (!matches!(portion.action, Action::Delete(_)) || self.have_table(stored, table, &TableTally::default()))
+    }
+
+    fn of_table(&self, table: &str, tally: &TableTally) -> Digest {
+        self.of(&(table, tally.rows, tally.checksum))
+    }
+
+    fn of_portion(&self, Portion { destination, tally, .. }: &Portion) -> Short {
+        self.of(&(destination, tally.rows, tally.values, "portion")).0.as_chunks().0[0]
+    }
+
+    fn of(&self, message: &impl Serialize) -> Digest {
+        Digest(blake3::keyed_hash(&self.key, &encode(&(self.nonce, message))).into())
+    }
+}

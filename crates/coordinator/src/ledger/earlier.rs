@@ -1,0 +1,141 @@
+//! What a party tells a hospital of its earlier batches, so that the hospital can know a stale export.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use trefoil_store::upload::{AtStake, Failure, TableMacs};
+use trefoil_store::{Batch, BatchKind, BatchName, Fate, History};
+
+use super::Ledger;
+use super::intake::{PendingChange, Stage};
+use super::merge::STANDING_LISTS_FORMAT;
+
+/// An export is compared with this many of its hospital's latest batches, and with those that wait.
+const COMPARED_BATCHES: usize = 400;
+
+/// One hospital's batches.
+struct Earlier<'a> {
+    history: &'a History,
+    /// The latest first.
+    logged: Vec<(&'a Batch, Fate)>,
+    /// Those that may yet go in, the latest first.
+    waiting: Vec<&'a Batch>,
+}
+
+impl<'a> Earlier<'a> {
+    fn new(history: &'a History, hospital: u32, offered: &'a [Arc<Batch>]) -> Self {
+        let mut logged = Vec::from_iter(history.batches().filter(|(it, _)| it.name.hospital == hospital));
+        logged.sort_by_key(|(_, fate)| std::cmp::Reverse(fate.added));
+        let waiting = offered.iter().filter(|&it| !PendingChange::Add(it.clone()).is_settled_in(history));
+        Self { history, logged, waiting: waiting.map(Arc::as_ref).collect() }
+    }
+
+    fn live(&self) -> impl Iterator<Item = &'a Batch> {
+        self.logged.iter().filter(|(_, fate)| fate.withdrawn.is_none()).map(|&(batch, _)| batch)
+    }
+
+    /// A batch shares it with all that it has replaced.
+    fn turn(&self, batch: &Batch) -> usize {
+        self.history.turn_of(batch, 0)
+    }
+
+    fn lists(&self) -> impl Iterator<Item = &'a Batch> {
+        self.live().filter(|batch| batch.kind == BatchKind::Patients)
+    }
+
+    /// A batch that was withdrawn with nothing in its place may come again, unless it would so get past a list.
+    fn compared(&self) -> impl Iterator<Item = &'a Batch> {
+        let live = BTreeSet::from_iter(self.live().map(|batch| self.turn(batch)));
+        let last_passable = self.lists().filter(|it| !self.history.stands(&it.name)).map(|it| self.turn(it)).max();
+        let counts = move |it: &&Batch| live.contains(&self.turn(it)) || Some(self.turn(it)) < last_passable;
+        let logged = self.logged.iter().map(|&(batch, _)| batch).filter(counts).take(COMPARED_BATCHES);
+        self.waiting.iter().copied().chain(logged)
+    }
+
+    fn names(&self, is_wanted: impl Fn(&Batch) -> bool) -> Vec<String> {
+        self.compared().filter(|it| is_wanted(it)).map(|it| it.name.name.clone()).collect()
+    }
+
+    /// The latest of those that have or may get an effect, beginning with the one whose effect comes last.
+    fn by_effect(&self) -> Vec<Batch> {
+        let mut batches = Vec::from_iter(self.waiting.iter().copied().chain(self.live()));
+        batches.sort_by_key(|it| std::cmp::Reverse(self.turn(it)));
+        batches.into_iter().take(COMPARED_BATCHES).cloned().collect()
+    }
+}
+
+impl Ledger {
+    /// The hospital's last try under each name, unless it was refused or its shares have stopped coming. The latest is first.
+    fn offered_by(&self, hospital: u32) -> Vec<Arc<Batch>> {
+        let (mut changes, mut offered) = (self.intake.changes_of(hospital).0, Vec::<Arc<Batch>>::new());
+        changes.sort_by_key(|it| std::cmp::Reverse((it.rank.stamp.place, it.rank.stamp.sent)));
+        for change in changes {
+            match (change.pending, change.stage) {
+                (_, Stage::Failed(Failure::Refused(_))) => {}
+                (_, Stage::Arriving) if !change.is_advancing => {}
+                (PendingChange::Add(batch), _) if offered.iter().all(|it| it.name != batch.name) => offered.push(batch),
+                _ => {}
+            }
+        }
+        offered
+    }
+
+    /// Those of the batch with this name if it is in the log, or else of all others that it is compared with.
+    pub(super) fn table_macs(&self, name: &BatchName) -> TableMacs {
+        let (offered, history) = (self.offered_by(name.hospital), self.log.history());
+        let macs = |batch: &Batch| (batch.name.name.clone(), (batch.nonce, batch.table_macs.clone()));
+        if let Some((batch, _)) = history.batch(name) {
+            return [macs(batch)].into();
+        }
+        Earlier::new(&history, name.hospital, &offered).compared().filter(|it| it.name != *name).map(macs).collect()
+    }
+
+    pub(super) async fn at_stake(self: &Arc<Self>, hospital: u32, replaced: Option<String>) -> Result<AtStake, Failure> {
+        let (mut at_stake, replaced, latest) = {
+            let (offered, history) = (self.offered_by(hospital), self.log.history());
+            let earlier = Earlier::new(&history, hospital, &offered);
+            let last_list = earlier.lists().map(|it| earlier.turn(it)).max();
+            let replaced = earlier.logged.iter().find(|(batch, _)| Some(&batch.name.name) == replaced.as_ref());
+            let at_stake = AtStake {
+                batches_before_lists: earlier.names(|it| Some(earlier.turn(it)) < last_list),
+                forerunners: replaced.map(|(old, _)| earlier.names(|it| earlier.turn(it) == earlier.turn(old))),
+                waiting: Some(earlier.waiting.iter().map(|it| it.name.name.clone()).collect()),
+                ..AtStake::default()
+            };
+            let replaced = replaced.filter(|(_, fate)| fate.withdrawn.is_none());
+            (at_stake, replaced.map(|(it, _)| it.manifest.clone()), earlier.by_effect())
+        };
+        if let Some(manifest) = replaced {
+            let recorded = self.schema_of(&manifest).await?;
+            let with_lists = recorded.version.schema.with_lists();
+            let tables = with_lists.tables.iter().zip(manifest.sizes.table_rows);
+            let names = tables.filter(|(_, rows)| *rows > 0).map(|(it, _)| it.name.clone());
+            let (tables, lists) = names.partition(|name| recorded.version.schema.table(name).is_some());
+            (at_stake.replaced_tables, at_stake.replaced_lists) = (tables, Some(lists));
+        }
+        if self.stored_format().await? >= STANDING_LISTS_FORMAT {
+            at_stake.standing_lists = Some(self.log.history().standing_lists(hospital).count());
+        }
+        Ok(AtStake { last_changes: Some(self.last_changes(&latest).await?), ..at_stake })
+    }
+
+    /// For each table, the first of the `latest` batches that has rows or deletions for it.
+    async fn last_changes(self: &Arc<Self>, latest: &[Batch]) -> Result<BTreeMap<String, String>, Failure> {
+        let mut last_changes = BTreeMap::new();
+        for batches in latest.chunk_by(|a, b| a.manifest.schema == b.manifest.schema) {
+            let recorded = match self.schema_of(&batches[0].manifest).await {
+                // They wait under a first schema that has been replaced, and so cannot go in.
+                Err(_) if batches.iter().all(|it| self.log.history().batch(&it.name).is_none()) => continue,
+                recorded => recorded?,
+            };
+            let tables = &recorded.version.schema.tables;
+            for batch in batches {
+                let with_deletions = tables.iter().chain(tables.iter().filter(|it| !it.row_key.is_empty()));
+                for (table, _) in with_deletions.zip(&batch.manifest.sizes.table_rows).filter(|it| *it.1 > 0) {
+                    last_changes.entry(table.name.clone()).or_insert_with(|| batch.name.name.clone());
+                }
+            }
+        }
+        Ok(last_changes)
+    }
+}
