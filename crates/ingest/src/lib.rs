@@ -3,7 +3,8 @@
 //! 1. On the hospital's machine, a [`BatchBuilder`] validates rows, and sorts and pads them into the
 //!    planes of a [`Batch`], which the uploader then shares.
 //! 2. The parties do not trust that. They run [`check_graph`] on the shares, and open one bit.
-//! 3. They run [`merge_graph`] on the batches that passed and the old timeline, and store the result.
+//! 3. They see that no [key repeats](KeyCheck), run [`merge_graph`] on the batches that passed and the old timeline,
+//!    and store the result.
 //!    Whatever was encoded under an earlier version of the schema is converted on the way.
 //!    If the batches are many, [`part_graph`] first makes them fewer. Stored orders and sets take one more job, [`finishing_graph`].
 //!
@@ -36,7 +37,7 @@ pub use check::check_graph;
 pub use clustered_indexes::clustered_indexes;
 pub use convert::Source;
 pub use corrections::{
-    Corrections, Stamp, batch_schema, can_correct_timelines, can_leave_timelines, erasure_graph,
+    Corrections, KeyCheck, keyed_tables, Stamp, batch_schema, can_correct_timelines, can_leave_timelines, erasure_graph,
 };
 pub use counts::{declared_counts, declared_year, with_declared};
 pub use merge::{

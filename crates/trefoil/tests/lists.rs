@@ -3,7 +3,7 @@
 use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
 use crate::support::{Ended, Network};
 
-fn alter(network: &Network, ddl: &str) -> Ended {
+pub fn alter(network: &Network, ddl: &str) -> Ended {
     Ended::of(network.dev("alter").arg("--schema").arg(network.write("new.sql", ddl)))
 }
 

@@ -29,6 +29,7 @@ mod random_schemas;
 mod real_network;
 mod records;
 mod releases;
+mod repeats;
 mod restores;
 mod saved_tables;
 mod scripts;

@@ -36,15 +36,19 @@ pub(crate) struct BitShares {
 }
 
 impl BitShares {
-    fn of(outcome: &Outcome) -> Option<Self> {
-        let Delivery::Shares(shares) = outcome.groups.first()?.first()? else { return None };
-        let [first, second] = shares.each_ref().map(|share| Some(share.planes()?.first()?.get(0)));
-        Some(Self { lineage: outcome.lineage, bits: [first?, second?] })
+    /// One for each plane of a check's output.
+    pub(super) fn all_of(outcome: &Outcome) -> Result<Vec<Self>, Failure> {
+        let all = || {
+            let Delivery::Shares(shares) = outcome.groups.first()?.first()? else { return None };
+            let bits = shares[0].planes()?.into_iter().zip(shares[1].planes()?).map(|(a, b)| [a.get(0), b.get(0)]);
+            Some(Vec::from_iter(bits.map(|bits| Self { lineage: outcome.lineage, bits })))
+        };
+        all().filter(|all| !all.is_empty()).ok_or_else(|| Failure::Unavailable("a batch's check gave no bit".into()))
     }
 }
 
 /// Each share comes from both its holders, so a party that lies about one is found out.
-fn open(shares: &[BitShares; PARTIES]) -> Result<bool, Failure> {
+pub(super) fn open(shares: &[BitShares; PARTIES]) -> Result<bool, Failure> {
     if shares.iter().any(|other| other.lineage != shares[0].lineage) {
         return Err(Failure::Unavailable("the parties finished different runs of a check".into()));
     }
@@ -104,8 +108,7 @@ impl Uploads {
             sink: Sink::Return,
             class: Class::Background,
         };
-        let outcome = self.ledger.parts.jobs.run(job).await?;
-        BitShares::of(&outcome).ok_or_else(|| Failure::Unavailable("a batch's check gave no bit".into()))
+        Ok(BitShares::all_of(&self.ledger.parts.jobs.run(job).await?)?[0])
     }
 
     async fn judge(

@@ -343,17 +343,7 @@ impl UploadSession {
         let since = since.min(self.ledger.intake.note_awaited(&digest, since) + OBSTACLE_AFTER);
         let check_writable = || self.uploads.check_writable(since.elapsed());
         let queue = self.ledger.queue_of(self.hospital);
-        let mut reads_raw_batches = self.ledger.reads_raw_batches(pending).await;
-        for ahead in Vec::from_iter(queue.ahead_of(&digest)) {
-            reads_raw_batches = reads_raw_batches || self.ledger.reads_raw_batches(&ahead.pending).await;
-        }
-        if let Some(list) =
-            (&self.ledger.standing_lists_for(pending) & &self.uploads.repair.lost_batches()).first()
-        {
-            return Err(Failure::Unavailable(format!(
-                "the upload stays pending until {list}, a list of patients with lost shares, is sent again"
-            )));
-        }
+        let changes = Vec::from_iter(queue.ahead_of(&digest).map(|it| &it.pending).chain([pending]).cloned());
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
@@ -361,10 +351,11 @@ impl UploadSession {
             // A try that a newer one has ended learns which of them has got the name.
             failure = self.ledger.intake.await_failure(&digest), if !queue.has_successor(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
-                true if reads_raw_batches => {
-                    check_writable().and(self.uploads.repair.check_withdrawable()).map(|()| Reply::Noted)
+                true => {
+                    check_writable()?;
+                    self.uploads.repair.check_mergeable(&changes).await?;
+                    Ok(self.uploads.commit.report_wait(&digest))
                 }
-                true => check_writable().map(|()| self.uploads.commit.report_wait(&digest)),
                 false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
             },
         }
@@ -523,7 +514,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         Request::Submit(batch) | Request::SubmitAt(batch, _) | Request::Resend { batch, .. } => {
             let Manifest { sizes, datasets, .. } = &batch.manifest;
             datasets.len() == sizes.table_groups.len()
-                && batch.table_macs.len() <= 2 * sizes.table_rows.len() + SPARE_MACS + 1
+                && batch.table_macs.len() <= 2 * sizes.table_rows.len() + SPARE_MACS
                 && encode(sizes).len() <= MAX_SIZES_BYTES
                 && encode(batch).len() <= PART_BYTES
         }

@@ -12,6 +12,8 @@ use trefoil_protocol::status::Losses;
 use trefoil_store::upload::Failure;
 use trefoil_store::{BatchName, Dataset, Folder, ObjectId};
 
+use super::intake::PendingChange;
+use super::sources::Lost;
 use super::parties::Request;
 use super::repair::Condition;
 use super::{POLL, Repair};
@@ -122,15 +124,20 @@ impl Repair {
         }
     }
 
-    /// A withdrawal may merge all other batches anew. So it waits while any is lost that is not being withdrawn too.
-    pub(super) fn check_withdrawable(&self) -> Result<(), Failure> {
-        let in_the_way = &self.lost_batches() - &self.ledger.intake.withdrawals();
+    /// Fails while the merge of these `changes` would read a lost batch that is not being withdrawn too.
+    pub(super) async fn check_mergeable(&self, changes: &[PendingChange]) -> Result<(), Failure> {
+        let timelines = self.has_lost(&self.ledger.newest_known().manifest.datasets);
+        let (lost, withdrawn) = (Lost { batches: self.lost_batches(), timelines }, self.ledger.intake.withdrawals());
+        let mut in_the_way = BTreeSet::new();
+        for change in changes {
+            in_the_way.extend(self.ledger.lost_sources_of(change, &withdrawn, &lost).await);
+        }
         if in_the_way.is_empty() {
             return Ok(());
         }
         let names: Vec<_> = in_the_way.iter().take(MAX_NAMED).map(BatchName::to_string).collect();
         Err(Failure::Unavailable(format!(
-            "the withdrawal stays pending until the batches with lost shares are uploaded again or withdrawn too: {} \
+            "the change stays pending until the batches with lost shares are uploaded again or withdrawn too: {} \
              ({} in all)",
             names.join(", "),
             in_the_way.len()

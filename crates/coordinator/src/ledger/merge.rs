@@ -19,6 +19,7 @@ use trefoil_store::{BatchKind,
 };
 use trefoil_wire::{Party, Signature};
 
+use super::check::BitShares;
 use super::collect::Collector;
 use super::erasure::{Erasure, Erasures};
 use super::intake::{PendingChange, Stage};
@@ -78,7 +79,7 @@ impl MergeCommand {
         Folder::Timelines { snapshot: self.parent.number.saturating_add(1), nonce }
     }
 
-    fn job_name(&self) -> JobName {
+    pub(super) fn job_name(&self) -> JobName {
         (self.folder(), self.label())
     }
 }
@@ -186,6 +187,8 @@ pub(crate) struct Commit {
     pub(super) repair: Arc<Repair>,
     collector: Arc<Collector>,
     pub(super) merges: Arc<Merges>,
+    pub(super) key_checks: Running<Vec<BitShares>>,
+    pub(super) key_verdicts: Running<()>,
     pub(super) pacing: parking_lot::Mutex<Pacing>,
     pub(super) remerges: Remerges,
     pub(super) erasures: Erasures,
@@ -208,6 +211,8 @@ impl Commit {
             repair,
             collector,
             merges,
+            key_checks: Running::default(),
+            key_verdicts: Running::default(),
             pacing,
             remerges,
             erasures,
@@ -222,11 +227,11 @@ impl Commit {
         round: u64,
     ) -> Result<Option<OwnCommitments>, Failure> {
         self.merges.check_room(&order.job_name(), |_| true)?;
-        let draft = self.merges.poll(order.job_name(), round, self.clone().merge(order)).await?;
+        let draft = self.merges.poll(order.job_name(), round, self.clone().merge(order, round)).await?;
         Ok(draft.map(|draft| draft.own.clone()))
     }
 
-    async fn merge(self: Arc<Self>, order: MergeCommand) -> Result<Arc<Draft>, Failure> {
+    async fn merge(self: Arc<Self>, order: MergeCommand, round: u64) -> Result<Arc<Draft>, Failure> {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.repair.await_restored().await.is_err() {}
         let parent = self.ledger.for_own_work(self.ledger.pin(order.parent.number).await?);
@@ -260,10 +265,11 @@ impl Commit {
                 (self.ledger.schema_of_revision(*number).await?, Some(*number))
             }
         };
-        // By the order's schema, since the parties do not hear at one moment that a format is finalized.
-        let has_standing_lists = schema.format() >= STANDING_LISTS_FORMAT
-            && change.added.iter().any(|it| it.kind == BatchKind::Patients);
-        let change = Change { has_standing_lists, ..change };
+        let change = merged_into(change, &schema);
+        // A later job goes on only from a part that this party has made.
+        if order.after.is_none() {
+            self.verify_keys((&order, round), &parent.manifest, &change, &schema).await?;
+        }
         let unknown =
             || Failure::Unavailable("a merge was to go on from a part that was not made here".into());
         let parts = self.ledger.parts_before(&order).await?.ok_or_else(unknown)?;
@@ -337,10 +343,14 @@ impl Commit {
     ) -> Result<OwnCommitments, Failure> {
         self.ration_drafts(order, earlier).await?;
         let (label, account) = (order.label(), self.account_for(order.parent));
-        let loss = self.repair.await_loss_in(datasets.clone());
         let job = JobSpec { label, account, graph, datasets, sink, class: Class::Background };
+        self.run_unless_lost(job).await.map(commitments_in)
+    }
+
+    pub(super) async fn run_unless_lost(&self, job: JobSpec) -> Result<Outcome, Failure> {
+        let loss = self.repair.await_loss_in(job.datasets.clone());
         tokio::select! {
-            outcome = self.ledger.parts.jobs.run(job) => Ok(commitments_in(outcome?)),
+            outcome = self.ledger.parts.jobs.run(job) => Ok(outcome?),
             () = loss => Err(lost_sources()),
         }
     }
@@ -352,7 +362,7 @@ impl Commit {
 
     /// The tries at merges count together until a hospital's change is committed. A proposer can have any number of
     /// other entries made, and must not get new guesses at a proof with each.
-    fn account_for(&self, mut parent: Position) -> Digest {
+    pub(super) fn account_for(&self, mut parent: Position) -> Digest {
         let history = self.ledger.log.history();
         while let Some(snapshot) = history.snapshot(parent.number).filter(|it| it.change == Change::default())
         {
@@ -362,7 +372,7 @@ impl Commit {
     }
 
     /// The schema that an order names, if this party has arrived at the same from its own log and network file.
-    async fn schema_for(
+    pub(super) async fn schema_for(
         self: &Arc<Self>,
         order: &MergeCommand,
         parent: &Pinned,
@@ -378,7 +388,7 @@ impl Commit {
 
     /// What an order asks for, if hospitals have asked this party for the same and it is still to do; and
     /// whether that leaves the timelines as they are.
-    fn change_for(&self, order: &MergeCommand, parent: &Pinned) -> Result<(Change, bool), Failure> {
+    pub(super) fn change_for(&self, order: &MergeCommand, parent: &Pinned) -> Result<(Change, bool), Failure> {
         let stale = |why: &str| Err(Failure::Unavailable(format!("a merge was proposed {why}")));
         let (mut change, mut names, mut resent) = (Change::default(), BTreeSet::new(), 0);
         let sorted = self.ledger.in_order_of_sending(&order.pending_changes)?;
@@ -496,6 +506,12 @@ impl Commit {
         }
         Ok(())
     }
+}
+
+/// Whether new lists stand goes by the order's schema, since the parties do not hear at one moment that a format is finalized.
+pub(super) fn merged_into(change: Change, schema: &RecordedSchema) -> Change {
+    let has_lists = change.added.iter().any(|it| it.kind == BatchKind::Patients);
+    Change { has_standing_lists: has_lists && schema.format() >= STANDING_LISTS_FORMAT, ..change }
 }
 
 fn lost_sources() -> Failure {

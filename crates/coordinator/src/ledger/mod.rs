@@ -45,6 +45,7 @@ pub(crate) mod sync;
 mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
+mod unique_keys;
 mod uploads;
 
 use std::collections::BTreeSet;

@@ -76,6 +76,8 @@ pub(crate) enum Request {
     Revise(u64),
     /// Which sharings does this party's last backup have?
     Backup,
+    /// Run the check of the keys that a merge adds, and give the shares of its bits.
+    Keys { order: MergeCommand, round: u64 },
 }
 
 impl Request {
@@ -128,6 +130,7 @@ impl Storage {
                 Request::Log(question) => reply(self.ledger.standing(question).await),
                 Request::Fetch { object, offset } => reply(self.repair.lend(asker, object, offset).await),
                 Request::Check { order, round } => reply(self.uploads.poll_check(order, round).await),
+                Request::Keys { order, round } => reply(self.commit.poll_keys(order, round).await),
                 Request::TestQuery(command) => reply(self.run_test_query(asker, command).await),
                 Request::SchemaRecord(id) => reply(self.ledger.parts.schemas.record(id).await),
                 Request::Remerge(snapshot) => reply(self.commit.clone().remerge(snapshot).await),

@@ -17,6 +17,7 @@ use super::intake::{PendingChange, PendingChanges, Stage};
 use super::merge::{AllCommitments, Commit, MergeCommand, OwnCommitments};
 use super::pacing::{LONGEST_GATHERING, Ready};
 use super::parties::Request;
+use super::sources::Lost;
 use super::{Ledger, POLL, Pinned, seconds};
 
 /// The latest job of the merge under way, kept so that a successor can carry it on.
@@ -382,18 +383,16 @@ impl Commit {
     /// Those of these changes whose merge may have to read a batch that is lost.
     async fn blocked(self: &Arc<Self>, changes: &[PendingChange]) -> BTreeSet<Digest> {
         let mut blocked = BTreeSet::new();
+        if changes.is_empty() {
+            return blocked;
+        }
+        let batches = self.repair.batches_lost_anywhere().await;
+        let timelines = !batches.is_empty() && self.is_lost_anywhere(self.ledger.head().number).await;
+        let (lost, withdrawn) = (Lost { batches, timelines }, changes.iter().filter_map(PendingChange::withdrawn).collect());
         for change in changes {
-            blocked.extend(self.ledger.reads_raw_batches(change).await.then(|| change.digest()));
-        }
-        let withdrawn = changes.iter().filter_map(PendingChange::withdrawn).collect();
-        if !blocked.is_empty() && self.repair.batches_lost_anywhere().await.is_subset(&withdrawn) {
-            blocked.clear();
-        }
-        let lists = Vec::from_iter(changes.iter().map(|it| self.ledger.standing_lists_for(it)));
-        if lists.iter().any(|lists| !lists.is_empty()) {
-            let lost = self.repair.batches_lost_anywhere().await;
-            let lacking = changes.iter().zip(lists).filter(|(_, lists)| !lists.is_disjoint(&lost));
-            blocked.extend(lacking.map(|(change, _)| change.digest()));
+            if !self.ledger.lost_sources_of(change, &withdrawn, &lost).await.is_empty() {
+                blocked.insert(change.digest());
+            }
         }
         blocked
     }

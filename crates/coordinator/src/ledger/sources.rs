@@ -20,20 +20,20 @@ use super::progress::Part;
 
 /// Stored rows, and the schema that they are encoded under.
 #[derive(Clone)]
-struct Input {
-    manifest: Arc<Manifest>,
+pub(super) struct Input {
+    pub(super) manifest: Arc<Manifest>,
     recorded: Arc<RecordedSchema>,
     /// A timeline has none, nor has a part that no further list applies to.
     stamp: Option<Stamp>,
 }
 
 impl Input {
-    fn source(&self) -> Source<'_> {
+    pub(super) fn source(&self) -> Source<'_> {
         Source { schema: &self.recorded.version.schema, sizes: &self.manifest.sizes }
     }
 
     /// Its datasets without those of its lists.
-    fn rows(&self) -> &[Dataset] {
+    pub(super) fn rows(&self) -> &[Dataset] {
         &self.manifest.datasets[..self.source().schema.table_groups.len()]
     }
 
@@ -45,11 +45,11 @@ impl Input {
         self.manifest.datasets[self.rows().len()..].iter().any(|list| !list.chunks.is_empty())
     }
 
-    fn hospital(&self) -> Option<u32> {
+    pub(super) fn hospital(&self) -> Option<u32> {
         self.stamp.map(|stamp| stamp.hospital)
     }
 
-    fn stamped(&self) -> (Source<'_>, Stamp) {
+    pub(super) fn stamped(&self) -> (Source<'_>, Stamp) {
         (self.source(), self.stamp.expect("a raw batch has a stamp"))
     }
 }
@@ -202,17 +202,17 @@ fn stamp_of(history: &History, batch: &Batch, place: usize, stands: bool) -> Sta
 }
 
 /// Years of batches take turns among their versions of the schema, and each version is parsed once.
-struct Reader<'a> {
+pub(super) struct Reader<'a> {
     ledger: &'a Arc<Ledger>,
     schemas: BTreeMap<(u32, SchemaId), Arc<RecordedSchema>>,
 }
 
 impl<'a> Reader<'a> {
-    fn new(ledger: &'a Arc<Ledger>, target: &Arc<RecordedSchema>) -> Self {
+    pub(super) fn new(ledger: &'a Arc<Ledger>, target: &Arc<RecordedSchema>) -> Self {
         Reader { ledger, schemas: [((Manifest::FORMAT, target.id), target.clone())].into() }
     }
 
-    async fn read(&mut self, manifest: Manifest, stamp: Option<Stamp>) -> Result<Input, Failure> {
+    pub(super) async fn read(&mut self, manifest: Manifest, stamp: Option<Stamp>) -> Result<Input, Failure> {
         let recorded = match self.schemas.entry((manifest.format, manifest.schema)) {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(new) => new.insert(self.ledger.schema_of(&manifest).await?).clone(),
@@ -220,8 +220,19 @@ impl<'a> Reader<'a> {
         Ok(Input { manifest: manifest.into(), recorded, stamp })
     }
 
+    pub(super) async fn added(&mut self, change: &Change) -> Result<Vec<Input>, Failure> {
+        let mut added = Vec::new();
+        for (place, batch) in change.added.iter().enumerate() {
+            self.ledger.schema_of_batch(batch).await?;
+            let stands = change.has_standing_lists && batch.kind == BatchKind::Patients;
+            let stamp = stamp_of(&self.ledger.log.history(), batch, place, stands);
+            added.push(self.read(batch.manifest.clone(), Some(stamp)).await?);
+        }
+        Ok(added)
+    }
+
     /// The batches of the newest snapshot that are `wanted`, given when they were added. Each comes with whether it stays in the next.
-    async fn live(
+    pub(super) async fn live(
         &mut self,
         change: &Change,
         wanted: impl Fn(&Batch, u64) -> bool,
@@ -246,26 +257,65 @@ impl<'a> Reader<'a> {
     }
 }
 
+/// The earlier raw batches that a merge reads for one hospital's change.
+enum Reads {
+    NoBatch,
+    OwnLists,
+    OwnBatches,
+    AllBatches,
+}
+
+/// What both holders have lost a share of.
+pub(super) struct Lost {
+    pub(super) batches: BTreeSet<BatchName>,
+    /// Those of the newest snapshot.
+    pub(super) timelines: bool,
+}
+
 impl Ledger {
-    /// The earlier lists of patients that the merge of this change would read, if it is still to come.
-    pub(super) fn standing_lists_for(&self, pending: &PendingChange) -> BTreeSet<BatchName> {
-        let history = self.log.history();
-        let adds_rows = matches!(pending, PendingChange::Add(batch) if batch.kind == BatchKind::Rows);
-        match adds_rows && !pending.is_settled_in(&history) {
-            true => history.standing_lists(pending.name().hospital).cloned().collect(),
-            false => BTreeSet::new(),
+    /// Those of the `lost` batches that the merge of this change would read, in an entry that takes out the `withdrawn` ones.
+    pub(super) async fn lost_sources_of(
+        self: &Arc<Self>,
+        pending: &PendingChange,
+        withdrawn: &BTreeSet<BatchName>,
+        lost: &Lost,
+    ) -> BTreeSet<BatchName> {
+        if lost.batches.is_empty() || pending.is_settled_in(&self.log.history()) {
+            return BTreeSet::new();
         }
+        let reads = self.reads(pending, withdrawn, lost.timelines).await.unwrap_or(Reads::AllBatches);
+        let (history, mut sources) = (self.log.history(), &lost.batches - withdrawn);
+        sources.retain(|name| match reads {
+            Reads::NoBatch => false,
+            Reads::OwnLists => history.standing_lists(pending.name().hospital).any(|it| it == name),
+            Reads::OwnBatches => name.hospital == pending.name().hospital,
+            Reads::AllBatches => true,
+        });
+        sources
     }
 
-    /// Whether the merge of this change may need earlier batches, and not only the timelines.
-    pub(super) async fn reads_raw_batches(self: &Arc<Self>, pending: &PendingChange) -> bool {
-        let (PendingChange::Add(batch), None) = (pending, pending.withdrawn()) else {
-            return pending.withdrawn().is_some();
-        };
-        self.schema_of(&batch.manifest).await.is_ok_and(|recorded| {
-            let source = Source { schema: &recorded.version.schema, sizes: &batch.manifest.sizes };
-            !trefoil_ingest::can_correct_timelines(source, source.schema)
-        })
+    async fn reads(
+        self: &Arc<Self>,
+        pending: &PendingChange,
+        withdrawn: &BTreeSet<BatchName>,
+        are_timelines_lost: bool,
+    ) -> Result<Reads, Failure> {
+        let parent = self.newest_known().manifest;
+        let target = self.targets_after(&parent).await?.unchanged;
+        let (mut reader, mut job, mut reads) = (Reader::new(self, &target), Job::default(), Reads::NoBatch);
+        if let PendingChange::Add(batch) = pending {
+            let added = reader.read(batch.manifest.clone(), None).await?;
+            if added.has_rows() {
+                reads = if added.has_keys_without_owners(&target) { Reads::OwnBatches } else { Reads::OwnLists };
+            }
+            job.lists.extend(added.has_entries().then_some(added));
+        }
+        if pending.withdrawn().is_some() {
+            let leaves = |batch: &Batch, _| withdrawn.iter().any(|it| it.hospital == batch.name.hospital);
+            job.leaving = reader.live(&Change::default(), leaves).await?.into_iter().map(|it| it.0).collect();
+            reads = if are_timelines_lost { Reads::AllBatches } else { Reads::OwnBatches };
+        }
+        Ok(if job.can_start_from(&parent, &target) { reads } else { Reads::AllBatches })
     }
 
     /// What the snapshot after the newest is made from, whose timelines are the `parent`'s.
@@ -280,13 +330,7 @@ impl Ledger {
         anew: bool,
     ) -> Result<Sources, Failure> {
         let mut reader = Reader::new(self, target);
-        let mut added = Vec::new();
-        for (place, batch) in change.added.iter().enumerate() {
-            self.schema_of_batch(batch).await?;
-            let stands = change.has_standing_lists && batch.kind == BatchKind::Patients;
-            let stamp = stamp_of(&self.log.history(), batch, place, stands);
-            added.push(reader.read(batch.manifest.clone(), Some(stamp)).await?);
-        }
+        let added = reader.added(change).await?;
         let leaves = |hospital| change.withdrawn.iter().any(|name| name.hospital == hospital);
         let is_for_timelines = |batch: &&Input| batch.has_entries() && !batch.hospital().is_some_and(leaves);
         let mut last =

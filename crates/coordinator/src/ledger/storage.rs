@@ -132,6 +132,8 @@ impl Storage {
             self.uploads.checks.stop_neglected();
             self.uploads.verdicts.stop_neglected();
             self.commit.merges.stop_neglected();
+            self.commit.key_verdicts.stop_neglected();
+            self.commit.key_checks.stop_neglected();
             self.repair.inspections.stop_neglected();
             tokio::time::sleep(POLL).await;
         }

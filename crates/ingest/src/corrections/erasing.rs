@@ -114,9 +114,8 @@ impl<'a> Patients<'a> {
     }
 }
 
-/// Sorts all `keys` together, each of which begins with whether it is an entry. For each of the first `tables`, says
-/// which of its rows have an entry's key.
-fn are_named(c: &mut Circuit, keys: &[(Extent, Vec<Wire>)], tables: usize) -> Vec<Wire> {
+/// The rows of all `keys`, in their order.
+pub(super) fn end_to_end(c: &mut Circuit, keys: &[(Extent, Vec<Wire>)]) -> (Shape, Vec<Wire>) {
     let shapes = Vec::from_iter(keys.iter().map(|(extent, _)| Shape::new(extent.chunks, extent.len)));
     let rows: usize = keys.iter().map(|(extent, _)| extent.rows).sum();
     let all = Shape::new(rows.div_ceil(Extent::usual_len(rows)), Extent::usual_len(rows));
@@ -125,12 +124,19 @@ fn are_named(c: &mut Circuit, keys: &[(Extent, Vec<Wire>)], tables: usize) -> Ve
     let (joined, width) =
         (Route::packed(shapes.clone(), pieces, all), keys.iter().map(|(_, key)| key.len()).max());
     let bit = |place| c.route(&joined, &Vec::from_iter(keys.iter().map(|(_, key)| word::bit(key, place))));
-    let key = Vec::from_iter((0..width.unwrap_or(0)).map(bit));
+    (all, (0..width.unwrap_or(0)).map(bit).collect())
+}
+
+/// Sorts all `keys` together, each of which begins with whether it is an entry. For each of the first `tables`, says
+/// which of its rows have an entry's key.
+fn are_named(c: &mut Circuit, keys: &[(Extent, Vec<Wire>)], tables: usize) -> Vec<Wire> {
+    let (all, key) = end_to_end(c, keys);
     let (are_named, mut start) = (is_followed_by_tombstone(c, all, key[0], &[], &key[1..]), 0);
     let of_table = |table: usize| {
-        let rows = start..start + keys[table].0.rows;
+        let extent = keys[table].0;
+ let rows = start..start + extent.rows;
         start = rows.end;
-        c.route(&Route::packed(vec![all], Route::rows_of(0, all, rows), shapes[table]), &[are_named])
+        c.route(&Route::packed(vec![all], Route::rows_of(0, all, rows), Shape::new(extent.chunks, extent.len)), &[are_named])
     };
     (0..tables).map(of_table).collect()
 }

@@ -108,7 +108,7 @@ pub(super) fn is_followed_by_tombstone(
 }
 
 /// Whether a row's `word` is not that of the row so many places before it.
-fn differs_from(c: &mut Circuit, shape: Shape, word: &[Wire], before: isize) -> Wire {
+pub(super) fn differs_from(c: &mut Circuit, shape: Shape, word: &[Wire], before: isize) -> Wire {
     let word = Vec::from_iter(word.iter().copied().filter(|bit| bit.as_constant().is_none()));
     let other = Vec::from_iter(word.iter().map(|&bit| c.shift_rows(shape, bit, before)));
     !equal(c, &word, &other)

@@ -7,6 +7,7 @@
 mod erasing;
 mod keys;
 mod matching;
+mod repeats;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +22,7 @@ use trefoil_schema::{Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Si
 
 pub use self::erasing::erasure_graph;
 use self::keys::Target;
+pub use self::repeats::{KeyCheck, keyed_tables};
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
 use crate::merge::{appended, merged};
@@ -215,7 +217,7 @@ impl<'a> Purge<'a> {
         let stamped = |(batch, run): (Option<usize>, Run<'a>)| {
             let mut stamp = self.stamp(batch.and_then(|batch| self.stamps[batch]), None);
             if batch.is_none() {
-                let owner = self.owners(c, &run.stored);
+                let owner = owners(c, self.schema, &run.stored);
                 let leaves =
                     Vec::from_iter(self.leaving.iter().map(|&it| equal_constant(c, &owner, it.into())));
                 stamp.splice(..=OWNER_BITS, [c.xor_all(&leaves)].into_iter().chain(owner));
@@ -299,12 +301,13 @@ impl<'a> Purge<'a> {
     fn time_bits(&self) -> usize {
         bits_for(self.lists.len() as u128)
     }
+}
 
     /// The hospital that has sent each row of a timeline, by its `hospital_id`. The batch's check has proved that.
-    fn owners(&self, c: &mut Circuit, rows: &Stored<'_>) -> Vec<Wire> {
+    fn owners(c: &mut Circuit, schema: &Schema, rows: &Stored<'_>) -> Vec<Wire> {
         let mut owners = Vec::new();
-        for member in &self.layout.tables {
-            let table = &self.schema.tables[member.table];
+        for member in &rows.layout.tables {
+            let table = &schema.tables[member.table];
             let Some(column) = table.column_number(HOSPITAL_COLUMN) else { continue };
             let Encoding::Offset { min, max } = table.columns[column].encoding else { continue };
             let code = rows.wires(member.columns[column].value.clone());
@@ -313,7 +316,6 @@ impl<'a> Purge<'a> {
         }
         word::resize(&select(c, &owners), OWNER_BITS)
     }
-}
 
 fn with_stamp<'w>(wide: &'w Layout, run: Run<'_>, stamp: Vec<Wire>) -> Run<'w> {
     let Run { stored: Stored { shape, planes, .. }, rows, is_sorted } = run;

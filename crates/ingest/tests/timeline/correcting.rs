@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trefoil_gates::plain::evaluate;
 use trefoil_ingest::{
-    Batch, BatchBuilder, Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, rows_in,
+    Batch, BatchBuilder, Corrections, KeyCheck, Source, Stamp, check_graph, corrected_graph, erasure_graph, rows_in,
 };
 use trefoil_schema::{Datum, Domain, Schema, WITHDRAWN_PATIENTS};
 
@@ -279,4 +279,73 @@ fn patients_leave_a_raw_batch_of_an_earlier_schema_and_its_deletions() {
             assert!(left == right, "{}", table.name);
         }
     }
+}
+
+/// For each of the last batches, from `first_new` on, whether it is its hospital's first to repeat a key.
+fn repeats_in_the_clear(schema: &Schema, sent: &[Sent], first_new: usize) -> Vec<bool> {
+    let (mut seen, mut failed) = (std::collections::BTreeSet::new(), std::collections::BTreeSet::new());
+    let mut verdicts = Vec::new();
+    for (place, batch) in sent.iter().enumerate() {
+        let (hospital, mut repeats) = (batch.stamp.hospital, false);
+        for (number, table) in schema.tables.iter().enumerate() {
+            let later = sent[place + 1..].iter().filter(|it| it.stamp.hospital == hospital);
+            for row in batch.tables[number].iter().filter(|row| !later.clone().any(|it| it.names(number, row))) {
+                for key in table.unique_keys.iter().filter(|key| key.applies_to(row)) {
+                    let values = key.columns.iter().map(|&it| match &row[it] {
+                        Datum::Text(text) => (it, Datum::Text(table.columns[it].compared(text).into())),
+                        other => (it, other.clone()),
+                    });
+                    repeats |= !seen.insert((hospital, number, format!("{:?}", Vec::from_iter(values))));
+                }
+            }
+        }
+        verdicts.extend((place >= first_new).then(|| repeats && failed.insert(hospital)));
+    }
+    verdicts
+}
+
+#[test]
+fn a_batch_fails_just_if_it_repeats_a_key_among_its_hospital_s_rows_that_stay() {
+    let ddl = "
+        CREATE TABLE a (k CHAR(3) NOT NULL CHECK (k IN ('a', 'a ', 'b', 'c  ', 'c')), hospital_id INT,
+                        n INT NOT NULL CHECK (n BETWEEN 1 AND 9), m INT NOT NULL CHECK (m BETWEEN 1 AND 3), PRIMARY KEY (n, k));
+        CREATE TABLE b (k CHAR(3), hospital_id INT, n INT UNIQUE CHECK (n BETWEEN -20 AND 20), at DATE,
+                        UNIQUE NULLS NOT DISTINCT (k, at));
+        CREATE TABLE unsorted (id CHAR(2) UNIQUE, hospital_id INT);
+        CREATE INDEX ON a (k); CREATE INDEX ON b (k);";
+    let wider = format!("{} COMMENT ON TABLE a IS 'trefoil: key (m)';", ddl.replace("-20", "-40"));
+    let schemas = [ddl, &wider].map(|ddl| Schema::parse(ddl, HOSPITALS).unwrap());
+    let (mut rng, mut counts) = (StdRng::seed_from_u64(5), [0, 0]);
+    for _ in 0..40 {
+        let (mut sent, mut snapshot) = (Vec::new(), Snapshot::empty(&schemas[0]));
+        for schema in [0, 0, 1].map(|it| &schemas[it]) {
+            let earlier = sent.len();
+            for hospital in [1, 2, 1] {
+                sent.push(send(&mut rng, schema, &sent, hospital, [1, 1]));
+            }
+            let (right, night) = (repeats_in_the_clear(schema, &sent, earlier), Vec::from_iter(&sent[earlier..]));
+            right.iter().for_each(|&it| counts[usize::from(it)] += 1);
+            for whole in [&[][..], &[1], &[1, 2]] {
+                let raw = sent[..earlier].iter().filter(|it| whole.contains(&it.stamp.hospital));
+                let batches = Vec::from_iter(night.iter().copied().chain(raw));
+                let check = KeyCheck {
+                    schema,
+                    batches: batches.iter().map(|it| it.stamped()).collect(),
+                    new: night.len(),
+                    whole: whole.iter().copied().collect(),
+                    timelines: Some(Source { schema: &snapshot.schema, sizes: &snapshot.sizes }),
+                };
+                let raw = Vec::from_iter(batches.iter().flat_map(|it| &it.batch.planes));
+                let read = |dataset: usize, plane: usize, chunk: usize| match raw.get(dataset) {
+                    Some(chunks) => chunks[chunk][plane].clone(),
+                    None => snapshot.chunk(dataset - raw.len(), plane, chunk),
+                };
+                let bits = evaluate(&check.graph(Default::default()), read);
+                assert_eq!(Vec::from_iter(bits[0].iter().map(|bit| bit.get(0))), right, "{whole:?}");
+            }
+            // Those that failed go in too, as under an earlier release.
+            merge(&mut snapshot, schema, &night, &night, &[]);
+        }
+    }
+    assert!(counts.iter().all(|&it| it > 40), "{counts:?}");
 }

@@ -38,7 +38,7 @@ impl Snapshot {
         self.run(schema, merge, &batches.iter().flat_map(|(_, batch)| &batch.planes).collect::<Vec<_>>());
     }
 
-    fn chunk(&self, dataset: usize, plane: usize, chunk: usize) -> Plane {
+    pub fn chunk(&self, dataset: usize, plane: usize, chunk: usize) -> Plane {
         let len = self.sizes.extents().nth(dataset).unwrap().len;
         self.table_groups[dataset][plane].slice(chunk * len, len)
     }

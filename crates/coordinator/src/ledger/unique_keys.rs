@@ -1,0 +1,171 @@
+//! A `PRIMARY KEY` or `UNIQUE` key holds across one hospital's batches. `crates/ingest/README.md` has the argument.
+//!
+//! Whether a batch repeats a key depends on all that comes before it. So that is checked for each merge, on the very parent
+//! and changes that the merge has, and no party begins the merge's jobs before it has seen every batch pass.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use trefoil_gates::rows::Shuffles;
+use trefoil_ingest::{KeyCheck, keyed_tables};
+use trefoil_protocol::job::{Class, JobSpec, Sink};
+use trefoil_schema::HOSPITAL_COLUMN;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Batch, Change, Dataset, Digest, Manifest, RecordedSchema};
+use trefoil_wire::PARTIES;
+
+use super::check::{BitShares, open};
+use super::merge::{Commit, MergeCommand};
+use super::parties::Request;
+use super::sources::{Input, Reader};
+use super::{Ledger, blocking};
+
+/// What the check of a merge reads.
+struct KeySources {
+    /// Those of the hospitals that add rows with keys.
+    new: Vec<Input>,
+    /// The place of each in its entry.
+    places: Vec<usize>,
+    earlier: Vec<Input>,
+    /// The hospitals whose rows are read from all their batches, and not from the timelines.
+    whole: BTreeSet<u32>,
+    timelines: Option<Input>,
+    seeds: Option<Dataset>,
+}
+
+impl KeySources {
+    fn datasets(&self) -> Vec<Dataset> {
+        let batches = self.new.iter().chain(&self.earlier).flat_map(|it| &it.manifest.datasets);
+        batches.chain(self.timelines.iter().flat_map(Input::rows)).chain(&self.seeds).cloned().collect()
+    }
+
+    fn graph(&self, target: &RecordedSchema) -> trefoil_gates::Graph {
+        let check = KeyCheck {
+            schema: &target.version.schema,
+            batches: self.new.iter().chain(&self.earlier).map(Input::stamped).collect(),
+            new: self.new.len(),
+            whole: self.whole.clone(),
+            timelines: self.timelines.as_ref().map(Input::source),
+        };
+        check.graph(if self.seeds.is_some() { Shuffles::WhereCheaper } else { Shuffles::Never })
+    }
+}
+
+impl Input {
+    /// Whether it adds keys to a table whose rows do not say, in a timeline, which hospital sent them.
+    pub(super) fn has_keys_without_owners(&self, target: &RecordedSchema) -> bool {
+        keyed_tables(&target.version.schema, self.source()).any(|it| it.column(HOSPITAL_COLUMN).is_none())
+    }
+}
+
+impl Ledger {
+    /// `None` if no key can repeat.
+    async fn key_sources(
+        self: &Arc<Self>,
+        parent: &Manifest,
+        change: &Change,
+        target: &Arc<RecordedSchema>,
+        anew: bool,
+    ) -> Result<Option<KeySources>, Failure> {
+        let mut reader = Reader::new(self, target);
+        let added = reader.added(change).await?;
+        let keyed = added.iter().filter(|it| keyed_tables(&target.version.schema, it.source()).next().is_some());
+        let (mut hospitals, mut whole, mut standing) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        for (batch, hospital) in keyed.filter_map(|it| Some((it, it.hospital()?))) {
+            let history = self.log.history();
+            let is_first = history.batches().all(|(it, fate)| it.name.hospital != hospital || fate.withdrawn.is_some());
+            if is_first && change.added.iter().filter(|it| it.name.hospital == hospital).count() == 1 {
+                continue;
+            }
+            hospitals.insert(hospital);
+            standing.extend(history.standing_lists(hospital).cloned());
+            let withdraws = change.withdrawn.iter().any(|it| it.hospital == hospital);
+            if anew || is_first || withdraws || batch.has_keys_without_owners(target) {
+                whole.insert(hospital);
+            }
+        }
+        if hospitals.is_empty() {
+            return Ok(None);
+        }
+        let added = added.into_iter().enumerate();
+        let (places, new) = added.filter(|(place, _)| hospitals.contains(&change.added[*place].name.hospital)).unzip();
+        let earlier = reader.live(change, |it, _| whole.contains(&it.name.hospital) || standing.contains(&it.name));
+        let earlier = earlier.await?.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).collect();
+        let timelines = if whole == hospitals { None } else { Some(reader.read(parent.clone(), None).await?) };
+        let seeds = parent.datasets.iter().find(|it| !anew && it.has_secret_salts()).cloned();
+        Ok(Some(KeySources { new, places, earlier, whole, timelines, seeds }))
+    }
+}
+
+impl Commit {
+    /// Fails if a batch of this order repeats a key. That batch is refused, and the others wait for another merge.
+    pub(super) async fn verify_keys(
+        self: &Arc<Self>,
+        (order, round): (&MergeCommand, u64),
+        parent: &Manifest,
+        change: &Change,
+        target: &Arc<RecordedSchema>,
+    ) -> Result<(), Failure> {
+        let Some(sources) = self.ledger.key_sources(parent, change, target, order.anew).await? else { return Ok(()) };
+        let batches = Vec::from_iter(sources.places.iter().map(|&place| change.added[place].clone()));
+        // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail.
+        loop {
+            self.key_verdicts.check_room(&order.label(), |_| true)?;
+            let judging = self.clone().judge_keys(order.clone(), round, batches.clone());
+            if self.key_verdicts.poll(order.label(), round, judging).await?.is_some() {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn judge_keys(self: Arc<Self>, order: MergeCommand, round: u64, batches: Vec<Batch>) -> Result<(), Failure> {
+        let shares: [Vec<BitShares>; PARTIES] = self.ledger.poll_all(&Request::Keys { order, round }).await?;
+        if shares.iter().any(|bits| bits.len() != batches.len()) {
+            return Err(Failure::Unavailable("the parties have checked the keys of different batches".into()));
+        }
+        let mut verdict = Ok(());
+        for (bit, batch) in batches.iter().enumerate() {
+            if !open(&shares.each_ref().map(|bits| bits[bit]))? {
+                continue;
+            }
+            tracing::warn!(batch = %batch.name, "a batch has failed the check of its keys");
+            let failure = Failure::Refused(format!(
+                "a row of {} has the PRIMARY KEY or a UNIQUE key of another of your rows, so nothing was added. \
+                 Send rows that take the place of earlier ones with --update",
+                batch.name
+            ));
+            let tries = self.ledger.intake.changes_of(batch.name.hospital).0;
+            for tried in tries.iter().filter(|it| it.pending.batch().is_some_and(|it| **it == *batch)) {
+                self.ledger.intake.end(&tried.digest, tried.rank.stamp, failure.clone()).await?;
+            }
+            verdict = Err(Failure::Unavailable("a batch of the merge has failed its check".into()));
+        }
+        verdict
+    }
+
+    /// This party's shares of the bits of an order's check.
+    pub(super) async fn poll_keys(self: &Arc<Self>, order: MergeCommand, round: u64) -> Result<Option<Vec<BitShares>>, Failure> {
+        let (label, job) = (Digest::of("trefoil key check", &order.label()), order.job_name());
+        // Only the proposer's own order sets a check going, and it may still be on its way here.
+        if !self.merges.any(|it| *it == job) && !self.key_checks.any(|it| *it == label) {
+            tokio::time::sleep(super::POLL / 50).await;
+            return Ok(None);
+        }
+        self.key_checks.check_room(&label, |_| true)?;
+        self.key_checks.poll(label, round, self.clone().check_keys(order, label)).await
+    }
+
+    async fn check_keys(self: Arc<Self>, order: MergeCommand, label: Digest) -> Result<Vec<BitShares>, Failure> {
+        let parent = self.ledger.for_own_work(self.ledger.pin(order.parent.number).await?);
+        let target = self.schema_for(&order, &parent).await?;
+        let change = super::merge::merged_into(self.change_for(&order, &parent)?.0, &target);
+        let Some(sources) = self.ledger.key_sources(&parent.manifest, &change, &target, order.anew).await? else {
+            return Ok(Vec::new());
+        };
+        let datasets = sources.datasets();
+        self.prepare_job(&order, &datasets).await?;
+        let (graph, account) = (blocking(move || sources.graph(&target)).await?, self.account_for(order.parent));
+        let job = JobSpec { label, account, graph, datasets, sink: Sink::Return, class: Class::Background };
+        BitShares::all_of(&self.run_unless_lost(job).await?)
+    }
+}

@@ -1,0 +1,194 @@
+//! No row counts twice by accident, and a repeated command is known as one, against real processes.
+
+use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
+use crate::lists::alter;
+use crate::support::{Ended, Network};
+
+const TWO: &[&str] = &["--hospitals", "2"];
+
+#[test]
+fn a_stale_update_or_deletion_undoes_no_later_change() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let send = |name, option, lines: &str| upload(&network, 1, name, &[(option, "visits", lines)]);
+    let monday = visits("1,1,10,1 2,1,11,2");
+    send("monday", "--update", &monday).succeeds();
+    send("harmless", "--update", &monday).succeeds();
+    send("fix", "--update", &visits("2,1,11,9")).succeeds();
+    send("tuesday", "--update", &monday).fails(2, &["looks stale", "undo"]);
+    assert_eq!(rows(&network, "visits"), "1,1,10,1 2,1,11,9");
+
+    // These are the keys of an earlier update, and no earlier deletion.
+    send("gone", "--delete", "id 10 11").succeeds();
+    send("still-gone", "--delete", "id 11 10").succeeds();
+    send("anew", "", &visits("1,1,10,5")).succeeds();
+    send("wednesday", "--delete", "id 10 11").fails(2, &["looks stale", "undo"]);
+    assert_eq!(rows(&network, "visits"), "1,1,10,5");
+    send("meant --allow-duplicates", "--delete", "id 10 11").succeeds();
+    assert_eq!(rows(&network, "visits"), "");
+}
+
+#[test]
+fn a_replaced_batch_s_file_is_stale_until_nothing_has_its_place() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let notes = ("", "notes", "person,id 1,1");
+    let send = |name, rows| upload(&network, 1, name, &[("", "visits", &visits(rows)), notes]);
+    send("a", "1,1,10,1").succeeds();
+    send("b --replaces a", "1,1,10,2").succeeds();
+    send("c --replaces b", "1,1,10,3").succeeds();
+    upload(&network, 1, "d", &[("", "visits", &visits("1,1,10,1"))]).fails(2, &["batch \"a\"", "looks stale"]);
+    Ended::of(&mut network.client("withdraw --batch c", "hospital-1")).succeeds();
+    send("d", "1,1,10,1").succeeds();
+    assert_eq!(rows(&network, "visits"), "1,1,10,1");
+}
+
+#[test]
+fn each_file_is_stale_by_itself_however_small_and_whatever_its_types() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let files = ["1,1,10,10", "1,1,11,2", "1,1,12,3", "1,1,13,4"].map(visits);
+    let [a, b, c, fresh] = files.each_ref().map(|it| ("", "visits", it.as_str()));
+    let (notes, update) = (("", "notes", "person,id 1,1"), |(_, table, lines)| ("--update", table, lines));
+    upload(&network, 1, "monday", &[a, b, update(c), notes]).succeeds();
+    let both = visits("1,1,11,2 1,1,10,10");
+    let assert_stale = || {
+        for files in [[a, update(fresh)], [b, fresh], [c, fresh], [notes, fresh], [("", "visits", &both), fresh]] {
+            upload(&network, 1, "tuesday", &files).fails(2, &["batch \"monday\"", "looks stale"]);
+        }
+    };
+    assert_stale();
+    alter(&network, &SCHEMA.replace("cost INT", "cost NUMERIC(14, 2)")).succeeds();
+    assert_stale();
+    upload(&network, 1, "tuesday", &[fresh, ("", "visits", &visits("1,1,10,0.1"))]).succeeds();
+}
+
+#[test]
+fn an_export_is_compared_with_uploads_that_run_or_wait() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let send = |name: &str, file: &std::path::Path| {
+        let mut command = network.client(&format!("upload --batch {name}"), "hospital-1");
+        Ended::of(command.arg(format!("notes={}", file.display())))
+    };
+    let [first, second] = [1, 2].map(|id| network.write(&format!("{id}.csv"), &format!("person,id\n1,{id}\n")));
+    std::thread::scope(|threads| {
+        for name in ["a", "b", "c"] {
+            threads.spawn(|| send(name, &first));
+        }
+    });
+    assert_eq!(rows(&network, "notes"), "1,1");
+
+    network.kill(|node| node["party"] == 1 && node["role"] == "worker");
+    send("d", &second).fails(3, &[]);
+    send("e", &second).fails(2, &["batch \"d\"", "still waits"]);
+}
+
+#[test]
+fn a_unique_key_holds_across_one_hospital_s_batches() {
+    for column in ["hospital_id", "site"] {
+        let ddl = format!(
+            "CREATE TABLE t (person BIGINT NOT NULL, {column} INT, id INT PRIMARY KEY, code INT UNIQUE); CREATE INDEX ON t (person);"
+        );
+        let network = Network::with_schema(&ddl, TWO);
+        let send = |hospital, name, option, rows| {
+            upload(&network, hospital, name, &[(option, "t", &format!("person,{column},id,code {rows}"))])
+        };
+        let refusal = &["PRIMARY KEY", "nothing was added"];
+        send(1, "a", "", "1,1,10,7 2,1,11,").succeeds();
+        send(2, "a", "", "1,2,9,").succeeds();
+        send(2, "b", "", "1,2,10,7").succeeds();
+        send(1, "b", "", "3,1,12, 3,1,10,").fails(2, refusal);
+        send(1, "b", "--update", "2,1,11,7").fails(2, refusal);
+        send(1, "b", "--update", "3,1,10,7 3,1,12,").succeeds();
+        send(1, "c", "", "4,1,13,").succeeds();
+        send(1, "d --replaces c", "", "4,1,11,").fails(2, refusal);
+        send(1, "d --replaces c", "", "4,1,13,8").succeeds();
+
+        // The very batch that was refused goes in, once the key is free.
+        send(1, "e", "", "5,1,12,").fails(2, refusal);
+        upload(&network, 1, "gone", &[("--delete", "t", "id 12")]).succeeds();
+        send(1, "e", "", "5,1,12,").succeeds();
+        // The rows of a patient who has withdrawn have no keys.
+        withdraw(&network, "--name out", "person 2").succeeds();
+        send(1, "f", "", "2,1,10, 6,1,11,").succeeds();
+        assert_holds(&network, "t", "1,2,10,7 1,2,9, 3,1,10,7 4,1,13,8 5,1,12, 6,1,11,");
+    }
+}
+
+#[test]
+fn of_batches_that_come_together_only_those_that_repeat_a_key_are_refused() {
+    let network = &Network::with_schema(SCHEMA, &["--hospitals", "3"]);
+    for night in [100, 200] {
+        let send = |(hospital, person): (u32, u32)| {
+            let name = night + person;
+            let file = network.write(&format!("{name}.csv"), &format!("person,hospital_id\n{night},{hospital}\n{name},{hospital}\n"));
+            let mut command = network.client(&format!("upload --batch {name}"), &format!("hospital-{hospital}"));
+            Ended::of(command.arg(format!("people={}", file.display())))
+        };
+        let endings = std::thread::scope(|threads| {
+            [(1, 1), (1, 2), (1, 3), (2, 4)].map(|it| threads.spawn(move || send(it))).map(|it| it.join().unwrap())
+        });
+        let (refused, taken): (Vec<_>, Vec<_>) = endings.into_iter().partition(|it| it.stderr.contains("PRIMARY KEY"));
+        assert_eq!(refused.len(), 2);
+        refused.into_iter().for_each(|it| it.fails(2, &["hospital 1"]));
+        taken.into_iter().for_each(|it| _ = it.succeeds());
+    }
+    assert_eq!(rows(network, "people WHERE person IN (100, 200)"), "100,1 100,2 200,1 200,2");
+}
+
+#[test]
+fn a_correction_is_repeated_under_the_key_that_it_was_sent_with() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let send = |rows| upload(&network, 1, "a", &[("--update", "visits", &visits(rows)), ("--delete", "visits", "id 11")]);
+    send("1,1,10,1").succeeds();
+    for comment in ["trefoil: key (person, id)", "no key"] {
+        alter(&network, &SCHEMA.replace("trefoil: key (id)", comment)).succeeds();
+        send("1,1,10,1").succeeds();
+        send("1,1,10,2").fails(2, &["other rows"]);
+    }
+    assert_eq!(rows(&network, "visits"), "1,1,10,1");
+}
+
+#[test]
+fn a_repeat_under_another_schema_spends_the_first_try_s_token() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let work = network.path().join("tokens");
+    let send = || upload(&network, 1, &format!("a --work-dir {}", work.display()), &[("", "notes", "person,id 1,1")]);
+    network.kill(|node| node["party"] == 1 && node["role"] == "worker");
+    send().fails(3, &[]);
+    assert_eq!(work.read_dir().unwrap().count(), 1);
+    Ended::of(&mut network.dev("up")).succeeds();
+    crate::support::eventually(|| rows(&network, "notes") == "1,1");
+    alter(&network, &SCHEMA.replace("cost INT", "cost BIGINT")).succeeds();
+    send().succeeds();
+    assert_eq!(work.read_dir().unwrap().count(), 0);
+}
+
+/// Two parties lose hospital 1's list, and hospital 2 withdraws a batch of this table.
+fn withdraw_beside_a_lost_list(table: &str, lines: &str) -> (Network, Ended) {
+    let network = Network::with_schema(SCHEMA, TWO);
+    upload(&network, 1, "a", &[("", "visits", &visits("1,1,10,1 2,1,11,1 3,1,12,1"))]).succeeds();
+    upload(&network, 2, "wrong", &[("", table, lines)]).succeeds();
+    // After one rewrite, the next is not due for days.
+    withdraw(&network, "--name first --wait", "person 1").succeeds();
+    let uploads = |party| network.path().join(format!("party-{party}/store/uploads"));
+    let folders = || Vec::from_iter(uploads(1).read_dir().unwrap().map(|it| it.unwrap().file_name()));
+    let before = folders();
+    withdraw(&network, "--name second", "person 2").succeeds();
+    for lost in folders().iter().filter(|it| !before.contains(it)) {
+        [1, 2].into_iter().for_each(|party| std::fs::remove_dir_all(uploads(party).join(lost)).unwrap());
+    }
+    assert_eq!(Ended::of(&mut network.client("batches", "hospital-1")).code, Some(3));
+    let ended = Ended::of(&mut network.client("withdraw --batch wrong", "hospital-2"));
+    (network, ended)
+}
+
+#[test]
+fn a_lost_list_holds_up_only_the_merges_that_read_it() {
+    let (network, ended) = withdraw_beside_a_lost_list("visits", &visits("4,2,10,1"));
+    ended.succeeds();
+    assert_eq!(rows(&network, "visits"), "3,1,12,1");
+}
+
+#[test]
+#[should_panic(expected = "stays pending")]
+fn known_issue_a_lost_list_holds_up_a_withdrawal_that_merges_all_batches_anew() {
+    withdraw_beside_a_lost_list("notes", "person,id 4,1").1.succeeds();
+}
