@@ -139,6 +139,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [review-of-corrections-and-sets](review-of-corrections-and-sets.md): what a model tried against erasure, corrections and partitions, and the five things that broke.
 - [standing-lists](standing-lists.md): lists of patients that apply to later batches, and keys that match as in SQL.
 - [backup](backup.md): copying by the log, and lineages by which a restored party knows whom to believe.
+- [repeated-rows](repeated-rows.md): unique keys across batches, and stale files.
 - [order-of-changes](order-of-changes.md): stamps from the hospital, and receipts that order the repeats after a restore.
 - [backups-and-rewrites](backups-and-rewrites.md): what a backup keeps for the other parties' sake, and revisions under their own schema.
 - [release](release.md): one reproducible build for the archive and the wheel.

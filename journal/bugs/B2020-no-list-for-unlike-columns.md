@@ -1,4 +1,4 @@
-# B2020. No patient could withdraw once one column was widened
+# B2020. No patient could withdraw once one column was widened (open in part)
 
 **Found by** a model's review of files.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The list needed all columns of patients to be alike.
 
-**Fix.** The list is encoded like the column that admits the values of all. A schema with no such column still has no list.
+**Fix.** The list is encoded like the column that admits the values of all. A change of schema that would leave no such column is refused. It would also have let a standing list pass over the new table, while uploads said that the list applies.
 
-**Test.** `a_list_stands_for_later_batches_and_tables_until_it_is_withdrawn`.
+**Open.** A first schema, or one that an earlier release changed, can still lack such a column, and then has no list. Widening one column repairs that, unless some are texts and others numbers.
+
+**Test.** `a_list_stands_for_later_batches_and_tables_until_it_is_withdrawn`, `no_change_of_schema_puts_patients_out_of_a_list_s_reach` and `known_issue_no_patient_can_withdraw_if_the_first_schema_has_patients_of_two_kinds`.

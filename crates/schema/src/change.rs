@@ -40,6 +40,11 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
         }
     }
     comparison.public_tables(old, new);
+    let can_withdraw = |schema: &Schema| schema.lists().iter().any(|it| it.name == crate::WITHDRAWN_PATIENTS);
+    if can_withdraw(old) && !can_withdraw(new) && new.tables.iter().any(|it| it.patient_column().is_some()) {
+        let why = "would admit the values of all, so no list of patients could reach them; widen one of them";
+        comparison.refuse("no column of patients", why);
+    }
     if comparison.refused.is_empty() {
         return Ok(comparison.allowed);
     }
@@ -182,7 +187,7 @@ impl Comparison {
             self.allow(&new.name, format!("loses the {key}"));
         }
         for key in now.iter().filter(|key| !before.contains(key)) {
-            self.allow(&new.name, format!("gains the {key}, which is checked within each later batch"));
+            self.allow(&new.name, format!("gains the {key}, which no row of a later batch may repeat"));
         }
         match [old, new].map(Table::describe_row_key) {
             [before, now] if before == now => {}

@@ -142,6 +142,9 @@ pub struct AtStake {
     /// How many lists of patients apply to a new batch. `None` until the stored format has such lists.
     #[n(9)]
     pub standing_lists: Option<usize>,
+    /// The latest lists of patients that do not stand, and that batches of rows have followed.
+    #[n(13)]
+    pub outdated_lists: Option<Vec<String>>,
     /// The replaced batch, and all others that have had its place or wait for it.
     #[n(10)]
     pub forerunners: Option<Vec<String>>,

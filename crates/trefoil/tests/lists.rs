@@ -76,3 +76,27 @@ fn padding_counts_in_no_key_and_goes_when_a_char_becomes_a_varchar() {
     assert_holds(&network, "t", "B,1,b,7 B,1,d,4 B,1,e,5");
     alter(&network, ddl).fails(2, &["cannot go from VARCHAR(4) to CHAR(4)"]);
 }
+
+fn with_labs(person: &str) -> String {
+    format!("{SCHEMA} CREATE TABLE labs (person {person}); COMMENT ON COLUMN labs.person IS 'trefoil: patient';
+        COMMENT ON COLUMN visits.person IS 'trefoil: patient';")
+}
+
+#[test]
+fn no_change_of_schema_puts_patients_out_of_a_list_s_reach() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
+    withdraw(&network, "--name out", "person 1").succeeds();
+    for person in ["VARCHAR(20)", "NUMERIC(8, 2)"] {
+        alter(&network, &with_labs(person)).fails(2, &["no list of patients could reach"]);
+    }
+    alter(&network, &with_labs("NUMERIC(8, 0)")).succeeds();
+    upload(&network, 1, "labs", &[("", "labs", "person 1 2")]).succeeds();
+    assert_holds(&network, "labs", "2");
+}
+
+#[test]
+#[should_panic(expected = "admits the values of all")]
+fn known_issue_no_patient_can_withdraw_if_the_first_schema_has_patients_of_two_kinds() {
+    let network = Network::with_schema(&with_labs("VARCHAR(20)"), &["--hospitals", "2"]);
+    withdraw(&network, "--name out", "person 1").succeeds();
+}

@@ -56,6 +56,20 @@ fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_fina
     site.expect(&format!("{WARDS} running"), 0, "a,40,1600.00\nicu,39,1638.00\n");
 }
 
+#[test]
+fn a_list_that_does_not_stand_claims_nothing_of_later_batches() {
+    let mut site = unpack("9cad2026");
+    start_all(&mut site);
+    await_status(&site, Some(0), "");
+    site.write("out.csv", "person\n999\n");
+    site.write("late.csv", "person,day,ward,cost,code\n999,2024-03-01,a,1,530\n");
+    let withdraw = "withdraw --profile 2 --work-dir work-2 --patients out.csv --name out";
+    (0..2).for_each(|_| _ = site.ok(withdraw));
+    site.ok("upload --profile 2 --work-dir work-2 --batch late visits=late.csv");
+    site.expect(withdraw, 2, "applies only to");
+    site.ok(&format!("{withdraw}-again"));
+}
+
 fn opens_whole(release: &str) -> Site {
     let mut site = unpack(release);
     // The second start reads what the first has migrated.

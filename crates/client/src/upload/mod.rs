@@ -133,6 +133,8 @@ pub struct Done {
     pub acknowledgment: Acknowledgment,
     /// The batch whose place the new one has taken, if only at an earlier try.
     pub replaced: Option<String>,
+    /// Whether it is a list of patients from before lists stood, and later batches may have their rows.
+    pub is_outdated: bool,
     /// Why the receipt could not be saved.
     pub unsaved: Option<std::io::Error>,
 }
@@ -140,7 +142,7 @@ pub struct Done {
 impl Done {
     fn new(file: Saved, replaced: Option<String>, receipts: Option<&Notes>) -> Self {
         let acknowledgment = file.acknowledgment.clone();
-        Self { acknowledgment, replaced, unsaved: receipts.and_then(|notes| file.save(notes).err()) }
+        Self { acknowledgment, replaced, is_outdated: false, unsaved: receipts.and_then(|notes| file.save(notes).err()) }
     }
 }
 
@@ -234,7 +236,7 @@ async fn try_upload(
         }
         check_new(&input, &shared, duplicates, &earlier)?;
         // Another batch may have come meanwhile.
-        let turn = Turn::take(&workspace.folder).await?;
+        let turn = if duplicates == Duplicates::Refuse { Turn::take(&workspace.folder).await? } else { None };
         check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
         Ok((again, turn))
     };
@@ -268,7 +270,8 @@ async fn try_upload(
     }
     let (index, replaced) = effect.map_or((0, options.replaces), |it| (it.index, it.replaced));
     options.replaces = replaced.clone();
-    Ok(Done::new(losses.file_for(acknowledgment, again, Some((index, options))), replaced, saved))
+    let done = Done::new(losses.file_for(acknowledgment, again, Some((index, options))), replaced, saved);
+    Ok(Done { is_outdated: earlier.is_outdated(&name.name), ..done })
 }
 
 /// Refuses repeated keys, stale rows and forgotten tables, unless the batch is in. Then it adds nothing, and may have to be sent again.

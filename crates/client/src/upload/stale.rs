@@ -29,6 +29,11 @@ impl Earlier {
         *counts.get(counts.len() / 2)?
     }
 
+    /// See [`AtStake::outdated_lists`].
+    pub fn is_outdated(&self, list: &str) -> bool {
+        self.two_say(|it| it.outdated_lists.iter().flatten().any(|name| name == list))
+    }
+
     fn two_say(&self, it: impl Fn(&AtStake) -> bool) -> bool {
         self.at_stake.iter().filter(|word| it(word)).count() >= 2
     }

@@ -52,6 +52,12 @@ impl<'a> Earlier<'a> {
         self.waiting.iter().copied().chain(logged)
     }
 
+    fn outdated_lists(&self) -> Vec<String> {
+        let last_rows = self.live().filter(|it| it.kind != BatchKind::Patients).map(|it| self.turn(it)).max();
+        let is_outdated = |it: &&Batch| !self.history.stands(&it.name) && Some(self.turn(it)) < last_rows;
+        self.lists().filter(is_outdated).take(COMPARED_BATCHES).map(|it| it.name.name.clone()).collect()
+    }
+
     fn names(&self, is_wanted: impl Fn(&Batch) -> bool) -> Vec<String> {
         self.compared().filter(|it| is_wanted(it)).map(|it| it.name.name.clone()).collect()
     }
@@ -98,6 +104,7 @@ impl Ledger {
             let replaced = earlier.logged.iter().find(|(batch, _)| Some(&batch.name.name) == replaced.as_ref());
             let at_stake = AtStake {
                 batches_before_lists: earlier.names(|it| Some(earlier.turn(it)) < last_list),
+                outdated_lists: Some(earlier.outdated_lists()),
                 forerunners: replaced.map(|(old, _)| earlier.names(|it| earlier.turn(it) == earlier.turn(old))),
                 waiting: Some(earlier.waiting.iter().map(|it| it.name.name.clone()).collect()),
                 ..AtStake::default()

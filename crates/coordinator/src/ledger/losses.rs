@@ -135,7 +135,12 @@ impl Repair {
         if in_the_way.is_empty() {
             return Ok(());
         }
-        let names: Vec<_> = in_the_way.iter().take(MAX_NAMED).map(BatchName::to_string).collect();
+        let history = self.ledger.log.history();
+        let describe = |name: &BatchName| match history.batch(name).map(|(batch, _)| batch.kind) {
+            Some(trefoil_store::BatchKind::Patients) => format!("{name} (a list of patients with lost shares)"),
+            _ => name.to_string(),
+        };
+        let names: Vec<_> = in_the_way.iter().take(MAX_NAMED).map(describe).collect();
         Err(Failure::Unavailable(format!(
             "the change stays pending until the batches with lost shares are uploaded again or withdrawn too: {} \
              ({} in all)",

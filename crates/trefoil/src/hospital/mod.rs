@@ -267,7 +267,7 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
     let export =
         arguments.options.export(Vec::from_iter(arguments.patients.map(|file| (Action::Withdraw, file))))?;
     let sent = arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await;
-    let Done { acknowledgment, .. } =
+    let Done { acknowledgment, is_outdated, .. } =
         sent.inspect_err(|_| warn(&format!("To repeat this list, give --name {name}.")))?;
     let number = acknowledgment.receipt.fate.added.number;
     for table in unreached {
@@ -277,8 +277,14 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
     }
     let done = format!("The patients of {name} are in no answer, since snapshot {number}.");
     if arguments.wait {
-        let _line = Line::new(&format!("{done} The parties are erasing their shares"));
+        let _line = (!is_outdated).then(|| Line::new(&format!("{done} The parties are erasing their shares")));
         upload::await_erasure(profile, &name).await?;
+    }
+    if is_outdated {
+        return Err(Failure::bad_input(format!(
+            "{name} applies only to your batches up to snapshot {number}, and later ones may have those patients. \
+             Send the list under a new name"
+        )));
     }
     confirm(&if arguments.wait {
         format!("{done} All three parties have erased their shares.")

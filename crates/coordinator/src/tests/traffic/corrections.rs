@@ -42,3 +42,25 @@ async fn no_traffic_shows_whether_a_list_has_matched() {
     assert_eq!((left.len(), untouched.len()), (200, 232));
     all.iter().zip(&none).for_each(|(one, other)| assert_eq!(one.difference(other), None));
 }
+
+/// Hospital 1 has the people below 32. It sends 32 from `repeating` on, and then 32 from `fresh` on.
+async fn record_keys(repeating: u64, fresh: u64) -> [Transcript; 2] {
+    let ddl = KEYED_SCHEMA.replace("person INT NOT NULL", "person INT PRIMARY KEY");
+    let network = Tapped::start(&ddl, Policy::Open).await;
+    let send = async |hospital, name, first| {
+        network.cluster.upload_tables(hospital, name, [&Vec::from_iter(first..first + 32), &[]]).await
+    };
+    send(2, "others", 200).await.unwrap();
+    send(1, "old", 0).await.unwrap();
+    network.ready().await;
+    let (taken, merged) = watched(&network, Fault::None, send(1, "fresh", fresh)).await;
+    let (refused, checked) = watched(&network, Fault::None, send(1, "repeating", repeating)).await;
+    assert!(taken.is_ok() && refused.unwrap_err().to_string().contains("PRIMARY KEY"));
+    [merged, checked]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_traffic_shows_which_keys_repeat_or_that_another_hospital_has_them() {
+    let (all, one) = tokio::join!(record_keys(0, 200), record_keys(31, 100));
+    all.iter().zip(&one).for_each(|(one, other)| assert_eq!(one.difference(other), None));
+}
