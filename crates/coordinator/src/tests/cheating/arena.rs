@@ -37,6 +37,8 @@ pub enum Operation {
     Upload,
     /// By a hospital that is on the cheat's side.
     BadUpload,
+    /// An upload that has the unique key of a stored row.
+    RepeatedKey,
     Withdrawal,
     /// The cheat borrows one object, and lends another.
     Repair,
@@ -64,7 +66,7 @@ pub struct Arena {
 
 impl Arena {
     pub async fn open(visits: u64) -> Self {
-        let network = Tapped::start(KEYED_SCHEMA, Policy::Open).await;
+        let network = Tapped::start(&KEYED_SCHEMA.replace("note INT", "note INT UNIQUE"), Policy::Open).await;
         let (newest, sent, kept, withdrawn, deleted, gone, raw) = Default::default();
         let mut arena = Self { network, newest, sent, kept, withdrawn, deleted, gone, raw };
         arena.upload(LARGE, [(0..visits).map(|row| row * row % 997).collect(), vec![]]).await.unwrap();
@@ -83,6 +85,10 @@ impl Arena {
         Ok(())
     }
 
+    fn new_note(&self) -> Vec<u64> {
+        vec![100 + self.sent.len() as u64]
+    }
+
     pub fn batches(&self) -> usize {
         self.sent.len()
     }
@@ -90,7 +96,7 @@ impl Arena {
     /// What has to be done, with no cheating, before `operation`.
     pub async fn prepare(&mut self, operation: Operation, cheat: Party, number: u64) {
         if matches!(operation, Operation::Withdrawal | Operation::Correction) {
-            self.upload(&format!("taken-{number}"), [vec![], vec![number % 1000]]).await.unwrap();
+            self.upload(&format!("taken-{number}"), [vec![], self.new_note()]).await.unwrap();
             self.newest = self.network.cluster.newest(0).await;
         }
         if operation == Operation::Erasure {
@@ -156,12 +162,19 @@ impl Arena {
                 Ok(())
             }
             Operation::Upload => {
-                self.upload(&format!("new-{number}"), [(); 2].map(|()| vec![number % 1000])).await
+                self.upload(&format!("new-{number}"), [vec![number % 1000], self.new_note()]).await
             }
             Operation::BadUpload => match send_ones(&self.network.cluster, 2, 2, number).await {
                 Failure::Refused(_) => Ok(()),
                 other => Err(other),
             },
+            Operation::RepeatedKey => {
+                let name = format!("repeat-{number}");
+                match self.network.cluster.upload_tables(1, &name, [&[], &self.sent[SMALL][1]]).await.unwrap_err() {
+                    Failure::Refused(_) => Ok(()),
+                    other => Err(other),
+                }
+            }
             Operation::Withdrawal => {
                 let name = format!("taken-{number}");
                 self.kept.remove(&name);

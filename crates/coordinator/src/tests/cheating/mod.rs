@@ -23,7 +23,7 @@ use self::arena::{Arena, FEW_VISITS, MANY_VISITS, Operation};
 use self::forger::{Earlier, Way};
 use self::trial::{Ending, Mishap, Report, Setting, Target};
 
-const SCENES: [(Operation, Option<Mishap>); 12] = [
+const SCENES: [(Operation, Option<Mishap>); 13] = [
     (Operation::DetachedQuery, None),
     (Operation::Query, None),
     (Operation::Query, Some(Mishap::Break)),
@@ -32,6 +32,7 @@ const SCENES: [(Operation, Option<Mishap>); 12] = [
     (Operation::Upload, Some(Mishap::Break)),
     (Operation::Upload, Some(Mishap::Amnesia)),
     (Operation::BadUpload, None),
+    (Operation::RepeatedKey, None),
     (Operation::Withdrawal, None),
     (Operation::Repair, None),
     (Operation::Correction, None),
@@ -191,7 +192,7 @@ async fn a_few_cheats_give_no_wrong_answer() {
     for case in cases().await.into_iter().filter(|(setting, _)| setting.mishap.is_none()) {
         let Target { kind, way, .. } = &case.1;
         let weighty = kind.starts_with("mesh")
-            || ["Shares", "Check", "Sign", "Fetch", "Done"].iter().any(|it| kind.ends_with(it));
+            || ["Shares", "Check", "Keys", "Sign", "Fetch", "Done"].iter().any(|it| kind.ends_with(it));
         if (weighty && *way == Way::Altered) || (kind == "mesh: gate") || *way > Way::Reordered {
             chosen.insert((kind.clone(), *way), (case.0, Target { count: 1, ..case.1 }));
         }
