@@ -22,7 +22,9 @@ impl TableTally {
         for (column, value) in columns.iter().zip(values) {
             let seed = XxHash64::oneshot(0, column.name.as_bytes());
             let cell = match (value, column.ty.ordinal(value)) {
-                (Datum::Text(text), _) => [text, column.compared(text)].map(|it| XxHash64::oneshot(seed, it.as_bytes())),
+                (Datum::Text(text), _) => {
+                    [text, column.compared(text)].map(|it| XxHash64::oneshot(seed, it.as_bytes()))
+                }
                 (_, Some(ordinal)) => [(ordinal, 0), untyped(column.ty, ordinal, value)]
                     .map(|(units, scale)| XxHash64::oneshot(seed ^ u64::from(scale), &units.to_le_bytes())),
                 (_, None) => continue,
@@ -44,7 +46,9 @@ impl std::ops::AddAssign for TableTally {
 
 /// A value's units and scale, as they are in every type that holds it.
 fn untyped(ty: Type, mut units: i128, value: &Datum) -> (i128, u8) {
-    let Type::Decimal { mut scale, .. } = ty else { return (Type::Timestamp.ordinal(value).unwrap_or(units), 0) };
+    let Type::Decimal { mut scale, .. } = ty else {
+        return (Type::Timestamp.ordinal(value).unwrap_or(units), 0);
+    };
     while scale > 0 && units % 10 == 0 {
         (units, scale) = (units / 10, scale - 1);
     }

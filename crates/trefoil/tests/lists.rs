@@ -78,8 +78,10 @@ fn padding_counts_in_no_key_and_goes_when_a_char_becomes_a_varchar() {
 }
 
 fn with_labs(person: &str) -> String {
-    format!("{SCHEMA} CREATE TABLE labs (person {person}); COMMENT ON COLUMN labs.person IS 'trefoil: patient';
-        COMMENT ON COLUMN visits.person IS 'trefoil: patient';")
+    format!(
+        "{SCHEMA} CREATE TABLE labs (person {person}); COMMENT ON COLUMN labs.person IS 'trefoil: patient';
+        COMMENT ON COLUMN visits.person IS 'trefoil: patient';"
+    )
 }
 
 #[test]

@@ -35,7 +35,8 @@ fn a_replaced_batch_s_file_is_stale_until_nothing_has_its_place() {
     send("a", "1,1,10,1").succeeds();
     send("b --replaces a", "1,1,10,2").succeeds();
     send("c --replaces b", "1,1,10,3").succeeds();
-    upload(&network, 1, "d", &[("", "visits", &visits("1,1,10,1"))]).fails(2, &["batch \"a\"", "looks stale"]);
+    upload(&network, 1, "d", &[("", "visits", &visits("1,1,10,1"))])
+        .fails(2, &["batch \"a\"", "looks stale"]);
     Ended::of(&mut network.client("withdraw --batch c", "hospital-1")).succeeds();
     send("d", "1,1,10,1").succeeds();
     assert_eq!(rows(&network, "visits"), "1,1,10,1");
@@ -50,7 +51,9 @@ fn each_file_is_stale_by_itself_however_small_and_whatever_its_types() {
     upload(&network, 1, "monday", &[a, b, update(c), notes]).succeeds();
     let both = visits("1,1,11,2 1,1,10,10");
     let assert_stale = || {
-        for files in [[a, update(fresh)], [b, fresh], [c, fresh], [notes, fresh], [("", "visits", &both), fresh]] {
+        for files in
+            [[a, update(fresh)], [b, fresh], [c, fresh], [notes, fresh], [("", "visits", &both), fresh]]
+        {
             upload(&network, 1, "tuesday", &files).fails(2, &["batch \"monday\"", "looks stale"]);
         }
     };
@@ -67,7 +70,8 @@ fn an_export_is_compared_with_uploads_that_run_or_wait() {
         let mut command = network.client(&format!("upload --batch {name}"), "hospital-1");
         Ended::of(command.arg(format!("notes={}", file.display())))
     };
-    let [first, second] = [1, 2].map(|id| network.write(&format!("{id}.csv"), &format!("person,id\n1,{id}\n")));
+    let [first, second] =
+        [1, 2].map(|id| network.write(&format!("{id}.csv"), &format!("person,id\n1,{id}\n")));
     std::thread::scope(|threads| {
         for name in ["a", "b", "c"] {
             threads.spawn(|| send(name, &first));
@@ -118,14 +122,21 @@ fn of_batches_that_come_together_only_those_that_repeat_a_key_are_refused() {
     for night in [100, 200] {
         let send = |(hospital, person): (u32, u32)| {
             let name = night + person;
-            let file = network.write(&format!("{name}.csv"), &format!("person,hospital_id\n{night},{hospital}\n{name},{hospital}\n"));
-            let mut command = network.client(&format!("upload --batch {name}"), &format!("hospital-{hospital}"));
+            let file = network.write(
+                &format!("{name}.csv"),
+                &format!("person,hospital_id\n{night},{hospital}\n{name},{hospital}\n"),
+            );
+            let mut command =
+                network.client(&format!("upload --batch {name}"), &format!("hospital-{hospital}"));
             Ended::of(command.arg(format!("people={}", file.display())))
         };
         let endings = std::thread::scope(|threads| {
-            [(1, 1), (1, 2), (1, 3), (2, 4)].map(|it| threads.spawn(move || send(it))).map(|it| it.join().unwrap())
+            [(1, 1), (1, 2), (1, 3), (2, 4)]
+                .map(|it| threads.spawn(move || send(it)))
+                .map(|it| it.join().unwrap())
         });
-        let (refused, taken): (Vec<_>, Vec<_>) = endings.into_iter().partition(|it| it.stderr.contains("PRIMARY KEY"));
+        let (refused, taken): (Vec<_>, Vec<_>) =
+            endings.into_iter().partition(|it| it.stderr.contains("PRIMARY KEY"));
         assert_eq!(refused.len(), 2);
         refused.into_iter().for_each(|it| it.fails(2, &["hospital 1"]));
         taken.into_iter().for_each(|it| _ = it.succeeds());
@@ -136,7 +147,9 @@ fn of_batches_that_come_together_only_those_that_repeat_a_key_are_refused() {
 #[test]
 fn a_correction_is_repeated_under_the_key_that_it_was_sent_with() {
     let network = Network::with_schema(SCHEMA, TWO);
-    let send = |rows| upload(&network, 1, "a", &[("--update", "visits", &visits(rows)), ("--delete", "visits", "id 11")]);
+    let send = |rows| {
+        upload(&network, 1, "a", &[("--update", "visits", &visits(rows)), ("--delete", "visits", "id 11")])
+    };
     send("1,1,10,1").succeeds();
     for comment in ["trefoil: key (person, id)", "no key"] {
         alter(&network, &SCHEMA.replace("trefoil: key (id)", comment)).succeeds();
@@ -150,7 +163,9 @@ fn a_correction_is_repeated_under_the_key_that_it_was_sent_with() {
 fn a_repeat_under_another_schema_spends_the_first_try_s_token() {
     let network = Network::with_schema(SCHEMA, TWO);
     let work = network.path().join("tokens");
-    let send = || upload(&network, 1, &format!("a --work-dir {}", work.display()), &[("", "notes", "person,id 1,1")]);
+    let send = || {
+        upload(&network, 1, &format!("a --work-dir {}", work.display()), &[("", "notes", "person,id 1,1")])
+    };
     network.kill(|node| node["party"] == 1 && node["role"] == "worker");
     send().fails(3, &[]);
     assert_eq!(work.read_dir().unwrap().count(), 1);

@@ -32,7 +32,17 @@ impl<'a, 'schema> Reading<'a, 'schema> {
         relief: Relief<'a, 'schema>,
         on_problem: OnProblem<'a>,
     ) -> Self {
-        Reading { schema, dialect, builder, keys, relief, on_problem, pushed_rows: 0, good_rows: 0, portions: Vec::new() }
+        Reading {
+            schema,
+            dialect,
+            builder,
+            keys,
+            relief,
+            on_problem,
+            pushed_rows: 0,
+            good_rows: 0,
+            portions: Vec::new(),
+        }
     }
 
     /// Takes the rows that `read` finds in one `source`.

@@ -31,11 +31,14 @@ impl Macs {
 
     /// All that go with a batch.
     pub fn of_batch(&self, input: &Input, tallies: &[TableTally], portions: &[Portion]) -> Vec<Digest> {
-        let tables = input.schema.tables.iter().zip(tallies).map(|(it, tally)| self.of_table(&it.name, tally));
+        let tables =
+            input.schema.tables.iter().zip(tallies).map(|(it, tally)| self.of_table(&it.name, tally));
         let mut seen = std::collections::BTreeSet::new();
         let portions = portions.iter().map(|it| self.of_portion(it)).filter(|&mac| seen.insert(mac));
         let mut bytes = portions.flatten().chain((0_u64..).flat_map(|filler| self.of(&("", filler)).0));
-        let packed = std::iter::repeat_with(|| Digest(std::array::from_fn(|_| bytes.next().expect("they are endless"))));
+        let packed = std::iter::repeat_with(|| {
+            Digest(std::array::from_fn(|_| bytes.next().expect("they are endless")))
+        });
         tables.chain(packed.take(tallies.len() + SPARE_MACS)).collect()
     }
 

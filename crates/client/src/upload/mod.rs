@@ -142,7 +142,12 @@ pub struct Done {
 impl Done {
     fn new(file: Saved, replaced: Option<String>, receipts: Option<&Notes>) -> Self {
         let acknowledgment = file.acknowledgment.clone();
-        Self { acknowledgment, replaced, is_outdated: false, unsaved: receipts.and_then(|notes| file.save(notes).err()) }
+        Self {
+            acknowledgment,
+            replaced,
+            is_outdated: false,
+            unsaved: receipts.and_then(|notes| file.save(notes).err()),
+        }
     }
 }
 
@@ -510,15 +515,23 @@ impl Hospital {
     /// An update's list is made by the table's key, and a list's file has the key's columns. So if the batch is in the log,
     /// and its lists had other columns than they would have now, its files are read under its own schema.
     async fn as_first_read(&self, input: Input) -> Result<Input, Failure> {
-        if input.schema_id.version <= 1 || input.export.actions().iter().all(|it| matches!(it, Action::Insert(_))) {
+        if input.schema_id.version <= 1
+            || input.export.actions().iter().all(|it| matches!(it, Action::Insert(_)))
+        {
             return Ok(input);
         }
         if !self.earlier(&input).await?.has(&input.name.name) {
             return Ok(input);
         }
-        let logs = try_join_all(self.parties.iter().map(Conversation::logged)).await.map_err(verdict::turned_away)?;
-        let ids = Vec::from_iter(logs.iter().filter_map(|log| Some(log.iter().find(|it| it.name == input.name)?.schema)));
-        let Some(&id) = ids.iter().find(|&id| ids.iter().filter(|&it| it == id).count() >= 2) else { return Ok(input) };
+        let logs = try_join_all(self.parties.iter().map(Conversation::logged))
+            .await
+            .map_err(verdict::turned_away)?;
+        let ids = Vec::from_iter(
+            logs.iter().filter_map(|log| Some(log.iter().find(|it| it.name == input.name)?.schema)),
+        );
+        let Some(&id) = ids.iter().find(|&id| ids.iter().filter(|&it| it == id).count() >= 2) else {
+            return Ok(input);
+        };
         let first = self.under_schema(id, &input).await?;
         Ok(if first.listed_columns() == input.listed_columns() { input } else { first })
     }
@@ -547,8 +560,10 @@ impl Hospital {
         let shared =
             shared.map_err(|error| Failure::Unavailable(format!("cannot share the rows again: {error}")))?;
         let shared = Arc::new(shared.ok_or_else(|| other_rows(&name))?);
-        let receipts =
-            self.submit(&shared, Offer::Instead(lost.folder), None, progress).await.and_then(verdict::receipts);
+        let receipts = self
+            .submit(&shared, Offer::Instead(lost.folder), None, progress)
+            .await
+            .and_then(verdict::receipts);
         if !matches!(receipts, Err(Failure::Unavailable(_))) {
             shared.resume_token.spend();
         }

@@ -66,7 +66,8 @@ pub(super) struct Input {
 impl Input {
     /// The names of the lists that the export has entries for, each with those of its columns.
     pub(super) fn listed_columns(&self) -> BTreeSet<(&String, &String)> {
-        let corrects = |table: &&Table| self.export.actions_on(table).any(|it| !matches!(it, Action::Insert(_)));
+        let corrects =
+            |table: &&Table| self.export.actions_on(table).any(|it| !matches!(it, Action::Insert(_)));
         let list_of = |table| self.schema.table(&Table::deletions_name(table)).unwrap_or(table);
         let lists = self.schema.tables.iter().filter(corrects).map(list_of);
         lists.flat_map(|list| list.columns.iter().map(|column| (&list.name, &column.name))).collect()
@@ -153,7 +154,8 @@ impl SharedBatch {
         // Not the ticket of the first try, which may still be there, and would give the same shares.
         let purpose = Digest::of("trefoil new sharing", &(lost.content, lost.folder));
         let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, purpose);
-        let mut shared = Self::share(earlier, chunks, tallies, self.portions.clone(), resume_token, &mut || ())?;
+        let mut shared =
+            Self::share(earlier, chunks, tallies, self.portions.clone(), resume_token, &mut || ())?;
         shared.batch.content = lost.content;
         Ok(Some(shared))
     }
@@ -189,7 +191,11 @@ impl Workspace {
     }
 }
 
-fn read_runs(input: &Input, keys: &mut Keys, progress: &dyn Fn(Progress)) -> Result<(Rows, Vec<Portion>), Failure> {
+fn read_runs(
+    input: &Input,
+    keys: &mut Keys,
+    progress: &dyn Fn(Progress),
+) -> Result<(Rows, Vec<Portion>), Failure> {
     let Input { schema, name, export, workspace, .. } = input;
     let mut runs = Runs::new(workspace.spool(), schema.table_groups.len());
     let (mut builder, mut rows) = (BatchBuilder::new(schema, name.hospital), 0);

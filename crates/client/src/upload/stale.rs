@@ -43,7 +43,9 @@ impl Earlier {
         let mut seconded = std::collections::BTreeMap::new();
         for (party, list) in self.macs.iter().enumerate() {
             let others = &self.macs[party + 1..];
-            seconded.extend(list.iter().filter(|&(name, macs)| others.iter().any(|it| it.get(name) == Some(macs))));
+            seconded.extend(
+                list.iter().filter(|&(name, macs)| others.iter().any(|it| it.get(name) == Some(macs))),
+            );
         }
         let mut batches = Vec::new();
         for (name, (nonce, stored)) in seconded {
@@ -75,7 +77,8 @@ pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), 
                  again, or a file with only its header to remove them"
             )));
         }
-        if earlier.two_say(|it| it.replaced_lists.iter().flatten().any(|list| *list == table.deletions_name()))
+        if earlier
+            .two_say(|it| it.replaced_lists.iter().flatten().any(|list| *list == table.deletions_name()))
             && actions().all(|it| matches!(it, Action::Insert(_)))
         {
             let remedy = match table.row_key.is_empty() {
@@ -95,7 +98,8 @@ pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), 
 /// Fails if an earlier batch had some portion of this one, which would count twice or undo a later change.
 pub(super) fn check_fresh(input: &Input, shared: &SharedBatch, earlier: &Earlier) -> Result<(), Failure> {
     let batches = earlier.batches(input);
-    let repeats = shared.portions.iter().filter_map(|it| Some((it, repeated(input, shared, earlier, &batches, it)?)));
+    let repeats =
+        shared.portions.iter().filter_map(|it| Some((it, repeated(input, shared, earlier, &batches, it)?)));
     let mut repeats = Vec::from_iter(repeats);
     repeats.sort_by_key(|(it, _)| input.schema.table_number(it.action.table()));
     let Some(&(first, name)) = repeats.first() else { return Ok(()) };

@@ -105,7 +105,10 @@ fn two_tries_under_one_name_do_not_show_which_tables_differ() {
     let text = std::fs::read_to_string(file).unwrap();
     std::fs::write(file, text.trim_end().rsplit_once('\n').unwrap().0).unwrap();
     let second = hospital.prepare(1 << 30).batch.table_macs;
-    assert!(second.len() == 2 * 3 + trefoil_store::upload::SPARE_MACS && second.iter().all(|mac| !first.contains(mac)));
+    assert!(
+        second.len() == 2 * 3 + trefoil_store::upload::SPARE_MACS
+            && second.iter().all(|mac| !first.contains(mac))
+    );
 }
 
 /// Whoever is party 0 of one network and party 1 of another would otherwise be sent all three shares.

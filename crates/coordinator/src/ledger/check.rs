@@ -40,10 +40,13 @@ impl BitShares {
     pub(super) fn all_of(outcome: &Outcome) -> Result<Vec<Self>, Failure> {
         let all = || {
             let Delivery::Shares(shares) = outcome.groups.first()?.first()? else { return None };
-            let bits = shares[0].planes()?.into_iter().zip(shares[1].planes()?).map(|(a, b)| [a.get(0), b.get(0)]);
+            let bits =
+                shares[0].planes()?.into_iter().zip(shares[1].planes()?).map(|(a, b)| [a.get(0), b.get(0)]);
             Some(Vec::from_iter(bits.map(|bits| Self { lineage: outcome.lineage, bits })))
         };
-        all().filter(|all| !all.is_empty()).ok_or_else(|| Failure::Unavailable("a batch's check gave no bit".into()))
+        all()
+            .filter(|all| !all.is_empty())
+            .ok_or_else(|| Failure::Unavailable("a batch's check gave no bit".into()))
     }
 }
 

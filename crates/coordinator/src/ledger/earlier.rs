@@ -46,7 +46,8 @@ impl<'a> Earlier<'a> {
     /// A batch that was withdrawn with nothing in its place may come again, unless it would so get past a list.
     fn compared(&self) -> impl Iterator<Item = &'a Batch> {
         let live = BTreeSet::from_iter(self.live().map(|batch| self.turn(batch)));
-        let last_passable = self.lists().filter(|it| !self.history.stands(&it.name)).map(|it| self.turn(it)).max();
+        let last_passable =
+            self.lists().filter(|it| !self.history.stands(&it.name)).map(|it| self.turn(it)).max();
         let counts = move |it: &&Batch| live.contains(&self.turn(it)) || Some(self.turn(it)) < last_passable;
         let logged = self.logged.iter().map(|&(batch, _)| batch).filter(counts).take(COMPARED_BATCHES);
         self.waiting.iter().copied().chain(logged)
@@ -79,7 +80,9 @@ impl Ledger {
             match (change.pending, change.stage) {
                 (_, Stage::Failed(Failure::Refused(_))) => {}
                 (_, Stage::Arriving) if !change.is_advancing => {}
-                (PendingChange::Add(batch), _) if offered.iter().all(|it| it.name != batch.name) => offered.push(batch),
+                (PendingChange::Add(batch), _) if offered.iter().all(|it| it.name != batch.name) => {
+                    offered.push(batch)
+                }
                 _ => {}
             }
         }
@@ -93,19 +96,29 @@ impl Ledger {
         if let Some((batch, _)) = history.batch(name) {
             return [macs(batch)].into();
         }
-        Earlier::new(&history, name.hospital, &offered).compared().filter(|it| it.name != *name).map(macs).collect()
+        Earlier::new(&history, name.hospital, &offered)
+            .compared()
+            .filter(|it| it.name != *name)
+            .map(macs)
+            .collect()
     }
 
-    pub(super) async fn at_stake(self: &Arc<Self>, hospital: u32, replaced: Option<String>) -> Result<AtStake, Failure> {
+    pub(super) async fn at_stake(
+        self: &Arc<Self>,
+        hospital: u32,
+        replaced: Option<String>,
+    ) -> Result<AtStake, Failure> {
         let (mut at_stake, replaced, latest) = {
             let (offered, history) = (self.offered_by(hospital), self.log.history());
             let earlier = Earlier::new(&history, hospital, &offered);
             let last_list = earlier.lists().map(|it| earlier.turn(it)).max();
-            let replaced = earlier.logged.iter().find(|(batch, _)| Some(&batch.name.name) == replaced.as_ref());
+            let replaced =
+                earlier.logged.iter().find(|(batch, _)| Some(&batch.name.name) == replaced.as_ref());
             let at_stake = AtStake {
                 batches_before_lists: earlier.names(|it| Some(earlier.turn(it)) < last_list),
                 outdated_lists: Some(earlier.outdated_lists()),
-                forerunners: replaced.map(|(old, _)| earlier.names(|it| earlier.turn(it) == earlier.turn(old))),
+                forerunners: replaced
+                    .map(|(old, _)| earlier.names(|it| earlier.turn(it) == earlier.turn(old))),
                 waiting: Some(earlier.waiting.iter().map(|it| it.name.name.clone()).collect()),
                 ..AtStake::default()
             };
@@ -138,7 +151,8 @@ impl Ledger {
             let tables = &recorded.version.schema.tables;
             for batch in batches {
                 let with_deletions = tables.iter().chain(tables.iter().filter(|it| !it.row_key.is_empty()));
-                for (table, _) in with_deletions.zip(&batch.manifest.sizes.table_rows).filter(|it| *it.1 > 0) {
+                for (table, _) in with_deletions.zip(&batch.manifest.sizes.table_rows).filter(|it| *it.1 > 0)
+                {
                     last_changes.entry(table.name.clone()).or_insert_with(|| batch.name.name.clone());
                 }
             }

@@ -12,9 +12,9 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
-use trefoil_store::upload::{SPARE_MACS, 
+use trefoil_store::upload::{
     AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request,
-    SignedReceipt, Stamp, Statement, TableMacs, check_name,
+    SPARE_MACS, SignedReceipt, Stamp, Statement, TableMacs, check_name,
 };
 use trefoil_store::{
     Batch, BatchKind, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object,

@@ -13,9 +13,9 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{BatchName, Dataset, Folder, ObjectId};
 
 use super::intake::PendingChange;
-use super::sources::Lost;
 use super::parties::Request;
 use super::repair::Condition;
+use super::sources::Lost;
 use super::{POLL, Repair};
 
 const MAX_NAMED: usize = 20;
@@ -127,7 +127,8 @@ impl Repair {
     /// Fails while the merge of these `changes` would read a lost batch that is not being withdrawn too.
     pub(super) async fn check_mergeable(&self, changes: &[PendingChange]) -> Result<(), Failure> {
         let timelines = self.has_lost(&self.ledger.newest_known().manifest.datasets);
-        let (lost, withdrawn) = (Lost { batches: self.lost_batches(), timelines }, self.ledger.intake.withdrawals());
+        let (lost, withdrawn) =
+            (Lost { batches: self.lost_batches(), timelines }, self.ledger.intake.withdrawals());
         let mut in_the_way = BTreeSet::new();
         for change in changes {
             in_the_way.extend(self.ledger.lost_sources_of(change, &withdrawn, &lost).await);
@@ -137,7 +138,9 @@ impl Repair {
         }
         let history = self.ledger.log.history();
         let describe = |name: &BatchName| match history.batch(name).map(|(batch, _)| batch.kind) {
-            Some(trefoil_store::BatchKind::Patients) => format!("{name} (a list of patients with lost shares)"),
+            Some(trefoil_store::BatchKind::Patients) => {
+                format!("{name} (a list of patients with lost shares)")
+            }
             _ => name.to_string(),
         };
         let names: Vec<_> = in_the_way.iter().take(MAX_NAMED).map(describe).collect();

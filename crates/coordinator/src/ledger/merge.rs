@@ -388,7 +388,11 @@ impl Commit {
 
     /// What an order asks for, if hospitals have asked this party for the same and it is still to do; and
     /// whether that leaves the timelines as they are.
-    pub(super) fn change_for(&self, order: &MergeCommand, parent: &Pinned) -> Result<(Change, bool), Failure> {
+    pub(super) fn change_for(
+        &self,
+        order: &MergeCommand,
+        parent: &Pinned,
+    ) -> Result<(Change, bool), Failure> {
         let stale = |why: &str| Err(Failure::Unavailable(format!("a merge was proposed {why}")));
         let (mut change, mut names, mut resent) = (Change::default(), BTreeSet::new(), 0);
         let sorted = self.ledger.in_order_of_sending(&order.pending_changes)?;

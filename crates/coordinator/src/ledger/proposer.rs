@@ -388,7 +388,8 @@ impl Commit {
         }
         let batches = self.repair.batches_lost_anywhere().await;
         let timelines = !batches.is_empty() && self.is_lost_anywhere(self.ledger.head().number).await;
-        let (lost, withdrawn) = (Lost { batches, timelines }, changes.iter().filter_map(PendingChange::withdrawn).collect());
+        let (lost, withdrawn) =
+            (Lost { batches, timelines }, changes.iter().filter_map(PendingChange::withdrawn).collect());
         for change in changes {
             if !self.ledger.lost_sources_of(change, &withdrawn, &lost).await.is_empty() {
                 blocked.insert(change.digest());

@@ -306,7 +306,8 @@ impl Ledger {
         if let PendingChange::Add(batch) = pending {
             let added = reader.read(batch.manifest.clone(), None).await?;
             if added.has_rows() {
-                reads = if added.has_keys_without_owners(&target) { Reads::OwnBatches } else { Reads::OwnLists };
+                reads =
+                    if added.has_keys_without_owners(&target) { Reads::OwnBatches } else { Reads::OwnLists };
             }
             job.lists.extend(added.has_entries().then_some(added));
         }

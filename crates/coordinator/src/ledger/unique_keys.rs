@@ -69,11 +69,13 @@ impl Ledger {
     ) -> Result<Option<KeySources>, Failure> {
         let mut reader = Reader::new(self, target);
         let added = reader.added(change).await?;
-        let keyed = added.iter().filter(|it| keyed_tables(&target.version.schema, it.source()).next().is_some());
+        let keyed =
+            added.iter().filter(|it| keyed_tables(&target.version.schema, it.source()).next().is_some());
         let (mut hospitals, mut whole, mut standing) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         for (batch, hospital) in keyed.filter_map(|it| Some((it, it.hospital()?))) {
             let history = self.log.history();
-            let is_first = history.batches().all(|(it, fate)| it.name.hospital != hospital || fate.withdrawn.is_some());
+            let is_first =
+                history.batches().all(|(it, fate)| it.name.hospital != hospital || fate.withdrawn.is_some());
             if is_first && change.added.iter().filter(|it| it.name.hospital == hospital).count() == 1 {
                 continue;
             }
@@ -88,10 +90,14 @@ impl Ledger {
             return Ok(None);
         }
         let added = added.into_iter().enumerate();
-        let (places, new) = added.filter(|(place, _)| hospitals.contains(&change.added[*place].name.hospital)).unzip();
-        let earlier = reader.live(change, |it, _| whole.contains(&it.name.hospital) || standing.contains(&it.name));
-        let earlier = earlier.await?.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).collect();
-        let timelines = if whole == hospitals { None } else { Some(reader.read(parent.clone(), None).await?) };
+        let (places, new) =
+            added.filter(|(place, _)| hospitals.contains(&change.added[*place].name.hospital)).unzip();
+        let earlier =
+            reader.live(change, |it, _| whole.contains(&it.name.hospital) || standing.contains(&it.name));
+        let earlier =
+            earlier.await?.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).collect();
+        let timelines =
+            if whole == hospitals { None } else { Some(reader.read(parent.clone(), None).await?) };
         let seeds = parent.datasets.iter().find(|it| !anew && it.has_secret_salts()).cloned();
         Ok(Some(KeySources { new, places, earlier, whole, timelines, seeds }))
     }
@@ -106,7 +112,9 @@ impl Commit {
         change: &Change,
         target: &Arc<RecordedSchema>,
     ) -> Result<(), Failure> {
-        let Some(sources) = self.ledger.key_sources(parent, change, target, order.anew).await? else { return Ok(()) };
+        let Some(sources) = self.ledger.key_sources(parent, change, target, order.anew).await? else {
+            return Ok(());
+        };
         let batches = Vec::from_iter(sources.places.iter().map(|&place| change.added[place].clone()));
         // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail.
         loop {
@@ -118,10 +126,17 @@ impl Commit {
         }
     }
 
-    async fn judge_keys(self: Arc<Self>, order: MergeCommand, round: u64, batches: Vec<Batch>) -> Result<(), Failure> {
+    async fn judge_keys(
+        self: Arc<Self>,
+        order: MergeCommand,
+        round: u64,
+        batches: Vec<Batch>,
+    ) -> Result<(), Failure> {
         let shares: [Vec<BitShares>; PARTIES] = self.ledger.poll_all(&Request::Keys { order, round }).await?;
         if shares.iter().any(|bits| bits.len() != batches.len()) {
-            return Err(Failure::Unavailable("the parties have checked the keys of different batches".into()));
+            return Err(Failure::Unavailable(
+                "the parties have checked the keys of different batches".into(),
+            ));
         }
         let mut verdict = Ok(());
         for (bit, batch) in batches.iter().enumerate() {
@@ -144,7 +159,11 @@ impl Commit {
     }
 
     /// This party's shares of the bits of an order's check.
-    pub(super) async fn poll_keys(self: &Arc<Self>, order: MergeCommand, round: u64) -> Result<Option<Vec<BitShares>>, Failure> {
+    pub(super) async fn poll_keys(
+        self: &Arc<Self>,
+        order: MergeCommand,
+        round: u64,
+    ) -> Result<Option<Vec<BitShares>>, Failure> {
         let (label, job) = (Digest::of("trefoil key check", &order.label()), order.job_name());
         // Only the proposer's own order sets a check going, and it may still be on its way here.
         if !self.merges.any(|it| *it == job) && !self.key_checks.any(|it| *it == label) {
@@ -155,16 +174,22 @@ impl Commit {
         self.key_checks.poll(label, round, self.clone().check_keys(order, label)).await
     }
 
-    async fn check_keys(self: Arc<Self>, order: MergeCommand, label: Digest) -> Result<Vec<BitShares>, Failure> {
+    async fn check_keys(
+        self: Arc<Self>,
+        order: MergeCommand,
+        label: Digest,
+    ) -> Result<Vec<BitShares>, Failure> {
         let parent = self.ledger.for_own_work(self.ledger.pin(order.parent.number).await?);
         let target = self.schema_for(&order, &parent).await?;
         let change = super::merge::merged_into(self.change_for(&order, &parent)?.0, &target);
-        let Some(sources) = self.ledger.key_sources(&parent.manifest, &change, &target, order.anew).await? else {
+        let Some(sources) = self.ledger.key_sources(&parent.manifest, &change, &target, order.anew).await?
+        else {
             return Ok(Vec::new());
         };
         let datasets = sources.datasets();
         self.prepare_job(&order, &datasets).await?;
-        let (graph, account) = (blocking(move || sources.graph(&target)).await?, self.account_for(order.parent));
+        let (graph, account) =
+            (blocking(move || sources.graph(&target)).await?, self.account_for(order.parent));
         let job = JobSpec { label, account, graph, datasets, sink: Sink::Return, class: Class::Background };
         BitShares::all_of(&self.run_unless_lost(job).await?)
     }

@@ -134,9 +134,12 @@ fn are_named(c: &mut Circuit, keys: &[(Extent, Vec<Wire>)], tables: usize) -> Ve
     let (are_named, mut start) = (is_followed_by_tombstone(c, all, key[0], &[], &key[1..]), 0);
     let of_table = |table: usize| {
         let extent = keys[table].0;
- let rows = start..start + extent.rows;
+        let rows = start..start + extent.rows;
         start = rows.end;
-        c.route(&Route::packed(vec![all], Route::rows_of(0, all, rows), Shape::new(extent.chunks, extent.len)), &[are_named])
+        c.route(
+            &Route::packed(vec![all], Route::rows_of(0, all, rows), Shape::new(extent.chunks, extent.len)),
+            &[are_named],
+        )
     };
     (0..tables).map(of_table).collect()
 }

@@ -303,19 +303,19 @@ impl<'a> Purge<'a> {
     }
 }
 
-    /// The hospital that has sent each row of a timeline, by its `hospital_id`. The batch's check has proved that.
-    fn owners(c: &mut Circuit, schema: &Schema, rows: &Stored<'_>) -> Vec<Wire> {
-        let mut owners = Vec::new();
-        for member in &rows.layout.tables {
-            let table = &schema.tables[member.table];
-            let Some(column) = table.column_number(HOSPITAL_COLUMN) else { continue };
-            let Encoding::Offset { min, max } = table.columns[column].encoding else { continue };
-            let code = rows.wires(member.columns[column].value.clone());
-            let bits = bits_for(max.unsigned_abs()).min(OWNER_BITS);
-            owners.push((rows.planes[member.tag], add_constant(c, &code, min, bits)));
-        }
-        word::resize(&select(c, &owners), OWNER_BITS)
+/// The hospital that has sent each row of a timeline, by its `hospital_id`. The batch's check has proved that.
+fn owners(c: &mut Circuit, schema: &Schema, rows: &Stored<'_>) -> Vec<Wire> {
+    let mut owners = Vec::new();
+    for member in &rows.layout.tables {
+        let table = &schema.tables[member.table];
+        let Some(column) = table.column_number(HOSPITAL_COLUMN) else { continue };
+        let Encoding::Offset { min, max } = table.columns[column].encoding else { continue };
+        let code = rows.wires(member.columns[column].value.clone());
+        let bits = bits_for(max.unsigned_abs()).min(OWNER_BITS);
+        owners.push((rows.planes[member.tag], add_constant(c, &code, min, bits)));
     }
+    word::resize(&select(c, &owners), OWNER_BITS)
+}
 
 fn with_stamp<'w>(wide: &'w Layout, run: Run<'_>, stamp: Vec<Wire>) -> Run<'w> {
     let Run { stored: Stored { shape, planes, .. }, rows, is_sorted } = run;

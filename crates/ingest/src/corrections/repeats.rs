@@ -73,11 +73,15 @@ impl<'a> KeyCheck<'a> {
         let keyed = new.iter().flat_map(|&(batch, _)| keyed_tables(self.schema, batch));
         let tables = BTreeSet::from_iter(keyed.filter_map(|table| self.schema.table_number(&table.name)));
         let pieces = self.pieces(c, &tables);
-        let are_named = Vec::from_iter(passes_of_lists(&pieces).iter().map(|it| self.are_named(c, &pieces, it)));
+        let are_named =
+            Vec::from_iter(passes_of_lists(&pieces).iter().map(|it| self.are_named(c, &pieces, it)));
         let (stays, mut repeats) = (!word::any(c, &are_named), vec![Wire::ZERO; new.len()]);
         for number in 0.. {
-            let keys = tables.iter().filter_map(|&it| Some((it, self.schema.tables[it].unique_keys.get(number)?)));
-            let pass = Pass::from_iter(keys.map(|(it, key)| (it, (key.columns.iter().copied().collect(), key.nulls_are_equal))));
+            let keys =
+                tables.iter().filter_map(|&it| Some((it, self.schema.tables[it].unique_keys.get(number)?)));
+            let pass = Pass::from_iter(
+                keys.map(|(it, key)| (it, (key.columns.iter().copied().collect(), key.nulls_are_equal))),
+            );
             if pass.is_empty() {
                 break;
             }
@@ -95,7 +99,8 @@ impl<'a> KeyCheck<'a> {
 
     /// All that have rows of these `tables`, or entries for them.
     fn pieces(&self, c: &mut Circuit, tables: &BTreeSet<usize>) -> Vec<Piece<'a>> {
-        let has_entries = |&&(batch, stamp): &&(Source, Stamp)| Entries::all(batch, stamp, 0).next().is_some();
+        let has_entries =
+            |&&(batch, stamp): &&(Source, Stamp)| Entries::all(batch, stamp, 0).next().is_some();
         let lists = BTreeSet::from_iter(self.batches.iter().filter(has_entries).map(|&(_, stamp)| stamp));
         let batches = self.batches.iter().map(|&(batch, stamp)| (batch, Some(stamp)));
         let (mut pieces, mut first_dataset) = (Vec::new(), 0);
@@ -103,19 +108,36 @@ impl<'a> KeyCheck<'a> {
             let place = if place <= self.new { place } else { 0 };
             let time = stamp.map_or(0, |stamp| lists.range(Stamp { turn: 0, ..stamp }..=stamp).count());
             let sender = stamp.map(|Stamp { hospital, .. }| {
-                [word::constant(hospital.into(), OWNER_BITS), vec![Wire::constant(self.whole.contains(&hospital))]].concat()
+                [
+                    word::constant(hospital.into(), OWNER_BITS),
+                    vec![Wire::constant(self.whole.contains(&hospital))],
+                ]
+                .concat()
             });
-            let names = tables.iter().map(|&it| &self.schema.tables[it].name).filter(|it| source.rows_of(it) > 0);
-            for group in BTreeSet::from_iter(names.filter_map(|name| Some(source.schema.table(name)?.table_group))) {
+            let names =
+                tables.iter().map(|&it| &self.schema.tables[it].name).filter(|it| source.rows_of(it) > 0);
+            for group in
+                BTreeSet::from_iter(names.filter_map(|name| Some(source.schema.table(name)?.table_group)))
+            {
                 let extent = source.sizes.table_groups[group];
-                let rows = Stored::new(c, first_dataset + group, &source.schema.table_groups[group].layout, extent);
-                let owner = sender.clone().unwrap_or_else(|| word::resize(&owners(c, source.schema, &rows), OWNER_BITS + 1));
-                pieces.push(Piece { extent, content: Content::Rows(rows, source.schema), owner, time, place });
+                let rows =
+                    Stored::new(c, first_dataset + group, &source.schema.table_groups[group].layout, extent);
+                let owner = sender
+                    .clone()
+                    .unwrap_or_else(|| word::resize(&owners(c, source.schema, &rows), OWNER_BITS + 1));
+                pieces.push(Piece {
+                    extent,
+                    content: Content::Rows(rows, source.schema),
+                    owner,
+                    time,
+                    place,
+                });
             }
             for entries in stamp.into_iter().flat_map(|stamp| Entries::all(source, stamp, first_dataset)) {
                 let targets = Target::all(&entries.list, source.schema, self.schema);
                 for target in targets.into_iter().filter(|it| tables.contains(&it.table)) {
-                    let (content, owner) = (Content::Entries(entries.planes(c), target), sender.clone().unwrap_or_default());
+                    let (content, owner) =
+                        (Content::Entries(entries.planes(c), target), sender.clone().unwrap_or_default());
                     pieces.push(Piece { extent: entries.extent, content, owner, time: time - 1, place });
                 }
             }
@@ -138,7 +160,8 @@ impl<'a> KeyCheck<'a> {
     /// For each new batch, whether one of its rows that stay has the key of another, of no later batch.
     fn repeats(&self, c: &mut Circuit, pieces: &[Piece], pass: &Pass, stays: Wire) -> Vec<Wire> {
         let place_bits = bits_for(self.new as u128);
-        let (shape, mut key) = self.keys(c, pieces, pass, |piece, _| word::constant(piece.place as u128, place_bits));
+        let (shape, mut key) =
+            self.keys(c, pieces, pass, |piece, _| word::constant(piece.place as u128, place_bits));
         key[place_bits] = c.and(key[place_bits], stays);
         let sorted = sort_stably(c, &Rows { shape, key, payload: Vec::new() }).0;
         let (place, key) = sorted.key.split_at(place_bits);
@@ -167,10 +190,15 @@ impl<'a> KeyCheck<'a> {
         let mut words = Vec::new();
         for piece in pieces {
             let keys = match &piece.content {
-                Content::Rows(rows, own) => {
-                    rows.layout.tables.iter().filter_map(|it| self.key_of(c, rows, &own.tables[it.table], it, pass)).collect()
-                }
-                Content::Entries(planes, target) if pass.get(&target.table).is_some_and(|it| it.0 == target.columns) => {
+                Content::Rows(rows, own) => rows
+                    .layout
+                    .tables
+                    .iter()
+                    .filter_map(|it| self.key_of(c, rows, &own.tables[it.table], it, pass))
+                    .collect(),
+                Content::Entries(planes, target)
+                    if pass.get(&target.table).is_some_and(|it| it.0 == target.columns) =>
+                {
                     let (is_entry, codes) = target.entries(c, self.schema, planes);
                     vec![(target.table, is_entry, codes.concat())]
                 }
@@ -178,7 +206,10 @@ impl<'a> KeyCheck<'a> {
             };
             let keys = Vec::from_iter(keys.into_iter().map(numbered));
             let has_key = c.xor_all(&Vec::from_iter(keys.iter().map(|it| it.0)));
-            words.push((piece.extent, [leading(piece, has_key), vec![has_key], piece.owner.clone(), select(c, &keys)].concat()));
+            words.push((
+                piece.extent,
+                [leading(piece, has_key), vec![has_key], piece.owner.clone(), select(c, &keys)].concat(),
+            ));
         }
         end_to_end(c, &words)
     }

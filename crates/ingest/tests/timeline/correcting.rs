@@ -5,7 +5,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trefoil_gates::plain::evaluate;
 use trefoil_ingest::{
-    Batch, BatchBuilder, Corrections, KeyCheck, Source, Stamp, check_graph, corrected_graph, erasure_graph, rows_in,
+    Batch, BatchBuilder, Corrections, KeyCheck, Source, Stamp, check_graph, corrected_graph, erasure_graph,
+    rows_in,
 };
 use trefoil_schema::{Datum, Domain, Schema, WITHDRAWN_PATIENTS};
 
@@ -289,7 +290,9 @@ fn repeats_in_the_clear(schema: &Schema, sent: &[Sent], first_new: usize) -> Vec
         let (hospital, mut repeats) = (batch.stamp.hospital, false);
         for (number, table) in schema.tables.iter().enumerate() {
             let later = sent[place + 1..].iter().filter(|it| it.stamp.hospital == hospital);
-            for row in batch.tables[number].iter().filter(|row| !later.clone().any(|it| it.names(number, row))) {
+            for row in
+                batch.tables[number].iter().filter(|row| !later.clone().any(|it| it.names(number, row)))
+            {
                 for key in table.unique_keys.iter().filter(|key| key.applies_to(row)) {
                     let values = key.columns.iter().map(|&it| match &row[it] {
                         Datum::Text(text) => (it, Datum::Text(table.columns[it].compared(text).into())),
@@ -323,7 +326,8 @@ fn a_batch_fails_just_if_it_repeats_a_key_among_its_hospital_s_rows_that_stay() 
             for hospital in [1, 2, 1] {
                 sent.push(send(&mut rng, schema, &sent, hospital, [1, 1]));
             }
-            let (right, night) = (repeats_in_the_clear(schema, &sent, earlier), Vec::from_iter(&sent[earlier..]));
+            let (right, night) =
+                (repeats_in_the_clear(schema, &sent, earlier), Vec::from_iter(&sent[earlier..]));
             right.iter().for_each(|&it| counts[usize::from(it)] += 1);
             for whole in [&[][..], &[1], &[1, 2]] {
                 let raw = sent[..earlier].iter().filter(|it| whole.contains(&it.stamp.hospital));

@@ -277,7 +277,8 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
     }
     let done = format!("The patients of {name} are in no answer, since snapshot {number}.");
     if arguments.wait {
-        let _line = (!is_outdated).then(|| Line::new(&format!("{done} The parties are erasing their shares")));
+        let _line =
+            (!is_outdated).then(|| Line::new(&format!("{done} The parties are erasing their shares")));
         upload::await_erasure(profile, &name).await?;
     }
     if is_outdated {

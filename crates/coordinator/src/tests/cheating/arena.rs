@@ -170,7 +170,13 @@ impl Arena {
             },
             Operation::RepeatedKey => {
                 let name = format!("repeat-{number}");
-                match self.network.cluster.upload_tables(1, &name, [&[], &self.sent[SMALL][1]]).await.unwrap_err() {
+                match self
+                    .network
+                    .cluster
+                    .upload_tables(1, &name, [&[], &self.sent[SMALL][1]])
+                    .await
+                    .unwrap_err()
+                {
                     Failure::Refused(_) => Ok(()),
                     other => Err(other),
                 }
