@@ -17,7 +17,7 @@ All texts pass through one `ColumnReader`, whether from CSV, Parquet or a databa
 ## Numbers
 
 `COPY` takes any exponent in a decimal. Taking them all would have been a new wrong answer: Excel saves a twelve-digit identifier as `1.23457E+11`, which makes one patient of a million.
-So zeros that were not written are believed only in R's form, which is chosen when it is shorter and exact. `%g` can give that form too, but not for all rows of a file.
+So zeros that were not written are believed only in R's `1e+05` to `9e+05`. From a million on, `%g` gives the same form to numbers that it has rounded.
 
 Taking semicolons opened another hole. `1.000` was taken for the integer 1, as data frames write it, and between semicolons it is likely a thousand. There it needs `--decimal-mark`.
 

@@ -1,13 +1,31 @@
 //! Linkage tokens: the numbers by which all hospitals name one patient. See `docs/hospitals.md`.
 
 use std::str::FromStr;
+use std::sync::LazyLock;
 
 use aws_lc_rs::hmac;
+use regex::Regex;
 use trefoil_wire::random_bytes;
+use unicode_normalization::is_nfc;
 
 use crate::files::may_mark_null;
 
 const KEY_BYTES: usize = 32;
+
+/// Control and format characters, any space but the plain one, and what a decoder leaves for bad bytes.
+static UNSEEN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\x{FFFD}[\s--\x20]]")
+        .expect("the pattern is sound")
+});
+static FORMATTED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
+    let pattern = r"(?x-u) ^[-+]? (
+          \d+ [.,] 0*                                  # decimals
+        | [1-9]\d{0,2} (,\d{3})+ (\.0*)?               # thousands
+        | [1-9]\d{0,2} (\.\d{3})+ (,0*)?
+        | (\d+ [.,] \d* | [.,] \d+) [eE] [-+]? \d+ | \d+ [eE] \+ \d+  # an exponent
+    )$";
+    Regex::new(pattern).expect("the pattern is sound")
+});
 
 /// The secret that the hospitals share, and that no party or researcher has.
 #[derive(Clone)]
@@ -24,9 +42,44 @@ pub enum NoIdentifier {
     /// All people without an identifier would be one person.
     #[error("is a mark for NULL, and no identifier; leave it blank, or name it with --null in an upload")]
     Null,
-    /// As `1234.0` or `1.23457E+11`, it would link nobody, or the wrong people.
-    #[error("has been through a float; export it as text")]
-    Float,
+    /// It would link nobody, or the wrong people.
+    #[error(
+        "{0}. Only if it has always been sent so, and all hospitals spell it so, give --exact-identifiers"
+    )]
+    InDoubt(Doubt),
+}
+
+/// Why an identifier may be another spelling of some other.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
+    /// Such as a no-break space.
+    #[error("has the character U+{:04X}, which does not show; remove it", u32::from(*.0))]
+    Unseen(char),
+    /// Such as `1234.00`, `1,234` or `1.23457E+11`.
+    #[error("has been through a float or a format for numbers; export it as text")]
+    Number,
+    /// Such as a spreadsheet's `="007"` or `'007`.
+    #[error("begins with a quote or an equals sign; remove that")]
+    Quoted,
+    /// Such as `U` and U+0308 for `Ü`.
+    #[error("is not in Unicode's composed form; export it as NFC")]
+    Decomposed,
+}
+
+impl Doubt {
+    fn of(identifier: &str) -> Option<Doubt> {
+        if identifier.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+            None
+        } else if let Some(unseen) = UNSEEN.find(identifier) {
+            unseen.as_str().chars().next().map(Doubt::Unseen)
+        } else if FORMATTED_NUMBER.is_match(identifier) {
+            Some(Doubt::Number)
+        } else if identifier.starts_with(['"', '\'', '=']) {
+            Some(Doubt::Quoted)
+        } else {
+            (!is_nfc(identifier)).then_some(Doubt::Decomposed)
+        }
+    }
 }
 
 impl FromStr for TokenKey {
@@ -48,13 +101,22 @@ impl TokenKey {
     /// The first 8 bytes of the identifier's HMAC-SHA-256, read as a big-endian number in two's complement. White space
     /// around the identifier does not count. A blank one has no token, or all people without one would be one person.
     pub fn token(&self, identifier: &str) -> Result<Option<i64>, NoIdentifier> {
+        match Doubt::of(identifier.trim_ascii()) {
+            Some(doubt) => Err(NoIdentifier::InDoubt(doubt)),
+            None => self.token_as_spelled(identifier),
+        }
+    }
+
+    /// Tells this key from others. No identifier gives it, since its input is not UTF-8.
+    pub(crate) fn fingerprint(&self) -> Vec<u8> {
+        hmac::sign(&self.0, b"\xfffingerprint").as_ref().to_vec()
+    }
+
+    /// As [`token`](Self::token), for an identifier whose odd spelling is meant.
+    pub fn token_as_spelled(&self, identifier: &str) -> Result<Option<i64>, NoIdentifier> {
         let identifier = identifier.trim_ascii();
         if may_mark_null(identifier) {
             return Err(NoIdentifier::Null);
-        }
-        let has_exponent = identifier.contains(['e', 'E']) && identifier.contains(['.', '+']);
-        if (has_exponent || identifier.ends_with(".0")) && identifier.parse::<f64>().is_ok() {
-            return Err(NoIdentifier::Float);
         }
         let mac = hmac::sign(&self.0, identifier.as_bytes());
         let first = *mac.as_ref().first_chunk().expect("the MAC has 32 bytes");
@@ -82,8 +144,35 @@ mod tests {
         assert_eq!(key.token(" "), Ok(None));
         assert_eq!(key.token("NULL "), Err(NoIdentifier::Null));
         for rounded in ["123456789.0", "1.23457E+11", "1e+05"] {
-            assert_eq!(key.token(rounded), Err(NoIdentifier::Float));
+            assert_eq!(key.token(rounded), Err(NoIdentifier::InDoubt(Doubt::Number)));
         }
         assert!(key.token("12E45").is_ok() && key.token("756.1234.5678.0").is_ok());
+    }
+
+    #[test]
+    fn no_other_spelling_of_an_identifier_gets_a_token_unasked() {
+        let key: TokenKey = TokenKey::generate().parse().unwrap();
+        let unseen = "\u{a0}\u{202f}\u{3000}\u{200b}\u{200e}\u{feff}\u{ad}\u{85}\0\x0b\x1a".chars();
+        let unseen =
+            unseen.flat_map(|it| [format!("{it}"), format!("{it}12"), format!("1{it}2"), format!("12{it}")]);
+        let others = [
+            "12.00",
+            "12,0",
+            "12.",
+            "1,234",
+            "1.234.567,00",
+            "1,2E+11",
+            "1\r2",
+            "=\"07\"",
+            "'07",
+            "U\u{308}",
+        ];
+        for odd in unseen.chain(others.map(String::from)) {
+            assert!(matches!(key.token(&odd), Err(NoIdentifier::InDoubt(_))), "{odd:?}");
+            assert!(matches!(key.token_as_spelled(&odd), Ok(Some(_))), "{odd:?}");
+        }
+        for plain in ["943 476 5919", "123-45-6789", "O'NEIL|É", "123.456.789-00", "A1.0"] {
+            assert_eq!(key.token(plain), key.token_as_spelled(plain));
+        }
     }
 }

@@ -1,10 +1,9 @@
 //! `CURRENT_DATE`. The three parties' clocks might disagree, so a client writes its own date into a query before it signs.
 
 use std::ops::Range;
-use std::time::SystemTime;
 
-use chrono::{DateTime, Utc};
-use chrono_tz::{TZ_VARIANTS, Tz};
+use jiff::Timestamp;
+use jiff::tz::{TimeZone, TimeZoneDatabase};
 use trefoil_schema::Datum;
 
 use crate::error::Error;
@@ -21,14 +20,14 @@ pub(crate) struct Dates(Vec<usize>);
 impl Dates {
     /// The text with today's date in UTC, by this machine's clock.
     pub fn today(text: &str) -> (String, Dates) {
-        Dates::on(day_in(Tz::UTC, SystemTime::now().into()), text)
+        Dates::on(day_in(&TimeZone::UTC, Timestamp::now()), text)
     }
 
     /// The same in a session's time zone. Unless that is given by its name, the text stays, and the planner refuses it.
     pub fn in_session(settings: &Settings, text: &str) -> (String, Dates) {
         let name = settings.show("timezone").unwrap_or_default();
-        match TZ_VARIANTS.iter().find(|zone| zone.name().eq_ignore_ascii_case(&name)) {
-            Some(&zone) => Dates::on(day_in(zone, SystemTime::now().into()), text),
+        match TimeZoneDatabase::bundled().get(&name).ok().filter(|zone| !zone.is_unknown()) {
+            Some(zone) => Dates::on(day_in(&zone, Timestamp::now()), text),
             None if settings.zone() == Zone::Utc => Dates::today(text),
             None => (text.to_owned(), Dates(Vec::new())),
         }
@@ -59,8 +58,8 @@ impl Dates {
 }
 
 /// In days since 1970.
-fn day_in(zone: Tz, time: DateTime<Utc>) -> i32 {
-    time.with_timezone(&zone).date_naive().to_epoch_days()
+fn day_in(zone: &TimeZone, time: Timestamp) -> i32 {
+    (time.as_second() + i64::from(zone.to_offset(time).seconds())).div_euclid(86_400) as i32
 }
 
 #[cfg(test)]
@@ -69,8 +68,9 @@ mod tests {
 
     #[test]
     fn the_day_is_that_of_the_zone() {
-        let time = DateTime::from_timestamp(20_000 * 86_400 + 10 * 3600, 0).unwrap();
-        let days = [Tz::Pacific__Niue, Tz::UTC, Tz::Pacific__Kiritimati].map(|zone| day_in(zone, time));
+        let time = Timestamp::from_second(20_000 * 86_400 + 10 * 3600).unwrap();
+        let days = ["Pacific/Niue", "utc", "Pacific/Kiritimati"]
+            .map(|zone| day_in(&TimeZoneDatabase::bundled().get(zone).unwrap(), time));
         assert_eq!(days, [19_999, 20_000, 20_001]);
     }
 

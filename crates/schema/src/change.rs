@@ -39,6 +39,7 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
             }
         }
     }
+    comparison.presumed_patient(old, new);
     comparison.public_tables(old, new);
     if comparison.refused.is_empty() {
         return Ok(comparison.allowed);
@@ -81,6 +82,26 @@ impl Comparison {
             (before, now) if before == now => {}
             (_, now) if now.is_empty() => self.allow(&new.name, "loses its index"),
             (_, now) => self.allow(&new.name, format!("is sorted anew, by ({})", now.join(", "))),
+        }
+    }
+
+    /// Hospitals hash the patient's column, so other tables' indexes must not take that role from it.
+    fn presumed_patient(&mut self, old: &Schema, new: &Schema) {
+        let mut columns = new.tables.iter().flat_map(|table| &table.columns);
+        let Some(presumed) = columns.find(|column| column.is_presumed_patient) else { return };
+        for table in &old.tables {
+            if let Some(patient) = table.patient_column().map(|number| &table.columns[number].name)
+                && *patient != presumed.name
+                && new.table(&table.name).is_some_and(|now| now.index().first() == table.index().first())
+            {
+                let subject = format!("{}.{patient}", table.name);
+                let why = format!(
+                    "would cease to be the patient, since most tables are indexed by {}; add COMMENT ON COLUMN \
+                     {subject} IS 'trefoil: patient'",
+                    presumed.name
+                );
+                self.refuse(&subject, why);
+            }
         }
     }
 

@@ -27,6 +27,12 @@ pub struct Column {
     pub privacy: Privacy,
     /// Whether no query may read it without a steward's approval. That is in addition to its `privacy`.
     pub is_sensitive: bool,
+    /// Whether it is the patient only because most tables are indexed by it.
+    #[serde(skip)]
+    pub is_presumed_patient: bool,
+    /// Whether it is not its table's patient, but `REFERENCES` tie it to a column that is one.
+    #[serde(skip)]
+    pub is_tied_to_patient: bool,
     /// Only a saved table can hold a computed fraction.
     #[serde(skip)]
     pub fraction: Option<Box<Fraction>>,

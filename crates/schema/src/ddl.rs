@@ -105,6 +105,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     alterations.note_in(&mut tables);
     let mut references = references(&inserts, &mut tables)?;
     references.extend(declared.references(&mut tables).map_err(SchemaError)?);
+    let is_presumed = tables.iter().all(|table| table.patient_column().is_none());
     if tables.is_empty() {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
@@ -112,6 +113,10 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     unheeded.extend(references.iter().filter_map(|reference| reference.unknown.clone()));
     unheeded.extend(privacy::declare_tables(&statements, &mut tables, &references));
     unheeded.extend(partition::restricted(&tables));
+    for column in tables.iter_mut().flat_map(|table| &mut table.columns) {
+        column.is_presumed_patient = is_presumed && column.privacy == Privacy::Patient;
+    }
+    crate::foreign_keys::tie_to_patients(&statements, &mut tables);
     let sets = statements.iter().filter_map(set::declaration).map(str::to_owned).collect();
     Ok(Tables { secret: tables, references, vocabulary: declared.vocabulary, unheeded, misread, sets })
 }
@@ -242,7 +247,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
     Ok(table)
 }
 
-/// References span batches, so no uploader could check them. They are accepted, and nothing relies on them.
+/// References span batches, so no uploader could check them. They are accepted, and no answer relies on them.
 fn constrain(constraint: &TableConstraint, table: &mut Table) -> Result<(), String> {
     match constraint {
         TableConstraint::Check(constraint) => check::apply(&constraint.expr, table)?,
@@ -293,6 +298,8 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
         domain,
         privacy: Privacy::Undeclared,
         is_sensitive: false,
+        is_presumed_patient: false,
+        is_tied_to_patient: false,
     })
 }
 

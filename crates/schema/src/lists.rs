@@ -95,6 +95,10 @@ impl Schema {
         let mut schema = Schema { tables, table_groups, ..Schema::of_nothing() };
         for List { name, targets } in lists {
             schema.add_list(name, &self.tables[targets[0].0], &targets[0].1);
+            let list = schema.tables.last_mut().expect("it was just added");
+            let all = targets.iter().flat_map(|(table, _)| self.tables[*table].former_names.clone());
+            list.former_names =
+                all.filter(|(_, now)| now.as_ref().is_some_and(|now| list.column(now).is_some())).collect();
         }
         schema
     }

@@ -1,5 +1,7 @@
 //! What an upload's exit code says is true, against real processes.
 
+mod tokens;
+
 use std::fs::File;
 use std::io::Write;
 use std::process::Stdio;

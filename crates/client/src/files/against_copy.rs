@@ -6,7 +6,7 @@ use trefoil_judge::{Choices, Postgres, Rows};
 use trefoil_schema::{Datum, Schema};
 
 use super::tests::read_batch;
-use super::{Dialect, Export};
+use super::{Dialect, Escapes, Export};
 
 const FILES: u64 = 6000;
 /// Each column, and some fields for it.
@@ -89,8 +89,13 @@ fn an_upload_stores_what_copy_stores_or_is_refused() {
     let first_seed = std::env::var("SEED").map_or(0, |seed| seed.parse().unwrap());
     // With every doubt settled as `COPY` settles it, the most files are compared.
     let not_nulls = ["", "\\N", "."].map(str::to_owned).to_vec();
-    let literal =
-        Dialect { keeps_empty_rows: Some(true), keeps_spaces: Some(true), not_nulls, ..Dialect::default() };
+    let literal = Dialect {
+        keeps_empty_rows: Some(true),
+        keeps_spaces: Some(true),
+        not_nulls,
+        escapes: Some(Escapes::Nowhere),
+        ..Dialect::default()
+    };
     // Each column by itself, and with the next.
     let tables = (0..COLUMNS.len()).map(|it| vec![it]).chain((1..COLUMNS.len()).map(|it| vec![it - 1, it]));
     for (columns, table) in tables.zip(0..) {

@@ -2,7 +2,7 @@
 
 use trefoil_schema::{Column, Datum, Privacy, Type};
 
-use super::dialect::{is_null_mark, may_mark_null};
+use super::dialect::{is_among, is_null_mark, may_mark_null};
 use super::padding::Padding;
 use super::problem::quoted;
 use super::{Dialect, RowPlace, numbers, times};
@@ -23,24 +23,44 @@ pub(super) struct ColumnReader<'a> {
 
 impl<'a> ColumnReader<'a> {
     pub(super) fn new(column: &'a Column, dialect: &'a Dialect) -> Self {
-        let token_key = dialect.token_key.as_ref().filter(|_| column.privacy == Privacy::Patient);
+        let is_hashed = column.privacy == Privacy::Patient
+            || column.is_tied_to_patient && dialect.hashes_references == Some(true);
+        let token_key = dialect.token_key.as_ref().filter(|_| is_hashed);
         let nulls = dialect.nulls.iter().filter(|_| column.ty != Type::Boolean);
         let nulls = nulls.filter_map(|null| column.ty.ordinal(&spelled(column.ty, null, dialect)?)).collect();
         Self { column, dialect, token_key, doubts_points: false, nulls, padding: Padding::default() }
+    }
+
+    /// Why it is not known whether the column's values are to be hashed.
+    pub(super) fn doubt_of_tokens(&self) -> Option<String> {
+        let is_unsettled = self.dialect.token_key.is_some() && self.dialect.hashes_references.is_none();
+        (is_unsettled && self.column.is_tied_to_patient).then(|| {
+            format!(
+                "REFERENCES ties the column {} to the patient; give --patient-references identifiers to hash it \
+                 too, or --patient-references tokens if it has tokens already",
+                self.column.name
+            )
+        })
+    }
+
+    /// Whether its fields are stored as texts.
+    pub(super) fn is_text(&self) -> bool {
+        matches!(self.column.ty, Type::Text { .. }) && self.token_key.is_none()
     }
 
     /// The value that `text` spells, or why it is in doubt. It `is_literal` if quotes set it apart from a mark for NULL.
     /// A text that spells no value of the column's type is passed on as text, to be refused with the row.
     pub(super) fn read(&mut self, row: RowPlace, text: &str, is_literal: bool) -> Result<Datum, String> {
         let (dialect, bare) = (self.dialect, text.trim());
-        let is_in = |marks: &[String]| marks.iter().any(|mark| mark == bare);
-        let is_text = matches!(self.column.ty, Type::Text { .. }) && self.token_key.is_none();
+        let is_text = self.is_text();
         // An empty text cannot be written without quotes, so those do not set it apart.
-        if is_in(&dialect.nulls) && !(is_text && is_literal && !text.is_empty()) {
+        if is_among(&dialect.nulls, text) && !(is_text && is_literal && !text.is_empty()) {
             return Ok(Datum::Null);
         }
         if let Some(key) = self.token_key {
-            let token = key.token(text).map_err(|why| format!("{} {why}", quoted(text)))?;
+            let token =
+                if dialect.has_exact_identifiers { key.token_as_spelled(text) } else { key.token(text) };
+            let token = token.map_err(|why| format!("{} {why}", quoted(text)))?;
             return Ok(token.map_or(Datum::Null, Datum::Integer));
         }
         let text = match dialect.keeps_spaces {
@@ -51,7 +71,7 @@ impl<'a> ColumnReader<'a> {
         if !is_text {
             return Ok(self.other_than_text(text));
         }
-        if !is_literal && may_mark_null(bare) && !is_in(&dialect.not_nulls) {
+        if !is_literal && may_mark_null(bare) && !is_among(&dialect.not_nulls, text) {
             return Err(null_or_text(bare));
         }
         if dialect.keeps_spaces.is_none() {
@@ -64,18 +84,40 @@ impl<'a> ColumnReader<'a> {
     fn other_than_text(&self, text: &str) -> Datum {
         let bare = text.trim_ascii();
         let is_mark = || (text.is_empty() || is_null_mark(bare)) && self.column.nullable;
+        let is_null_time = || {
+            !self.nulls.is_empty()
+                && times::read(bare, self.dialect).is_some_and(|time| self.is_null_time(time))
+        };
         match spelled(self.column.ty, bare, self.dialect) {
+            Some(Datum::Date(_) | Datum::Timestamp(_)) if is_null_time() => Datum::Null,
             Some(value) if !(self.doubts_points && numbers::may_be_grouped(bare)) => self.or_null(value),
             None if is_mark() => Datum::Null,
             _ => Datum::Text(text.to_owned()),
         }
     }
 
+    /// A time in UTC, on the hospital's clocks. One that is beyond the calendar fits no column, moved or not.
+    pub(super) fn instant(&self, micros: i64) -> Datum {
+        let time = times::Written { micros, offset_micros: Some(0) };
+        if self.is_null_time(time) {
+            Datum::Null
+        } else {
+            Datum::Timestamp(time.local(self.dialect).unwrap_or(micros))
+        }
+    }
+
+    /// Whether it stands for NULL before it is moved to the hospital's clocks.
+    fn is_null_time(&self, time: times::Written) -> bool {
+        [time.micros, time.utc()]
+            .into_iter()
+            .any(|micros| self.or_null(Datum::Timestamp(micros)) == Datum::Null)
+    }
+
     /// The value, unless it stands for NULL, as -999 or a float's NaN may.
     pub(super) fn or_null(&self, value: Datum) -> Datum {
         let is_null = match &value {
             _ if self.dialect.nulls.is_empty() => false,
-            Datum::Text(text) => self.dialect.nulls.contains(text),
+            Datum::Text(text) => is_among(&self.dialect.nulls, text),
             _ => self.column.ty.ordinal(&value).is_some_and(|ordinal| self.nulls.contains(&ordinal)),
         };
         if is_null { Datum::Null } else { value }
@@ -96,7 +138,7 @@ impl<'a> ColumnReader<'a> {
             _ if fits && bare != text => Some("--spaces trim drops the spaces around it"),
             Type::Text { .. } | Type::Boolean => None,
             Type::Date | Type::Timestamp => times::advice(bare, self.dialect),
-            _ => numbers::advice(bare, self.dialect),
+            _ => numbers::advice(ty, bare, self.dialect),
         };
         advice.map(str::to_owned)
     }
@@ -129,6 +171,6 @@ fn spelled(ty: Type, bare: &str, dialect: &Dialect) -> Option<Datum> {
             let time = Datum::Timestamp(times::micros(bare, dialect)?);
             ty.ordinal(&time).map_or(Some(time), |day| ty.datum(day))
         }
-        _ => numbers::number(bare, dialect),
+        _ => numbers::number(ty, bare, dialect),
     }
 }

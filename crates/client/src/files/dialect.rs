@@ -1,9 +1,8 @@
 //! What a hospital says about its export. Whatever can mean two things, and is not settled here, is refused.
 
-pub use chrono_tz::Tz as TimeZone;
 pub use encoding_rs::Encoding;
 
-use super::DateFormat;
+use super::{DateFormat, TimeZone};
 use crate::token::TokenKey;
 
 /// How an export is spelled. Each field is an option of `trefoil upload`.
@@ -17,6 +16,10 @@ pub struct Dialect {
     pub delimiter: Option<u8>,
     /// Whether a double quote is a character like any other.
     pub has_no_quoting: bool,
+    /// Where a backslash begins an escape, such as `\t`.
+    pub escapes: Option<Escapes>,
+    /// Whether each row begins with a field that the header lacks.
+    pub has_row_names: bool,
     /// Whether any line break outside quotes ends a row, however the header ends.
     pub has_mixed_line_ends: bool,
     /// Whether a line of delimiters alone is a row of NULLs.
@@ -27,6 +30,8 @@ pub struct Dialect {
     pub nulls: Vec<String>,
     /// What looks like a mark for NULL, and is a text.
     pub not_nulls: Vec<String>,
+    /// Whether a mark for NULL is one even within quotes.
+    pub quotes_marks: Option<bool>,
     /// A point or a comma. The other may then separate thousands.
     pub decimal_mark: Option<char>,
     /// Whether a number with an exponent is known not to have been rounded.
@@ -41,6 +46,28 @@ pub struct Dialect {
     pub allows_missing_columns: bool,
     /// With a key, each patient column holds an identifier, and its token is what is uploaded.
     pub token_key: Option<TokenKey>,
+    /// Whether an identifier that looks like another spelling of some other is meant.
+    pub has_exact_identifiers: bool,
+    /// Whether the columns that `REFERENCES` tie to a patient column hold identifiers too.
+    pub hashes_references: Option<bool>,
+    /// Whether the key, or its absence, may differ from that of the hospital's earlier batches.
+    pub allows_other_token_key: bool,
+}
+
+/// Where a backslash begins an escape.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Escapes {
+    /// As in plain CSV.
+    Nowhere,
+    /// As in Spark's CSV.
+    InQuotes,
+    /// As in PostgreSQL's text format, and in MySQL's.
+    Anywhere,
+}
+
+/// Whether `text` is one of these `marks`. White space around either does not count, but a blank mark is not the empty one.
+pub(super) fn is_among(marks: &[String], text: &str) -> bool {
+    marks.iter().any(|mark| mark.trim() == text.trim() && (mark.is_empty() || !text.is_empty()))
 }
 
 /// Whether it is how SQL Server, Spark, R, Hive or SAS write NULL. As a number or a date it can mean nothing else.

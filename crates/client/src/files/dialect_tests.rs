@@ -1,5 +1,7 @@
 //! Exports as programs write them. Each gives the rows of a clean file, at once or with the option that its refusal names.
 
+mod readings;
+
 use std::io::Write;
 use std::sync::Arc;
 
@@ -24,7 +26,11 @@ type Options = fn(&mut Dialect);
 const NONE: Options = |_| ();
 
 /// The sorted rows that a folder of these parts gives, with `~` for NULL, or else its first problem.
-fn read_parts(ddl: &str, parts: &[(&str, &[u8])], options: Options) -> Result<Vec<String>, String> {
+fn read_parts(
+    ddl: &str,
+    parts: &[(&str, &[u8])],
+    options: impl Fn(&mut Dialect),
+) -> Result<Vec<String>, String> {
     let (schema, folder) = (Schema::parse(ddl, 1).unwrap(), TempDir::new().unwrap());
     for (name, content) in parts {
         let path = folder.path().join(name);
@@ -42,7 +48,11 @@ fn read_parts(ddl: &str, parts: &[(&str, &[u8])], options: Options) -> Result<Ve
     Ok(rows)
 }
 
-fn read(columns: &str, content: impl AsRef<[u8]>, options: Options) -> Result<Vec<String>, String> {
+fn read(
+    columns: &str,
+    content: impl AsRef<[u8]>,
+    options: impl Fn(&mut Dialect),
+) -> Result<Vec<String>, String> {
     read_parts(&format!("CREATE TABLE t ({columns})"), &[("f", content.as_ref())], options)
 }
 
@@ -120,7 +130,7 @@ fn a_refusal_names_the_option_that_settles_it() {
             it.skipped_lines = 1
         }),
         (CLEAN.replace(',', "^").into(), "--delimiter", |it| it.delimiter = Some(b'^')),
-        (zoned.into(), "--time-zone", |it| it.time_zone = Some(chrono_tz::America::New_York)),
+        (zoned.into(), "--time-zone", |it| it.time_zone = "America/New_York".parse().ok()),
         (with_days("3/24/2024", "11/22/2024 0:00").into(), "--date-format", |it| {
             it.date_formats = patterns(&["%m/%d/%Y"])
         }),
@@ -177,7 +187,9 @@ fn quotes_make_a_text_unless_the_exporter_quotes_everything() {
     assert_eq!(read(CODES, from_r, na).unwrap(), ["1,NA", "2,~"]);
     assert_refused(read(CODES, all, NONE), "--null 'NA'");
     assert_refused(read(CODES, all, na), "--null ''");
-    assert_eq!(read(CODES, all, |it| it.nulls = vec!["NA".into(), "".into()]).unwrap(), ["1,~", "2,~"]);
+    assert_refused(read(CODES, all, |it| it.nulls = vec!["NA".into(), "".into()]), "--quoted-marks null");
+    let settled: Options = |it| (it.nulls, it.quotes_marks) = (vec!["NA".into(), "".into()], Some(true));
+    assert_eq!(read(CODES, all, settled).unwrap(), ["1,~", "2,~"]);
     assert_eq!(read(CODES, all, |it| it.not_nulls = vec!["NA".into(), "".into()]).unwrap(), ["1,NA", "2,"]);
     assert_refused(read("id INT, code CHAR(2)", "id,code\n1,\"\"\n\"\",a\n", NONE), "--null ''");
 }
@@ -211,7 +223,7 @@ fn padding_is_never_stored_unasked_and_prose_stays_as_it_is() {
 
 #[test]
 fn a_row_of_commas_is_in_doubt_where_it_could_be_a_row() {
-    let read = |options| read("a INT, b INT", "a,b\n1,2\n,\n", options);
+    let read = |options: Options| read("a INT, b INT", "a,b\n1,2\n,\n", options);
     assert_refused(read(NONE), "--empty-rows");
     assert_eq!(read(|it| it.keeps_empty_rows = Some(false)).unwrap(), ["1,2"]);
     assert_eq!(read(|it| it.keeps_empty_rows = Some(true)).unwrap(), ["1,2", "~,~"]);
@@ -222,7 +234,7 @@ fn no_number_is_guessed() {
     for rounded in ["1.23457E+11", "1.23457e+06", "1.234567890123456768e+18", "1e+20", "1.5e0", "1e999"] {
         assert_refused(read("n BIGINT", format!("n\n{rounded}\n"), NONE), "column n");
     }
-    let read = |number: &str, options| read("n INT, m INT", format!("n;m\n{number};1\n"), options);
+    let read = |number: &str, options: Options| read("n INT, m INT", format!("n;m\n{number};1\n"), options);
     assert_refused(read("1.000", NONE), "--decimal-mark");
     assert_eq!(read("1.000", |it| it.decimal_mark = Some(',')).unwrap(), ["1000,1"]);
     assert_eq!(read("1.000", |it| it.decimal_mark = Some('.')).unwrap(), ["1,1"]);
@@ -237,7 +249,7 @@ fn no_date_is_guessed() {
     for pattern in ["%m/%d/%y", "%F %T%z", "%F %T%::z", "%F %T%#z", "%F %Z", "%+", "%Y %s", "%D"] {
         assert!(pattern.parse::<DateFormat>().is_err(), "{pattern}");
     }
-    let read = |text: &str, options| read("at TIMESTAMP", format!("at\n{text}\n"), options);
+    let read = |text: &str, options: Options| read("at TIMESTAMP", format!("at\n{text}\n"), options);
     let many: Options =
         |it| it.date_formats = patterns(&["%m/%d/%Y", "%d/%m/%Y", "%Y-%d-%m", "%d.%m.%Y %T%.f"]);
     let times =

@@ -107,6 +107,7 @@ impl Keys {
                 (&self.watched[watched as usize], &self.watched[first_watched as usize]);
             let other = if watched == first_watched { String::new() } else { format!(" of {other}") };
             on_problem(Problem {
+                is_transient: false,
                 row: Some(RowPlace { number, line: (line > 0).then_some(line) }),
                 ..Problem::of_source(source, format!("its {key} is that of row {first_row}{other}"))
             })

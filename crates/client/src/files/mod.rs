@@ -10,6 +10,7 @@ mod csv;
 mod dialect;
 #[cfg(test)]
 mod dialect_tests;
+mod folder;
 mod keys;
 mod numbers;
 mod padding;
@@ -21,20 +22,20 @@ mod sink;
 mod tests;
 mod times;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use csv::vocabulary::build_vocabulary;
 pub(crate) use dialect::may_mark_null;
-pub use dialect::{Dialect, Encoding, TimeZone};
+pub use dialect::{Dialect, Encoding, Escapes};
 use flate2::read::MultiGzDecoder;
 pub(crate) use keys::Keys;
 pub use postgresql::Database;
 pub use problem::{Problem, RowPlace};
 use sink::{Reading, Sink};
-pub use times::DateFormat;
+pub use times::{DateFormat, TimeZone};
 use trefoil_ingest::{BatchBuilder, PackedRows};
 use trefoil_schema::{Schema, Table, WITHDRAWN_PATIENTS};
 use trefoil_store::BatchKind;
@@ -179,43 +180,14 @@ pub fn check_export(
 
 fn read_sources(sources: &Sources, reading: &mut Reading<'_, '_>) -> Result<(), Problem> {
     match sources {
-        Sources::Files(files) => files.iter().try_for_each(|(action, path)| match parts_of(path) {
+        Sources::Files(files) => files.iter().try_for_each(|(action, path)| match folder::parts_of(path) {
             Ok(parts) => parts
                 .iter()
                 .try_for_each(|part| reading.take(action, part.display(), |sink| read_file(part, sink))),
             Err(error) => reading.report(Problem::unreadable(path.display(), error)),
         }),
-        Sources::Queries(database, queries) => {
-            let mut transaction = database.begin().map_err(|why| Problem::unreadable("the database", why))?;
-            queries.iter().try_for_each(|(action, query)| {
-                reading.take(action, format!("the query for {}", action.table()), |sink| {
-                    transaction.read(query, sink)
-                })
-            })
-        }
+        Sources::Queries(database, queries) => postgresql::read(database, queries, reading),
     }
-}
-
-/// The file itself, or the files of a folder without the marks and checksums that Spark leaves among them.
-fn parts_of(path: &Path) -> io::Result<Vec<PathBuf>> {
-    if !path.is_dir() {
-        return Ok(vec![path.to_owned()]);
-    }
-    let mut parts = Vec::new();
-    for entry in fs::read_dir(path)? {
-        let (part, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
-        // Its name may hold a column's value. Or it says which parts count, as `_delta_log` and `_temporary` do.
-        if part.is_dir() {
-            let why =
-                format!("it holds the folder {}; export the table whole, with no partitions", name.display());
-            return Err(io::Error::other(why));
-        }
-        if !name.to_string_lossy().starts_with(['_', '.']) {
-            parts.push(part);
-        }
-    }
-    parts.sort();
-    if parts.is_empty() { Err(io::Error::other("it is a folder with no parts")) } else { Ok(parts) }
 }
 
 fn read_file(path: &Path, sink: &mut Sink<'_, '_, '_>) -> Result<(), Problem> {

@@ -4,9 +4,15 @@ use trefoil_schema::{Datum, Type};
 
 use super::Dialect;
 
-/// The number, with the digits that it was written with.
-pub(super) fn number(text: &str, dialect: &Dialect) -> Option<Datum> {
-    let read = |text: &str| plain(text).or_else(|| scientific(text, dialect.has_exact_exponents));
+/// From here on, a float does not hold every integer.
+const FIRST_COARSE_INTEGER: u128 = 1 << f64::MANTISSA_DIGITS;
+
+/// The number for a column of type `ty`, with the digits that it was written with.
+pub(super) fn number(ty: Type, text: &str, dialect: &Dialect) -> Option<Datum> {
+    let is_exact = dialect.has_exact_exponents;
+    let read = |text: &str| {
+        plain(text).filter(|_| is_exact || !is_coarse_float(ty, text)).or_else(|| scientific(text, is_exact))
+    };
     match dialect.decimal_mark {
         Some(mark) if text.contains(['.', ',']) => read(&with_point(text, mark)?),
         _ => read(text),
@@ -14,9 +20,10 @@ pub(super) fn number(text: &str, dialect: &Dialect) -> Option<Datum> {
 }
 
 /// The option that would make a number of a text which is none.
-pub(super) fn advice(text: &str, dialect: &Dialect) -> Option<&'static str> {
+pub(super) fn advice(ty: Type, text: &str, dialect: &Dialect) -> Option<&'static str> {
     let readings = || ['.', ','].into_iter().filter_map(|mark| with_point(text, mark));
-    if !dialect.has_exact_exponents && readings().any(|text| scientific(&text, true).is_some()) {
+    let may_be_rounded = |text: String| scientific(&text, true).is_some() || is_coarse_float(ty, &text);
+    if !dialect.has_exact_exponents && readings().any(may_be_rounded) {
         Some("a spreadsheet or a float may have rounded it; export all its digits, or give --exact-exponents")
     } else {
         readings().any(|text| plain(&text).or_else(|| scientific(&text, true)).is_some()).then_some(
@@ -28,6 +35,12 @@ pub(super) fn advice(text: &str, dialect: &Dialect) -> Option<&'static str> {
 /// Whether its point could separate thousands, as in `1.250`.
 pub(super) fn may_be_grouped(text: &str) -> bool {
     text.contains('.') && with_point(text, ',').is_some()
+}
+
+/// Whether it is an integer that has a point, as floats do, and is too large for a float to have kept it.
+fn is_coarse_float(ty: Type, text: &str) -> bool {
+    let whole = || text.split_once('.')?.0.parse::<i128>().ok();
+    ty.scale() == Some(0) && whole().is_some_and(|whole| whole.unsigned_abs() >= FIRST_COARSE_INTEGER)
 }
 
 fn plain(text: &str) -> Option<Datum> {
@@ -47,8 +60,8 @@ fn with_point(text: &str, mark: char) -> Option<String> {
 }
 
 /// Excel writes the identifier 123456789012 as `1.23457E+11`, and so makes one patient of many. Unless exponents are
-/// known to be exact, a number must be small enough for a float, and have all its digits down to the units. R leaves
-/// zeros out, as in `1e+05`, but only where that is shorter and loses nothing.
+/// known to be exact, a number must be small enough for a float, and have all its digits down to the units. Only
+/// `1e+05` to `9e+05` may lack some: R writes those, and `%g` begins to round at a million.
 fn scientific(text: &str, is_exact: bool) -> Option<Datum> {
     let (mantissa, exponent) = text.split_once(['e', 'E'])?;
     let (units, scale) = match plain(mantissa)? {
@@ -57,7 +70,7 @@ fn scientific(text: &str, is_exact: bool) -> Option<Datum> {
     };
     let scale = i32::from(scale) - i32::from(exponent.parse::<i8>().ok()?);
     let whole_digits = units.unsigned_abs().checked_ilog10().unwrap_or(0) as i32 + 1 - scale;
-    let is_from_r = text.contains("e+") && (text.trim_start_matches('-').len() as i32) < whole_digits;
+    let is_from_r = matches!(text.trim_start_matches('-').as_bytes(), [_, b'e', b'+', b'0', b'5']);
     if !(is_exact || whole_digits <= f64::DIGITS as i32 && (scale >= 0 || is_from_r)) {
         return None;
     }

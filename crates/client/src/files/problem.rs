@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use trefoil_store::upload::Failure;
+
 /// Something wrong with a file. It may quote the file, so it must stay on the hospital's machine.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub struct Problem {
@@ -11,6 +13,15 @@ pub struct Problem {
     pub row: Option<RowPlace>,
     pub column: Option<String>,
     pub message: String,
+    /// Whether the source is away or busy, so that the same command may work later.
+    pub is_transient: bool,
+}
+
+impl From<Problem> for Failure {
+    fn from(problem: Problem) -> Self {
+        let kind = if problem.is_transient { Failure::Unavailable } else { Failure::Refused };
+        kind(problem.to_string())
+    }
 }
 
 /// Where a row is in its file. Both numbers count from 1.
@@ -24,7 +35,7 @@ pub struct RowPlace {
 
 impl Problem {
     pub(super) fn of_source(source: impl fmt::Display, message: String) -> Problem {
-        Problem { origin: source.to_string(), row: None, column: None, message }
+        Problem { origin: source.to_string(), row: None, column: None, message, is_transient: false }
     }
 
     pub(super) fn unreadable(source: impl fmt::Display, error: impl fmt::Display) -> Problem {

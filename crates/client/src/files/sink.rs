@@ -96,7 +96,7 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
     pub(super) fn match_header(
         &self,
         header: &[&str],
-        is_spare: fn(&str) -> bool,
+        is_spare: impl Fn(&str) -> bool,
     ) -> Result<Vec<Option<usize>>, Problem> {
         let names: Vec<&str> = self.table.columns.iter().map(|column| column.name.as_str()).collect();
         let refuse = |why: String, advice: &str| {
@@ -130,6 +130,11 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
                 }
                 _ => {}
             }
+        }
+        if let Some(doubt) =
+            numbers.iter().flatten().find_map(|&number| self.columns[number].doubt_of_tokens())
+        {
+            return Err(self.problem(doubt));
         }
         let can_be_null =
             |column: &Column| column.nullable && !column.has_default && column.name != HOSPITAL_COLUMN;

@@ -3,11 +3,14 @@
 use std::str::FromStr;
 use std::sync::LazyLock;
 
+use chrono::Datelike;
 use chrono::format::{self, Fixed, Item, Numeric, Parsed, StrftimeItems};
-use chrono::{DateTime, Datelike, Offset};
+use jiff::Timestamp;
+use jiff::tz::TimeZoneDatabase;
+use regex::Regex;
 use trefoil_schema::calendar;
 
-use super::{Dialect, TimeZone};
+use super::Dialect;
 
 pub(super) const NAME_THE_ZONE: &str =
     "name the zone of your clocks, as in --time-zone America/New_York or --time-zone UTC";
@@ -20,21 +23,87 @@ static EVIDENT: LazyLock<[DateFormat; 6]> = LazyLock::new(|| {
         .map(|pattern| pattern.parse().expect("the pattern is sound"))
 });
 
+/// What looks like a zone in a pattern whose items are blanked: capitals, `utc` or an offset.
+static ZONE_IN_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"[A-Z][a-z]+/[A-Za-z_/]+|[A-Z]{2,}|(?i:utc|gmt|z)\b|[-+][0-9][0-9:]*")
+        .expect("the pattern is sound")
+});
+
+/// A zone of the IANA database. Its rules are built in, so that every machine reads a file alike.
+#[derive(Clone, Debug)]
+pub struct TimeZone(jiff::tz::TimeZone);
+
+impl FromStr for TimeZone {
+    type Err = &'static str;
+
+    fn from_str(name: &str) -> Result<Self, Self::Err> {
+        let zone = TimeZoneDatabase::bundled().get(name).ok().filter(|zone| !zone.is_unknown());
+        zone.map(TimeZone).ok_or("expected a zone such as America/New_York or UTC")
+    }
+}
+
+/// A time as a file has it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Written {
+    /// Since 1970, on its own clocks.
+    pub micros: i64,
+    /// How far those are ahead of UTC, if it says so.
+    pub offset_micros: Option<i64>,
+}
+
+impl Written {
+    pub(super) fn utc(self) -> i64 {
+        self.micros - self.offset_micros.unwrap_or(0)
+    }
+
+    /// On the hospital's clocks, if those are known or it has no zone.
+    pub(super) fn local(self, dialect: &Dialect) -> Option<i64> {
+        if self.offset_micros.is_none() {
+            return Some(self.micros);
+        }
+        // The library's calendar ends a day before ours.
+        let second = self.utc().div_euclid(1_000_000).min(Timestamp::MAX.as_second());
+        let offset = dialect.time_zone.as_ref()?.0.to_offset(Timestamp::from_second(second).ok()?);
+        self.utc().checked_add(i64::from(offset.seconds()) * 1_000_000)
+    }
+}
+
 /// Microseconds since 1970, on the hospital's clocks.
 pub(super) fn micros(text: &str, dialect: &Dialect) -> Option<i64> {
-    let mut readings = dialect.date_formats.iter().filter_map(|format| format.micros(text));
+    read(text, dialect)?.local(dialect)
+}
+
+/// A zone may follow a time of any form.
+pub(super) fn read(text: &str, dialect: &Dialect) -> Option<Written> {
+    read_whole(text, dialect).or_else(|| {
+        let start = text.rfind(['Z', 'U', 'G', '+', '-']).filter(|&at| text[..at].contains(':'))?;
+        let time =
+            read_whole(text[..start].trim_ascii_end(), dialect).filter(|it| it.offset_micros.is_none())?;
+        Some(Written { offset_micros: Some(offset_micros(&text[start..])?), ..time })
+    })
+}
+
+fn read_whole(text: &str, dialect: &Dialect) -> Option<Written> {
+    let mut readings = dialect.date_formats.iter().filter_map(|format| format.read(text, dialect));
     if let Some(first) = readings.next() {
         return readings.all(|other| other == first).then_some(first);
     }
-    iso(text)
-        .or_else(|| dialect.time_zone.and_then(|zone| local(instant(text)?, zone)))
-        .or_else(|| EVIDENT.iter().find_map(|format| format.micros(text)))
+    let micros = iso(text).or_else(|| EVIDENT.iter().find_map(|format| format.micros(text)))?;
+    Some(Written { micros, offset_micros: None })
 }
 
 /// The option that would make a time of a text which is none.
 pub(super) fn advice(text: &str, dialect: &Dialect) -> Option<&'static str> {
-    if instant(text).is_some() {
+    if read(text, dialect).is_some() {
         Some(NAME_THE_ZONE)
+    } else if dialect
+        .date_formats
+        .iter()
+        .any(|it| it.micros(text).is_some() && it.read(text, dialect).is_none())
+    {
+        Some(
+            "its --date-format seems to spell a zone whose offset is not known; export offsets, or leave out --time-zone to store such times as they are written",
+        )
     } else if (1.0..100_000.0).contains(&text.parse::<f64>().unwrap_or(0.0)) {
         Some("programs count days from different years, so export it as a date")
     } else if dialect.date_formats.iter().any(|format| format.micros(text).is_some()) {
@@ -46,24 +115,18 @@ pub(super) fn advice(text: &str, dialect: &Dialect) -> Option<&'static str> {
     }
 }
 
-/// What the clocks of `zone` showed at a time in UTC.
-pub(super) fn local(micros: i64, zone: TimeZone) -> Option<i64> {
-    let offset = DateTime::from_timestamp_micros(micros)?.with_timezone(&zone).offset().fix();
-    Some(micros + i64::from(offset.local_minus_utc()) * 1_000_000)
-}
-
 fn iso(text: &str) -> Option<i64> {
     is_plain(text).then(|| calendar::parse_timestamp(text))?
 }
 
-/// The time in UTC of one in ISO 8601 that ends with `Z` or an offset.
-fn instant(text: &str) -> Option<i64> {
-    let (time, zone) = text.split_at(text.rfind(['Z', '+', '-']).filter(|&at| text[..at].contains(':'))?);
+/// Of `Z`, `UTC`, `GMT` or an offset as in ISO 8601. Other names, such as `CST`, mean several zones.
+fn offset_micros(zone: &str) -> Option<i64> {
+    if ["UTC", "GMT"].iter().any(|name| name.eq_ignore_ascii_case(zone)) {
+        return Some(0);
+    }
     let mut parsed = Parsed::new();
     format::parse(&mut parsed, zone, StrftimeItems::new("%#z")).ok()?;
-    Some(
-        iso(time.trim_ascii_end())? - i64::from(parsed.to_fixed_offset().ok()?.local_minus_utc()) * 1_000_000,
-    )
+    Some(i64::from(parsed.to_fixed_offset().ok()?.local_minus_utc()) * 1_000_000)
 }
 
 /// The calendar's library would read on past spaces, drop a tenth decimal, and take a 60th second into the next minute.
@@ -85,6 +148,8 @@ pub struct DateFormat {
     has_fraction: bool,
     /// Whether two numbers touch. All must then have their full width: `2024111` is two dates.
     is_packed: bool,
+    /// The zones that it spells out, as the `Z` of `%FT%TZ`, each with its offset if that is known.
+    zones: Vec<Option<i64>>,
 }
 
 /// Why a pattern cannot be used.
@@ -116,11 +181,29 @@ impl FromStr for DateFormat {
             }
         }
         let is_packed = items.windows(2).any(|pair| matches!(pair, [Item::Numeric(..), Item::Numeric(..)]));
-        has_year.then_some(DateFormat { items, has_time, has_fraction, is_packed }).ok_or(BadDateFormat)
+        let literals =
+            items.iter().map(|item| if let Item::OwnedLiteral(text) = item { &**text } else { " " });
+        let literals = String::from_iter(literals);
+        let zones = ZONE_IN_PATTERN.find_iter(&literals).map(|zone| zone.as_str());
+        let zones =
+            zones.filter(|zone| has_time && !["AM", "PM"].contains(zone)).map(offset_micros).collect();
+        has_year
+            .then_some(DateFormat { items, has_time, has_fraction, is_packed, zones })
+            .ok_or(BadDateFormat)
     }
 }
 
 impl DateFormat {
+    /// A zone that the pattern spells counts once the hospital names its own.
+    fn read(&self, text: &str, dialect: &Dialect) -> Option<Written> {
+        let offset_micros = match (&dialect.time_zone, &self.zones[..]) {
+            (None, _) | (_, []) => None,
+            (_, &[offset]) => Some(offset?),
+            _ => return None,
+        };
+        Some(Written { micros: self.micros(text)?, offset_micros })
+    }
+
     /// After a pattern for the date alone, a time may follow as in ISO 8601.
     fn micros(&self, text: &str) -> Option<i64> {
         let mut parsed = Parsed::new();

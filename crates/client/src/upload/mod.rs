@@ -10,6 +10,7 @@ pub(crate) mod spool;
 mod stale;
 #[cfg(test)]
 mod tests;
+mod token_key;
 mod verdict;
 
 use std::collections::BTreeMap;
@@ -57,6 +58,8 @@ pub enum Progress {
     /// So many of the hospital's lists of patients apply to the batch. `None` if the network's lists do not yet apply to
     /// later batches.
     StandingLists(Option<usize>),
+    /// None of the hospital's batches says which token key it was sent under.
+    UnknownTokenKey,
     /// Shares are on their way.
     Sending {
         /// What the three parties have, from this try or from one that was interrupted.
@@ -219,6 +222,9 @@ async fn try_upload(
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
     progress(Progress::StandingLists(earlier.standing_lists()));
+    if token_key::is_unknown(&input, &earlier) {
+        progress(Progress::UnknownTokenKey);
+    }
     let (shared, mut options) = (Arc::new(shared), Options::of(&input.export));
     let losses = hospital.losses(saved).await?;
     let admitted = async {
@@ -276,6 +282,7 @@ fn check_new(
     if earlier.has(&input.name.name) {
         return Ok(());
     }
+    token_key::check(input, &shared.tallies, earlier)?;
     let verdict = match (&shared.bad_keys, duplicates) {
         (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
         (None, Duplicates::Refuse) => stale::check_fresh(input, &shared.tallies, earlier),

@@ -88,7 +88,7 @@ impl SharedBatch {
         step: &mut dyn FnMut(),
     ) -> io::Result<Self> {
         let (name, mut spool) = (input.name.clone(), input.workspace.spool());
-        let nonce = Digest(resume_token.derive(&"nonce"));
+        let nonce = super::token_key::nonce(input, &tallies, resume_token.derive(&"nonce"));
         let (mut objects, mut datasets) = (HashMap::new(), Vec::new());
         for (table_group, (size, slots)) in plain.table_groups.iter().enumerate() {
             let (size, mut chunks) = (*size, Vec::new());
@@ -186,7 +186,7 @@ fn read_runs(input: &Input, keys: &mut Keys, progress: &dyn Fn(Progress)) -> Res
         progress(Progress::Reading { rows });
         workspace.relieve(builder, &mut runs)
     };
-    read_export(schema, export, &mut builder, keys, &mut relief).map_err(refused)?;
+    read_export(schema, export, &mut builder, keys, &mut relief)?;
     let sizes = builder.sizes_in(this_year()).map_err(refused)?;
     if export.kind() == BatchKind::Patients && builder.tallies().iter().all(|tally| tally.rows == 0) {
         return Err(refused("the list names no patient"));

@@ -1,9 +1,12 @@
 //! The options that say where a hospital's rows are, and how they are spelled.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use trefoil_client::files::{Action, DateFormat, Dialect, Encoding, Export, Sources, TimeZone};
+use trefoil_client::files::{
+    Action, Database, DateFormat, Dialect, Encoding, Escapes, Export, Sources, TimeZone,
+};
 
 use super::token::read_key;
 use crate::failure::{Blame, Failure};
@@ -11,11 +14,14 @@ use crate::failure::{Blame, Failure};
 #[derive(clap::Args)]
 #[command(next_help_heading = "Reading the rows")]
 pub struct ExportOptions {
-    /// Read from this database, and take each FILE for the text of a query. The password may be in PGPASSWORD
+    /// Read from this database, and take each FILE for the text of a query. PGPASSWORD, PGSSLMODE and the like apply
     #[arg(long, value_name = "URL")]
     #[arg(conflicts_with_all = ["encoding", "skip_lines", "delimiter", "no_quoting", "mixed_line_ends"])]
-    #[arg(conflicts_with_all = ["empty_rows", "decimal_mark"])]
+    #[arg(conflicts_with_all = ["empty_rows", "decimal_mark", "backslashes", "row_names", "quoted_marks"])]
     postgresql: Option<String>,
+    /// Give up on a query that sends nothing for so long
+    #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
+    database_timeout: u32,
     /// The encoding of text files that have no byte order mark, such as windows-1252 [default: UTF-8]
     #[arg(long, value_name = "NAME", value_parser = encoding)]
     encoding: Option<&'static Encoding>,
@@ -28,6 +34,12 @@ pub struct ExportOptions {
     /// Take a double quote for a character like any other
     #[arg(long)]
     no_quoting: bool,
+    /// Whether a backslash begins an escape, as in PostgreSQL's text format, or within quotes in Spark's CSV
+    #[arg(long, value_name = "HOW", value_parser = escapes())]
+    backslashes: Option<Escapes>,
+    /// Skip the first field of each row, which the header lacks, as with R's write.table
+    #[arg(long)]
+    row_names: bool,
     /// Take any line break outside quotes for the end of a row
     #[arg(long)]
     mixed_line_ends: bool,
@@ -43,10 +55,13 @@ pub struct ExportOptions {
     /// What looks like a mark for NULL, such as NA, and is a real text. May be repeated
     #[arg(long = "not-null", value_name = "TEXT")]
     not_nulls: Vec<String>,
+    /// Whether a mark within quotes, such as "NA", still stands for NULL, or is a text
+    #[arg(long, value_name = "WHAT", value_parser = either("null", "text"))]
+    quoted_marks: Option<bool>,
     /// What comes before the decimals. The other may then separate thousands
     #[arg(long, value_name = "MARK", value_parser = either("point", "comma").map(|is_point| if is_point { '.' } else { ',' }))]
     decimal_mark: Option<char>,
-    /// Take a number such as 1.25E+11 for exact, and not for one that a spreadsheet has rounded
+    /// Take a number such as 1.25E+11 or 9007199254740992.0 for exact, and not for one that a float has rounded
     #[arg(long)]
     exact_exponents: bool,
     /// How dates or times are spelled, such as %m/%d/%Y. May be repeated
@@ -64,12 +79,24 @@ pub struct ExportOptions {
     /// The patient column holds identifiers: upload their tokens under this key, as `trefoil token` makes them
     #[arg(long, value_name = "FILE")]
     token_key: Option<PathBuf>,
+    /// Hash an identifier such as 1234.00 as it is spelled, though it is then another patient than 1234
+    #[arg(long, requires = "token_key")]
+    exact_identifiers: bool,
+    /// What the columns hold that REFERENCES ties to a patient column
+    #[arg(long, value_name = "WHAT", requires = "token_key", value_parser = either("identifiers", "tokens"))]
+    patient_references: Option<bool>,
+    /// Go on though your earlier batches had another --token-key, or none, or had one and this has none
+    #[arg(long)]
+    allow_other_token_key: bool,
 }
 
 impl ExportOptions {
     /// Each of the `sources` has a path or a query.
     pub fn export(self, sources: Vec<(Action, String)>) -> Result<Export, Failure> {
-        if let Some(mark) = self.nulls.iter().find(|mark| self.not_nulls.contains(mark)) {
+        let is_same = |a: &str, b: &str| a.trim() == b.trim() && a.is_empty() == b.is_empty();
+        if let Some(mark) =
+            self.nulls.iter().find(|mark| self.not_nulls.iter().any(|other| is_same(mark, other)))
+        {
             return Err(Failure::bad_input(format!("'{mark}' is given for both --null and --not-null")));
         }
         let dialect = Dialect {
@@ -77,6 +104,9 @@ impl ExportOptions {
             skipped_lines: self.skip_lines.into(),
             delimiter: self.delimiter,
             has_no_quoting: self.no_quoting,
+            escapes: self.backslashes,
+            has_row_names: self.row_names,
+            quotes_marks: self.quoted_marks,
             has_mixed_line_ends: self.mixed_line_ends,
             keeps_empty_rows: self.empty_rows,
             keeps_spaces: self.spaces,
@@ -89,10 +119,17 @@ impl ExportOptions {
             ignores_extra_columns: self.ignore_extra_columns,
             allows_missing_columns: self.allow_missing_columns,
             token_key: self.token_key.as_deref().map(read_key).transpose()?,
+            has_exact_identifiers: self.exact_identifiers,
+            hashes_references: self.patient_references,
+            allows_other_token_key: self.allow_other_token_key,
         };
         let sources = match self.postgresql {
             // Parsed here, since a message from the parser of options would repeat the password.
-            Some(url) => Sources::Queries(Box::new(url.parse().or_bad_input("--postgresql")?), sources),
+            Some(url) => {
+                let silence = Duration::from_secs(self.database_timeout.into());
+                let database = Database::new(&url, |name| std::env::var(name).ok(), silence);
+                Sources::Queries(Box::new(database.or_bad_input("--postgresql")?), sources)
+            }
             None => Sources::Files(sources.into_iter().map(|(action, path)| (action, path.into())).collect()),
         };
         Ok(Export { sources, dialect, replaces: None })
@@ -102,6 +139,14 @@ impl ExportOptions {
 /// Takes one of two words, and says whether it is the first.
 fn either(first: &'static str, second: &'static str) -> impl TypedValueParser<Value = bool> {
     PossibleValuesParser::new([first, second]).map(move |word| word == first)
+}
+
+fn escapes() -> impl TypedValueParser<Value = Escapes> {
+    PossibleValuesParser::new(["escape", "escape-in-quotes", "keep"]).map(|word| match word.as_str() {
+        "escape" => Escapes::Anywhere,
+        "escape-in-quotes" => Escapes::InQuotes,
+        _ => Escapes::Nowhere,
+    })
 }
 
 fn encoding(name: &str) -> Result<&'static Encoding, &'static str> {

@@ -7,7 +7,7 @@ pub mod totals;
 use std::io::Write;
 use std::path::PathBuf;
 
-use trefoil_client::files::{Action, Export, check_export};
+use trefoil_client::files::{Action, Export, Problem, check_export};
 use trefoil_client::upload::{self, Acknowledgment, Done, Duplicates, Progress, Receipt, Wait, Workspace};
 use trefoil_schema::{Table, TablePrivacy};
 use trefoil_store::BatchKind;
@@ -145,6 +145,11 @@ impl Sending {
         let (kind, standing_lists) = (export.kind(), std::sync::OnceLock::new());
         let show = |progress| match progress {
             Progress::StandingLists(count) => _ = standing_lists.set(count),
+            Progress::UnknownTokenKey if kind == BatchKind::Patients => warn(
+                "Your batches do not say which token key they were sent under. This list takes out their rows only \
+                 if it has the same --token-key as they had, or the same tokens.",
+            ),
+            Progress::UnknownTokenKey => {}
             Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
             Progress::Sharing { done, total } => line.advancing("Sorting and sharing", done, total),
             Progress::Sending { sent_bytes, total_bytes } => {
@@ -205,13 +210,17 @@ async fn check(profile: &Profile, export: &Export, workspace: &Workspace) -> Res
         return Err(Failure::bad_input("this is not a hospital's profile"));
     };
     let schema = schema_of(profile).await?;
-    let mut problems = 0u64;
-    let report = |problem| {
+    let (mut problems, mut outage) = (0u64, None);
+    let report = |problem: Problem| {
         problems += 1;
         println!("{problem}");
+        outage = problem.is_transient.then_some(problem);
     };
     let good_rows =
         tokio::task::block_in_place(|| check_export(&schema, hospital, export, workspace, report));
+    if let Some(problem) = outage {
+        return Err(upload::Failure::from(problem).into());
+    }
     if problems > 0 {
         return Err(Failure::bad_input(format!("problems found: {problems}; good rows: {good_rows}")));
     }

@@ -18,19 +18,23 @@ pub struct Arguments {
     /// Make the key. One hospital does that once, and gives it to the others
     #[arg(long, conflicts_with = "identifiers")]
     new_key: bool,
+    /// Hash an identifier such as 1234.00 as it is spelled, though it is then another patient than 1234
+    #[arg(long)]
+    exact_identifiers: bool,
     /// With none, one is read from each line of standard input, and a blank line gives a blank line
     #[arg(value_name = "IDENTIFIER")]
     identifiers: Vec<String>,
 }
 
-pub fn run(Arguments { key, new_key, identifiers }: Arguments) -> Result<(), Failure> {
+pub fn run(Arguments { key, new_key, exact_identifiers, identifiers }: Arguments) -> Result<(), Failure> {
     if new_key {
         return write_key(&key).or_bad_input(key.display());
     }
     let (key, mut output) = (read_key(&key)?, BufWriter::new(std::io::stdout().lock()));
+    let token_of = if exact_identifiers { TokenKey::token_as_spelled } else { TokenKey::token };
     let mut print = |(identifier, number): (std::io::Result<String>, u64)| {
         let place = format_args!("identifier {number}");
-        let token = key.token(identifier.or_bad_input(place)?.trim_start_matches('\u{feff}'));
+        let token = token_of(&key, identifier.or_bad_input(place)?.trim_start_matches('\u{feff}'));
         let token = token.map_err(|why| Failure::bad_input(format!("{place} {why}")))?;
         writeln!(output, "{}", token.map(|token| token.to_string()).unwrap_or_default())
             .or_bad_input("the output")

@@ -2,19 +2,26 @@
 //!
 //! An empty field is NULL, and `""` is the empty string.
 
+mod backslashes;
+mod marks;
 mod records;
 pub mod vocabulary;
 
 use std::io::{BufRead, BufReader, Read};
 
+use backslashes::{Backslashes, SAY_WHAT_THEY_ARE};
 use encoding_rs_io::DecodeReaderBytesBuilder;
+use marks::Marks;
 use records::{Record, Records};
 use trefoil_schema::{Datum, HOSPITAL_COLUMN, Type};
 
 use super::column::null_or_text;
-use super::{Dialect, Problem, Sink};
+use super::dialect::is_among;
+use super::{Dialect, Encoding, Escapes, Problem, Sink};
 
 const NAME_THE_ENCODING: &str = "name another encoding, as in --encoding windows-1252";
+const SKIP_ROW_NAMES: &str =
+    "; if each row begins with its name or number, as from R's write.table, give --row-names";
 
 /// The lines are laid out as `dialect` says. What their fields mean is for `sink` to say.
 pub(super) fn read(
@@ -22,23 +29,31 @@ pub(super) fn read(
     dialect: &Dialect,
     sink: &mut Sink<'_, '_, '_>,
 ) -> Result<(), Problem> {
+    let mut start = Vec::new();
+    input.take(3).read_to_end(&mut start).map_err(|error| sink.unreadable(error))?;
+    let encoding = Encoding::for_bom(&start).map(|(encoding, _)| encoding).or(dialect.encoding);
+    let encoding = encoding.filter(|&encoding| encoding != encoding_rs::UTF_8);
     let text = DecodeReaderBytesBuilder::new()
-        .encoding(dialect.encoding)
-        .utf8_passthru(dialect.encoding.is_none())
-        .bom_override(true)
+        .encoding(encoding)
+        .utf8_passthru(true)
         .strip_bom(true)
-        .build(input);
+        .build(start.chain(input));
     let mut records = Records::new(BufReader::with_capacity(1 << 16, text), dialect);
-    let mut rows = read_header(&mut records, dialect, sink)?;
+    let mut rows = read_header(&mut records, dialect, encoding, sink)?;
     while let Some(record) = records.next().map_err(|error| sink.unreadable(error))? {
         rows.take(record, sink)?;
     }
-    Ok(())
+    let backslashes = rows.backslashes.and_then(|seen| seen.doubt(records.delimiter()));
+    backslashes.into_iter().chain(rows.marks.doubt(dialect)).try_for_each(|(row, column, why)| {
+        sink.row = row;
+        sink.report(Some(column), why)
+    })
 }
 
 fn read_header<'d>(
     records: &mut Records<impl BufRead>,
     dialect: &'d Dialect,
+    encoding: Option<&'static Encoding>,
     sink: &mut Sink<'_, '_, '_>,
 ) -> Result<Rows<'d>, Problem> {
     let header = records.header(dialect.skipped_lines).map_err(|error| sink.unreadable(error))?;
@@ -66,7 +81,6 @@ fn read_header<'d>(
     let (unnamed, quotes_texts) = (unnamed.collect(), header.is_all_quoted());
 
     let in_file = || columns.iter().flatten().map(|&column| &sink.table.columns[column]);
-    let has_number = in_file().any(|column| column.ty.scale().is_some());
     let needs_value = in_file().any(|column| !column.nullable || column.name == HOSPITAL_COLUMN);
     let keeps_empty_rows = dialect.keeps_empty_rows.or(needs_value.then_some(false));
     // Where a comma comes before the decimals, spreadsheets put semicolons between fields, or tabs.
@@ -77,20 +91,37 @@ fn read_header<'d>(
     }
     let is_settled = [&dialect.nulls, &dialect.not_nulls].iter().any(|marks| marks.contains(&String::new()));
     let empty_quotes = (!is_settled).then_some(EmptyQuotes { may_be_null: quotes_texts, is_in_text: false });
-    let may_quote_all = quotes_texts && has_number;
-    Ok(Rows { dialect, columns, unnamed, keeps_empty_rows, may_quote_all, empty_quotes })
+    Ok(Rows {
+        dialect,
+        encoding,
+        columns,
+        unnamed,
+        keeps_empty_rows,
+        quotes_texts,
+        empty_quotes,
+        has_row_names: dialect.has_row_names,
+        marks: Marks::default(),
+        backslashes: dialect.escapes.is_none().then(Backslashes::default),
+    })
 }
 
 /// Turns the records after a header into rows.
 struct Rows<'d> {
     dialect: &'d Dialect,
+    /// Unless it is UTF-8.
+    encoding: Option<&'static Encoding>,
     /// For each field, its column in the table.
     columns: Vec<Option<usize>>,
     /// The fields that have no name, and must be empty.
     unnamed: Vec<usize>,
     keeps_empty_rows: Option<bool>,
-    /// Whether a row with every field in quotes shows an exporter that would quote its mark for NULL too.
-    may_quote_all: bool,
+    /// Whether the header's names all have quotes.
+    quotes_texts: bool,
+    /// Whether each row begins with a field that the header lacks. The first row may show that.
+    has_row_names: bool,
+    marks: Marks,
+    /// Unless the hospital has said what they are.
+    backslashes: Option<Backslashes>,
     /// Unless the hospital has said what `""` is.
     empty_quotes: Option<EmptyQuotes>,
 }
@@ -104,55 +135,123 @@ struct EmptyQuotes {
 
 impl Rows<'_> {
     fn take(&mut self, record: &Record, sink: &mut Sink<'_, '_, '_>) -> Result<(), Problem> {
-        // With one column, a blank line is how a NULL is written. Otherwise it is no row.
-        let is_empty = self.columns.len() > 1 && record.is_empty();
-        if is_empty && (record.len() == 1 || self.keeps_empty_rows == Some(false)) {
+        // With one column that can be NULL, a blank line is how that is written. Otherwise it is no row.
+        let is_wide = self.columns.len() > 1;
+        if record.is_empty() && (is_wide && record.len() == 1 || self.keeps_empty_rows == Some(false)) {
             return Ok(());
         }
         sink.begin_row(Some(record.line));
-        if let Some(why) = self.fault(record, is_empty) {
-            return sink.report(None, why);
+        self.has_row_names |= sink.row.number == 1 && self.shows_row_numbers(record);
+        if let Some(why) = self.fault(record, sink.row.number, is_wide && record.is_empty()) {
+            let may_be_escape =
+                self.backslashes.is_some() && record.has_backslash() && !record.is_bare("\\.");
+            return sink
+                .report(None, if may_be_escape { format!("{why}; {SAY_WHAT_THEY_ARE}") } else { why });
         }
-        let heeds_quotes = !(self.may_quote_all && record.is_all_quoted());
-        for ((field, is_quoted), &column) in record.fields().zip(&self.columns) {
+        let mut fields = Vec::with_capacity(self.columns.len());
+        for ((field, is_quoted), &column) in
+            record.fields().skip(self.has_row_names.into()).zip(&self.columns)
+        {
             let Some(column) = column else { continue };
             // The decoder puts U+FFFD in the place of what it cannot read.
             let is_sound =
-                |text: &&str| self.dialect.encoding.is_none() || !text.contains(char::REPLACEMENT_CHARACTER);
+                |text: &&str| self.encoding.is_none() || !text.contains(char::REPLACEMENT_CHARACTER);
             let Some(text) = str::from_utf8(field).ok().filter(is_sound) else {
-                let encoding = self.dialect.encoding.map_or("UTF-8", |encoding| encoding.name());
-                return sink.report(Some(column), format!("must be {encoding}; or {NAME_THE_ENCODING}"));
+                let encoding = self.encoding.map_or("UTF-8", |encoding| encoding.name());
+                let advice = if encoding.starts_with("UTF-16") {
+                    "the file is cut short or damaged".to_owned()
+                } else {
+                    format!("or {NAME_THE_ENCODING}")
+                };
+                return sink.report(Some(column), format!("must be {encoding}; {advice}"));
             };
-            let ty = sink.table.columns[column].ty;
-            match text {
-                "" if !is_quoted => sink.set(column, Datum::Null),
-                "" if self.empty_quotes.as_mut().is_some_and(|seen| seen.is_in_doubt_after(ty)) => {
-                    sink.report(Some(column), format!("in this file's texts, {}", null_or_text("")))?;
-                }
-                _ => sink.set_text(column, text, is_quoted && heeds_quotes)?,
+            let is_text = sink.columns[column].is_text();
+            self.marks.note(self.dialect, text, is_quoted, is_text);
+            if let Some(seen) = &mut self.backslashes {
+                seen.note(text, is_quoted, is_text, (sink.row, column));
             }
+            fields.push((column, text, is_quoted));
         }
+        fields
+            .into_iter()
+            .try_for_each(|(column, text, is_quoted)| self.set(column, text, is_quoted, sink))?;
         sink.end_row()
     }
 
+    fn set(
+        &mut self,
+        column: usize,
+        text: &str,
+        is_quoted: bool,
+        sink: &mut Sink<'_, '_, '_>,
+    ) -> Result<(), Problem> {
+        let (dialect, ty, is_text) =
+            (self.dialect, sink.table.columns[column].ty, sink.columns[column].is_text());
+        let is_text_format = || dialect.escapes == Some(Escapes::Anywhere) && is_among(&dialect.nulls, "\\N");
+        let is_trimmed_away = is_quoted && dialect.keeps_spaces == Some(false) && text.trim().is_empty();
+        match if is_trimmed_away && !is_among(&dialect.nulls, text) { "" } else { text } {
+            "" if !is_quoted && is_text && is_text_format() => sink.set_text(column, "", true),
+            "" if !is_quoted => {
+                sink.set(column, Datum::Null);
+                Ok(())
+            }
+            "" if self.empty_quotes.as_mut().is_some_and(|seen| seen.is_in_doubt_after(ty)) => {
+                sink.report(Some(column), format!("in this file's texts, {}", null_or_text("")))
+            }
+            text => {
+                let is_null = is_trimmed_away && !text.is_empty();
+                let is_literal =
+                    is_quoted && is_text && !is_null && self.marks.is_value(dialect, text, sink.row, column);
+                sink.set_text(column, text, is_literal)
+            }
+        }
+    }
+
+    /// Whether a first row has its number in a field too many, as a text, from an exporter that quotes only texts.
+    fn shows_row_numbers(&self, record: &Record) -> bool {
+        self.quotes_texts
+            && record.len() == self.columns.len() + 1
+            && is_numbered(record, 1)
+            && !record.is_all_quoted()
+            && record.fields().last() != Some((b"", false))
+    }
+
     /// Why a record cannot be read as values at all.
-    fn fault(&self, record: &Record, is_empty: bool) -> Option<String> {
+    fn fault(&self, record: &Record, number: u64, is_empty: bool) -> Option<String> {
+        let skipped = usize::from(self.has_row_names);
         let is_filled =
-            |&place: &usize| record.fields().nth(place).is_some_and(|(field, _)| !field.is_empty());
+            |&place: &usize| record.fields().nth(skipped + place).is_some_and(|(field, _)| !field.is_empty());
         Some(if let Some(why) = record.bad_quotes {
             why.to_owned()
         } else if record.is_bare("\\.") {
             "a line of \\. ends the rows for PostgreSQL; remove it, or quote it if it is a value".to_owned()
-        } else if record.len() != self.columns.len() {
-            format!("it has {} fields, but the header has {}", record.len(), self.columns.len())
+        } else if record.len() != skipped + self.columns.len() {
+            let advice = match self.has_row_names {
+                true => ", after each row's name",
+                false
+                    if number == 1
+                        && record.len() == self.columns.len() + 1
+                        && record.fields().last() != Some((b"", false)) =>
+                {
+                    SKIP_ROW_NAMES
+                }
+                false => "",
+            };
+            format!("it has {} fields, but the header has {}{advice}", record.len(), self.columns.len())
+        } else if self.has_row_names && !self.dialect.has_row_names && !is_numbered(record, number) {
+            format!("it has a field more than the header, which is not its number{SKIP_ROW_NAMES}")
         } else if is_empty && self.keeps_empty_rows.is_none() {
             "all its fields are empty; give --empty-rows skip, or --empty-rows keep if it is a row of NULLs"
                 .to_owned()
         } else {
-            let place = self.unnamed.iter().copied().find(is_filled)? + 1;
+            let place = self.unnamed.iter().copied().find(is_filled)? + skipped + 1;
             format!("field {place} has a value, and no name in the header; --ignore-extra-columns skips it")
         })
     }
+}
+
+fn is_numbered(record: &Record, number: u64) -> bool {
+    record.fields().next() == Some((number.to_string().as_bytes(), true))
 }
 
 impl EmptyQuotes {

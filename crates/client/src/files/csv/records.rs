@@ -2,7 +2,8 @@
 
 use std::io::{self, BufRead};
 
-use crate::files::Dialect;
+use super::backslashes::control;
+use crate::files::{Dialect, Escapes};
 
 /// A quote that is never closed must not pull a whole file into memory.
 const LONGEST_RECORD_BYTES: usize = 1 << 24;
@@ -17,6 +18,8 @@ pub(super) struct Record {
     bytes: Vec<u8>,
     /// Where each field ends, and whether it was quoted.
     ends: Vec<(usize, bool)>,
+    /// Whether the field that is being read has had an escape. That sets it apart as quotes do.
+    is_escaped: bool,
     pub(super) bad_quotes: Option<&'static str>,
     pub(super) line: u64,
 }
@@ -40,6 +43,10 @@ impl Record {
         text.is_empty() && self.ends.iter().all(|&(_, is_quoted)| !is_quoted) && self.bad_quotes.is_none()
     }
 
+    pub(super) fn has_backslash(&self) -> bool {
+        self.bytes.contains(&b'\\')
+    }
+
     pub(super) fn is_all_quoted(&self) -> bool {
         self.ends.iter().all(|&(_, is_quoted)| is_quoted)
     }
@@ -51,7 +58,8 @@ impl Record {
 
     fn end_field(&mut self, quoting: Quoting) {
         self.bad_quotes = self.bad_quotes.or(quoting.fault());
-        self.ends.push((self.bytes.len(), quoting == Quoting::Closed));
+        let is_escaped = std::mem::take(&mut self.is_escaped);
+        self.ends.push((self.bytes.len(), is_escaped || quoting == Quoting::Closed));
     }
 }
 
@@ -60,6 +68,7 @@ pub(super) struct Records<R> {
     /// Unknown until the header shows it.
     delimiter: Option<u8>,
     has_quoting: bool,
+    escapes: Option<Escapes>,
     has_mixed_line_ends: bool,
     line: u64,
     /// How the header's line ends. So must all others, since a stray line break would cut a row in two.
@@ -69,9 +78,9 @@ pub(super) struct Records<R> {
 
 impl<R: BufRead> Records<R> {
     pub(super) fn new(input: R, dialect: &Dialect) -> Self {
-        let Dialect { delimiter, has_no_quoting, has_mixed_line_ends, .. } = *dialect;
+        let Dialect { delimiter, has_no_quoting, escapes, has_mixed_line_ends, .. } = *dialect;
         let (has_quoting, record) = (!has_no_quoting, Record::default());
-        Self { input, delimiter, has_quoting, has_mixed_line_ends, line: 1, line_end: None, record }
+        Self { input, delimiter, has_quoting, escapes, has_mixed_line_ends, line: 1, line_end: None, record }
     }
 
     /// The first record that is not empty, after so many lines.
@@ -119,6 +128,13 @@ impl<R: BufRead> Records<R> {
                     self.end_line(byte)?;
                     break;
                 }
+                b'\\'
+                    if self.escapes == Some(Escapes::Anywhere)
+                        || self.escapes == Some(Escapes::InQuotes) && quoting == Quoting::Open =>
+                {
+                    self.unescape()?;
+                    quoting = quoting.after(byte);
+                }
                 b'"' if !self.has_quoting => self.record.bytes.push(byte),
                 b'"' if matches!(quoting, Quoting::Unknown | Quoting::Open) => quoting = quoting.after(byte),
                 _ => {
@@ -133,6 +149,25 @@ impl<R: BufRead> Records<R> {
         }
         self.record.end_field(quoting);
         Ok(Some(&self.record))
+    }
+
+    /// Reads what follows a backslash. `\N` and `\.` stay as they are spelled, since they are marks.
+    fn unescape(&mut self) -> io::Result<()> {
+        let next = self
+            .peek()?
+            .filter(|&byte| control(byte).is_some() || byte == b'N' || !byte.is_ascii_alphanumeric());
+        let byte = next.ok_or_else(|| {
+            io::Error::other(format!("line {} has a backslash that begins no known escape", self.line))
+        })?;
+        self.input.consume(1);
+        self.line += u64::from(byte == b'\n');
+        if let b'N' | b'.' = byte {
+            self.record.bytes.extend([b'\\', byte]);
+        } else {
+            self.record.bytes.push(control(byte).unwrap_or(byte));
+            self.record.is_escaped = true;
+        }
+        Ok(())
     }
 
     fn peek(&mut self) -> io::Result<Option<u8>> {

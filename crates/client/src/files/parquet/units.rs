@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use arrow_schema::{DataType, FieldRef, Schema, TimeUnit};
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
-use parquet::arrow::{ProjectionMask, parquet_to_arrow_schema};
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, ProjectionMask, parquet_to_arrow_schema};
 use parquet::basic::Type as PhysicalType;
 use parquet::column::reader::get_typed_column_reader;
 use parquet::data_type::{Int96, Int96Type};
 use parquet::file::metadata::FileMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
+use super::pandas::Frame;
 use crate::files::Dialect;
 use crate::files::times::NAME_THE_ZONE;
 
@@ -36,10 +37,11 @@ pub(super) fn check_units(metadata: &FileMetaData, fields: &[usize]) -> Result<(
     }
 }
 
-/// Has the `wanted` INT96 times read as microseconds in UTC. As nanoseconds, those after 2262 would wrap round.
+/// Has the `wanted` INT96 times read as microseconds. As nanoseconds, those after 2262 would wrap round.
 pub(super) fn with_int96_in_micros(
     file: &File,
     footer: ArrowReaderMetadata,
+    frame: &Frame,
     wanted: &ProjectionMask,
     dialect: &Dialect,
 ) -> Result<ArrowReaderMetadata, Box<dyn Error>> {
@@ -47,19 +49,28 @@ pub(super) fn with_int96_in_micros(
     let is_old = |&leaf: &usize| {
         wanted.leaf_included(leaf) && leaves.column(leaf).physical_type() == PhysicalType::INT96
     };
+    let metadata = footer.metadata().file_metadata();
+    let hinted = super::note(metadata, ARROW_SCHEMA_META_KEY)
+        .and_then(|_| parquet_to_arrow_schema(leaves, metadata.key_value_metadata()).ok());
     for leaf in (0..leaves.num_columns()).filter(is_old) {
         let field = fields.get_mut(leaves.get_column_root_idx(leaf)).ok_or("it has a group of no columns")?;
         let name = field.name();
-        // Spark and others move these to UTC, and nothing in the column says so.
-        if dialect.time_zone.is_none() {
-            return Err(
-                format!("{name} has INT96 times, which may have been moved to UTC; {NAME_THE_ZONE}").into()
+        // Spark and others move these to UTC, and nothing in the column says so. Arrow and pandas say if they do not.
+        let has_no_zone = match hinted.as_ref().and_then(|schema| schema.field_with_name(name).ok()) {
+            Some(hint) => matches!(hint.data_type(), DataType::Timestamp(_, None)),
+            None => frame.has_no_zone(name),
+        };
+        if !has_no_zone && dialect.time_zone.is_none() {
+            let why = format!(
+                "{name} has INT96 times, which Spark and Hive move to UTC; {NAME_THE_ZONE}. If their writer has not \
+                 moved them, UTC leaves them as they are"
             );
+            return Err(why.into());
         }
         if !are_whole_micros(file, leaf)? {
             return Err(format!("{name} has an INT96 time that is no whole number of microseconds").into());
         }
-        let ty = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));
+        let ty = DataType::Timestamp(TimeUnit::Microsecond, (!has_no_zone).then(|| "UTC".into()));
         *field = Arc::new(field.as_ref().clone().with_data_type(ty));
     }
     if fields[..] == footer.schema().fields()[..] {

@@ -5,10 +5,10 @@ use arrow_array::{Array, ArrowPrimitiveType, BinaryArray, StringArray, types};
 use arrow_schema::{DataType, TimeUnit};
 use trefoil_schema::{Datum, Type};
 
-use crate::files::{TimeZone, times};
-
 pub(super) enum Values<'a> {
     Typed(Typed<'a>),
+    /// Times in UTC.
+    Instants(Typed<'a>),
     /// Integers that are to be read as texts.
     Digits(Typed<'a>),
     Texts(&'a StringArray),
@@ -21,31 +21,38 @@ type Typed<'a> = Box<dyn Fn(usize) -> Datum + 'a>;
 
 type Wide = <types::Decimal256Type as ArrowPrimitiveType>::Native;
 
-/// The values for a column of type `ty`, if the array's type can have any.
-pub(super) fn values(array: &dyn Array, ty: Type, zone: Option<TimeZone>) -> Option<Values<'_>> {
+/// The values for a column of type `ty`, if the array's type can have any. Times in UTC can if the hospital `has_zone`.
+pub(super) fn values(array: &dyn Array, ty: Type, has_zone: bool) -> Option<Values<'_>> {
     match (array.data_type(), ty) {
         (DataType::Utf8, _) => Some(Values::Texts(array.as_string())),
         (DataType::Binary, Type::Text { .. }) => Some(Values::Bytes(array.as_binary())),
-        _ => typed(array, ty, zone).map(Values::Typed),
+        (found, Type::Boolean | Type::Date | Type::Timestamp) if is_whole(found) => digits(array),
+        (DataType::Timestamp(_, Some(_)), _) => typed(array, ty).filter(|_| has_zone).map(Values::Instants),
+        _ => typed(array, ty).map(Values::Typed),
     }
 }
 
 /// The values of which tokens are to be made.
 pub(super) fn identifiers(array: &dyn Array) -> Option<Values<'_>> {
     match array.data_type() {
-        ty if ty.is_integer() => typed(array, Type::BigInt, None).map(Values::Digits),
-        DataType::Utf8 | DataType::Binary | DataType::Null => {
-            values(array, Type::Text { bytes: usize::MAX }, None)
-        }
+        found if is_whole(found) => digits(array),
+        DataType::Utf8 | DataType::Binary => values(array, Type::Text { bytes: usize::MAX }, false),
         _ => None,
     }
 }
 
+fn is_whole(ty: &DataType) -> bool {
+    ty.is_integer() || matches!(ty, DataType::Decimal128(_, 0) | DataType::Decimal256(_, 0))
+}
+
+fn digits(array: &dyn Array) -> Option<Values<'_>> {
+    typed(array, Type::BigInt).map(Values::Digits)
+}
+
 /// A value with no exact [`Datum`] is passed on as text, to be refused with its row's number.
-fn typed(array: &dyn Array, ty: Type, zone: Option<TimeZone>) -> Option<Typed<'_>> {
+fn typed(array: &dyn Array, ty: Type) -> Option<Typed<'_>> {
     let is_text = matches!(ty, Type::Text { .. });
     Some(match *array.data_type() {
-        DataType::Null => Box::new(|_| Datum::Null),
         DataType::Boolean => Box::new(|row| Datum::Boolean(array.as_boolean().value(row))),
         DataType::Int8 => each::<types::Int8Type>(array, integer),
         DataType::Int16 => each::<types::Int16Type>(array, integer),
@@ -84,17 +91,13 @@ fn typed(array: &dyn Array, ty: Type, zone: Option<TimeZone>) -> Option<Typed<'_
         DataType::Float64 => each::<types::Float64Type>(array, move |value| {
             float(ty, value.to_string(), value.abs().next_up() - value.abs(), f64::DIGITS)
         }),
-        DataType::Timestamp(unit, None) => timestamps(array, unit, None)?,
-        DataType::Timestamp(unit, Some(_)) => timestamps(array, unit, Some(zone?))?,
+        DataType::Timestamp(unit, _) => timestamps(array, unit)?,
         _ => return None,
     })
 }
 
-/// With a `zone`, the times are in UTC, and are moved there.
-fn timestamps(array: &dyn Array, unit: TimeUnit, zone: Option<TimeZone>) -> Option<Typed<'_>> {
-    // One that is beyond the calendar fits no column, moved or not.
-    let time =
-        move |micros| Datum::Timestamp(zone.and_then(|zone| times::local(micros, zone)).unwrap_or(micros));
+fn timestamps(array: &dyn Array, unit: TimeUnit) -> Option<Typed<'_>> {
+    let time = Datum::Timestamp;
     Some(match unit {
         TimeUnit::Second => return None,
         TimeUnit::Millisecond => {

@@ -1,0 +1,144 @@
+//! Reads rows straight from the hospital's PostgreSQL, so that no export has to lie on a disk.
+//!
+//! All queries see the database as it was at one moment. A snapshot alone does not give that: a table that is truncated
+//! or replaced afterwards looks empty to it. So the tables are locked at the start and stay locked, and rows count only if
+//! each locked table is still the one that the snapshot has.
+
+mod link;
+mod settings;
+#[cfg(test)]
+mod tests;
+
+use std::io::{self, Read};
+use std::pin::Pin;
+
+use bytes::{Buf, Bytes};
+use futures::TryStreamExt;
+use link::{Fault, Link};
+pub use settings::Database;
+use tokio_postgres::CopyOutStream;
+
+use super::{Action, Dialect, Escapes, Problem, Reading, Sink, csv};
+
+/// Values are spelled as the CSV reader expects.
+const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL datestyle = 'ISO';
+    SET LOCAL extra_float_digits = 1";
+/// The locked tables whose file or name is not the snapshot's, or that have lost a partition. The catalog's tables are
+/// read as of the snapshot, and its functions give the present.
+const REPLACED_TABLES: &str = "SELECT l.relation::regclass::text
+    FROM pg_locks l LEFT JOIN pg_class c ON c.oid = l.relation LEFT JOIN pg_namespace n ON n.oid = c.relnamespace
+    WHERE l.pid = pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384
+    AND pg_get_indexdef(l.relation) IS NULL
+    AND (NULLIF(c.relfilenode, 0) IS DISTINCT FROM pg_relation_filenode(l.relation)
+        OR quote_ident(n.nspname) || '.' || quote_ident(c.relname)
+            IS DISTINCT FROM (pg_identify_object('pg_class'::regclass, l.relation, 0)).identity
+        OR EXISTS (SELECT FROM pg_inherits i JOIN pg_class p ON p.oid = i.inhrelid
+            WHERE i.inhparent = l.relation AND p.relfilenode <> 0 AND pg_relation_filenode(p.oid) IS NULL))";
+/// A reload that is under way at the start ends before the locks are granted, and after the snapshot.
+const MAX_BEGINNINGS: u32 = 3;
+
+/// A fault that may pass ends the reading, even in a check.
+pub(super) fn read(
+    database: &Database,
+    queries: &[(Action, String)],
+    reading: &mut Reading<'_, '_>,
+) -> Result<(), Problem> {
+    let texts = Vec::from_iter(queries.iter().map(|(_, query)| query.trim().trim_end_matches(';')));
+    let link = begin(database, &texts).map_err(|fault| problem("the database", fault))?;
+    for ((action, _), query) in queries.iter().zip(texts) {
+        let (source, mut is_away) = (format!("the query for {}", action.table()), false);
+        reading.take(action, &source, |sink| match copy(&link, query, sink) {
+            Ok(read) => read,
+            Err(fault) => {
+                is_away = fault.is_transient;
+                Err(problem(&source, fault))
+            }
+        })?;
+        if is_away {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn problem(source: &str, fault: Fault) -> Problem {
+    Problem { is_transient: fault.is_transient, ..Problem::unreadable(source, fault.message) }
+}
+
+fn begin<'a>(database: &'a Database, queries: &[&str]) -> Result<Link<'a>, Fault> {
+    let (mut link, mut tries) = (Link::open(database)?, 1);
+    loop {
+        link.execute(BEGIN)?;
+        link.backend = Some(link.wait(link.client.query_one("SELECT pg_backend_pid()", &[]))?.try_get(0)?);
+        for query in queries {
+            // Planning locks the tables, behind views too, and needs no right beyond the query's own. A wrong query is
+            // reported in its turn.
+            let planned =
+                in_savepoint(&link, || link.wait(link.client.execute(&format!("EXPLAIN ({query}\n)"), &[])));
+            planned.err().filter(|fault| fault.is_transient).map_or(Ok(()), Err)?;
+        }
+        match check_tables(&link) {
+            Err(_) if tries < MAX_BEGINNINGS => tries += 1,
+            verdict => return verdict.map(|()| link),
+        }
+        link.execute("ROLLBACK")?;
+    }
+}
+
+/// The transaction outlasts a failure of `work`, since a check goes on to the next query. Otherwise it keeps its locks.
+fn in_savepoint<T>(link: &Link<'_>, work: impl FnOnce() -> Result<T, Fault>) -> Result<T, Fault> {
+    link.execute("SAVEPOINT sound")?;
+    match work() {
+        Ok(done) => link.execute("RELEASE sound").map(|()| done),
+        Err(fault) if fault.is_transient => Err(fault),
+        Err(fault) => link.execute("ROLLBACK TO sound").and(Err(fault)),
+    }
+}
+
+fn check_tables(link: &Link<'_>) -> Result<(), Fault> {
+    let replaced = link.wait(link.client.query(REPLACED_TABLES, &[]))?;
+    let Some(row) = replaced.first() else { return Ok(()) };
+    let table: &str = row.try_get(0)?;
+    Err(Fault::transient(format!("{table} was reloaded meanwhile; run the command again")))
+}
+
+/// The inner error is one of the rows, and the outer one of the database.
+fn copy(link: &Link<'_>, query: &str, sink: &mut Sink<'_, '_, '_>) -> Result<Result<(), Problem>, Fault> {
+    let dialect = Dialect {
+        delimiter: Some(b','),
+        keeps_empty_rows: Some(true),
+        escapes: Some(Escapes::Nowhere),
+        quotes_marks: Some(true),
+        ..sink.dialect().clone()
+    };
+    let read = in_savepoint(link, || {
+        let statement = format!("COPY ({query}\n) TO STDOUT WITH (FORMAT csv, HEADER)");
+        let stream = Some(Box::pin(link.wait(link.client.copy_out(&statement))?));
+        let mut rows = Rows { link, stream, unread: Bytes::new(), fault: None };
+        let read = csv::read(&mut rows, &dialect, sink);
+        rows.fault.map_or(Ok(read), Err)
+    })?;
+    // A function may have read tables that no plan shows.
+    check_tables(link).map(|()| read)
+}
+
+struct Rows<'a> {
+    link: &'a Link<'a>,
+    /// Until its end. The driver fails if it is asked for more after that.
+    stream: Option<Pin<Box<CopyOutStream>>>,
+    unread: Bytes,
+    fault: Option<Fault>,
+}
+
+impl Read for Rows<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while let Some(stream) = self.stream.as_mut().filter(|_| self.unread.is_empty()) {
+            match self.link.wait(stream.try_next()) {
+                Ok(Some(bytes)) => self.unread = bytes,
+                Ok(None) => self.stream = None,
+                Err(fault) => return Err(io::Error::other(self.fault.insert(fault).message.clone())),
+            }
+        }
+        (&mut self.unread).reader().read(buffer)
+    }
+}

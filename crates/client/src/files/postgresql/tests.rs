@@ -1,0 +1,149 @@
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::thread;
+use std::time::Duration;
+
+use trefoil_judge::Postgres;
+use trefoil_schema::Schema;
+
+use super::Database;
+use crate::files::tests::read_batch;
+use crate::files::{Action, Dialect, Export, Problem, Sources};
+
+const TABLES: &str = "CREATE TABLE a (n INT); CREATE TABLE b (n INT);";
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// The numbers of rows of `a` and `b`.
+fn read(database: Database, queries: [&str; 2]) -> Result<Vec<usize>, Problem> {
+    let queries = ["a", "b"]
+        .into_iter()
+        .zip(queries)
+        .map(|(table, query)| (Action::Insert(table.into()), query.into()));
+    let sources = Sources::Queries(Box::new(database), queries.collect());
+    let export = Export { sources, dialect: Dialect::default(), replaces: None };
+    read_batch(&Schema::parse(TABLES, 1).unwrap(), 1, export).map(|batch| batch.rows)
+}
+
+fn at(address: &str) -> Database {
+    Database::new(address, |_| None, HOUR).unwrap()
+}
+
+fn waiting(server: &mut Postgres) -> usize {
+    server.run("SELECT 1 FROM pg_locks WHERE NOT granted AND database = (SELECT oid FROM pg_database WHERE datname = current_database())").unwrap().unwrap().rows.len()
+}
+
+#[test]
+fn a_table_that_is_reloaded_meanwhile_is_never_read_as_empty() {
+    const TRUNCATE: &str = "TRUNCATE b; INSERT INTO b VALUES (2)";
+    const SWAP: &str = "INSERT INTO a VALUES (2); DROP TABLE b CASCADE; ALTER TABLE a RENAME TO b";
+    for (reload, query) in
+        [TRUNCATE, SWAP].into_iter().flat_map(|it| [(it, "TABLE v"), (it, "SELECT * FROM f() n")])
+    {
+        let mut server = Postgres::start().unwrap();
+        let others = "INSERT INTO b VALUES (1); CREATE VIEW v AS TABLE b; SELECT pg_advisory_lock(1);
+            CREATE FUNCTION f() RETURNS SETOF INT LANGUAGE plpgsql AS 'BEGIN RETURN QUERY TABLE b; END'";
+        server.load(&format!("{TABLES} {others}")).unwrap();
+        let database = at(server.address());
+        let rows = thread::scope(|scope| {
+            let upload =
+                scope.spawn(|| read(database.clone(), ["SELECT 1 AS n FROM pg_advisory_lock(1)", query]));
+            while waiting(&mut server) < 1 && !upload.is_finished() {}
+            let reload = scope.spawn(|| super::Link::open(&database).unwrap().execute(reload).unwrap());
+            while waiting(&mut server) < 2 && !reload.is_finished() {}
+            server.execute("SELECT pg_advisory_unlock(1)").unwrap();
+            upload.join().unwrap()
+        });
+        match query {
+            "TABLE v" => assert_eq!(rows, Ok(vec![1, 1])),
+            _ => assert!(
+                rows.as_ref().is_err_and(|it| it.is_transient && it.message.contains("reloaded")),
+                "{rows:?}"
+            ),
+        }
+    }
+}
+
+#[test]
+fn a_reload_that_is_under_way_is_awaited() {
+    let mut server = Postgres::start().unwrap();
+    server.load(TABLES).unwrap();
+    server.execute("BEGIN; TRUNCATE b; INSERT INTO b VALUES (2)").unwrap();
+    let database = at(server.address());
+    let upload = thread::spawn(|| read(database, ["TABLE a", "TABLE b"]));
+    while waiting(&mut server) < 1 && !upload.is_finished() {}
+    server.execute("COMMIT").unwrap();
+    assert_eq!(upload.join().unwrap(), Ok(vec![0, 1]));
+}
+
+#[test]
+fn no_kind_of_table_is_taken_for_reloaded() {
+    let mut server = Postgres::start().unwrap();
+    let tables = r#"CREATE TABLE "A b" (n INT PRIMARY KEY, t TEXT) PARTITION BY LIST (n);
+        CREATE TABLE "order" PARTITION OF "A b" DEFAULT; INSERT INTO "A b" VALUES (1, repeat('x', 9000000));
+        CREATE MATERIALIZED VIEW m AS TABLE "A b"; CREATE VIEW v AS TABLE m UNION ALL TABLE "A b";
+        CREATE ROLE reader LOGIN; GRANT USAGE ON SCHEMA public TO reader; GRANT SELECT ON v TO reader"#;
+    server.load(tables).unwrap();
+    let queries = [
+        "SELECT length(t) AS n FROM v -- all",
+        "WITH w AS (SELECT 1 AS n FROM information_schema.tables LIMIT 1) TABLE w;",
+    ];
+    assert_eq!(read(at(&format!("{} user=reader", server.address())), queries), Ok(vec![2, 1]));
+}
+
+#[test]
+fn only_a_server_that_is_away_or_silent_is_worth_another_try() {
+    let server = Postgres::start().unwrap();
+    let is_transient = |database, query| read(database, [query; 2]).unwrap_err().is_transient;
+    assert!(!is_transient(at(server.address()), "SELECT typo"));
+    assert!(!is_transient(at(&format!("{} user=nobody", server.address())), "SELECT 1 AS n"));
+    assert!(is_transient(at(server.address()), "SELECT 1 AS n WHERE pg_terminate_backend(pg_backend_pid())"));
+    let impatient = Database::new(server.address(), |_| None, Duration::from_secs(1)).unwrap();
+    assert!(is_transient(impatient, "SELECT 1 AS n FROM pg_sleep(600)"));
+    let empty = tempfile::TempDir::new().unwrap();
+    assert!(is_transient(at(&format!("host={}", empty.path().display())), "SELECT 1 AS n"));
+    let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+    assert!(is_transient(
+        at(&format!("postgres://u@{}?connect_timeout=1", silent.local_addr().unwrap())),
+        "SELECT 1 AS n"
+    ));
+}
+
+#[test]
+fn nothing_is_sent_in_the_clear_if_any_setting_asks_for_tls() {
+    for (parameter, name, value) in [
+        ("", "PGSSLMODE", "verify-full"),
+        ("", "PGREQUIRESSL", "1"),
+        ("", "PGSSLROOTCERT", "system"),
+        ("?sslmode=verify-ca", "PGSSLMODE", "disable"),
+    ] {
+        let server = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("postgresql://u@{}/d{parameter}", server.local_addr().unwrap());
+        let database = Database::new(&url, |it| (it == name).then(|| value.into()), HOUR).unwrap();
+        let upload = thread::spawn(|| read(database, ["TABLE a"; 2]));
+        let mut link = server.accept().unwrap().0;
+        link.read_exact(&mut [0; 8]).and_then(|()| link.write_all(b"N")).unwrap();
+        assert_eq!(link.read(&mut [0]).unwrap(), 0);
+        let problem = upload.join().unwrap().unwrap_err();
+        assert!(problem.message.contains("TLS") && !problem.is_transient, "{problem}");
+    }
+}
+
+#[test]
+fn settings_are_read_as_libpq_reads_them() {
+    let variable = |name: &str| ["PGPORT", "PGUSER"].contains(&name).then(|| "7".to_owned());
+    for text in ["postgres://u:a%20'%5C@[::1]/d", r"host = ::1 user=u password='a \'\\' dbname=d"] {
+        let config = Database::new(text, variable, HOUR).unwrap().config;
+        assert_eq!(config.get_hosts(), [tokio_postgres::config::Host::Tcp("::1".into())]);
+        assert_eq!(
+            (config.get_user(), config.get_ports(), config.get_dbname()),
+            (Some("u"), &[7][..], Some("d"))
+        );
+        assert_eq!(config.get_password(), Some(&br"a '\"[..]));
+    }
+    for unknown in ["PGSSLCRL", "PGSERVICE", "PGGSSENCMODE", "PGREQUIREAUTH"] {
+        assert!(
+            Database::new("host=h", |it| (it == unknown).then(|| "require".into()), HOUR).is_err(),
+            "{unknown}"
+        );
+    }
+}
