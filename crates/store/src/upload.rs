@@ -151,6 +151,9 @@ pub struct AtStake {
     /// For each table, the batch that changes it last, counting those that wait.
     #[n(12)]
     pub last_changes: Option<BTreeMap<String, String>>,
+    /// Those batches of [`Request::TableMacs`] that are withdrawn or replaced.
+    #[n(16)]
+    pub withdrawn: Option<Vec<String>>,
 }
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.

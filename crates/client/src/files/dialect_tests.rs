@@ -185,7 +185,7 @@ fn quotes_make_a_text_unless_the_exporter_quotes_everything() {
     let (from_r, all) = ("\"id\",\"code\"\n1,\"NA\"\n2,NA\n", "\"id\",\"code\"\n\"1\",\"NA\"\n\"2\",\"\"\n");
     let na: Options = |it| it.nulls = vec!["NA".into()];
     assert_eq!(read(CODES, from_r, na).unwrap(), ["1,NA", "2,~"]);
-    assert_refused(read(CODES, all, NONE), "--null 'NA'");
+    assert_refused(read(CODES, all, |it| it.nulls = vec!["".into()]), "--null 'NA'");
     assert_refused(read(CODES, all, na), "--null ''");
     assert_refused(read(CODES, all, |it| it.nulls = vec!["NA".into(), "".into()]), "--quoted-marks null");
     let settled: Options = |it| (it.nulls, it.quotes_marks) = (vec!["NA".into(), "".into()], Some(true));

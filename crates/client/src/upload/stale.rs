@@ -29,7 +29,7 @@ impl Earlier {
         *counts.get(counts.len() / 2)?
     }
 
-    fn two_say(&self, it: impl Fn(&AtStake) -> bool) -> bool {
+    pub fn two_say(&self, it: impl Fn(&AtStake) -> bool) -> bool {
         self.at_stake.iter().filter(|word| it(word)).count() >= 2
     }
 

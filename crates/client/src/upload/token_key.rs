@@ -52,7 +52,9 @@ pub(super) fn check(input: &Input, tallies: &[TableTally], earlier: &Earlier) ->
     };
     let (how, remedy) = match fingerprint {
         None => ("with --token-key", "give that key"),
-        Some(_) if marked(secret, nonce, None) == *nonce => ("without --token-key", "leave that option out"),
+        Some(_) if marked(secret, nonce, None) == *nonce => {
+            ("without --token-key", "if these are tokens already, leave that option out")
+        }
         Some(_) => (
             "with another --token-key, or while the schema had another column for the patient",
             "give that key, or have that column declared the patient",
@@ -60,7 +62,8 @@ pub(super) fn check(input: &Input, tallies: &[TableTally], earlier: &Earlier) ->
     };
     Err(Failure::Refused(format!(
         "batch {name:?} was sent {how}, so these patients may not match its own, and nothing was sent; {remedy}. \
-         Only if the difference is meant, give --allow-other-token-key"
+         If that batch was the mistake, withdraw it. Only if the difference is meant, \
+         give --allow-other-token-key"
     )))
 }
 
@@ -85,11 +88,12 @@ fn marked_batches<'a>(input: &Input, earlier: &'a Earlier) -> Vec<(&'a String, D
         .collect()
 }
 
-/// Those on which two parties agree.
+/// Those on which two parties agree, of the batches that are in or may go in.
 fn nonces(earlier: &Earlier) -> impl Iterator<Item = (&String, Digest)> {
     let all = earlier.macs.iter().flatten().map(|(name, macs)| (name, macs.0));
     all.filter(|&(name, nonce)| {
         earlier.macs.iter().filter(|list| list.get(name).is_some_and(|macs| macs.0 == nonce)).count() >= 2
+            && !earlier.two_say(|word| word.withdrawn.iter().flatten().any(|it| it == name))
     })
 }
 

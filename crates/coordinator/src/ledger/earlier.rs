@@ -96,10 +96,13 @@ impl Ledger {
             let earlier = Earlier::new(&history, hospital, &offered);
             let last_list = earlier.lists().map(|it| earlier.turn(it)).max();
             let replaced = earlier.logged.iter().find(|(batch, _)| Some(&batch.name.name) == replaced.as_ref());
+            let is_withdrawn =
+                |it: &Batch| history.batch(&it.name).is_some_and(|(_, fate)| fate.withdrawn.is_some());
             let at_stake = AtStake {
                 batches_before_lists: earlier.names(|it| Some(earlier.turn(it)) < last_list),
                 forerunners: replaced.map(|(old, _)| earlier.names(|it| earlier.turn(it) == earlier.turn(old))),
                 waiting: Some(earlier.waiting.iter().map(|it| it.name.name.clone()).collect()),
+                withdrawn: Some(earlier.names(is_withdrawn)),
                 ..AtStake::default()
             };
             let replaced = replaced.filter(|(_, fate)| fate.withdrawn.is_none());

@@ -25,13 +25,13 @@ fn a_change_under_another_token_key_or_none_is_refused_unless_it_is_meant() {
     for (command, rows) in [
         ("withdraw --patients=", "id\n7\n"),
         ("upload --batch next t=", "id,visit\n7,4\n"),
-        ("upload --batch next --update t=", "id,visit\n7,1\n"),
+        ("upload --batch next --update=t=", "id,visit\n7,1\n"),
         ("upload --batch next --replaces first t=", "id,visit\n7,1\n"),
     ] {
         send(command, rows, None).fails(2, &["\"first\" was sent with --token-key"]);
         send(command, rows, Some("b")).fails(2, &["another --token-key"]);
     }
-    send("upload --batch no-patients --delete t=", "visit\n2\n\n", None).succeeds();
+    send("upload --batch no-patients --delete=t=", "visit\n2\n\n", None).succeeds();
     send("withdraw --patients=", "old\n7\n\n", Some("a")).succeeds();
     let visits = Ended::of(network.client("query --format csv", "researcher").arg("SELECT visit FROM t"));
     assert_eq!(visits.succeeds(), "visit\n3\n");
@@ -39,6 +39,9 @@ fn a_change_under_another_token_key_or_none_is_refused_unless_it_is_meant() {
     send("upload --batch by-hand --allow-other-token-key t=", "id,visit\n5,5\n", None).succeeds();
     send("upload --batch by-hand-2 t=", "id,visit\n6,6\n", None).succeeds();
     send("withdraw --patients=", "id\n5\n", Some("a")).fails(2, &["without --token-key"]);
+    send("upload --batch r --replaces by-hand t=", "id,visit\n5,5\n", Some("a")).succeeds();
+    Ended::of(&mut network.client("withdraw --batch by-hand-2", "hospital-1")).succeeds();
+    send("withdraw --patients=", "id\n5\n", Some("a")).succeeds();
 }
 
 #[test]
