@@ -6,15 +6,15 @@ use std::sync::LazyLock;
 use aws_lc_rs::hmac;
 use regex::Regex;
 use trefoil_wire::random_bytes;
-use unicode_normalization::is_nfc;
+use unicode_normalization::is_nfkc;
 
 use crate::files::may_mark_null;
 
 const KEY_BYTES: usize = 32;
 
-/// Control and format characters, any space but the plain one, and what a decoder leaves for bad bytes.
+/// Control and format characters, any space or dash but the plain one, and what a decoder leaves for bad bytes.
 static UNSEEN: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\x{FFFD}[\s--\x20]]")
+    Regex::new(r"[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\x{FFFD}[\s\p{Dash}--\x20\x2d]]")
         .expect("the pattern is sound")
 });
 static FORMATTED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
@@ -53,7 +53,7 @@ pub enum NoIdentifier {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Doubt {
     /// Such as a no-break space.
-    #[error("has the character U+{:04X}, which does not show; remove it", u32::from(*.0))]
+    #[error("has the character U+{:04X}, which is invisible or looks like another; remove or replace it", u32::from(*.0))]
     Unseen(char),
     /// Such as `1234.00`, `1,234` or `1.23457E+11`.
     #[error("has been through a float or a format for numbers; export it as text")]
@@ -61,9 +61,12 @@ pub enum Doubt {
     /// Such as a spreadsheet's `="007"` or `'007`.
     #[error("begins with a quote or an equals sign; remove that")]
     Quoted,
-    /// Such as `U` and U+0308 for `Ü`.
-    #[error("is not in Unicode's composed form; export it as NFC")]
-    Decomposed,
+    /// Such as `U` and U+0308 for `Ü`, or a digit of full width.
+    #[error("has a character that Unicode also spells more plainly; export it as NFKC")]
+    Unnormalized,
+    /// Such as `#REF!`, which would make one patient of many.
+    #[error("looks like a spreadsheet's error; repair the cell")]
+    ErrorCell,
 }
 
 impl Doubt {
@@ -76,8 +79,10 @@ impl Doubt {
             Some(Doubt::Number)
         } else if identifier.starts_with(['"', '\'', '=']) {
             Some(Doubt::Quoted)
+        } else if identifier.starts_with('#') && identifier.ends_with(['!', '?', '#']) {
+            Some(Doubt::ErrorCell)
         } else {
-            (!is_nfc(identifier)).then_some(Doubt::Decomposed)
+            (!is_nfkc(identifier)).then_some(Doubt::Unnormalized)
         }
     }
 }
@@ -165,7 +170,7 @@ mod tests {
             "1\r2",
             "=\"07\"",
             "'07",
-            "U\u{308}",
+            "U\u{308}", "１", "1–2", "#REF!",
         ];
         for odd in unseen.chain(others.map(String::from)) {
             assert!(matches!(key.token(&odd), Err(NoIdentifier::InDoubt(_))), "{odd:?}");

@@ -32,7 +32,7 @@ fn a_change_under_another_token_key_or_none_is_refused_unless_it_is_meant() {
         send(command, rows, Some("b")).fails(2, &["another --token-key"]);
     }
     send("upload --batch no-patients --delete=t=", "visit\n2\n\n", None).succeeds();
-    send("withdraw --patients=", "old\n7\n\n", Some("a")).succeeds();
+    send("withdraw --patients=", "sep=,\nold\n7\n\n", Some("a")).succeeds();
     let visits = Ended::of(network.client("query --format csv", "researcher").arg("SELECT visit FROM t"));
     assert_eq!(visits.succeeds(), "visit\n3\n");
 

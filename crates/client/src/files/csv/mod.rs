@@ -68,17 +68,18 @@ fn read_header<'d>(
     if let Some(why) = header.bad_quotes {
         return Err(sink.problem(format!("line {} must be the header, but {why}", header.line)));
     }
-    // `COPY` would take the blank line for the header, and the one name for a row.
-    if names.len() == 1 && header.line > dialect.skipped_lines + 1 {
-        let (line, lines) = (dialect.skipped_lines + 1, header.line - 1);
-        return Err(sink
-            .problem(format!("line {line} must be the header, but it is blank; give --skip-lines {lines}")));
-    }
     let columns = sink.match_header(&names, str::is_empty)?;
     // A first column with no name has the row numbers of R or pandas.
     let unnamed =
         (1..names.len()).filter(|&place| names[place].trim().is_empty() && !dialect.ignores_extra_columns);
     let (unnamed, quotes_texts) = (unnamed.collect(), header.is_all_quoted());
+    let header_line = header.line;
+    // `COPY` would take the blank line for the header, and the one name for a row.
+    if columns.len() == 1 && !records.has_hint && header_line > dialect.skipped_lines + 1 {
+        let (line, lines) = (dialect.skipped_lines + 1, header_line - 1);
+        return Err(sink
+            .problem(format!("line {line} must be the header, but it is blank; give --skip-lines {lines}")));
+    }
 
     let in_file = || columns.iter().flatten().map(|&column| &sink.table.columns[column]);
     let needs_value = in_file().any(|column| !column.nullable || column.name == HOSPITAL_COLUMN);

@@ -73,6 +73,8 @@ pub(super) struct Records<R> {
     line: u64,
     /// How the header's line ends. So must all others, since a stray line break would cut a row in two.
     line_end: Option<&'static str>,
+    /// Whether a line before the header has named the delimiter.
+    pub(super) has_hint: bool,
     record: Record,
 }
 
@@ -80,7 +82,7 @@ impl<R: BufRead> Records<R> {
     pub(super) fn new(input: R, dialect: &Dialect) -> Self {
         let Dialect { delimiter, has_no_quoting, escapes, has_mixed_line_ends, .. } = *dialect;
         let (has_quoting, record) = (!has_no_quoting, Record::default());
-        Self { input, delimiter, has_quoting, escapes, has_mixed_line_ends, line: 1, line_end: None, record }
+        Self { input, delimiter, has_quoting, escapes, has_mixed_line_ends, line: 1, line_end: None, has_hint: false, record }
     }
 
     /// The first record that is not empty, after so many lines.
@@ -99,6 +101,7 @@ impl<R: BufRead> Records<R> {
                 self.delimiter = Some(self.delimiter());
                 return Ok(Some(&self.record));
             }
+            self.has_hint |= is_hint;
             self.line_end = None;
         }
         Ok(None)

@@ -218,7 +218,7 @@ fn escapes_are_never_stored_as_they_are_spelled_unasked() {
         .remove(0)
         .remove(0)
         .unwrap();
-    for text in ["a\\b", "a\tb\r\nc", "\\N", "", "\x08\x0b\x0c"] {
+    for text in ["a\\b", "a\tb\r\nc", "\\N", "", "\x08\x0b\x0cz"] {
         let rows = format!("SELECT 1 AS id, '{text}' AS code UNION ALL SELECT 2, NULL");
         database.execute(&format!("COPY ({rows}) TO '{folder}/rows' (HEADER)")).unwrap();
         let file = std::fs::read(format!("{folder}/rows")).unwrap();
