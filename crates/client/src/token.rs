@@ -170,7 +170,10 @@ mod tests {
             "1\r2",
             "=\"07\"",
             "'07",
-            "U\u{308}", "１", "1–2", "#REF!",
+            "U\u{308}",
+            "１",
+            "1–2",
+            "#REF!",
         ];
         for odd in unseen.chain(others.map(String::from)) {
             assert!(matches!(key.token(&odd), Err(NoIdentifier::InDoubt(_))), "{odd:?}");

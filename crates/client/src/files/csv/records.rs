@@ -82,7 +82,17 @@ impl<R: BufRead> Records<R> {
     pub(super) fn new(input: R, dialect: &Dialect) -> Self {
         let Dialect { delimiter, has_no_quoting, escapes, has_mixed_line_ends, .. } = *dialect;
         let (has_quoting, record) = (!has_no_quoting, Record::default());
-        Self { input, delimiter, has_quoting, escapes, has_mixed_line_ends, line: 1, line_end: None, has_hint: false, record }
+        Self {
+            input,
+            delimiter,
+            has_quoting,
+            escapes,
+            has_mixed_line_ends,
+            line: 1,
+            line_end: None,
+            has_hint: false,
+            record,
+        }
     }
 
     /// The first record that is not empty, after so many lines.
