@@ -24,6 +24,8 @@ pub struct Evolution {
     hospitals: u32,
     /// The rows of a public table.
     labels: usize,
+    /// The comment that declares the patient, once a change has needed one.
+    patient: String,
 }
 
 #[derive(Clone)]
@@ -67,13 +69,13 @@ impl Evolution {
         let mut tables: Vec<TableModel> = (0..2).map(|number| TableModel::new(rng, number)).collect();
         tables[0].index = vec!["person".into()];
         tables[1].index = vec!["person".into(), "day".into()];
-        Evolution { tables, hospitals: 2, labels: 1 }
+        Evolution { tables, hospitals: 2, labels: 1, patient: String::new() }
     }
 
     pub fn definition(&self) -> Definition {
         let labels: Vec<String> = (0..self.labels).map(|number| format!("({number})")).collect();
         let public = format!("CREATE TABLE labels (n INT); INSERT INTO labels VALUES {};", labels.join(", "));
-        let ddl = self.tables.iter().map(TableModel::ddl).chain([public]).collect();
+        let ddl = self.tables.iter().map(TableModel::ddl).chain([public, self.patient.clone()]).collect();
         Definition { ddl, hospitals: self.hospitals, capacities: Vec::new() }
     }
 
@@ -83,6 +85,11 @@ impl Evolution {
             let mut next = self.clone();
             (0..rng.random_range(1..=3)).for_each(|_| next.change(rng));
             if next.definition() != self.definition() && next.definition().parse().is_ok() {
+                if let Err(refusal) = self.definition().changes_to(&next.definition())
+                    && let Some(advice) = refusal.to_string().split("; add ").nth(1)
+                {
+                    next.patient = advice.split(';').take(1).collect();
+                }
                 return *self = next;
             }
         }
