@@ -80,17 +80,21 @@ impl Evolution {
     }
 
     /// Makes from one to three changes. Those that give no schema, as an index may not, are drawn again.
+    /// So are those after which no patient could withdraw.
     pub fn advance(&mut self, rng: &mut StdRng) {
         loop {
             let mut next = self.clone();
             (0..rng.random_range(1..=3)).for_each(|_| next.change(rng));
             if next.definition() != self.definition() && next.definition().parse().is_ok() {
-                if let Err(refusal) = self.definition().changes_to(&next.definition())
-                    && let Some(advice) = refusal.to_string().split("; add ").nth(1)
-                {
+                let refusal = self.definition().changes_to(&next.definition()).err();
+                let refusal = refusal.map(|it| it.to_string()).unwrap_or_default();
+                if let Some(advice) = refusal.split("; add ").nth(1) {
                     next.patient = advice.split(';').take(1).collect();
                 }
-                return *self = next;
+                match self.definition().changes_to(&next.definition()) {
+                    Err(refusal) if refusal.to_string().contains("no list of patients") => {}
+                    _ => return *self = next,
+                }
             }
         }
     }
