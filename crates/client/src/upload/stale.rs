@@ -34,7 +34,7 @@ impl Earlier {
         self.two_say(|it| it.outdated_lists.iter().flatten().any(|name| name == list))
     }
 
-    fn two_say(&self, it: impl Fn(&AtStake) -> bool) -> bool {
+    pub fn two_say(&self, it: impl Fn(&AtStake) -> bool) -> bool {
         self.at_stake.iter().filter(|word| it(word)).count() >= 2
     }
 
