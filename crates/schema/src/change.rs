@@ -39,7 +39,13 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
             }
         }
     }
+    comparison.presumed_patient(old, new);
     comparison.public_tables(old, new);
+    let can_withdraw = |schema: &Schema| schema.lists().iter().any(|it| it.name == crate::WITHDRAWN_PATIENTS);
+    if can_withdraw(old) && !can_withdraw(new) && new.tables.iter().any(|it| it.patient_column().is_some()) {
+        let why = "would admit the values of all, so no list of patients could reach them; widen one of them";
+        comparison.refuse("no column of patients", why);
+    }
     if comparison.refused.is_empty() {
         return Ok(comparison.allowed);
     }
@@ -81,6 +87,26 @@ impl Comparison {
             (before, now) if before == now => {}
             (_, now) if now.is_empty() => self.allow(&new.name, "loses its index"),
             (_, now) => self.allow(&new.name, format!("is sorted anew, by ({})", now.join(", "))),
+        }
+    }
+
+    /// Hospitals hash the patient's column, so other tables' indexes must not take that role from it.
+    fn presumed_patient(&mut self, old: &Schema, new: &Schema) {
+        let mut columns = new.tables.iter().flat_map(|table| &table.columns);
+        let Some(presumed) = columns.find(|column| column.is_presumed_patient) else { return };
+        for table in &old.tables {
+            if let Some(patient) = table.patient_column().map(|number| &table.columns[number].name)
+                && *patient != presumed.name
+                && new.table(&table.name).is_some_and(|now| now.index().first() == table.index().first())
+            {
+                let subject = format!("{}.{patient}", table.name);
+                let why = format!(
+                    "would cease to be the patient, since most tables are indexed by {}; add COMMENT ON COLUMN \
+                     {subject} IS 'trefoil: patient'",
+                    presumed.name
+                );
+                self.refuse(&subject, why);
+            }
         }
     }
 
@@ -182,7 +208,7 @@ impl Comparison {
             self.allow(&new.name, format!("loses the {key}"));
         }
         for key in now.iter().filter(|key| !before.contains(key)) {
-            self.allow(&new.name, format!("gains the {key}, which is checked within each later batch"));
+            self.allow(&new.name, format!("gains the {key}, which no row of a later batch may repeat"));
         }
         match [old, new].map(Table::describe_row_key) {
             [before, now] if before == now => {}

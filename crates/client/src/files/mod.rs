@@ -10,10 +10,12 @@ mod csv;
 mod dialect;
 #[cfg(test)]
 mod dialect_tests;
+mod folder;
 mod keys;
 mod numbers;
 mod padding;
 mod parquet;
+mod portion;
 mod postgresql;
 mod problem;
 mod sink;
@@ -21,20 +23,21 @@ mod sink;
 mod tests;
 mod times;
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 pub use csv::vocabulary::build_vocabulary;
 pub(crate) use dialect::may_mark_null;
-pub use dialect::{Dialect, Encoding, TimeZone};
+pub use dialect::{Dialect, Encoding, Escapes};
 use flate2::read::MultiGzDecoder;
 pub(crate) use keys::Keys;
+pub(crate) use portion::Portion;
 pub use postgresql::Database;
 pub use problem::{Problem, RowPlace};
 use sink::{Reading, Sink};
-pub use times::DateFormat;
+pub use times::{DateFormat, TimeZone};
 use trefoil_ingest::{BatchBuilder, PackedRows};
 use trefoil_schema::{Schema, Table, WITHDRAWN_PATIENTS};
 use trefoil_store::BatchKind;
@@ -69,7 +72,7 @@ pub enum Action {
 
 impl Action {
     /// The name of the table, as it was given.
-    fn table(&self) -> &str {
+    pub(crate) fn table(&self) -> &str {
         match self {
             Self::Insert(table) | Self::Update(table) | Self::Delete(table) => table,
             Self::Withdraw => WITHDRAWN_PATIENTS,
@@ -100,19 +103,9 @@ impl Export {
         if self.actions().contains(&&Action::Withdraw) { BatchKind::Patients } else { BatchKind::Rows }
     }
 
-    /// Whether any of its sources is for this table.
-    pub(crate) fn names(&self, table: &Table) -> bool {
-        self.actions_on(table).next().is_some()
-    }
-
     /// What its sources do to this table.
     pub(crate) fn actions_on(&self, table: &Table) -> impl Iterator<Item = &Action> {
         self.actions().into_iter().filter(|action| action.table().eq_ignore_ascii_case(&table.name))
-    }
-
-    /// Whether it adds rows to this table that replace no others.
-    pub(crate) fn inserts_into(&self, table: &Table) -> bool {
-        self.actions_on(table).any(|action| matches!(action, Action::Insert(_)))
     }
 }
 
@@ -148,8 +141,10 @@ pub(crate) fn read_export<'schema>(
     builder: &mut BatchBuilder<'schema>,
     keys: &mut Keys,
     relief: Relief<'_, 'schema>,
-) -> Result<(), Problem> {
-    read_sources(&export.sources, &mut Reading::new(schema, &export.dialect, builder, keys, relief, &mut Err))
+) -> Result<Vec<Portion>, Problem> {
+    let stop = &mut Err;
+    let mut reading = Reading::new(schema, &export.dialect, builder, keys, relief, stop);
+    read_sources(&export.sources, &mut reading).map(|()| Portion::all(reading.portions))
 }
 
 /// Reports every problem that would make an upload refuse, and returns the number of rows that are good by themselves.
@@ -179,43 +174,14 @@ pub fn check_export(
 
 fn read_sources(sources: &Sources, reading: &mut Reading<'_, '_>) -> Result<(), Problem> {
     match sources {
-        Sources::Files(files) => files.iter().try_for_each(|(action, path)| match parts_of(path) {
+        Sources::Files(files) => files.iter().try_for_each(|(action, path)| match folder::parts_of(path) {
             Ok(parts) => parts
                 .iter()
                 .try_for_each(|part| reading.take(action, part.display(), |sink| read_file(part, sink))),
             Err(error) => reading.report(Problem::unreadable(path.display(), error)),
         }),
-        Sources::Queries(database, queries) => {
-            let mut transaction = database.begin().map_err(|why| Problem::unreadable("the database", why))?;
-            queries.iter().try_for_each(|(action, query)| {
-                reading.take(action, format!("the query for {}", action.table()), |sink| {
-                    transaction.read(query, sink)
-                })
-            })
-        }
+        Sources::Queries(database, queries) => postgresql::read(database, queries, reading),
     }
-}
-
-/// The file itself, or the files of a folder without the marks and checksums that Spark leaves among them.
-fn parts_of(path: &Path) -> io::Result<Vec<PathBuf>> {
-    if !path.is_dir() {
-        return Ok(vec![path.to_owned()]);
-    }
-    let mut parts = Vec::new();
-    for entry in fs::read_dir(path)? {
-        let (part, name) = entry.map(|entry| (entry.path(), entry.file_name()))?;
-        // Its name may hold a column's value. Or it says which parts count, as `_delta_log` and `_temporary` do.
-        if part.is_dir() {
-            let why =
-                format!("it holds the folder {}; export the table whole, with no partitions", name.display());
-            return Err(io::Error::other(why));
-        }
-        if !name.to_string_lossy().starts_with(['_', '.']) {
-            parts.push(part);
-        }
-    }
-    parts.sort();
-    if parts.is_empty() { Err(io::Error::other("it is a folder with no parts")) } else { Ok(parts) }
 }
 
 fn read_file(path: &Path, sink: &mut Sink<'_, '_, '_>) -> Result<(), Problem> {

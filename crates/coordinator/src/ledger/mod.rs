@@ -19,6 +19,7 @@ pub(crate) mod check;
 mod clock;
 mod collect;
 mod custody;
+mod earlier;
 mod empty_entry;
 mod erasure;
 pub(crate) mod hospital;
@@ -44,6 +45,7 @@ pub(crate) mod sync;
 mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
+mod unique_keys;
 mod uploads;
 
 use std::collections::BTreeSet;
