@@ -7,6 +7,7 @@ mod canaries;
 mod claims;
 mod commands;
 mod console;
+mod container;
 mod corrections;
 mod endings;
 mod enrolment;
