@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
 use trefoil_node::Quota;
 use trefoil_protocol::audit::{
     Ending, Entries, Entry, Event, Incomplete, Output, PAGE_RECORDS, Page, Proof, Question, Record,
@@ -37,7 +38,10 @@ const MAX_REASON_CHARS: usize = 500;
 /// With so many records waiting for the catalog, no more queries are taken.
 const MAX_UNWRITTEN: usize = 1024;
 const PAGES_AT_ONCE: usize = 16;
+/// How long a record waits for a log whose writes fail.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long it waits for one write that neither ends nor fails. A sound disk may first have gigabytes of checkpoints to write.
+const STALL_TIMEOUT: Duration = Duration::from_secs(100);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const CLOCK_PERIOD: Duration = Duration::from_secs(1);
 /// A clock that is set back by less than this does not have the day's queries counted again.
@@ -57,6 +61,8 @@ struct State {
     lost_pages: BTreeSet<u64>,
     /// How often a page has been found lost.
     losses: u64,
+    /// How many writes have failed.
+    failed_writes: u64,
     /// That count at the start of the last comparison that has read both other logs to the end.
     restored_losses: Option<u64>,
 }
@@ -210,10 +216,18 @@ impl Audit {
         self.await_written(number).await
     }
 
+    /// Gives up only if the log stands still: a slow disk costs waiting, and no query.
     async fn await_written(&self, number: u64) -> Result<(), Failure> {
         let mut written = self.written.subscribe();
-        let is_durable = tokio::time::timeout(WRITE_TIMEOUT, written.wait_for(|&last| last >= number));
-        is_durable.await.map(drop).map_err(|_| cannot_write())
+        while *written.borrow_and_update() < number {
+            let (failed_before, since) = (self.state.lock().failed_writes, Instant::now());
+            while timeout(WRITE_TIMEOUT, written.changed()).await.is_err() {
+                if self.state.lock().failed_writes > failed_before || since.elapsed() >= STALL_TIMEOUT {
+                    return Err(cannot_write());
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Appends the entries a few at a time, so that new queries find room between them. Returns whether all had room.
@@ -274,6 +288,7 @@ impl Audit {
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot write the audit log");
+                    self.state.lock().failed_writes += 1;
                     tokio::time::sleep(RETRY_PAUSE).await;
                 }
             }
@@ -335,7 +350,7 @@ impl Audit {
         let mut page = self.page(number).await?;
         let last = page.records.last().and_then(|bytes| decode::<Record>(bytes));
         if number >= page.newest && last.is_none_or(|last| last.previous.number + 1 < head) {
-            if self.await_written(head).await.is_err() {
+            if timeout(WRITE_TIMEOUT, self.await_written(head)).await != Ok(Ok(())) {
                 return Ok(Page { incomplete: Some(Incomplete::Unwritten), ..page });
             }
             page = self.page(number).await?;

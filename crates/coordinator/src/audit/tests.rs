@@ -478,3 +478,32 @@ async fn a_log_of_endings_without_beginnings_is_not_read_on() {
     };
     read_since(0, 10, page, |_, _| ()).await.unwrap();
 }
+
+/// See journal/bugs/K1870.
+#[tokio::test]
+async fn a_record_waits_for_as_long_as_the_log_gets_on() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let trails = [0, 1, 2, 3].map(|nonce| audit.admit(question(&ada, nonce)).unwrap());
+    tokio::time::pause();
+    let write_slowly = async {
+        for number in 1..=3 {
+            tokio::time::sleep(Duration::from_secs(75)).await;
+            audit.written.send_replace(number);
+        }
+    };
+    let ended = tokio::join!(trails[2].await_written(), trails[3].await_written(), write_slowly);
+    assert_eq!(ended, (Ok(()), Err(cannot_write()), ()));
+}
+
+#[tokio::test]
+async fn a_record_does_not_wait_long_for_a_log_whose_writes_fail() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let _successor = open(&catalog, &store).await;
+    let trail = audit.admit(question(&ada, 0)).unwrap();
+    tokio::select! {
+        ended = timeout(STALL_TIMEOUT / 2, trail.await_written()) => assert_eq!(ended, Ok(Err(cannot_write()))),
+        never = audit.keep_writing() => match never {},
+    }
+}
