@@ -152,6 +152,40 @@ async fn a_listing_of_etcd_is_of_one_moment_and_takes_large_values() {
     assert_eq!((cells.len(), &cells[0].1), (302, &cells[301].1));
 }
 
+/// See journal/bugs/X2603.
+#[tokio::test]
+async fn a_listing_of_etcd_outlasts_compactions_and_is_still_of_one_moment() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    let _members = [0, 1].map(|member| Server::start(servers.etcd(member, folder.path())));
+    let catalog = open(&servers.catalog()).await;
+    for keys in Vec::from_iter((0..2000).map(|number| format!("k/{number:04}"))).chunks(100) {
+        let cells = Vec::from_iter(keys.iter().map(|key| (&key[..], Some(key.as_bytes()))));
+        until_ok(|| catalog.swap(&[], &cells)).await;
+    }
+    let (mut listing, mut count) = (catalog.list("k/"), 0_u32);
+    let cells = 'listed: loop {
+        count += 1;
+        let (value, gone) = (count.to_le_bytes(), format!("k/{count:04}"));
+        catalog.swap(&[], &[("k/", Some(&value)), (&gone, None), ("k/last", Some(&value))]).await.unwrap();
+        for _ in 0..2 {
+            until_ok(|| catalog.compact()).await;
+        }
+        // Each poll gets it at most one round trip further, and it needs twelve.
+        for _ in 0..8 {
+            if let std::task::Poll::Ready(cells) = futures::poll!(&mut listing) {
+                break 'listed cells.unwrap();
+            }
+            for _ in 0..4 {
+                catalog.get("k/").await.unwrap();
+            }
+        }
+    };
+    let [first, between @ .., last] = &cells[..] else { panic!("{cells:?}") };
+    let deleted = u32::from_le_bytes(first.1[..].try_into().unwrap());
+    assert!(deleted > 1 && first.1 == last.1 && between.len() == 2000 - deleted as usize);
+    assert!(between.iter().all(|(key, value)| key.as_bytes() == value));
+}
+
 /// The variables that name the certificates belong to a process, so the test runs itself as a child.
 #[tokio::test]
 async fn etcd_may_know_its_clients_by_certificate_and_have_one_for_servers_only() {

@@ -1,5 +1,7 @@
 //! The gRPC calls of an etcd member. A party's members share one disk, which makes them linearizable.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use prost::Message;
 use trefoil_store::catalog::etcd_messages::{
     Call, Compaction, Equality, Expected, Header, Operation, Pair, Range, RangeReply, Status, StatusReply,
@@ -38,9 +40,9 @@ fn answer<C: Call + Default>(
     Response { status: 200, headers: format!("grpc-status: {status}\r\ngrpc-message: {message}\r\n"), body }
 }
 
-/// Only the first of several pages makes a revision, since nothing else is ever read again.
+/// Only a listing of keys makes a revision, since nothing else is ever read again.
 fn range(
-    Range { key, range_end, limit, mut revision }: Range,
+    Range { key, range_end, limit, mut revision, keys_only }: Range,
     contents: &mut Contents,
 ) -> Result<RangeReply, Refusal> {
     let values =
@@ -48,10 +50,15 @@ fn range(
     let end = if range_end.is_empty() { format!("{key}\0") } else { range_end };
     let found = values.range(key..end);
     let page = found.clone().take(if limit == 0 { usize::MAX } else { limit as usize });
-    let pairs =
-        Vec::from_iter(page.map(|(key, value)| Pair { key: key.clone().into(), value: value.to_vec() }));
+    // Equal values may share a revision, since it only tells a reader whether to read again.
+    let pair = |key: &str, value: &[u8]| Pair {
+        key: key.into(),
+        mod_revision: BuildHasherDefault::<DefaultHasher>::default().hash_one(value) as i64 | i64::MIN,
+        value: if keys_only { Vec::new() } else { value.to_vec() },
+    };
+    let pairs = Vec::from_iter(page.map(|(key, value)| pair(key, value)));
     let more = found.clone().nth(pairs.len()).is_some();
-    if more && revision == 0 {
+    if keys_only && revision == 0 {
         let found = found.map(|(key, value)| (key.clone(), value.clone())).collect();
         revision = contents.revisions.keys().next_back().unwrap_or(&0) + 1;
         contents.revisions.insert(revision, found);

@@ -43,6 +43,8 @@ pub struct Range {
     /// Zero for the newest.
     #[prost(int64, tag = 4)]
     pub revision: i64,
+    #[prost(bool, tag = 8)]
+    pub keys_only: bool,
 }
 
 #[derive(Message)]
@@ -59,6 +61,9 @@ pub struct RangeReply {
 pub struct Pair {
     #[prost(bytes, tag = 1)]
     pub key: Vec<u8>,
+    /// When it was last written.
+    #[prost(int64, tag = 3)]
+    pub mod_revision: i64,
     #[prost(bytes, tag = 5)]
     pub value: Vec<u8>,
 }

@@ -1,6 +1,7 @@
 //! A catalog in etcd, through gRPC. Its JSON gateway would hide the name in a client's certificate.
 
 mod grpc;
+mod listing;
 pub mod messages;
 
 use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering};
@@ -16,7 +17,7 @@ use self::grpc::{CallError, Grpc};
 use self::messages::{
     AlarmRequest, Call, Compaction, DEACTIVATE, Defragment, NO_SPACE, Range, Status, Transaction,
 };
-use super::{BYTES_PER_WRITE, Catalog, Cell};
+use super::{Catalog, Cell};
 use crate::StoreError;
 
 /// Enough to outlast an election among the members.
@@ -30,8 +31,6 @@ const PAUSE: Duration = Duration::from_millis(50);
 const DEFRAGMENT_TIMEOUT: Duration = Duration::from_secs(300);
 /// It stops a member while it lasts, and is of no use if etcd is full of live values.
 const DEFRAGMENT_PERIOD: Duration = Duration::from_secs(600);
-/// etcd counts a page in keys. This many take at most 16 MiB, however large their values are.
-const KEYS_PER_PAGE: i64 = ((16 << 20) / BYTES_PER_WRITE) as i64;
 
 pub(super) struct Etcd {
     grpc: Grpc,
@@ -53,9 +52,13 @@ impl Etcd {
         Ok(Self { grpc: Grpc::new()?, members, favourite: 0.into(), last_seen: 0.into() })
     }
 
+    async fn call<C: Call>(&self, call: &C) -> Result<C::Reply, StoreError> {
+        Ok(self.call_unless_compacted(call).await?.ok_or(CallError::Compacted)?)
+    }
+
     /// Asks the members in turn, without giving up on those that are slow, and takes the first answer. So a swap may
     /// arrive twice, or late. That is safe, since each write of a term expects the revision that it replaces.
-    async fn call<C: Call>(&self, call: &C) -> Result<C::Reply, StoreError> {
+    async fn call_unless_compacted<C: Call>(&self, call: &C) -> Result<Option<C::Reply>, StoreError> {
         let (first, count) = (self.favourite.load(Ordering::Relaxed), self.members.len());
         let ask = async |turn: usize| {
             let member = (first + turn) % count;
@@ -73,9 +76,9 @@ impl Etcd {
                     if member != first {
                         self.favourite.store(member, Ordering::Relaxed);
                     }
-                    return Ok(answer);
+                    return Ok(Some(answer));
                 }
-                Ok(Some((_, Err(gone @ CallError::Compacted)))) => return Err(gone.into()),
+                Ok(Some((_, Err(CallError::Compacted)))) => return Ok(None),
                 Ok(Some((_, Err(failure)))) => {
                     error = failure.into();
                     sleep(PAUSE * (1 << (turn / count).min(3))).await;
@@ -123,24 +126,9 @@ impl Etcd {
 
 #[async_trait::async_trait]
 impl Catalog for Etcd {
-    /// All pages are read at the revision of the first.
     async fn list(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
-        let range_end = format!("{prefix}{}", char::MAX);
-        // etcd takes no empty key.
-        let mut range = Range { key: prefix.max("\0").into(), range_end, limit: KEYS_PER_PAGE, revision: 0 };
-        let mut cells: Vec<(String, Vec<u8>)> = Vec::new();
-        loop {
-            let page = self.call(&range).await?;
-            if cells.is_empty() {
-                range.revision = page.header.revision;
-            }
-            cells
-                .extend(page.pairs.into_iter().map(|it| (String::from_utf8_lossy(&it.key).into(), it.value)));
-            match cells.last().filter(|_| page.more) {
-                Some((last, _)) => range.key = format!("{last}\0"),
-                None => return Ok(cells),
-            }
-        }
+        let pairs = self.pairs_below(prefix).await?;
+        Ok(pairs.into_iter().map(|it| (String::from_utf8_lossy(&it.key).into(), it.value)).collect())
     }
 
     async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, StoreError> {
