@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use trefoil_bits::Plane;
@@ -13,6 +14,8 @@ use crate::{Commitment, Dataset, Digest, Folder, Object, ObjectId, Salt, StoreEr
 
 /// More folders than one merge ever takes in.
 const MAX_SINGLE_LISTINGS: usize = 200;
+/// Of listings and small reads, whose time is all latency.
+const REQUESTS_AT_ONCE: usize = 50;
 
 /// Share objects, named by their commitments. Nothing is handed out unchecked.
 #[derive(Clone)]
@@ -132,8 +135,11 @@ impl Shares {
             Some((Folder::parse(folder)?, Digest::parse(name)?))
         };
         let mut found = BTreeSet::new();
-        for prefix in folders.into_iter().map(prefix).collect::<BTreeSet<_>>() {
-            found.extend(self.0.files_in(&prefix).await?.iter().filter_map(parse));
+        let list = |prefix: String| async move { self.0.files_in(&prefix).await };
+        let prefixes = BTreeSet::from_iter(folders.into_iter().map(prefix));
+        let mut listings = futures::stream::iter(prefixes).map(list).buffer_unordered(REQUESTS_AT_ONCE);
+        while let Some(files) = listings.try_next().await? {
+            found.extend(files.iter().filter_map(parse));
         }
         Ok(found)
     }
@@ -143,6 +149,23 @@ impl Shares {
         let wanted = || datasets.iter().flat_map(|dataset| dataset.objects_of_party(party)).map(|(_, id)| id);
         let present = self.list_all(wanted().map(|id| id.folder).collect()).await?;
         Ok(wanted().filter(|id| !present.contains(&(id.folder, id.commitment))).collect())
+    }
+
+    /// Those of `objects` that have no file with their header. Their planes are not read.
+    pub async fn without_header(&self, objects: Vec<ObjectId>) -> Result<Vec<ObjectId>, StoreError> {
+        let present = &self.list_all(objects.iter().map(|id| id.folder).collect()).await?;
+        let if_lacking = |id: ObjectId| async move {
+            if !present.contains(&(id.folder, id.commitment)) {
+                return Ok(Some(id));
+            }
+            match self.header(&id).await {
+                Err(StoreError::Damaged(_)) => Ok(Some(id)),
+                read => read.map(|_| None),
+            }
+        };
+        let found: Vec<_> =
+            futures::stream::iter(objects).map(if_lacking).buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        Ok(found.into_iter().flatten().collect())
     }
 
     /// Deletes the objects of a folder that are not to be kept, and the folder if none is.
@@ -244,6 +267,26 @@ mod tests {
         assert!(!shares.has_more_than(FOLDER, &keep).await.unwrap());
         assert_eq!(halves.map(|half| half.exists()), [true, false], "a repair may be writing the first");
         shares.get(&id).await.unwrap();
+    }
+
+    /// See journal/bugs/X2604.
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_store_is_not_asked_about_one_batch_after_another() {
+        use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+        let (root, latency) = (tempfile::tempdir().unwrap(), std::time::Duration::from_millis(150));
+        let mut shares = Shares::open(root.path().to_str().unwrap()).unwrap();
+        let slow =
+            ThrottleConfig { wait_get_per_call: latency, wait_list_per_call: latency, ..Default::default() };
+        let objects = ThrottledStore::new(object_store::memory::InMemory::new(), slow);
+        (shares.0.objects, shares.0.local_root) = (Arc::new(objects), None);
+        let mut ids = vec![object().id_in(FOLDER)];
+        for nonce in 1..200 {
+            ids.push(shares.put(Folder::Timelines { snapshot: 1, nonce }, &object()).await.unwrap());
+        }
+        shares.0.objects.put(&path(&ids[1]), vec![0; object().bytes().len()].into()).await.unwrap();
+        let lacking = tokio::time::timeout(20 * latency, shares.without_header(ids.clone())).await.unwrap();
+        assert!(lacking.unwrap() == ids[..2]);
     }
 
     #[tokio::test]

@@ -18,13 +18,13 @@ use trefoil_store::upload::{
 };
 use trefoil_store::{
     Batch, BatchKind, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object,
-    ObjectId, RecordedSchema, StoreError, encode,
+    ObjectId, RecordedSchema, encode,
 };
 use trefoil_wire::Sender;
 
 use super::intake::{PendingChange, Stage};
 use super::room::OBSTACLE_AFTER;
-use super::running::Running;
+use super::running::Readings;
 use super::sequence::{Rank, Reach, must_stay};
 use super::uploads::Uploads;
 use super::{Ledger, POLL, blocking};
@@ -47,10 +47,10 @@ pub(super) struct UploadSession {
     transfer: Mutex<Option<Transfer>>,
     /// The change whose outcome this connection has last asked for, and since when.
     awaited: Mutex<Option<(Digest, Instant)>>,
-    /// The reading of raw shares before receipts, which can take longer than one request may.
-    inspections: Running<BTreeSet<Folder>>,
-    /// Why the last one failed. It stands while the next runs, or slow failures would keep the hospital waiting for ever.
-    inspection_failure: Mutex<Option<Failure>>,
+    /// Of raw shares, before receipts.
+    inspections: Readings<BTreeSet<Folder>>,
+    /// For the objects that are still to be sent.
+    searches: Readings<Vec<ObjectId>>,
 }
 
 /// The objects that this party has asked the hospital for.
@@ -79,8 +79,8 @@ impl UploadSession {
             connection: CONNECTIONS.fetch_add(1, Ordering::Relaxed),
             transfer: Mutex::new(None),
             awaited: Mutex::new(None),
-            inspections: Running::default(),
-            inspection_failure: Mutex::new(None),
+            inspections: Readings::default(),
+            searches: Readings::default(),
         }
     }
 
@@ -159,7 +159,9 @@ impl UploadSession {
         ledger.end_obstructed(&ledger.queue_of(self.hospital)).await?;
         ledger.intake.announce(self.connection, false);
         if !is_settled && matches!(ledger.intake.look_up(&pending.digest()), Some((_, Stage::Arriving))) {
-            let missing = self.lacking(batch).await?;
+            let Some(missing) = self.lacking(pending.digest(), batch).await? else {
+                return self.uploads.check_writable(Duration::ZERO).map(|()| Reply::Noted);
+            };
             let wanted = missing.iter().copied().collect();
             *self.transfer.lock() = Some(Transfer {
                 pending: pending.digest(),
@@ -212,32 +214,18 @@ impl UploadSession {
     /// Reads this party's shares of `datasets` afresh. Once that has ended, returns the folders with a lost one.
     async fn inspect(&self, datasets: Vec<Dataset>) -> Result<Option<BTreeSet<Folder>>, Failure> {
         let name = Digest::of("trefoil inspection", &datasets);
-        self.inspections.stop_neglected();
-        let ending = self.inspections.poll(name, 0, self.uploads.repair.clone().inspect(datasets)).await;
-        let mut failure = self.inspection_failure.lock();
-        if ending == Ok(None) {
-            return failure.clone().map_or(ending, Err);
-        }
-        self.inspections.stop(&name);
-        *failure = ending.clone().err();
-        ending
+        self.inspections.poll(name, self.uploads.repair.clone().inspect(datasets)).await
     }
 
-    /// The objects of a batch that this party should hold and does not.
-    async fn lacking(&self, batch: &Batch) -> Result<Vec<ObjectId>, StoreError> {
-        let mut lacking = Vec::new();
-        let objects: Vec<_> =
-            batch.manifest.datasets.iter().flat_map(|set| set.objects_of_party(self.ledger.party)).collect();
-        for (_, id) in objects {
-            // The planes were checked before the object was written; the header says that it is this one.
-            match self.ledger.parts.shares.read(&id, &[]).await {
-                Ok(_) if self.uploads.repair.lost.lock().contains(&id) => lacking.push(id),
-                Ok(_) => {}
-                Err(StoreError::Damaged(_)) => lacking.push(id),
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(lacking)
+    /// The objects of a batch that this party should hold and does not, once the search for them has ended.
+    async fn lacking(&self, pending: Digest, batch: &Batch) -> Result<Option<Vec<ObjectId>>, Failure> {
+        let objects = batch.manifest.datasets.iter().flat_map(|set| set.objects_of_party(self.ledger.party));
+        let (lost, others): (Vec<_>, _) =
+            objects.map(|(_, id)| id).partition(|id| self.uploads.repair.lost.lock().contains(id));
+        let shares = self.ledger.parts.shares.clone();
+        // The planes were checked before an object was written; the header says that it is this one.
+        let search = async move { Ok([lost, shares.without_header(others).await?].concat()) };
+        self.searches.poll(pending, search).await
     }
 
     async fn put(&self, part: Part) -> Result<(), Failure> {

@@ -128,6 +128,33 @@ impl<T: Clone + Send + Sync + 'static, Name: Eq + Hash> Running<T, Name> {
     }
 }
 
+/// Readings of the store that can take longer than one request may. Each result is given out once.
+#[derive(Default)]
+pub(super) struct Readings<T> {
+    running: Running<T>,
+    /// Why the last one failed. It stands while the next runs, or slow failures would keep the asker waiting for ever.
+    failure: Mutex<Option<Failure>>,
+}
+
+impl<T: Clone + Send + Sync + 'static> Readings<T> {
+    /// Begins to `read` unless that is under way, and waits a moment for its end.
+    pub(super) async fn poll(
+        &self,
+        name: Digest,
+        read: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<Option<T>, Failure> {
+        self.running.stop_neglected();
+        let ending = self.running.poll(name, 0, read).await;
+        let mut failure = self.failure.lock();
+        if matches!(ending, Ok(None)) {
+            return failure.clone().map_or(ending, Err);
+        }
+        self.running.stop(&name);
+        *failure = ending.as_ref().err().cloned();
+        ending
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
