@@ -1,4 +1,4 @@
-//! Room that a folder store sets aside, so that small records can still be written when its disk is full.
+//! Room that a folder store or an embedded catalog sets aside, so that small records can still be written when its disk is full.
 
 use std::error::Error;
 use std::fs::File;
@@ -21,16 +21,15 @@ const OVERHEAD_BYTES: u64 = 16 << 10;
 #[derive(Clone)]
 pub(crate) struct Reserve {
     bucket: Bucket,
-    file: Option<PathBuf>,
+    file: Option<ReserveFile>,
 }
 
 impl Reserve {
     pub(crate) fn of(bucket: &Bucket) -> Self {
-        let reserve =
-            Self { bucket: bucket.clone(), file: bucket.local_root.as_ref().map(|root| root.join(FILE)) };
-        // On a full disk it stays as it is, until a write finds room.
-        _ = reserve.fill();
-        reserve
+        Self {
+            bucket: bucket.clone(),
+            file: bucket.local_root.as_ref().map(|root| ReserveFile::at(root.join(FILE))),
+        }
     }
 
     /// Writes a file for [`Bucket::get_checked`].
@@ -40,27 +39,47 @@ impl Reserve {
         loop {
             match self.bucket.objects.put(path, bytes.clone().into()).await {
                 Ok(_) => break,
-                Err(error) if is_full(&error) && self.release(bytes.len() as u64).unwrap_or(false) => {}
+                Err(error)
+                    if is_full(&error)
+                        && self.file.as_ref().is_some_and(|it| it.release(bytes.len() as u64)) => {}
                 Err(error) => return Err(error.into()),
             }
         }
-        _ = self.fill();
+        self.file.iter().for_each(ReserveFile::fill);
         Ok(())
+    }
+}
+
+/// A file that only takes up room.
+#[derive(Clone)]
+pub(crate) struct ReserveFile(PathBuf);
+
+impl ReserveFile {
+    pub(crate) fn at(path: PathBuf) -> Self {
+        let file = Self(path);
+        file.fill();
+        file
     }
 
     /// Frees room for so many bytes. `false` if nothing was left.
-    fn release(&self, bytes: u64) -> io::Result<bool> {
-        let Some(path) = &self.file else { return Ok(false) };
-        let file = File::options().write(true).open(path)?;
+    pub(crate) fn release(&self, bytes: u64) -> bool {
+        self.shorten(bytes).unwrap_or(false)
+    }
+
+    /// Takes the room back, but no more than half of what the disk has. On a full disk it stays as it is.
+    pub(crate) fn fill(&self) {
+        _ = self.lengthen();
+    }
+
+    fn shorten(&self, bytes: u64) -> io::Result<bool> {
+        let file = File::options().write(true).open(&self.0)?;
         let left = file.metadata()?.len();
         file.set_len(left.saturating_sub(bytes + OVERHEAD_BYTES))?;
         Ok(left > 0)
     }
 
-    /// Takes the room back, but no more than half of what the disk has.
-    fn fill(&self) -> io::Result<()> {
-        let Some(path) = &self.file else { return Ok(()) };
-        let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    fn lengthen(&self) -> io::Result<()> {
+        let file = File::options().write(true).create(true).truncate(false).open(&self.0)?;
         let (taken, disk) = (file.metadata()?.len(), rustix::fs::fstatvfs(&file)?);
         let wanted = RESERVE_BYTES.min(taken.saturating_add(disk.f_bavail.saturating_mul(disk.f_frsize)) / 2);
         if wanted > taken {

@@ -5,14 +5,18 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
-use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior};
+use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior, ffi};
 
 use super::{Catalog, Cell, paused};
 use crate::StoreError;
 use crate::file_system::FileSystem;
+use crate::reserve::ReserveFile;
 
 const FILE: &str = "catalog.db";
 const LOCK_FILE: &str = "catalog.db-shm";
+/// Room for the journal, through which every write goes, and which SQLite deletes at a clean end.
+const RESERVE_FILE: &str = "journal-reserve";
+const RELEASE_BYTES: u64 = 64 << 10;
 const PAGE_BYTES: u32 = 4096;
 const RESERVE_BYTES: u32 = 2 << 20;
 const OPENING_TRIES: usize = 5;
@@ -32,6 +36,7 @@ struct Handle {
     folder: PathBuf,
     /// The file that the connection has open.
     file: FileId,
+    reserve: ReserveFile,
 }
 
 /// A device and an inode.
@@ -42,13 +47,18 @@ impl Sqlite {
         let opening = tokio::task::spawn_blocking(move || {
             crate::create_folder(&folder).map_err(StoreError::catalog)?;
             FileSystem::of(&folder).map_or(Ok(()), refuse_shared)?;
+            let reserve = ReserveFile::at(folder.join(RESERVE_FILE));
             // The first try may make the file, and an operator may be replacing it just now.
             for _ in 0..OPENING_TRIES {
                 let before = file_in(&folder)?;
-                let connections = [open_or_replace(&folder)?, open_or_replace(&folder)?];
+                let connections = [open_or_replace(&folder, &reserve)?, open_or_replace(&folder, &reserve)?];
                 if let Some(file) = file_in(&folder)?.filter(|file| Some(*file) == before) {
-                    let handle =
-                        |it| Handle { connection: Arc::new(Mutex::new(it)), folder: folder.clone(), file };
+                    let handle = |it| Handle {
+                        connection: Arc::new(Mutex::new(it)),
+                        folder: folder.clone(),
+                        file,
+                        reserve: reserve.clone(),
+                    };
                     let [writer, reader] = connections.map(handle);
                     return Ok(Self { reader, writer });
                 }
@@ -62,12 +72,13 @@ impl Sqlite {
 impl Handle {
     async fn with<T: Send + 'static>(
         &self,
-        work: impl FnOnce(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
+        work: impl Fn(&mut Connection) -> rusqlite::Result<T> + Send + 'static,
     ) -> Result<T, StoreError> {
-        let Self { connection, folder, file } = self.clone();
+        let Self { connection, folder, file, reserve } = self.clone();
         let work = move || {
             // A panic rolls its transaction back, so a poisoned connection is still sound.
-            let outcome = work(&mut connection.lock().unwrap_or_else(PoisonError::into_inner));
+            let outcome =
+                with_room(&reserve, || work(&mut connection.lock().unwrap_or_else(PoisonError::into_inner)));
             // A connection goes on with a file that has been deleted or replaced, where nobody else sees the fence.
             if file_in(&folder)? != Some(file) {
                 return Err(StoreError::WentBack);
@@ -93,6 +104,19 @@ fn refuse_shared(file_system: FileSystem) -> Result<(), StoreError> {
     )))
 }
 
+/// Does `work` again with more of the reserve, for as long as it fails on a full disk.
+fn with_room<T>(reserve: &ReserveFile, mut work: impl FnMut() -> rusqlite::Result<T>) -> rusqlite::Result<T> {
+    let is_full = |error: &ffi::Error| {
+        error.code == ErrorCode::DiskFull || error.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE
+    };
+    loop {
+        match work() {
+            Err(error) if error.sqlite_error().is_some_and(is_full) && reserve.release(RELEASE_BYTES) => {}
+            outcome => return outcome,
+        }
+    }
+}
+
 fn is_locked<T>(outcome: &rusqlite::Result<T>) -> bool {
     let code = outcome.as_ref().err().and_then(rusqlite::Error::sqlite_error_code);
     matches!(code, Some(ErrorCode::DatabaseBusy | ErrorCode::FileLockingProtocolFailed))
@@ -107,10 +131,10 @@ fn file_in(folder: &Path) -> Result<Option<FileId>, StoreError> {
 }
 
 /// A damaged file is put aside, and an empty catalog begun: the log comes back from the other parties.
-fn open_or_replace(folder: &Path) -> Result<Connection, StoreError> {
+fn open_or_replace(folder: &Path, reserve: &ReserveFile) -> Result<Connection, StoreError> {
     crate::create_folder(folder).map_err(StoreError::catalog)?;
     let file = folder.join(FILE);
-    if let Some(connection) = open_when_free(&file)? {
+    if let Some(connection) = open_when_free(&file, reserve)? {
         if let Err(error) = reserve_room(&connection) {
             tracing::warn!(%error, "the catalog has no room in reserve");
         }
@@ -124,7 +148,8 @@ fn open_or_replace(folder: &Path) -> Result<Connection, StoreError> {
                 .map_err(StoreError::catalog)?;
         }
     }
-    open_when_free(&file)?.ok_or_else(|| StoreError::catalog("a new catalog file is damaged at once"))
+    open_when_free(&file, reserve)?
+        .ok_or_else(|| StoreError::catalog("a new catalog file is damaged at once"))
 }
 
 /// Leaves free pages inside the file, so that queries can still be logged when the disk is full.
@@ -137,10 +162,10 @@ fn reserve_room(connection: &Connection) -> rusqlite::Result<()> {
 }
 
 /// SQLite does not wait for a lock where that could deadlock, as when a coordinator and its standby both set up a new file.
-fn open_when_free(file: &Path) -> Result<Option<Connection>, StoreError> {
+fn open_when_free(file: &Path, reserve: &ReserveFile) -> Result<Option<Connection>, StoreError> {
     let began = Instant::now();
     loop {
-        let opened = open_if_sound(file);
+        let opened = with_room(reserve, || open_if_sound(file));
         if !is_locked(&opened) || began.elapsed() > OPENING_TIMEOUT {
             return opened.map_err(StoreError::catalog);
         }
@@ -186,7 +211,7 @@ impl Catalog for Sqlite {
             .with(move |connection| {
                 connection
                     .prepare("SELECT key, value FROM cells WHERE key >= ? AND key < ? ORDER BY key")?
-                    .query_map(range, |row| Ok((row.get(0)?, row.get(1)?)))?
+                    .query_map(range.clone(), |row| Ok((row.get(0)?, row.get(1)?)))?
                     .collect()
             })
             .await
@@ -198,16 +223,16 @@ impl Catalog for Sqlite {
     }
 
     async fn swap(&self, expected: &[Cell<'_>], writes: &[Cell<'_>]) -> Result<bool, StoreError> {
-        let (expected, writes) = (owned(expected), owned(writes));
+        let (expected, writes, reserve) = (owned(expected), owned(writes), self.writer.reserve.clone());
         self.writer
             .with(move |connection| {
                 let transaction = connection.transaction_with_behavior(TransactionBehavior::Immediate)?;
-                for (key, value) in expected {
-                    if get(&transaction, &key)? != value {
+                for (key, value) in &expected {
+                    if get(&transaction, key)? != *value {
                         return Ok(false);
                     }
                 }
-                for (key, value) in writes {
+                for (key, value) in &writes {
                     match value {
                         Some(value) => {
                             transaction.execute("REPLACE INTO cells VALUES (?, ?)", (key, value))?
@@ -215,7 +240,9 @@ impl Catalog for Sqlite {
                         None => transaction.execute("DELETE FROM cells WHERE key = ?", [key])?,
                     };
                 }
-                transaction.commit().map(|()| true)
+                transaction.commit()?;
+                reserve.fill();
+                Ok(true)
             })
             .await
     }
