@@ -66,6 +66,13 @@ impl Bucket {
 
     /// What a file holds before its checksum, or `None` if it is lost or damaged.
     pub(crate) async fn get_checked(&self, path: &Path) -> Result<Option<Vec<u8>>, StoreError> {
+        let Some(file) = self.get_unless_lost(path).await? else { return Ok(None) };
+        let sound = file.split_last_chunk().filter(|(bytes, sum)| blake3::hash(bytes) == **sum);
+        Ok(sound.map(|(bytes, _)| bytes.to_vec()))
+    }
+
+    /// `None` if the file is not there, or cannot be read though the store is in order.
+    pub(crate) async fn get_unless_lost(&self, path: &Path) -> Result<Option<Bytes>, StoreError> {
         let mut file = self.get(path).await;
         if let Err(error) = &file
             && self.shows_damage(error).await
@@ -78,12 +85,10 @@ impl Bucket {
                 return Ok(None);
             }
         }
-        let Some(file) = file? else { return Ok(None) };
-        let sound = file.split_last_chunk().filter(|(bytes, sum)| blake3::hash(bytes) == **sum);
-        Ok(sound.map(|(bytes, _)| bytes.to_vec()))
+        Ok(file?)
     }
 
-    /// The same for each file in `folder`.
+    /// [`Bucket::get_checked`] for each file in `folder`.
     pub(crate) async fn get_all_checked(&self, folder: &str) -> Result<Vec<(Path, Vec<u8>)>, StoreError> {
         let read =
             |file: Path| async move { self.get_checked(&file).await.map(|bytes| Some((file, bytes?))) };

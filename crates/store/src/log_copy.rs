@@ -71,7 +71,7 @@ impl LogCopy {
     /// checked.
     pub(crate) async fn get(&self, shelf: Shelf, position: Position) -> Option<Entry> {
         let bytes = self.bucket.objects.get(&shelf.path(position)).await.ok()?.bytes().await.ok()?;
-        decode::<Entry>(&bytes).filter(|entry| entry.snapshot.position() == position)
+        entry_at(position, &bytes)
     }
 
     /// Writes an entry again, unless its file is sound.
@@ -106,7 +106,8 @@ impl LogCopy {
 
     /// Moves an entry to those that were dropped.
     pub(crate) async fn set_aside(&self, shelf: Shelf, position: Position) -> Result<(), StoreError> {
-        if let Some(entry) = self.get(shelf, position).await {
+        let bytes = self.bucket.get_unless_lost(&shelf.path(position)).await?;
+        if let Some(entry) = bytes.and_then(|bytes| entry_at(position, &bytes)) {
             self.put(Shelf::Dropped, &entry).await?;
         }
         self.delete(shelf, position).await
@@ -116,11 +117,16 @@ impl LogCopy {
         Ok(self.pages.list().await?.iter().filter_map(|name| name.parse().ok()).collect())
     }
 
-    /// The entries of a page, or none if it is lost, damaged or unreadable: each has a file of its own too.
+    /// The entries of a page, or none if it is lost or damaged.
+    pub(crate) async fn read_page(&self, number: u64) -> Result<Vec<Entry>, StoreError> {
+        Ok(self.pages.get(&number.to_string()).await?.as_deref().and_then(decode).unwrap_or_default())
+    }
+
+    /// The same for a reader that can do without the page, since each entry has a file of its own too.
     pub(crate) async fn page(&self, number: u64) -> Vec<Entry> {
-        let page = self.pages.get(&number.to_string()).await;
-        let page = page.inspect_err(|error| tracing::warn!(%error, "cannot read a page of the snapshot log"));
-        page.ok().flatten().as_deref().and_then(decode).unwrap_or_default()
+        let page = self.read_page(number).await;
+        page.inspect_err(|error| tracing::warn!(%error, "cannot read a page of the snapshot log"))
+            .unwrap_or_default()
     }
 
     pub(crate) async fn put_page(&self, number: u64, entries: &[Entry]) -> Result<(), StoreError> {
@@ -130,4 +136,8 @@ impl LogCopy {
     pub(crate) async fn delete_page(&self, number: u64) -> Result<(), StoreError> {
         self.pages.delete(&number.to_string()).await
     }
+}
+
+fn entry_at(position: Position, bytes: &[u8]) -> Option<Entry> {
+    decode::<Entry>(bytes).filter(|entry| entry.snapshot.position() == position)
 }

@@ -49,6 +49,11 @@ impl Scratch {
         Ok(self.0.objects.get(&path(job, name)).await?.bytes().await?)
     }
 
+    /// Reads a file, unless it is lost. A store that is out of order gives an error.
+    pub async fn get_unless_lost(&self, job: &str, name: &str) -> Result<Option<Bytes>, StoreError> {
+        self.0.get_unless_lost(&path(job, name)).await
+    }
+
     /// Reads parts of a file.
     pub async fn get_ranges(
         &self,

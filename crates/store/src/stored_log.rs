@@ -160,7 +160,7 @@ impl StoredLog<'_> {
             }
         }
         for number in self.copy.page_numbers().await?.into_iter().rev() {
-            let entries = self.copy.page(number).await;
+            let entries = self.copy.read_page(number).await?;
             if entries.iter().any(is_dropped) {
                 for entry in &entries {
                     self.copy

@@ -422,14 +422,15 @@ impl Parties {
 
     /// Drops the entries and strays from this number on, as an operator does.
     async fn drop_from(&self, party: usize, number: u64) {
+        self.try_to_drop_from(party, number).await.unwrap();
+    }
+
+    async fn try_to_drop_from(&self, party: usize, number: u64) -> Result<(), StoreError> {
         let term = Term::win(self.catalog(party).await, "a", Duration::from_secs(1)).await;
         let copy = LogCopy::open(self.path(party, "store").to_str().unwrap()).unwrap();
         let stored = StoredLog { catalog: term.catalog(), copy: &copy };
         let all = stored.positions(&self.listed).await.unwrap().concat();
-        stored
-            .drop_entries(&term, &all.into_iter().filter(|it| it.number >= number).collect())
-            .await
-            .unwrap();
+        stored.drop_entries(&term, &all.into_iter().filter(|it| it.number >= number).collect()).await
     }
 }
 
@@ -557,6 +558,23 @@ async fn entries_that_an_operator_drops_are_set_aside_and_do_not_come_back() {
         parties.logs[0].update_copy().await.unwrap_err();
         let log = parties.open(0).await.unwrap();
         assert_eq!((log.history().head().number, log.shortfall()), (9, None));
+    }
+}
+
+/// See journal/bugs/B2612.
+#[tokio::test]
+async fn dropping_entries_fails_while_a_copy_of_them_cannot_be_read() {
+    for is_page in [true, false] {
+        let parties = Parties::with_entries(LONG).await;
+        let file =
+            if is_page { parties.path(0, "store/log-pages/0/content") } else { parties.file(0, "log", LONG) };
+        // Not even root can open a socket, and a store that fails its probe is out of order.
+        std::os::unix::net::UnixListener::bind(parties.path(0, "socket")).unwrap();
+        fs::rename(parties.path(0, "socket"), &file).unwrap();
+        _ = fs::remove_dir_all(parties.path(0, "store/probe"));
+        fs::write(parties.path(0, "store/probe"), "").unwrap();
+        parties.try_to_drop_from(0, 10).await.unwrap_err();
+        assert!(file.exists());
     }
 }
 

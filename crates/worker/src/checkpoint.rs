@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use trefoil_mpc::Shared;
 use trefoil_protocol::job::JobId;
@@ -125,14 +125,13 @@ pub(super) async fn lineage(worker: &Worker, job: JobId, name: AttemptName) -> R
     Ok(worker.checkpoints.get(job, name, &[]).await?.0.settlement.lineage)
 }
 
-/// The records of a job that can still be read.
-pub async fn recover(scratch: &Scratch, job: JobId) -> Vec<Record> {
-    let files = scratch.list(&job.to_string()).await.unwrap_or_default();
+/// The records of a job that are neither lost nor damaged.
+pub async fn recover(scratch: &Scratch, job: JobId) -> Result<Vec<Record>, StoreError> {
+    let files = scratch.list(&job.to_string()).await?;
     let files = futures::stream::iter(files.into_iter().filter(|file| file.ends_with(RECORD)));
-    let records = files
-        .map(|file| async move { checked(&scratch.get(&job.to_string(), &file).await.ok()?) })
-        .buffered(32);
-    records.collect::<Vec<_>>().await.into_iter().flatten().collect()
+    let read = files.map(|file| async move { scratch.get_unless_lost(&job.to_string(), &file).await });
+    let found: Vec<_> = read.buffered(32).try_collect().await?;
+    Ok(found.iter().flatten().filter_map(|bytes| checked(bytes)).collect())
 }
 
 /// Deletes a checkpoint, if it exists.
@@ -148,6 +147,16 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    /// See journal/bugs/B2611.
+    #[tokio::test]
+    async fn a_store_that_is_out_of_order_does_not_pass_for_one_without_checkpoints() {
+        let store = tempfile::tempdir().unwrap();
+        let scratch = Scratch::open(store.path().to_str().unwrap()).unwrap();
+        assert!(recover(&scratch, JobId::default()).await.unwrap().is_empty());
+        std::os::unix::fs::symlink("scratch", store.path().join("scratch")).unwrap();
+        assert!(recover(&scratch, JobId::default()).await.is_err());
+    }
 
     /// See journal/bugs/K1523.
     #[tokio::test]

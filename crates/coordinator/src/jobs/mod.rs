@@ -95,12 +95,16 @@ impl Prepared {
         self
     }
 
-    /// Roughly, the memory that the coordinator needs for it, without its programs, and for its result.
-    pub fn held_bytes(&self) -> u64 {
+    /// Roughly, the memory that the coordinator needs for it, without its programs.
+    pub fn plan_bytes(&self) -> u64 {
         let tasks = self.plan.summary.tasks.iter();
         let summary_bytes: usize = tasks.map(|task| size_of_val(task) + size_of_val(&task.inputs[..])).sum();
-        // The result is copied to be sent.
-        (self.compressed.len() + summary_bytes) as u64 + 2 * self.result_bytes
+        (self.compressed.len() + summary_bytes) as u64
+    }
+
+    /// The same with its result, which is copied to be sent.
+    pub fn held_bytes(&self) -> u64 {
+        self.plan_bytes() + 2 * self.result_bytes
     }
 
     /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
@@ -196,7 +200,11 @@ impl Jobs {
         let _opening = self.opening.read().await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
         let resumed = job.plan.spec.class == Class::Background || self.may_be_left_behind(job.id);
-        let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
+        let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Ok(Vec::new()) };
+        let records = records.map_err(|error| {
+            tracing::warn!(%error, "cannot read a job's checkpoints");
+            JobError::Unavailable("its store does not answer".into())
+        })?;
         let workers = self.job_table.lock().worker_ids().len();
         let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
         self.job_table.lock().open(job, parcel, records)
