@@ -22,11 +22,16 @@ pub async fn remerge(profile: &Profile) -> Result<u64, Failure> {
     let after = persist(async || newest_at(PROPOSER).await.map(Some)).await?;
     let parties: [rpc::Client<u64, Result<Option<u64>, Failure>>; PARTIES] =
         std::array::from_fn(|party| rpc::Client::coordinator(endpoint, party, Service::Remerge));
-    let ask = async |party: usize| parties[party].call(&after, CALL_TIMEOUT).await?;
+    let ask = async |party: usize| {
+        parties[party].call(&after, CALL_TIMEOUT).await.map(|answer| answer.map_err(|it| it.at(party)))
+    };
     // The other two are told first, since they ration what only the proposer asks for. It knows whether they are there.
     let ask_all = async || {
-        join_all((0..PARTIES).filter(|&party| party != PROPOSER).map(ask)).await;
-        ask(PROPOSER).await
+        let others = join_all((0..PARTIES).filter(|&party| party != PROPOSER).map(ask)).await;
+        match (ask(PROPOSER).await??, others.into_iter().flatten().find_map(Result::err)) {
+            (None, Some(obstacle)) => Err(obstacle),
+            (made, _) => Ok(made),
+        }
     };
     let made = persist(ask_all).await?;
     let has_stored = &async |party| match newest_at(party).await? >= made {

@@ -293,7 +293,9 @@ impl Coordinator {
             (Service::Ping, _) => self.prober.serve(channel, &self.jobs).await,
             (Service::Schema, _) => rpc::serve(channel, |request| self.clone().describe(request)).await,
             (Service::Remerge, _) => {
-                rpc::serve(channel, |after| self.storage.commit.clone().remerge_for_auditor(after)).await
+                let since = tokio::time::Instant::now();
+                rpc::serve(channel, |after| self.storage.uploads.clone().remerge(after, since.elapsed()))
+                    .await
             }
             (Service::Releases, _) => self.upgrades.serve(channel).await,
             (Service::Enrol, _) => self.enrolment.clone().serve(channel).await,

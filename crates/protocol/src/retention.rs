@@ -138,6 +138,9 @@ pub enum RetentionRequest {
     /// For another party: gives the lineage of this one's disks, unless it has yet to catch up after a restore.
     #[n(50)]
     Lineage,
+    /// For another party: gives whether the query with this label has room for its plan and its result.
+    #[n(51)]
+    HasRoom(#[n(0)] Digest),
 }
 
 trefoil_wire::message!(from_client RetentionRequest);

@@ -235,6 +235,65 @@ fn a_full_disk_refuses_uploads_and_shows_in_status_while_queries_go_on() {
     run(&format!("umount {store}"));
 }
 
+/// See journal/bugs/X2605.
+#[test]
+fn a_catalog_on_a_full_disk_takes_a_long_text_and_outlasts_a_restart() {
+    if !is_inside() {
+        return;
+    }
+    let network = Network::loaded(&[]);
+    let catalog = network.path().join("party-1/catalog").display().to_string();
+    let stop = || {
+        Ended::of(&mut network.dev("down")).succeeds();
+        // As after a clean end, there is then no journal.
+        run(&format!(
+            "python3 -c \"import sqlite3; c = sqlite3.connect('{catalog}/catalog.db'); c.execute('PRAGMA wal_checkpoint'); c.close()\""
+        ));
+    };
+    let fill = || run(&format!("cat /dev/zero >>{catalog}/ballast || true"));
+    stop();
+    run(&format!(
+        "mv {catalog} {catalog}.old; mkdir {catalog}; mount -t tmpfs -o size=16m disk {catalog}; cp -a --sparse=never {catalog}.old/. {catalog}"
+    ));
+    for _ in 0..2 {
+        fill();
+        Ended::of(&mut network.dev("up")).succeeds();
+        fill();
+        let long = format!("SELECT COUNT(*) FROM visits -- {}", "x".repeat(100_000));
+        Ended::of(network.client("query", "researcher").arg(long)).succeeds();
+        assert_eq!(count(&network).succeeds(), "n\n3\n");
+        stop();
+    }
+    run(&format!("umount {catalog}"));
+}
+
+/// See journal/bugs/X2606.
+#[test]
+fn fetch_and_remerge_say_which_store_refuses_writes() {
+    if !is_inside() {
+        return;
+    }
+    let network = Network::loaded(&[]);
+    let store = network.path().join("party-1/store").display().to_string();
+    let make_read_only =
+        |it: &str| run(&format!("mkdir -p {it}; mount --bind {it} {it}; mount -o remount,bind,ro {it}"));
+
+    make_read_only(&format!("{store}/results"));
+    let ticket =
+        Ended::of(network.client("query --detach", "researcher").arg("SELECT SUM(cost) FROM visits"))
+            .succeeds();
+    let fetch = || Ended::of(network.client("fetch", "researcher").arg(ticket.trim()));
+    fetch().fails(3, &["party 1", "fetch it later"]);
+    run(&format!("umount --lazy {store}/results"));
+    eventually(|| fetch().stdout.contains("109.75"));
+
+    make_read_only(&store);
+    let remerge = || Ended::of(&mut network.client("remerge", "auditor"));
+    remerge().fails(3, &["party 1", "its store refuses writes"]);
+    run(&format!("umount --lazy {store}"));
+    remerge().succeeds();
+}
+
 #[test]
 fn a_long_log_outlasts_dead_links_and_a_full_disk() {
     use crate::support::aged::*;

@@ -1,9 +1,11 @@
 //! Telling hospitals that the store or the catalog is full or down, where they would otherwise wait for a merge that cannot end.
 
 use std::convert::Infallible;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use tokio::time::Instant;
 use trefoil_ingest::Source;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, Dataset};
@@ -61,11 +63,26 @@ impl Uploads {
         why.map_or(Ok(()), |why| Err(Failure::Unavailable(why)))
     }
 
-    /// Tries a write now and again while uploads wait. A store that is only slow does not fail it.
+    /// An auditor who has `waited` so long for a merge anew hears of the same obstacles as a hospital.
+    pub(crate) async fn remerge(
+        self: Arc<Self>,
+        after: u64,
+        waited: Duration,
+    ) -> Result<Option<u64>, Failure> {
+        *self.remerge_asked.lock() = Some(Instant::now());
+        match self.commit.clone().remerge_for_auditor(after).await? {
+            None => self.check_writable(waited).map(|()| None),
+            made => Ok(made),
+        }
+    }
+
+    /// Tries a write now and again while uploads or an auditor wait. A store that is only slow does not fail it.
     pub(super) async fn watch_writes(&self) -> Infallible {
         loop {
             let (_, longest_wait) = self.backlog();
-            let written = if longest_wait > POLL {
+            let auditor_waits =
+                self.remerge_asked.lock().is_some_and(|asked| asked.elapsed() < OBSTACLE_AFTER);
+            let written = if longest_wait > POLL || auditor_waits {
                 self.ledger.parts.shares.test_writing("upload").await
             } else {
                 Ok(())

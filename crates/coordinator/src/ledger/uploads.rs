@@ -28,6 +28,8 @@ pub(crate) struct Uploads {
     pub(super) verdicts: Running<(), CheckCommand>,
     /// Whether the store has just refused a write, while uploads wait.
     pub(super) refuses_writes: watch::Sender<bool>,
+    /// When an auditor last asked after a merge anew.
+    pub(super) remerge_asked: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl Uploads {
@@ -37,8 +39,8 @@ impl Uploads {
         collector: Arc<Collector>,
         commit: Arc<Commit>,
     ) -> Self {
-        let (checks, verdicts, refuses_writes) = Default::default();
-        Self { ledger, repair, collector, commit, checks, verdicts, refuses_writes }
+        let (checks, verdicts, refuses_writes, remerge_asked) = Default::default();
+        Self { ledger, repair, collector, commit, checks, verdicts, refuses_writes, remerge_asked }
     }
 
     /// Has each wish that arrives checked at all three parties, many at once.

@@ -107,7 +107,12 @@ impl Queries {
         tracing::info!(researcher = query.researcher, query = ?query.label, text_bytes = query.request.sql.len(), "asked");
         *query.trail.lock() = Some(trail.clone());
         let permit = self.permit_for(query, &snapshot).await?;
-        let planned = self.plan(query, snapshot, permit, MAX_WAIT).await?;
+        let number = snapshot.position.number;
+        let planned = tokio::select! {
+            planned = self.plan(query, snapshot, permit, MAX_WAIT) => planned?,
+            // The wait for room may be long, and must not put off an erasure.
+            () = self.ledger.await_erasure_due(number) => return Err(Refusal::SnapshotGone(number)),
+        };
         // One party's refusal then costs nothing at the others.
         trail.check_budget(&planned.offer.output, planned.budget_bits)?;
         Ok(planned)

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_plan::{Query as Plan, ResultLayout, TableOptions};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_protocol::query::Refusal;
+use trefoil_protocol::retention::RetentionRequest;
 use trefoil_protocol::tables::TableShares;
 use trefoil_sandbox::permit::Permit;
 use trefoil_sandbox::planning::{check_newest, lacks_vocabulary, plan_with};
@@ -14,10 +15,11 @@ use trefoil_sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{ChunkSize, Dataset, Digest, Folder, Manifest, encode};
-use trefoil_wire::Links;
+use trefoil_wire::{Links, PARTIES};
 
 use super::room::Reservation;
 use super::tables::{Readable, may_read_stored};
+use super::turns::{MAX_WAIT, Turn};
 use super::{Queries, Query};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
@@ -27,7 +29,7 @@ const PLANNING_SKEW: u32 = 20;
 const MAX_PLANNING_SKEW: Duration = Duration::from_secs(90);
 
 /// Makes a query's job, in a child process.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Compile {
     sql: String,
     permit: Permit,
@@ -105,7 +107,7 @@ impl Work for Compile {
 }
 
 impl Queries {
-    /// Compiles when it is the query's turn, and reserves the memory that its plan and its result take here.
+    /// Compiles when it is the query's turn, and waits for the memory that its plan and its result take here.
     pub(super) async fn compile(
         &self,
         query: &Query,
@@ -113,6 +115,48 @@ impl Queries {
         permit: Permit,
         max_wait: Duration,
     ) -> Result<(Prepared, ResultLayout, u64, Reservation), Refusal> {
+        let (work, began) = (self.work_for(query, snapshot, permit).await?, Instant::now());
+        let (Compiled { job, layout, charged_bits, read, made }, turn) =
+            self.plan_in_turn(query, &work, max_wait).await?;
+        let tables = self.claim_tables(query, (job.id, work.snapshot), read, made).await?;
+        let mut reservation = self.room.enqueue(query.label, &query.researcher, job.held_bytes());
+        reservation.tables = tables;
+
+        // A query that waits for room holds nothing that another waits for.
+        let parked = self.room.park(job.plan_bytes());
+        let job = (parked.is_some() || reservation.is_granted()).then_some(job);
+        drop(turn);
+        reservation.granted(|| self.room_elsewhere(query.label)).await;
+        let mut job = match job {
+            Some(job) => job,
+            None => self.plan_in_turn(query, &work, max_wait).await?.0.job,
+        };
+        job.planning_skew = MAX_PLANNING_SKEW.min(PLANNING_SKEW * began.elapsed());
+        Ok((job, layout, charged_bits, reservation))
+    }
+
+    /// Fails if the query cannot be planned, or lacks a saved table. It waits for no room.
+    pub(super) async fn check_tables(
+        &self,
+        query: &Query,
+        snapshot: &Pinned,
+        permit: Permit,
+    ) -> Result<(), Refusal> {
+        let work = self.work_for(query, snapshot, permit).await?;
+        let (Compiled { job, read, made, .. }, _turn) = self.plan_in_turn(query, &work, MAX_WAIT).await?;
+        self.claim_tables(query, (job.id, work.snapshot), read, made).await?;
+        Ok(())
+    }
+
+    /// Whether a query has room at each other party that answers.
+    async fn room_elsewhere(&self, label: Digest) -> [Option<bool>; PARTIES] {
+        let [next, last] = self.peers.call(RetentionRequest::HasRoom(label)).await;
+        let mut by_party = [None, next, last];
+        by_party.rotate_right(self.ledger.endpoint().party());
+        by_party
+    }
+
+    async fn work_for(&self, query: &Query, snapshot: &Pinned, permit: Permit) -> Result<Compile, Refusal> {
         let schema =
             self.vocabularies.attach(&self.ledger.schema_of(&snapshot.manifest).await?.version.schema);
         let newest = self.ledger.pin_newest().await?.manifest.clone();
@@ -135,7 +179,7 @@ impl Queries {
             false => Readable::new(),
         };
         let snapshot = snapshot.position.number;
-        let work = Compile {
+        Ok(Compile {
             sql,
             permit,
             schema,
@@ -148,29 +192,21 @@ impl Queries {
             class,
             snapshot,
             tables,
-        };
-
-        let began = Instant::now();
-        let (Compiled { mut job, layout, charged_bits, read, made }, _turn) =
-            self.plan_in_turn(query, work, max_wait).await?;
-        let mut reservation = self.room.reserve(&query.researcher, job.held_bytes(), max_wait).await?;
-        reservation.tables = self.claim_tables(query, (job.id, snapshot), read, made).await?;
-        job.planning_skew = MAX_PLANNING_SKEW.min(PLANNING_SKEW * began.elapsed());
-        Ok((job, layout, charged_bits, reservation))
+        })
     }
 
     /// If the query reads a vocabulary that cannot be read here, it waits for the repair of that.
     async fn plan_in_turn(
         &self,
         query: &Query,
-        work: Compile,
+        work: &Compile,
         max_wait: Duration,
-    ) -> Result<(Compiled, impl Sized), Refusal> {
-        match (self.planners.run(&query.researcher, &work, max_wait).await, &work.schema.vocabulary) {
+    ) -> Result<(Compiled, Turn), Refusal> {
+        match (self.planners.run(&query.researcher, work, max_wait).await, &work.schema.vocabulary) {
             (Err(refusal), Some(vocabulary)) if lacks_vocabulary(&refusal) => {
                 let repair = tokio::time::timeout(max_wait, self.vocabularies.repair(vocabulary.id));
                 repair.await.map_err(|_| refusal)??;
-                let work = Compile { schema: self.vocabularies.attach(&work.schema), ..work };
+                let work = Compile { schema: self.vocabularies.attach(&work.schema), ..work.clone() };
                 self.planners.run(&query.researcher, &work, max_wait).await
             }
             (planned, _) => planned,

@@ -73,6 +73,7 @@ pub(crate) struct Queries {
     links: Links,
     planners: turns::Planners,
     room: room::Room,
+    peers: detached::Peers,
     tables: tables::Claims,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
     /// Of the last coordinator's long queries whose clients have not come back yet.
@@ -132,7 +133,8 @@ impl Queries {
             policy: network.policy.clone(),
             links: network.links,
             planners,
-            room: room::Room::default(),
+            room: room::Room::new(storage.ledger.endpoint().party()),
+            peers: detached::Peers::new(storage.ledger.endpoint()),
             tables: tables::Claims::default(),
             by_label: Mutex::default(),
             inherited: Mutex::default(),
@@ -504,7 +506,7 @@ mod tests {
             admission: trefoil_store::decode(&[0; 128]).unwrap(),
             view,
             _pin: AbortOnDropHandle::new(tokio::spawn(async {})),
-            room: room::Room::default().reserve("ada", 0, LINGER).await.unwrap().into(),
+            room: room::Room::new(0).enqueue(Digest::default(), "ada", 0).into(),
         }));
         assert!(tokio::time::timeout(MAX_OUTAGE, query.await_client(|| false)).await.is_err());
         assert!(tokio::time::timeout(2 * MAX_STALLED_LINGER, query.await_client(|| true)).await.is_ok());

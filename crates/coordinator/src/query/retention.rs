@@ -41,6 +41,9 @@ impl Queries {
                     RetentionRequest::Standing(label) => {
                         Ok(encode_for_party(&self.detached.standing(label)).into())
                     }
+                    RetentionRequest::HasRoom(label) => {
+                        Ok(encode_for_party(&self.room.is_granted(label)).into())
+                    }
                     RetentionRequest::Recompute(name) => {
                         self.recompute(&name).await.map(|missing| encode_for_party(&missing).into())
                     }
@@ -149,6 +152,7 @@ impl Queries {
             | RetentionRequest::Record(_)
             | RetentionRequest::Lineage
             | RetentionRequest::TicketNames
+            | RetentionRequest::HasRoom(_)
             | RetentionRequest::Standing(_) => {
                 return Err(Failure::Refused("only a steward can ask that".into()));
             }

@@ -17,7 +17,7 @@ use trefoil_store::upload::Failure;
 
 const SMALL_LIMITS: Limits = Limits { memory_bytes: 128 << 20, processor_s: 3 };
 const MAX_SMALL_AT_ONCE: usize = 8;
-/// The longest wait in a queue that stands still, for a turn or for room.
+/// The longest wait in a queue for turns that stands still.
 pub const MAX_WAIT: Duration = Duration::from_secs(45);
 
 /// It lasts until it is dropped.

@@ -29,7 +29,8 @@ use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
 use trefoil_wire::{PublicKey, Signature};
 
 use self::recompute::Recomputation;
-use self::run::{Peers, Running};
+pub(super) use self::run::Peers;
+use self::run::Running;
 use super::stewards::with_key;
 use super::{Queries, Query};
 use crate::audit::{DAY_S, now_s};

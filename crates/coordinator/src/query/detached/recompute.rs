@@ -18,7 +18,6 @@ use super::{Record, Slot, name_of};
 use crate::audit::now_s;
 use crate::ledger::Pinned;
 use crate::query::tables::may_read_stored;
-use crate::query::turns::MAX_WAIT;
 use crate::query::{Queries, Query};
 
 /// A corrupt party can say that it has lost a result as often as it likes.
@@ -172,7 +171,7 @@ impl Queries {
             return refused("a batch that it read has been withdrawn".into());
         }
         if may_read_stored(&question.request.sql) {
-            self.plan(&record.query(), snapshot.clone(), permit, MAX_WAIT).await?;
+            self.check_tables(&record.query(), &snapshot, permit).await?;
         }
         Ok(snapshot)
     }

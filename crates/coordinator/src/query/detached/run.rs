@@ -35,6 +35,8 @@ use crate::query::{Queries, Query, progress_of};
 const DETACH_TIMEOUT: Duration = Duration::from_secs(45);
 /// How long a query that does not get on waits for shares that both their holders have lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(15);
+/// For how long writes fail before a client that waits is told.
+const OBSTACLE_AFTER: Duration = Duration::from_secs(10);
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -65,7 +67,7 @@ impl Running {
     }
 
     pub fn obstacle(&self) -> Option<Failure> {
-        self.run.obstacle.lock().clone()
+        self.run.write_failure.lock().clone().or_else(|| self.run.obstacle.lock().clone())
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -81,6 +83,8 @@ struct Run {
     has_stored: Notify,
     /// Why it is stuck, if that may pass but is not worth a client's wait.
     obstacle: parking_lot::Mutex<Option<Failure>>,
+    /// The same, if it is its result or its end that cannot be written.
+    write_failure: parking_lot::Mutex<Option<Failure>>,
 }
 
 #[derive(Clone)]
@@ -91,13 +95,35 @@ struct OpenJob {
 }
 
 impl Run {
+    /// Repeats a write until it succeeds, or has failed for `patience`. Whoever waits for the query hears of that sooner.
+    async fn keep_writing<F: Future<Output = Result<(), Failure>>>(
+        &self,
+        patience: Duration,
+        write: impl Fn() -> F,
+    ) -> Result<(), Failure> {
+        let began = Instant::now();
+        while let Err(failure) = write().await {
+            tracing::warn!(%failure, "cannot store a detached query's result or its end");
+            if began.elapsed() > patience {
+                return Err(failure);
+            }
+            if began.elapsed() > OBSTACLE_AFTER {
+                let why = format!("it cannot store how the query has ended; fetch it later: {failure}");
+                *self.write_failure.lock() = Some(Failure::Unavailable(why));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        *self.write_failure.lock() = None;
+        Ok(())
+    }
+
     fn progress(&self) -> Progress {
         self.job.lock().as_ref().map(|job| progress_of(&job.view.borrow())).unwrap_or_default()
     }
 }
 
 /// The other two parties.
-pub(super) struct Peers([rpc::Client<RetentionRequest, RetentionReply>; 2]);
+pub(in crate::query) struct Peers([rpc::Client<RetentionRequest, RetentionReply>; 2]);
 
 impl Peers {
     pub fn new(endpoint: &Endpoint) -> Self {
@@ -150,6 +176,7 @@ impl Queries {
             job,
             has_stored: Notify::new(),
             obstacle: None.into(),
+            write_failure: None.into(),
         });
         let mut running = self.detached.running.lock();
         let task = tokio::spawn(self.clone().see_through(run.clone(), snapshot));
@@ -178,10 +205,7 @@ impl Queries {
             (ending, _) => ending,
         };
         drop((snapshot, run.job.lock().take_if(|_| ending.is_err())));
-        while let Err(failure) = self.end(&run, &ending, refusal.as_ref()).await {
-            tracing::warn!(%failure, "cannot record a detached query's end");
-            sleep(RETRY_PAUSE).await;
-        }
+        _ = run.keep_writing(Duration::MAX, || self.end(&run, &ending, refusal.as_ref())).await;
         // It may have been taken up again already.
         self.detached.running.lock().retain(|_, running| !Arc::ptr_eq(&running.run, &run));
     }
@@ -345,15 +369,9 @@ impl Queries {
                 Some(Err(error)) => return error.into(),
                 _ => return Failure::Refused("the parties have stored no result in common".into()),
             };
-            let deadline = Instant::now() + MAX_OUTAGE;
-            while let Err(failure) = self.store(run, admission, &outcome).await {
-                tracing::warn!(%failure, "cannot store a detached query's result");
-                if Instant::now() > deadline {
-                    return Failure::Refused(format!(
-                        "its result could not be stored; ask it again: {failure}"
-                    ));
-                }
-                sleep(RETRY_PAUSE).await;
+            if let Err(failure) = run.keep_writing(MAX_OUTAGE, || self.store(run, admission, &outcome)).await
+            {
+                return Failure::Refused(format!("its result could not be stored; ask it again: {failure}"));
             }
             run.has_stored.notify_one();
         }
