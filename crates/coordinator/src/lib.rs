@@ -396,6 +396,7 @@ impl Coordinator {
         status.obstacles.extend(self.ledger.shortfall());
         status.obstacles.extend(self.ledger.overdue_erasure());
         status.obstacles.extend(self.upgrades.obstacles());
+        status.obstacles.extend(self.queries.vocabularies.obstacle());
         let gap = self.ledger.continuity().obstacle();
         status.ready &= gap.is_none();
         status.obstacles.extend(gap);

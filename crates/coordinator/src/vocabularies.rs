@@ -26,13 +26,15 @@ pub(crate) struct Vocabularies {
     wanted: Option<VocabularyId>,
     /// Held while a file is checked or fetched.
     turn: Mutex<()>,
+    /// Why the last try to get the wanted one failed.
+    failure: parking_lot::Mutex<Option<Failure>>,
 }
 
 impl Vocabularies {
     pub fn new(folder: Option<PathBuf>, endpoint: Endpoint, schema: &Schema) -> Arc<Vocabularies> {
         let library = Arc::new(folder.map_or_else(Library::of_user, Library::new));
         let wanted = schema.vocabulary.as_ref().map(|vocabulary| vocabulary.id);
-        Arc::new(Vocabularies { library, endpoint, wanted, turn: Mutex::new(()) })
+        Arc::new(Vocabularies { library, endpoint, wanted, turn: Mutex::new(()), failure: None.into() })
     }
 
     /// The schema with its vocabulary, if that has been checked.
@@ -64,8 +66,16 @@ impl Vocabularies {
     pub async fn keep_sound(self: &Arc<Self>) {
         while let Some(id) = self.wanted {
             let repaired = self.repair(id).await.inspect_err(|error| tracing::warn!(%error, "no vocabulary"));
+            *self.failure.lock() = repaired.clone().err();
             tokio::time::sleep(if repaired.is_ok() { SCRUB_PERIOD } else { RETRY_PAUSE }).await;
         }
+    }
+
+    /// For `status`.
+    pub fn obstacle(&self) -> Option<String> {
+        let failure = self.failure.lock().clone()?;
+        let is_missing = self.library.checked(self.wanted?).is_none();
+        is_missing.then(|| format!("its coordinator lacks the network's vocabulary: {failure}"))
     }
 
     /// A piece of a file, for another party or a client.

@@ -10,7 +10,10 @@ const CATALOG_FORM: &str = "http(s)://HOST:PORT for each of etcd's members, with
 
 /// Fails if a node could not use this as its store.
 pub fn check_store(location: &str) -> Result<(), StoreError> {
-    store_url(location).map(drop)
+    match store_url(location)? {
+        Some(url) if url.path().trim_matches('/').contains('/') => Err(malformed("store", STORE_FORM)),
+        _ => Ok(()),
+    }
 }
 
 /// Fails if a coordinator could not use this as its catalog.
@@ -59,6 +62,7 @@ mod tests {
             let refusal = crate::Shares::open(slip).err().expect(slip).to_string();
             assert!(refusal.contains("looks like an address") && !refusal.contains(slip), "{refusal}");
         }
+        assert!(check_store("http://h/bucket/prefix").is_err() && check_store("http://h/bucket/").is_ok());
         assert!(check_catalog("https://e1:2379,e2:2379").is_err());
         assert_eq!(catalog_urls("https://e1:2379,https://e2:2379").unwrap().unwrap().len(), 2);
         assert!(store_url("http://K:a%2Fb@h:9/b").unwrap().is_some());

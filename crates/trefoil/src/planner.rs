@@ -1,6 +1,6 @@
 //! `trefoil plan KIND`: the child process in which a node or a client plans one query. It is not for people.
 
-use std::path::Path;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
 use trefoil_client::explain::Explain;
@@ -11,10 +11,14 @@ use trefoil_sandbox::{self as sandbox, COMMAND, Work, serve};
 
 /// Has all planning done in copies of this program.
 pub fn enable() -> std::io::Result<()> {
-    // This link still leads to the running release after an upgrade has replaced the file.
-    let own = Path::new("/proc/self/exe");
-    sandbox::enable(if own.exists() { own.to_owned() } else { std::env::current_exe()? });
+    sandbox::enable(running_program()?);
     Ok(())
+}
+
+/// A path that still leads to the running release after its file has been replaced.
+pub fn running_program() -> std::io::Result<PathBuf> {
+    let link = PathBuf::from("/proc/self/exe");
+    if link.exists() { Ok(link) } else { std::env::current_exe() }
 }
 
 /// Does the parent's work, if that is what this process was started for.

@@ -20,6 +20,7 @@ mod log;
 mod lost_changes;
 mod models;
 mod network_file;
+mod obstacles;
 mod omop;
 mod operations;
 mod orders;

@@ -37,6 +37,8 @@ pub struct View {
     pub queued_behind: Option<usize>,
     /// Whether a task has been checkpointed.
     pub has_checkpoints: bool,
+    /// How many attempts have failed on this party's store.
+    pub store_faults: usize,
     /// Whether it waits for a party.
     pub is_stalled: bool,
     /// For a job with one final task: its attempts that are settled here. The other parties may yet lose theirs.

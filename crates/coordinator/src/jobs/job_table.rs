@@ -24,6 +24,7 @@ use super::Prepared;
 use super::accounts::Accounts;
 use super::alarms::Alarms;
 use super::availability::Availability;
+use super::crashes::Crashes;
 use super::folders::JobFolders;
 use super::job::{Job, LINGER, View};
 use super::suspicion::Suspicion;
@@ -38,7 +39,7 @@ const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
 /// How often it is looked whether jobs get on.
 const REVIEW_PERIOD: Duration = Duration::from_millis(250);
 /// A worker that has failed so many attempts by itself gets no work that another can do, until it has failed none for
-/// [`PROBATION`].
+/// [`PROBATION`]. Nor does one that joins while [`Crashes`] are frequent.
 const FAILING_AFTER: u32 = 3;
 const PROBATION: Duration = Duration::from_secs(30);
 /// For how long it is told why a job was given up, unless another of its kind has finished.
@@ -53,6 +54,7 @@ struct Session {
     member: Member,
     fetch_address: SocketAddr,
     sender: Sender,
+    joined: Instant,
     last_heard: Instant,
     /// When it was last seen to have no job. It then speaks less often.
     last_idle: Instant,
@@ -88,6 +90,7 @@ pub struct JobTable {
     workers: HashMap<WorkerId, Session>,
     sessions: u64,
     suspicion: Suspicion,
+    crashes: Crashes,
     jobs: HashMap<JobId, Job>,
     orphans: HashMap<JobId, Orphan>,
     pub(super) alarms: Alarms,
@@ -126,6 +129,7 @@ impl JobTable {
             workers,
             sessions,
             suspicion,
+            crashes: Crashes::default(),
             jobs,
             orphans,
             alarms,
@@ -554,17 +558,19 @@ impl JobTable {
             member,
             fetch_address: hello.fetch_address,
             sender,
+            joined: now,
             last_heard: now,
             last_idle: now,
             pace: Pace::default(),
             link_is_busy: false,
             impaired_links: Vec::new(),
-            failures: None,
+            failures: self.crashes.are_frequent(now).then_some((FAILING_AFTER, now)),
         };
         self.max_task_bytes = self.max_task_bytes.max(Some(hello.capacity.max_task_bytes()));
         session.sender.post(&Command::Neighbours(self.neighbours.clone()));
+        let offer = session.offer();
         self.workers.insert(member.id, session);
-        self.report(Report::Member(member));
+        self.report(Report::Member(offer));
 
         let held: HashSet<_> =
             hello.attempts.iter().map(|(id, placement, _)| (*id, placement.name)).collect();
@@ -657,6 +663,7 @@ impl JobTable {
             job.last_fault = Some(fault.for_others());
             job.stagnation.note_fault(name.task, &fault);
             job.has_missed_store |= matches!(fault, Fault::Store(_));
+            job.note(|view| view.store_faults += usize::from(matches!(fault, Fault::Store(_))));
             if let Fault::InputLost(input, _) = fault {
                 self.fail_attempt(id, input);
             }
@@ -672,6 +679,9 @@ impl JobTable {
             self.report(Report::Gone(worker));
             if let Some(session) = self.workers.remove(&worker) {
                 self.command_all(&Command::Forget(session.fetch_address));
+                if !session.member.draining {
+                    self.crashes.note_loss(session.joined, Instant::now());
+                }
                 let is_replaced = self.workers.keys().any(|other| other.socket == worker.socket);
                 if !session.member.draining && !is_replaced {
                     self.lost_workers.push_back((worker.socket, Instant::now()));
@@ -698,5 +708,32 @@ impl JobTable {
             }
         }
         suspects.into_iter().for_each(|member| self.report(Report::Member(member)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_protocol::schedule::Capacity;
+
+    use super::*;
+
+    /// See journal/bugs/X2609.
+    #[tokio::test]
+    async fn a_worker_that_keeps_dying_gets_no_work_that_another_can_do() {
+        let store = tempfile::tempdir().unwrap();
+        let mut table = JobTable::new(1, Scratch::open(store.path().to_str().unwrap()).unwrap());
+        let join = |table: &mut JobTable, run| {
+            let id = WorkerId { run, socket: ([127, 0, 0, 1], 1 + run as u16).into() };
+            let capacity = Capacity { cores: 1, memory_bytes: 1, link_mbit: None };
+            let (draining, store, jobs, attempts) = Default::default();
+            let hello = Hello { id, fetch_address: id.socket, capacity, draining, store, jobs, attempts };
+            (id, table.welcome(hello, trefoil_wire::fuzzing::channel(trefoil_wire::Role::Worker, &[]).sender))
+        };
+        let (sound, _) = join(&mut table, 0);
+        for run in 1..=4 {
+            let (id, session) = join(&mut table, run);
+            assert_eq!([sound, id].map(|it| table.workers[&it].offer().draining), [false, run > 2]);
+            table.part(id, session);
+        }
     }
 }

@@ -7,6 +7,7 @@
 mod accounts;
 pub mod alarms;
 mod availability;
+mod crashes;
 mod folders;
 mod job;
 pub(crate) mod job_table;

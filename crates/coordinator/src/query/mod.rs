@@ -57,6 +57,8 @@ const PIN_AFTER_END: Duration = Duration::from_secs(5);
 const MAX_STAY_AFTER_END: Duration = Duration::from_secs(3600);
 /// Hundreds of queries may wait, and should cost little meanwhile.
 const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(1250);
+/// How often it is looked whether a query is stuck on lost shares.
+const LOSS_PERIOD: Duration = Duration::from_secs(3);
 const MAX_CONFIRMATION_BYTES: usize = 16 << 10;
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -157,8 +159,10 @@ impl Queries {
     ) -> AbortOnDropHandle<()> {
         let (erasure_due, jobs) =
             (self.ledger.await_erasure_due(snapshot.position.number), self.jobs.clone());
+        let loss = await_loss(self.repair.clone(), snapshot.position.number, view.clone());
         AbortOnDropHandle::new(tokio::spawn(async move {
             tokio::select! {
+                why = loss => jobs.give_up(job, why),
                 _ = view.wait_for(|view| view.ended.is_some()) => {}
                 () = erasure_due => jobs.give_up(job, Refusal::SnapshotGone(snapshot.position.number).to_string()),
             }
@@ -339,6 +343,22 @@ impl Queries {
     async fn clear_for_answer(&self, query: &Query) -> Result<(), Failure> {
         self.check_still_allowed(&query.basis, None)?;
         query.trail().expect("it has started").clear_for_answer().await
+    }
+}
+
+/// Returns why, once a job only fails on the store while shares of its snapshot are lost. It may read none of those.
+async fn await_loss(repair: Arc<Repair>, number: u64, view: watch::Receiver<View>) -> String {
+    let counts = || {
+        let view = view.borrow();
+        (view.tasks.0, view.store_faults)
+    };
+    loop {
+        let (done_before, faults_before) = counts();
+        tokio::time::sleep(LOSS_PERIOD).await;
+        let (done, faults) = counts();
+        if done == done_before && faults > faults_before && repair.has_lost_snapshot(number) {
+            return format!("both holders of a share of snapshot {number} have lost it; see `trefoil status`");
+        }
     }
 }
 

@@ -105,11 +105,17 @@ struct Cut {
 
 impl<'a> Run<'a> {
     async fn begin(disks: &'a Disks<'a>, location: &str, accepts_loss: bool) -> Result<Self, BackupError> {
+        crate::check_store(location).map_err(|error| BackupError::Refused(error.to_string()))?;
         let (owner, runs) = (disks.owner_of(location)?, Runs(Bucket::open(location, true)?));
         if !owner.is_own_backup().await? {
             if let Some(folder) = folder_in_use(&runs.0).await? {
                 return Err(BackupError::Refused(format!(
                     "the backup's location has a folder `{folder}`, and is no backup. Give an empty one"
+                )));
+            }
+            if let Some(file) = runs.0.objects.list_with_delimiter(None).await.map_err(StoreError::from)?.objects.first() {
+                return Err(BackupError::Refused(format!(
+                    "the backup's location has a file `{}`, and is no backup. Give an empty one", file.location
                 )));
             }
             owner.claim_backup().await?;

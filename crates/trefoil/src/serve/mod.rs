@@ -6,11 +6,11 @@ pub mod memory;
 pub mod releases;
 
 use std::convert::Infallible;
-use std::ffi::CString;
+use std::ffi::{CString, OsString};
 use std::io::{IsTerminal, stderr};
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::ffi::OsStringExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -62,6 +62,7 @@ enum LogFormat {
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
+    take_program_s_name();
     let mut stop = signal(SignalKind::terminate()).or_unavailable("listening for SIGTERM")?;
     start_log(arguments.log_format);
     // Each running attempt has connections of its own, and the usual soft limit is 1,024 files.
@@ -119,22 +120,28 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
 
 /// Replaces this process with a new one, which remembers nothing that the catalog has lost. It returns only if it fails.
 fn start_over() -> std::io::Result<Infallible> {
-    execute(std::env::current_exe()?)
+    execute(&crate::planner::running_program()?, std::env::args_os().next().unwrap_or_default())
 }
 
-/// Likewise, with another release.
+/// Linux calls a process that has started over `exe`, and a standby ends only a paused holder with its own name.
+fn take_program_s_name() {
+    let program = PathBuf::from(std::env::args_os().next().unwrap_or_default());
+    _ = std::fs::write("/proc/self/comm", program.file_name().unwrap_or_default().as_encoded_bytes());
+}
+
+/// Replaces this process with one of another release.
 fn switch(releases: &releases::Releases, release: &Release) -> Result<(), Failure> {
     tracing::info!(from = %Release::own(), to = %release, "switching releases");
-    let Err(why) = releases.program_of(release).and_then(|it| execute(it).map_err(|error| error.to_string()));
+    let Err(why) = releases.program_of(release).and_then(|it| execute(&it, it.clone().into()).map_err(|error| error.to_string()));
     tracing::error!(%release, why, "cannot switch");
     Err(why).or_unavailable(format!("the parties have agreed on release {release}"))
 }
 
-fn execute(program: PathBuf) -> std::io::Result<Infallible> {
-    let words = [program.into_os_string()].into_iter().chain(std::env::args_os().skip(1));
+fn execute(program: &Path, name: OsString) -> std::io::Result<Infallible> {
+    let words = [name].into_iter().chain(std::env::args_os().skip(1));
     let words = words.map(|word| CString::new(word.into_vec())).collect::<Result<Vec<_>, _>>()?;
     // The standard library's way first stops ignoring SIGPIPE, while other threads still write to closing connections.
-    Ok(nix::unistd::execv(&words[0], &words)?)
+    Ok(nix::unistd::execv(&CString::new(program.as_os_str().as_encoded_bytes())?, &words)?)
 }
 
 fn settings(arguments: &Arguments) -> Result<Config, Failure> {
@@ -173,7 +180,27 @@ mod tests {
     use std::io::Write;
     use std::process::Command;
 
+    const PROGRAM: &str = "own-name";
     const MARK: &str = "TREFOIL_TEST_HAS_STARTED_OVER";
+
+    /// See journal/bugs/B2616.
+    #[test]
+    fn a_process_whose_file_is_gone_starts_over_under_its_name() {
+        let Some(mark) = std::env::var_os(MARK).map(std::path::PathBuf::from) else {
+            let own = std::env::current_exe().unwrap();
+            let folder = tempfile::tempdir_in(own.parent().unwrap()).unwrap();
+            let [program, mark] = [PROGRAM, "mark"].map(|name| folder.path().join(name));
+            std::fs::hard_link(own, &program).unwrap();
+            let ended = Command::new(program).arg("a_process_whose_file").env(MARK, &mark).output().unwrap();
+            return assert!(ended.status.success() && mark.exists(), "{ended:?}");
+        };
+        if std::fs::create_dir(&mark).is_ok() {
+            std::fs::remove_file(mark.with_file_name(PROGRAM)).unwrap();
+            panic!("{:?}", super::start_over());
+        }
+        super::take_program_s_name();
+        assert_eq!(std::fs::read_to_string("/proc/self/comm").unwrap().trim(), PROGRAM);
+    }
 
     #[test]
     fn a_process_starts_over_while_another_thread_writes_to_a_closed_connection() {

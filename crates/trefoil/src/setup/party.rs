@@ -249,7 +249,7 @@ pub async fn run(command: Command) -> Result<(), Failure> {
         }) => {
             trefoil_store::check_catalog(&catalog).or_bad_input("--catalog")?;
             warn_if_relative("--catalog", &catalog);
-            let (mut quota, retention, had_registrar) = limits_in(&node.issue.out)?;
+            let (mut quota, retention, had_registrar, earlier_vocabularies) = limits_in(&node.issue.out)?;
             quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
             let Keys { signing_key, authority, .. } = node.issue.load_keys()?;
             let registrar =
@@ -262,7 +262,7 @@ pub async fn run(command: Command) -> Result<(), Failure> {
                 registrar: registrar.transpose()?,
                 quota,
                 retention,
-                vocabularies,
+                vocabularies: vocabularies.or(earlier_vocabularies),
                 timers: Default::default(),
             });
             configure(node, Role::Coordinator, duty)
@@ -293,16 +293,17 @@ pub async fn run(command: Command) -> Result<(), Failure> {
     }
 }
 
-/// A renewal keeps the limits that were set in the file which it replaces, and whether that has a registrar.
-fn limits_in(path: &Path) -> Result<(Quota, Retention, bool), Failure> {
+/// A renewal keeps the limits that were set in the file which it replaces, its registrar and its folder of vocabularies.
+fn limits_in(path: &Path) -> Result<(Quota, Retention, bool, Option<PathBuf>), Failure> {
     Ok(match files::replaced_toml(path)? {
         Some(Config { duty: Duty::Coordinator(old), .. }) => {
-            (old.quota, old.retention, old.registrar.is_some())
+            (old.quota, old.retention, old.registrar.is_some(), old.vocabularies)
         }
         _ => (
             Quota { queries_per_day: Some(QUERIES_PER_DAY), ..Quota::default() },
             Retention::default(),
             false,
+            None,
         ),
     })
 }

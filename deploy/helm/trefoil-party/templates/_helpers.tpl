@@ -67,6 +67,9 @@ spec:
         - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
         - {name: POD_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
         - {name: TREFOIL_LOG, value: {{ $all.logLevel | quote }}}
+        {{- if not $worker }}
+        - {name: TREFOIL_VOCABULARIES, value: /var/cache/trefoil/vocabularies}
+        {{- end }}
         {{- if $own.etcdSecret }}
         - {name: TREFOIL_ETCD_CA, value: /etc/trefoil/etcd/ca.pem}
         - {name: TREFOIL_ETCD_IDENTITY, value: /etc/trefoil/etcd/identity.pem}
@@ -102,12 +105,18 @@ spec:
         - {name: settings, mountPath: /etc/trefoil/settings, readOnly: true}
         - {name: releases, mountPath: /usr/local/lib/trefoil, readOnly: true}
         - {name: lists, mountPath: /etc/trefoil/lists, readOnly: true}
+        {{- if not $worker }}
+        - {name: cache, mountPath: /var/cache/trefoil}
+        {{- end }}
         {{- if $own.etcdSecret }}
         - {name: etcd, mountPath: /etc/trefoil/etcd, readOnly: true}
         {{- end }}
   volumes:
     - {name: settings, secret: {secretName: {{ $own.settingsSecret | quote }}, defaultMode: 288}} # 0440
     - {name: releases, emptyDir: {}}
+    {{- if not $worker }}
+    - {name: cache, emptyDir: {}}
+    {{- end }}
     - {name: lists, configMap: {name: {{ .top.Release.Name }}-lists}}
     {{- with $own.etcdSecret }}
     - {name: etcd, secret: {secretName: {{ . | quote }}, defaultMode: 288}}

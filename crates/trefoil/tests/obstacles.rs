@@ -1,0 +1,78 @@
+//! What only takes time is waited for, and what is in the way is named.
+
+use crate::support::site::Site;
+use crate::support::{Ended, Network, eventually};
+
+/// See journal/bugs/X2601.
+#[test]
+fn queries_whose_results_do_not_fit_together_are_all_answered() {
+    let ddl = "CREATE TABLE notes (person INT NOT NULL, note VARCHAR(200) NOT NULL);";
+    let network = &Network::with_schema(ddl, &["--hospitals", "1"]);
+    network.upload_files(1, "all", &[("notes", "person,note\n1,n1\n2,n2\n3,n3\n")]).succeeds();
+    std::thread::scope(|scope| {
+        for person in 1..=3 {
+            scope.spawn(move || {
+                let from = format!("generate_series(1, 9000) i, (SELECT MIN(note) AS n FROM notes WHERE person = {person}) s");
+                let sql = format!("SELECT i{} FROM {from}", ", n".repeat(30));
+                let rows = Ended::of(network.client("query --format csv", "researcher").arg(sql)).succeeds();
+                assert_eq!(rows.matches(&format!(",n{person}")).count(), 9000 * 30);
+            });
+        }
+    });
+}
+
+/// See journal/bugs/X2608.
+#[test]
+fn a_query_on_lost_shares_names_the_loss() {
+    let network = Network::loaded(&[]);
+    for lost in ["1/store/timelines", "1/store/uploads", "2/store/timelines", "2/store/uploads"] {
+        std::fs::remove_dir_all(network.path().join(format!("party-{lost}"))).unwrap();
+    }
+    Ended::of(network.client("query", "researcher").arg("SELECT SUM(cost) FROM visits")).fails(3, &["have lost it"]);
+}
+
+/// See journal/bugs/B2614.
+#[test]
+fn status_names_a_coordinator_that_cannot_get_the_vocabulary() {
+    let mut site = Site::new();
+    let drugs = "CREATE TABLE drugs (drug INT NOT NULL); CREATE INDEX ON drugs (drug);
+        COMMENT ON TABLE drugs IS 'trefoil: vocabulary';";
+    site.write("schema.sql", &(site.read("schema.sql") + drugs));
+    site.write("drugs.csv", "drug\n1\n");
+    site.ok("vocabulary build --schema schema.sql --out names drugs.csv");
+    site.agree("--min-cell 0 --vocabulary names");
+    site.environment.push(("TREFOIL_VOCABULARIES", "vocabularies".into()));
+    for p in 0..3 {
+        ["coordinator", "worker"].into_iter().for_each(|role| _ = site.start(p, role));
+    }
+    site.enrol("auditor", "eve", [30; 3]);
+    let status = || Ended::of(&mut site.command("status --profile eve"));
+    eventually(|| status().stdout.contains("lacks the network's vocabulary"));
+    site.ok("vocabulary install --dir vocabularies names");
+    eventually(|| matches!(status(), it if it.code == Some(0) && !it.stdout.contains("vocabulary")));
+}
+
+/// See journal/bugs/B2617.
+#[test]
+fn new_settings_keep_the_folder_of_vocabularies() {
+    let site = Site::new();
+    site.agree("--min-cell 0");
+    for option in ["--vocabularies elsewhere", ""] {
+        site.ok(&format!(
+            "party coordinator {option} --keys keys-0 --network network --store s --revoked r --name a \
+             --listen 127.0.0.1:1 --catalog c --out settings"
+        ));
+        assert!(site.read("settings").contains("elsewhere"));
+    }
+}
+
+/// See journal/bugs/B2617.
+#[test]
+fn a_backup_refuses_a_folder_with_other_files() {
+    let network = Network::loaded(&[]);
+    let [settings, folder] = ["party-0/config/coordinator-0.toml", "letters"].map(|it| network.path().join(it));
+    std::fs::create_dir(&folder).unwrap();
+    network.write("letters/first.txt", "");
+    let mut backup = crate::support::trefoil();
+    Ended::of(backup.args(["backup", "--config"]).arg(settings).arg("--to").arg(folder)).fails(2, &["first.txt"]);
+}
