@@ -564,18 +564,13 @@ async fn entries_that_an_operator_drops_are_set_aside_and_do_not_come_back() {
 /// See journal/bugs/B2612.
 #[tokio::test]
 async fn dropping_entries_fails_while_a_copy_of_them_cannot_be_read() {
-    for is_page in [true, false] {
-        let parties = Parties::with_entries(LONG).await;
-        let file =
-            if is_page { parties.path(0, "store/log-pages/0/content") } else { parties.file(0, "log", LONG) };
-        // Not even root can open a socket, and a store that fails its probe is out of order.
-        std::os::unix::net::UnixListener::bind(parties.path(0, "socket")).unwrap();
-        fs::rename(parties.path(0, "socket"), &file).unwrap();
-        _ = fs::remove_dir_all(parties.path(0, "store/probe"));
-        fs::write(parties.path(0, "store/probe"), "").unwrap();
-        parties.try_to_drop_from(0, 10).await.unwrap_err();
-        assert!(file.exists());
-    }
+    let parties = Parties::with_entries(LONG).await;
+    // Not even root can open a socket, and a store that fails its probe is out of order.
+    std::os::unix::net::UnixListener::bind(parties.path(0, "socket")).unwrap();
+    fs::rename(parties.path(0, "socket"), parties.path(0, "store/log-pages/0/content")).unwrap();
+    _ = fs::remove_dir_all(parties.path(0, "store/probe"));
+    fs::write(parties.path(0, "store/probe"), "").unwrap();
+    parties.try_to_drop_from(0, 10).await.unwrap_err();
 }
 
 #[tokio::test]

@@ -104,3 +104,15 @@ fn no_member_takes_the_file_of_a_network_that_another_has_made() {
     // It is the client that has ended the handshake.
     eventually(|| other.read("coordinator-0.log").contains("alert"));
 }
+
+/// See journal/bugs/B2615.
+#[test]
+#[should_panic(expected = "party members")]
+fn known_issue_a_rebuilt_party_lists_no_invited_member() {
+    let mut site = founded();
+    invite(&site, "--researcher ada");
+    let key = site.ok(&accept("ada"))[..64].to_owned();
+    offline(&mut site, "rm -r catalog-0 store-0");
+    site.ok(&format!("{COUNT} ada"));
+    site.expect("party members --config coordinator-0", 0, &key);
+}

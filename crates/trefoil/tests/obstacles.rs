@@ -12,7 +12,9 @@ fn queries_whose_results_do_not_fit_together_are_all_answered() {
     std::thread::scope(|scope| {
         for person in 1..=3 {
             scope.spawn(move || {
-                let from = format!("generate_series(1, 9000) i, (SELECT MIN(note) AS n FROM notes WHERE person = {person}) s");
+                let from = format!(
+                    "generate_series(1, 9000) i, (SELECT MIN(note) AS n FROM notes WHERE person = {person}) s"
+                );
                 let sql = format!("SELECT i{} FROM {from}", ", n".repeat(30));
                 let rows = Ended::of(network.client("query --format csv", "researcher").arg(sql)).succeeds();
                 assert_eq!(rows.matches(&format!(",n{person}")).count(), 9000 * 30);
@@ -28,7 +30,8 @@ fn a_query_on_lost_shares_names_the_loss() {
     for lost in ["1/store/timelines", "1/store/uploads", "2/store/timelines", "2/store/uploads"] {
         std::fs::remove_dir_all(network.path().join(format!("party-{lost}"))).unwrap();
     }
-    Ended::of(network.client("query", "researcher").arg("SELECT SUM(cost) FROM visits")).fails(3, &["have lost it"]);
+    Ended::of(network.client("query", "researcher").arg("SELECT SUM(cost) FROM visits"))
+        .fails(3, &["have lost it"]);
 }
 
 /// See journal/bugs/B2614.
@@ -70,9 +73,11 @@ fn new_settings_keep_the_folder_of_vocabularies() {
 #[test]
 fn a_backup_refuses_a_folder_with_other_files() {
     let network = Network::loaded(&[]);
-    let [settings, folder] = ["party-0/config/coordinator-0.toml", "letters"].map(|it| network.path().join(it));
+    let [settings, folder] =
+        ["party-0/config/coordinator-0.toml", "letters"].map(|it| network.path().join(it));
     std::fs::create_dir(&folder).unwrap();
     network.write("letters/first.txt", "");
     let mut backup = crate::support::trefoil();
-    Ended::of(backup.args(["backup", "--config"]).arg(settings).arg("--to").arg(folder)).fails(2, &["first.txt"]);
+    Ended::of(backup.args(["backup", "--config"]).arg(settings).arg("--to").arg(folder))
+        .fails(2, &["first.txt"]);
 }

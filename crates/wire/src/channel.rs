@@ -9,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::timeout;
 
 use crate::activity::Activity;
@@ -162,7 +162,18 @@ impl Sender {
         // It is encoded only then, or each that waits would hold a copy.
         let len = encoded_len(message)?;
         let room = self.room.take(len).await?;
-        self.queue(postcard::to_extend(message, Vec::with_capacity(len))?, room)
+        self.queue(postcard::to_io(message, Vec::with_capacity(len))?, room)
+    }
+
+    /// Like [`Sender::send`], but it encodes on another thread, so that the caller's signs of life go on meanwhile.
+    pub async fn send_long<T: Serialize + Send + 'static>(&self, message: T) -> Result<(), WireError> {
+        let _turn = self.turn().await;
+        let measured = spawn_blocking(move || (encoded_len(&message), message)).await;
+        let (len, message) = measured.or(Err(WireError::Closed))?;
+        let len = len?;
+        let room = self.room.take(len).await?;
+        let encoded = spawn_blocking(move || postcard::to_io(&message, Vec::with_capacity(len))).await;
+        self.queue(encoded.or(Err(WireError::Closed))??, room)
     }
 
     /// Queues a message without waiting. If that cannot be done the channel is closed, so that no later message
@@ -358,5 +369,27 @@ impl Receiver {
 impl Drop for Receiver {
     fn drop(&mut self) {
         self.reader.abort();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It cannot be encoded on this thread.
+    struct Long(std::thread::ThreadId);
+
+    impl Serialize for Long {
+        fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+            assert_ne!(std::thread::current().id(), self.0);
+            to.serialize_u8(0)
+        }
+    }
+
+    /// See journal/bugs/X3601.
+    #[tokio::test]
+    async fn a_long_message_is_not_encoded_on_the_thread_that_sends_heartbeats() {
+        let channel = crate::fuzzing::channel(Role::Worker, &[]);
+        channel.sender.send_long(Long(std::thread::current().id())).await.unwrap();
     }
 }

@@ -59,6 +59,8 @@ const MAX_STAY_AFTER_END: Duration = Duration::from_secs(3600);
 const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(1250);
 /// How often it is looked whether a query is stuck on lost shares.
 const LOSS_PERIOD: Duration = Duration::from_secs(3);
+/// A longer result can take so long to encode that its client would miss the heartbeats, and ask for it again.
+const LONG_RESULT_BITS: u64 = 8 << 20;
 const MAX_CONFIRMATION_BYTES: usize = 16 << 10;
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -330,7 +332,11 @@ impl Queries {
                 if let Err(failure) = self.clear_for_answer(query).await {
                     return failure.into();
                 }
-                if let Err(error) = client.send(&Reply::Shares(outcome)).await {
+                let sent = match started.admission.layout.output_bits() > LONG_RESULT_BITS {
+                    true => client.send_long(Reply::Shares(outcome)).await,
+                    false => client.send(&Reply::Shares(outcome)).await,
+                };
+                if let Err(error) = sent {
                     return Failure::Unavailable(format!("the result cannot be sent: {error}")).into();
                 }
             }
@@ -357,7 +363,9 @@ async fn await_loss(repair: Arc<Repair>, number: u64, view: watch::Receiver<View
         tokio::time::sleep(LOSS_PERIOD).await;
         let (done, faults) = counts();
         if done == done_before && faults > faults_before && repair.has_lost_snapshot(number) {
-            return format!("both holders of a share of snapshot {number} have lost it; see `trefoil status`");
+            return format!(
+                "both holders of a share of snapshot {number} have lost it; see `trefoil status`"
+            );
         }
     }
 }

@@ -113,9 +113,12 @@ impl<'a> Run<'a> {
                     "the backup's location has a folder `{folder}`, and is no backup. Give an empty one"
                 )));
             }
-            if let Some(file) = runs.0.objects.list_with_delimiter(None).await.map_err(StoreError::from)?.objects.first() {
+            if let Some(file) =
+                runs.0.objects.list_with_delimiter(None).await.map_err(StoreError::from)?.objects.first()
+            {
                 return Err(BackupError::Refused(format!(
-                    "the backup's location has a file `{}`, and is no backup. Give an empty one", file.location
+                    "the backup's location has a file `{}`, and is no backup. Give an empty one",
+                    file.location
                 )));
             }
             owner.claim_backup().await?;

@@ -132,7 +132,9 @@ fn take_program_s_name() {
 /// Replaces this process with one of another release.
 fn switch(releases: &releases::Releases, release: &Release) -> Result<(), Failure> {
     tracing::info!(from = %Release::own(), to = %release, "switching releases");
-    let Err(why) = releases.program_of(release).and_then(|it| execute(&it, it.clone().into()).map_err(|error| error.to_string()));
+    let Err(why) = releases
+        .program_of(release)
+        .and_then(|it| execute(&it, it.clone().into()).map_err(|error| error.to_string()));
     tracing::error!(%release, why, "cannot switch");
     Err(why).or_unavailable(format!("the parties have agreed on release {release}"))
 }
