@@ -1,5 +1,9 @@
-# K1870 (open). Beside large sorts, other queries fail for want of an audit log
+# K1870. Beside large sorts, other queries failed for want of an audit log
 
-- **How it shows.** In [the hour of `held-out-5`](../long-jobs-memory.md#the-whole-hour) at `e63ef87b`, at least three queries exited 3 with "the audit log cannot be written". No fault was in force. Overload should cost only waiting.
-- **Cause: a guess.** The logs were not kept. All three parties shared one disk, and each gave its checkpoints 18 GiB, which is 30% of the free space. Together that leaves a tenth, so a query that writes more than its plan says can fill the disk.
-- **Next.** Replay that hour with `bench/disk`, and compare each job's files with `peak_output_bytes`. `ohdsi_condition_deciles`, which then listed up to 100 million pairs and did not end, is the first suspect. It no longer lists any.
+- **Found by** a model's run of [the hour of `held-out-5`](../long-jobs-memory.md#the-whole-hour).
+- **How it showed.** With no fault in force, queries exited 3 with "the audit log cannot be written".
+- **Cause.** A query gave its record 10 s to reach the disk. No write failed, but an `fsync` behind gigabytes of checkpoints takes longer than that.
+- **Fix.** The wait begins anew whenever the log gets on. It ends after 10 s only if a write has failed meanwhile, and otherwise after 100 s in which none has ended. An auditor's page keeps its bound of 10 s, and then says that it is incomplete.
+  The hour at full size has not been run again. `--detach` and `fetch` wait for their records within calls that have limits of their own, and checkpoints still share the disk's queue with the log.
+- **Test.** `a_record_waits_for_as_long_as_the_log_gets_on` and `a_record_does_not_wait_long_for_a_log_whose_writes_fail`.
+- **Cost.** On a disk that hangs without an error, a query exits 3 after 100 s, and no longer after 10.
