@@ -17,6 +17,13 @@ const READS_AT_ONCE: usize = 16;
 /// A store that takes longer over one small file is not in order.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Whether the file system has failed in one of these ways.
+pub(crate) fn has_cause(error: &object_store::Error, kinds: &[std::io::ErrorKind]) -> bool {
+    std::iter::successors(Some(error as &dyn std::error::Error), |&error| error.source())
+        .filter_map(|cause| cause.downcast_ref::<std::io::Error>())
+        .any(|cause| kinds.contains(&cause.kind()))
+}
+
 #[derive(Clone)]
 pub(crate) struct Bucket {
     pub(crate) objects: Arc<dyn ObjectStore>,

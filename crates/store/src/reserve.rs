@@ -1,6 +1,5 @@
 //! Room that a folder store or an embedded catalog sets aside, so that small records can still be written when its disk is full.
 
-use std::error::Error;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
@@ -10,7 +9,7 @@ use object_store::path::Path;
 use rustix::fs::FallocateFlags;
 
 use crate::StoreError;
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, has_cause};
 
 const FILE: &str = "reserve";
 const RESERVE_BYTES: u64 = 4 << 20;
@@ -90,7 +89,5 @@ impl ReserveFile {
 }
 
 fn is_full(error: &object_store::Error) -> bool {
-    std::iter::successors(Some(error as &dyn Error), |&error| error.source())
-        .filter_map(|cause| cause.downcast_ref::<io::Error>())
-        .any(|cause| matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
+    has_cause(error, &[ErrorKind::StorageFull, ErrorKind::QuotaExceeded])
 }

@@ -1,12 +1,13 @@
 //! What long jobs put aside so that a crash costs little.
 
+use std::io::ErrorKind;
 use std::ops::Range;
 
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, has_cause};
 use crate::{Digest, StoreError};
 
 const ROOT: &str = "scratch";
@@ -97,7 +98,13 @@ impl Scratch {
 
     /// The names of a job's files.
     pub async fn list(&self, job: &str) -> Result<Vec<String>, StoreError> {
-        Ok(last_parts(self.0.files_in(&format!("{ROOT}/{job}")).await?))
+        match self.0.files_in(&format!("{ROOT}/{job}")).await {
+            // Nothing can be below a file.
+            Err(StoreError::Objects(error)) if has_cause(&error, &[ErrorKind::NotADirectory]) => {
+                Ok(Vec::new())
+            }
+            files => Ok(last_parts(files?)),
+        }
     }
 
     /// The jobs that have files.

@@ -50,6 +50,8 @@ const SWEEP_PERIOD: Duration = MAX_OUTAGE;
 /// the other two parties do.
 const FREE_SPACE_SHARE: f64 = 0.3;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+const RECOVERY_PAUSE: Duration = Duration::from_millis(500);
 const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
 /// The largest plan, and the largest result. Each travels as one message.
 const MAX_MESSAGE_BYTES: u64 = 2 * trefoil_plan::MAX_RESULT_BITS / 8;
@@ -201,14 +203,23 @@ impl Jobs {
         let _opening = self.opening.read().await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
         let resumed = job.plan.spec.class == Class::Background || self.may_be_left_behind(job.id);
-        let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Ok(Vec::new()) };
-        let records = records.map_err(|error| {
-            tracing::warn!(%error, "cannot read a job's checkpoints");
-            JobError::Unavailable("its store does not answer".into())
-        })?;
+        let records = if resumed { self.checkpoints_of(job.id).await? } else { Vec::new() };
         let workers = self.job_table.lock().worker_ids().len();
         let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
         self.job_table.lock().open(job, parcel, records)
+    }
+
+    /// Waits out a short outage of the store.
+    async fn checkpoints_of(&self, job: JobId) -> Result<Vec<checkpoint::Record>, JobError> {
+        let began = tokio::time::Instant::now();
+        while began.elapsed() < RECOVERY_TIMEOUT {
+            match checkpoint::recover(&self.scratch, job).await {
+                Ok(records) => return Ok(records),
+                Err(error) => tracing::warn!(%error, "cannot read a job's checkpoints"),
+            }
+            tokio::time::sleep(RECOVERY_PAUSE).await;
+        }
+        Err(JobError::Unavailable("its store does not answer".into()))
     }
 
     /// Opens a job that this party has had open before. It had a worker that was large enough then, which may come back.
