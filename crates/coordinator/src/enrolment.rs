@@ -27,7 +27,7 @@ pub struct Member {
     pub role: Role,
     /// Their own key.
     pub key: PublicKey,
-    /// They can renew until this time, in seconds since 1970.
+    /// They can renew until this time, in seconds since 1970. It is 0 if the party has lost its record of that.
     pub until_s: u64,
 }
 
@@ -57,6 +57,10 @@ pub(crate) struct Enrolment {
     members: Mirrored<Member>,
 }
 
+fn name_of(role: &Role, key: PublicKey) -> String {
+    Digest::of("trefoil member", &(role, key)).to_string()
+}
+
 fn refused<T>(why: impl Into<String>) -> Result<T, Failure> {
     Err(Failure::Refused(why.into()))
 }
@@ -77,6 +81,20 @@ impl Enrolment {
             invitations: Mutex::default(),
             members: Mirrored::open(term, store, PREFIX).await?,
         }))
+    }
+
+    /// Lists a member who connects, if the party has forgotten them with its disks. They do not wait for that.
+    pub fn note_caller(self: &Arc<Self>, channel: &Channel) {
+        let (role, key) = (channel.peer.role.clone(), channel.peer_key);
+        let (this, name) = (self.clone(), name_of(&role, key));
+        let is_member = channel.is_invited && !role.is_node() && !matches!(role, Role::Invitee(_));
+        if is_member && self.members.get(&name).is_none() {
+            tokio::spawn(async move {
+                if let Err(error) = this.members.put(&name, Member { role, key, until_s: 0 }).await {
+                    tracing::warn!(%error, "cannot list a member again");
+                }
+            });
+        }
     }
 
     /// Answers one caller until it hangs up.
@@ -180,7 +198,7 @@ impl Enrolment {
         }
         if !matches!(role, Role::Invitee(_)) {
             // No certificate leaves before its key is on the list, by which it can be revoked.
-            self.members.put(&Digest::of("trefoil member", &(&role, key)).to_string(), member).await?;
+            self.members.put(&name_of(&role, key), member).await?;
         }
         let (peer, grant) =
             (Peer { party: self.endpoint.party(), role: role.clone() }, registrar.grant(&role, key, until_s));

@@ -281,6 +281,7 @@ impl Coordinator {
     }
 
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
+        self.enrolment.note_caller(&channel);
         match (service, &self.scheduler) {
             (Service::Status, _) => {
                 let mut status = self.status(None);

@@ -107,12 +107,11 @@ fn no_member_takes_the_file_of_a_network_that_another_has_made() {
 
 /// See journal/bugs/B2615.
 #[test]
-#[should_panic(expected = "party members")]
-fn known_issue_a_rebuilt_party_lists_no_invited_member() {
+fn a_rebuilt_party_lists_an_invited_member_who_connects() {
     let mut site = founded();
     invite(&site, "--researcher ada");
     let key = site.ok(&accept("ada"))[..64].to_owned();
     offline(&mut site, "rm -r catalog-0 store-0");
     site.ok(&format!("{COUNT} ada"));
-    site.expect("party members --config coordinator-0", 0, &key);
+    eventually(|| site.ok("party members --config coordinator-0").contains(&key));
 }

@@ -42,6 +42,8 @@ pub struct Channel {
     pub peer: Peer,
     /// The key in its certificate.
     pub peer_key: PublicKey,
+    /// Whether it has dialled with the certificate of a registrar, as a member who was invited does.
+    pub is_invited: bool,
     /// Our half.
     pub sender: Sender,
     /// Its half.
@@ -112,7 +114,7 @@ impl Channel {
         let client = (!peer.role.is_node()).then(|| (sender.outgoing.downgrade(), sender.room.clone()));
         let decoded = allowance.decoded.clone();
         let receiver = Receiver { incoming, next: None, decoded, client, activity, reader };
-        Self { peer, peer_key, sender, receiver }
+        Self { peer, peer_key, is_invited: false, sender, receiver }
     }
 
     /// Hangs up, and tells the other end why.

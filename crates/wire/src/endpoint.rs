@@ -337,12 +337,14 @@ impl Endpoint {
         configure_control(socket2::SockRef::from(&stream))?;
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
+        let is_invited = stream.get_ref().1.peer_certificates().is_some_and(|chain| chain.len() > 1);
         // It is not refused, since the client should try again.
         let allowance = guests.admit(&peer, *party).ok_or(WireError::Closed)?;
         let watchdog =
             self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None }, false);
         let mut channel =
             Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog, Some(&allowance));
+        channel.is_invited = is_invited;
         let reason = match mismatch(*party, &channel.peer, channel.receiver.recv().await?) {
             None => match channel.receiver.recv::<Service>().await? {
                 service if service.admits(&channel.peer, *party) => return Ok((service, channel, allowance)),

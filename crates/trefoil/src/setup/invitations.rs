@@ -79,7 +79,8 @@ pub async fn members(Members { config }: Members) -> Result<(), Failure> {
     let (mut members, party) = (members.or_unavailable("the list of members")?, config.endpoint()?.party());
     members.sort_by_key(|member| member.until_s);
     for Member { role, key, until_s } in members {
-        println!("{}  # {}, until {}", String::from(key), Peer { party, role }, moment(until_s));
+        let until = if until_s == 0 { "an unknown time".into() } else { moment(until_s).to_string() };
+        println!("{}  # {}, until {until}", String::from(key), Peer { party, role });
     }
     Ok(())
 }
