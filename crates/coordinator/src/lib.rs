@@ -281,6 +281,7 @@ impl Coordinator {
     }
 
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
+        self.enrolment.note_caller(&channel);
         match (service, &self.scheduler) {
             (Service::Status, _) => {
                 let mut status = self.status(None);
@@ -293,7 +294,9 @@ impl Coordinator {
             (Service::Ping, _) => self.prober.serve(channel, &self.jobs).await,
             (Service::Schema, _) => rpc::serve(channel, |request| self.clone().describe(request)).await,
             (Service::Remerge, _) => {
-                rpc::serve(channel, |after| self.storage.commit.clone().remerge_for_auditor(after)).await
+                let since = tokio::time::Instant::now();
+                rpc::serve(channel, |after| self.storage.uploads.clone().remerge(after, since.elapsed()))
+                    .await
             }
             (Service::Releases, _) => self.upgrades.serve(channel).await,
             (Service::Enrol, _) => self.enrolment.clone().serve(channel).await,
@@ -394,6 +397,7 @@ impl Coordinator {
         status.obstacles.extend(self.ledger.shortfall());
         status.obstacles.extend(self.ledger.overdue_erasure());
         status.obstacles.extend(self.upgrades.obstacles());
+        status.obstacles.extend(self.queries.vocabularies.obstacle());
         let gap = self.ledger.continuity().obstacle();
         status.ready &= gap.is_none();
         status.obstacles.extend(gap);

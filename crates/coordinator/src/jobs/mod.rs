@@ -7,6 +7,7 @@
 mod accounts;
 pub mod alarms;
 mod availability;
+mod crashes;
 mod folders;
 mod job;
 pub(crate) mod job_table;
@@ -49,6 +50,8 @@ const SWEEP_PERIOD: Duration = MAX_OUTAGE;
 /// the other two parties do.
 const FREE_SPACE_SHARE: f64 = 0.3;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
+const RECOVERY_PAUSE: Duration = Duration::from_millis(500);
 const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
 /// The largest plan, and the largest result. Each travels as one message.
 const MAX_MESSAGE_BYTES: u64 = 2 * trefoil_plan::MAX_RESULT_BITS / 8;
@@ -95,12 +98,16 @@ impl Prepared {
         self
     }
 
-    /// Roughly, the memory that the coordinator needs for it, without its programs, and for its result.
-    pub fn held_bytes(&self) -> u64 {
+    /// Roughly, the memory that the coordinator needs for it, without its programs.
+    pub fn plan_bytes(&self) -> u64 {
         let tasks = self.plan.summary.tasks.iter();
         let summary_bytes: usize = tasks.map(|task| size_of_val(task) + size_of_val(&task.inputs[..])).sum();
-        // The result is copied to be sent.
-        (self.compressed.len() + summary_bytes) as u64 + 2 * self.result_bytes
+        (self.compressed.len() + summary_bytes) as u64
+    }
+
+    /// The same with its result, which is copied to be sent.
+    pub fn held_bytes(&self) -> u64 {
+        self.plan_bytes() + 2 * self.result_bytes
     }
 
     /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
@@ -196,10 +203,23 @@ impl Jobs {
         let _opening = self.opening.read().await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
         let resumed = job.plan.spec.class == Class::Background || self.may_be_left_behind(job.id);
-        let records = if resumed { checkpoint::recover(&self.scratch, job.id).await } else { Vec::new() };
+        let records = if resumed { self.checkpoints_of(job.id).await? } else { Vec::new() };
         let workers = self.job_table.lock().worker_ids().len();
         let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
         self.job_table.lock().open(job, parcel, records)
+    }
+
+    /// Waits out a short outage of the store.
+    async fn checkpoints_of(&self, job: JobId) -> Result<Vec<checkpoint::Record>, JobError> {
+        let began = tokio::time::Instant::now();
+        while began.elapsed() < RECOVERY_TIMEOUT {
+            match checkpoint::recover(&self.scratch, job).await {
+                Ok(records) => return Ok(records),
+                Err(error) => tracing::warn!(%error, "cannot read a job's checkpoints"),
+            }
+            tokio::time::sleep(RECOVERY_PAUSE).await;
+        }
+        Err(JobError::Unavailable("its store does not answer".into()))
     }
 
     /// Opens a job that this party has had open before. It had a worker that was large enough then, which may come back.

@@ -57,6 +57,10 @@ const PIN_AFTER_END: Duration = Duration::from_secs(5);
 const MAX_STAY_AFTER_END: Duration = Duration::from_secs(3600);
 /// Hundreds of queries may wait, and should cost little meanwhile.
 const SLOWEST_HEARTBEAT: Duration = Duration::from_millis(1250);
+/// How often it is looked whether a query is stuck on lost shares.
+const LOSS_PERIOD: Duration = Duration::from_secs(3);
+/// A longer result can take so long to encode that its client would miss the heartbeats, and ask for it again.
+const LONG_RESULT_BITS: u64 = 8 << 20;
 const MAX_CONFIRMATION_BYTES: usize = 16 << 10;
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -73,6 +77,7 @@ pub(crate) struct Queries {
     links: Links,
     planners: turns::Planners,
     room: room::Room,
+    peers: detached::Peers,
     tables: tables::Claims,
     by_label: Mutex<HashMap<Digest, Weak<Query>>>,
     /// Of the last coordinator's long queries whose clients have not come back yet.
@@ -132,7 +137,8 @@ impl Queries {
             policy: network.policy.clone(),
             links: network.links,
             planners,
-            room: room::Room::default(),
+            room: room::Room::new(storage.ledger.endpoint().party()),
+            peers: detached::Peers::new(storage.ledger.endpoint()),
             tables: tables::Claims::default(),
             by_label: Mutex::default(),
             inherited: Mutex::default(),
@@ -155,8 +161,10 @@ impl Queries {
     ) -> AbortOnDropHandle<()> {
         let (erasure_due, jobs) =
             (self.ledger.await_erasure_due(snapshot.position.number), self.jobs.clone());
+        let loss = await_loss(self.repair.clone(), snapshot.position.number, view.clone());
         AbortOnDropHandle::new(tokio::spawn(async move {
             tokio::select! {
+                why = loss => jobs.give_up(job, why),
                 _ = view.wait_for(|view| view.ended.is_some()) => {}
                 () = erasure_due => jobs.give_up(job, Refusal::SnapshotGone(snapshot.position.number).to_string()),
             }
@@ -324,7 +332,11 @@ impl Queries {
                 if let Err(failure) = self.clear_for_answer(query).await {
                     return failure.into();
                 }
-                if let Err(error) = client.send(&Reply::Shares(outcome)).await {
+                let sent = match started.admission.layout.output_bits() > LONG_RESULT_BITS {
+                    true => client.send_long(Reply::Shares(outcome)).await,
+                    false => client.send(&Reply::Shares(outcome)).await,
+                };
+                if let Err(error) = sent {
                     return Failure::Unavailable(format!("the result cannot be sent: {error}")).into();
                 }
             }
@@ -337,6 +349,24 @@ impl Queries {
     async fn clear_for_answer(&self, query: &Query) -> Result<(), Failure> {
         self.check_still_allowed(&query.basis, None)?;
         query.trail().expect("it has started").clear_for_answer().await
+    }
+}
+
+/// Returns why, once a job only fails on the store while shares of its snapshot are lost. It may read none of those.
+async fn await_loss(repair: Arc<Repair>, number: u64, view: watch::Receiver<View>) -> String {
+    let counts = || {
+        let view = view.borrow();
+        (view.tasks.0, view.store_faults)
+    };
+    loop {
+        let (done_before, faults_before) = counts();
+        tokio::time::sleep(LOSS_PERIOD).await;
+        let (done, faults) = counts();
+        if done == done_before && faults > faults_before && repair.has_lost_snapshot(number) {
+            return format!(
+                "both holders of a share of snapshot {number} have lost it; see `trefoil status`"
+            );
+        }
     }
 }
 
@@ -504,7 +534,7 @@ mod tests {
             admission: trefoil_store::decode(&[0; 128]).unwrap(),
             view,
             _pin: AbortOnDropHandle::new(tokio::spawn(async {})),
-            room: room::Room::default().reserve("ada", 0, LINGER).await.unwrap().into(),
+            room: room::Room::new(0).enqueue(Digest::default(), "ada", 0).into(),
         }));
         assert!(tokio::time::timeout(MAX_OUTAGE, query.await_client(|| false)).await.is_err());
         assert!(tokio::time::timeout(2 * MAX_STALLED_LINGER, query.await_client(|| true)).await.is_ok());
