@@ -1,6 +1,5 @@
 //! An answer as CSV, JSON or Parquet.
 
-use std::collections::HashSet;
 use std::error::Error;
 use std::sync::Arc;
 
@@ -37,7 +36,7 @@ pub fn json(Rows { columns, rows, .. }: &Rows) -> String {
         Datum::Integer(_) | Datum::Decimal { .. } => datum.to_string(),
         Datum::Date(_) | Datum::Timestamp(_) | Datum::Text(_) => string(&datum.to_string()),
     };
-    let names = distinct_names(columns);
+    let names = Heading::distinct_names(columns);
     let object = |row: &Vec<Datum>| {
         let members =
             names.iter().zip(row).map(|(name, datum)| format!("{}: {}", string(name), value(datum)));
@@ -49,7 +48,7 @@ pub fn json(Rows { columns, rows, .. }: &Rows) -> String {
 /// One row group, in which every column may be NULL.
 pub fn parquet(Rows { columns, rows, .. }: &Rows) -> Result<Vec<u8>, Box<dyn Error>> {
     let mut arrays = Vec::new();
-    for (index, (column, name)) in columns.iter().zip(distinct_names(columns)).enumerate() {
+    for (index, (column, name)) in columns.iter().zip(Heading::distinct_names(columns)).enumerate() {
         let values: Vec<&Datum> = rows.iter().map(|row| &row[index]).collect();
         arrays.push((name, array(column.kind, &values), true));
     }
@@ -57,19 +56,6 @@ pub fn parquet(Rows { columns, rows, .. }: &Rows) -> Result<Vec<u8>, Box<dyn Err
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None)?;
     writer.write(&batch)?;
     Ok(writer.into_inner()?)
-}
-
-/// Readers of JSON and Parquet keep one column of each name. So a second `sum` becomes `sum_2`, or the next that is free.
-fn distinct_names(columns: &[Heading]) -> Vec<String> {
-    let (mut taken, mut seen): (HashSet<_>, HashSet<_>) =
-        (columns.iter().map(|column| column.name.clone()).collect(), HashSet::new());
-    let mut distinct = Vec::new();
-    for Heading { name, .. } in columns {
-        let mut numbered = (2..).map(|number| format!("{name}_{number}"));
-        let other = if seen.insert(name) { None } else { numbered.find(|it| taken.insert(it.clone())) };
-        distinct.push(other.unwrap_or_else(|| name.clone()));
-    }
-    distinct
 }
 
 fn array(kind: Kind, values: &[&Datum]) -> ArrayRef {

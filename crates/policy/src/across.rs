@@ -208,6 +208,7 @@ impl Guard<'_> {
         {
             read.extend(&rows.counted_by);
         }
+        read.extend(rows.padded.iter().filter(|_| !made.is_test));
         if self.is_self_service() && !rows.is_personal {
             // One large match decides a test, whatever small ones there are besides.
             return if made.is_test {
@@ -369,11 +370,20 @@ impl Guard<'_> {
         self.known.counts.get(&support.low().as_column()?).copied()
     }
 
+    /// Keeps [`crate::guard::Known::sizes`]. That one of some `groups` is shown tells that it is large, whoever is outside it.
+    pub(crate) fn note_sizes(&mut self, groups: &Supports) {
+        for &own in &groups.own {
+            let Some(count) = self.count_in(own) else { continue };
+            let outside = &(&groups.of(&[count].into()) - &self.known.contributors) - &groups.presence();
+            self.known.sizes.insert(count, outside.iter().map(|it| it.high()).collect());
+        }
+    }
+
     /// The supports that a `term` of a filter reads, without those whose masks already tell whether it holds.
     pub(crate) fn deciding(&self, rows: &Supports, term: &Scalar) -> Set {
         let mut read = rows.of_value(term);
         if let Scalar::Compare(how @ (Comparison::Ge | Comparison::Gt), count, limit) = term
-            && let Some((count, limit)) = count.as_column().zip(limit.as_number())
+            && let Some((count, limit)) = without_zero(count).as_column().zip(limit.as_number())
             && self.disclosure.suppresses
         {
             let least = limit.saturating_add((*how == Comparison::Gt).into());
@@ -384,7 +394,14 @@ impl Guard<'_> {
             {
                 read.clear();
             } else if least >= self.disclosure.min_cell.into() {
-                read.retain(|it| self.count_in(*it) != Some(count));
+                let implied =
+                    self.known.sizes.get(&count).filter(|_| least == self.disclosure.min_cell.into());
+                read.retain(|it| {
+                    // After an outer join, only its upper bound is still the group's own column.
+                    let bound = if self.known.sizes.contains_key(&count) { it.high() } else { it.low() };
+                    bound.as_column().and_then(|id| self.known.counts.get(&id)) != Some(&count)
+                        && implied.is_none_or(|all| !all.contains(&it.high()))
+                });
             }
         }
         read
@@ -421,4 +438,12 @@ struct Made {
 
 fn columns_of(values: Vec<&Scalar>) -> ColumnSet {
     values.into_iter().flat_map(Scalar::columns).collect()
+}
+
+/// The count that an outer join may have left NULL, in `COALESCE(count, 0)`.
+fn without_zero(count: &Scalar) -> &Scalar {
+    match count {
+        Scalar::Call(Function::Coalesce, of) if of[1..] == [Scalar::integer(0)] => &of[0],
+        count => count,
+    }
 }

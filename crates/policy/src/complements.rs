@@ -2,11 +2,10 @@
 //! out: of an aggregate by its own condition, of a group by its keys, and of a table by its filter.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Frame, Function,
-    JoinKind, Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Frame, Function, JoinKind, Rel, Scalar,
+    Type, WindowFunction,
 };
 
 use crate::constants::StandIn;
@@ -53,6 +52,13 @@ impl Guard<'_> {
             if !of.is_scale() {
                 counts.extend(self.complement(across, patient, id, of));
                 counts.extend(self.passed_over(across, patient, of));
+                // A condition within the value, such as a factor, may well drop no row.
+                if self.known.lineage.of(&of.argument).has_condition && across.counted_by(of) != Some(patient)
+                {
+                    let dropped = Scalar::all([of.filter.clone(), is_not_true(contributes.clone())]);
+                    let count = self.count(across, patient, dropped);
+                    counts.push(self.unless_nobody(count));
+                }
             }
         }
         counts.into_iter().map(|count| self.support_of(across, count)).collect()
@@ -108,7 +114,7 @@ impl Guard<'_> {
     }
 
     /// The support of a complement, which is large if it is empty. After an outer join, a NULL would pass for no match.
-    fn unless_nobody(&self, count: Scalar) -> Scalar {
+    pub(crate) fn unless_nobody(&self, count: Scalar) -> Scalar {
         self.capped(unless_zero(count))
     }
 
@@ -164,34 +170,6 @@ impl Guard<'_> {
             .filter(|(id, _)| !keys.contains(id))
             .for_each(|(_, own)| own.extend(&supports));
         node
-    }
-
-    /// The patients whom the filter of each table below some `rows` leaves out. If those whom it keeps can exclude rows,
-    /// also them: `NOT IN` a few leaves out a few.
-    fn outside_filters(&mut self, rows: &Rel) -> Set {
-        let (mut checked, mut supports) = (BTreeSet::new(), Set::new());
-        for_each_filter(rows, Role::Kept, &ColumnSet::new(), &mut |table, columns, filter, role| {
-            let mut ids = ColumnIds::default();
-            let names = columns.iter().map(|&(id, _)| (id, ids.fresh(id.ty()))).collect();
-            let places: Vec<usize> = columns.iter().map(|&(_, place)| place).collect();
-            for is_kept in [false, true].into_iter().filter(|is_kept| !is_kept || role == Role::Excluding) {
-                let (condition, mut columns) =
-                    (if is_kept { filter.clone() } else { is_not_true(filter.clone()) }, columns.to_vec());
-                if checked.insert((table, places.clone(), condition.clone().rename(&names))) {
-                    let patient = self.patient_in(table, &mut columns);
-                    let (mut counted, count) =
-                        self.count_of(Rel::Scan { table, columns }.filter(condition), patient);
-                    let count = if is_kept && !self.disclosure.shows_zeros {
-                        self.capped(count.into())
-                    } else {
-                        self.unless_nobody(count.into())
-                    };
-                    let count = counted.materialize(count, self.ids);
-                    supports.insert(self.total(&Rc::new(counted), Support::exactly(count)));
-                }
-            }
-        });
-        supports
     }
 
     /// The patients whom some `rows` would have with no condition, and their column.
@@ -263,106 +241,6 @@ fn has_conditions(rows: &Rel) -> bool {
     has_any
 }
 
-/// What the rows of a relation do to those that are aggregated.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
-    /// They are among them.
-    Kept,
-    /// They are among them, if they pass a later filter.
-    Filtered,
-    /// They can be the reason why others are left out.
-    Excluding,
-    /// They only add columns.
-    Optional,
-}
-
-/// Takes a table, the columns that are read of it, its filter, and its role.
-type Check<'c> = &'c mut dyn FnMut(usize, &[(ColumnId, usize)], &Scalar, Role);
-
-/// Later filters may keep a row because one of the `later` columns is false, zero or NULL: for want of a match.
-fn for_each_filter(rel: &Rel, role: Role, later: &ColumnSet, check: Check<'_>) {
-    if let Rel::Filter { input, predicate } = rel
-        && let Rel::Scan { table, columns } = &**input
-    {
-        return check(*table, columns, predicate, role);
-    }
-    let negated = later | &negated_by(rel, later);
-    for (side, input) in rel.inputs().into_iter().enumerate() {
-        let role = match (rel, side, role) {
-            (.., Role::Optional) => Role::Optional,
-            (Rel::Join { kind: JoinKind::Mark(_) | JoinKind::Group(_), .. }, 1, _)
-                if rel.columns_made().iter().any(|id| negated.contains(id)) =>
-            {
-                Role::Excluding
-            }
-            (Rel::Join { kind: JoinKind::Left | JoinKind::Single, .. }, 1, _)
-                if !input.columns().is_disjoint(later) =>
-            {
-                Role::Excluding
-            }
-            // A mark that is a term of a filter keeps rows as a semi join does.
-            (Rel::Join { kind: JoinKind::Mark(_), .. }, 1, Role::Filtered | Role::Excluding) => role,
-            (Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), .. }, 1, _) => {
-                Role::Optional
-            }
-            (Rel::Join { kind: JoinKind::Anti, .. }, 1, _) => Role::Excluding,
-            // The filter can keep just the patients who are on one side alone.
-            (Rel::Join { kind: JoinKind::Full, .. } | Rel::UnionAll { .. }, _, Role::Filtered) => {
-                Role::Excluding
-            }
-            (Rel::Filter { .. }, _, Role::Kept) => Role::Filtered,
-            // Beside the patients' equality, a join's condition is a filter too.
-            (
-                Rel::Join { kind: JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, on, .. },
-                _,
-                Role::Kept,
-            ) if on.conjuncts().len() > 1 => Role::Filtered,
-            _ => role,
-        };
-        for_each_filter(input, role, &negated, check);
-    }
-}
-
-/// The columns that a node tests, and those from which it makes the ones that are tested `later`.
-/// A mark that is a term of its own can only keep a row that has a match.
-fn negated_by(rel: &Rel, later: &ColumnSet) -> ColumnSet {
-    match rel {
-        Rel::Filter { predicate, .. }
-        | Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, on: predicate, .. } => {
-            let mut read = predicate.columns();
-            rel.walk(&mut |node| {
-                if let Rel::Join { kind: JoinKind::Mark(mark), .. } = node {
-                    read.remove(mark);
-                }
-            });
-            &read | &negated_in(predicate)
-        }
-        Rel::Join { kind: JoinKind::Anti | JoinKind::Mark(_), on, .. } => on.columns(),
-        Rel::Project { columns, .. } => {
-            columns.iter().filter(|(id, _)| later.contains(id)).flat_map(|(_, it)| it.columns()).collect()
-        }
-        Rel::UnionAll { columns, .. } => {
-            columns.iter().filter(|(id, _)| later.contains(id)).flat_map(|(_, ids)| ids.clone()).collect()
-        }
-        Rel::Join { kind: JoinKind::Left | JoinKind::Full | JoinKind::Single, right, on, .. }
-            if !right.columns().is_disjoint(later) =>
-        {
-            on.columns()
-        }
-        _ if rel.columns_made().iter().any(|id| later.contains(id)) => rel.columns_read(),
-        _ => ColumnSet::new(),
-    }
-}
-
-/// The columns that a `condition` reads other than as its own terms.
-fn negated_in(condition: &Scalar) -> ColumnSet {
-    match condition {
-        Scalar::Column(_) => ColumnSet::new(),
-        Scalar::And(terms) | Scalar::Or(terms) => terms.iter().flat_map(negated_in).collect(),
-        _ => condition.columns(),
-    }
-}
-
-fn is_not_true(condition: Scalar) -> Scalar {
+pub(crate) fn is_not_true(condition: Scalar) -> Scalar {
     !coalesce(condition, Scalar::FALSE)
 }

@@ -149,12 +149,13 @@ impl Guard<'_> {
         values.iter().all(|value| value.columns().is_empty() || self.known.lineage.of(value).is_indicator)
     }
 
-    /// What can stand in for each of some alternatives. In self-service, a choice among constants that takes the place of an
-    /// amount is a constant too.
+    /// What can stand in for each of some alternatives. A choice among constants that takes the place of an
+    /// amount is a constant too. Under a study, only if it is the last.
     fn in_each(&self, values: &[&Scalar]) -> Vec<StandIn> {
-        let has_amount = self.is_self_service() && !self.are_constants(values);
+        let has_amount = !self.are_constants(values);
         let in_one = |value: &&Scalar| {
-            if has_amount && !value.columns().is_empty() && self.are_constants(&[value]) {
+            let is_default = self.is_self_service() || values.last() == Some(value);
+            if has_amount && is_default && !value.columns().is_empty() && self.are_constants(&[value]) {
                 return StandIn::Constant { is_own: Scalar::FALSE, varies: true };
             }
             self.stand_in(value)
@@ -353,7 +354,7 @@ impl Guard<'_> {
 }
 
 /// The constant that a column of `rel` is, or else the column.
-fn constant_or(rel: &Rel, id: ColumnId) -> Scalar {
+pub(crate) fn constant_or(rel: &Rel, id: ColumnId) -> Scalar {
     let Rel::Project { input, columns } = rel else { return id.into() };
     match columns.iter().find(|(made, _)| *made == id).map(|(_, value)| value) {
         Some(value) if value.columns().is_empty() => value.clone(),

@@ -82,12 +82,16 @@ pub(crate) struct Known<'a> {
     pub terms: BTreeMap<ColumnId, Vec<ColumnId>>,
     /// For a support that is one of the query's own counts of patients, that count.
     pub counts: BTreeMap<ColumnId, ColumnId>,
+    /// For a group's own count of patients, the upper bounds of the supports that do not bear on whether it is large.
+    pub sizes: BTreeMap<ColumnId, Vec<Scalar>>,
     /// The supports that count those who contribute to an aggregate.
     pub contributors: Set,
     /// The aggregates that are zero just if nobody is behind them.
     pub tallies: ColumnSet,
     /// The columns that are made of a list which has repeated patients' rows, and whether of nothing else.
     pub listed: BTreeMap<ColumnId, bool>,
+    /// The columns that name a row's patient, or else are NULL.
+    pub patients: ColumnSet,
     /// The row numbers that stand for patients, each with its table.
     pub numbered: BTreeMap<ColumnId, usize>,
 }
@@ -147,10 +151,15 @@ impl Guard<'_> {
         if !matches!(node, Rel::Project { .. }) {
             self.findings.counts = &self.findings.counts - &node.columns();
         }
+        let is_grouping = matches!(node, Rel::Aggregate { .. });
         let (mut node, mut rows) = self.operator(self.without_small_errors(node, &inputs), inputs, place);
         self.known.stand_ins.extend(stand_ins);
+        self.known.patients.extend(rows.copies.keys().copied().chain(crate::complements::patients_of(&rows)));
         if !rows.is_personal && (place < Place::Grouped || self.is_self_service()) {
             self.put_totals_beside(&mut node, &mut rows);
+        }
+        if is_grouping {
+            self.note_sizes(&rows);
         }
         (node, rows)
     }

@@ -72,6 +72,13 @@ impl Guard<'_> {
         if let Some(is_there) = is_there {
             let same = links.into_iter().find(|link| link.map(Support::Patient) == is_there);
             let either = self.either(&mut node, is_there, same.is_some());
+            // The two sides' few could add up to enough, which would leave a row in doubt.
+            if !self.is_self_service()
+                && matches!(either, Support::Count { witness, .. } if witness.is_some() || !is_cells)
+            {
+                let why = "no GROUP BY may read a full join that is not on the patient";
+                self.refuse_if_zeros_are_hidden(place, why, "write a LEFT JOIN");
+            }
             if let (Some([a, b]), Support::Patient(id)) = (same, either) {
                 left.identify(a, id);
                 right.identify(b, id);

@@ -7,7 +7,8 @@
 //!
 //! Each row and each value has *supports*: counts of the patients behind it (`support`). One pass adds them (`guard`), by the
 //! four rules. They are counted where rows are summed up (`across`, `counting`), among the rows that contribute (`constants`),
-//! and in self-service among the others too (`complements`, `scales`, `percentiles`, `lists`). They follow the values through `joins` and `unions`.
+//! and in self-service among the others too (`complements`, `filters`, `scales`, `percentiles`, `lists`, `subtotals`).
+//! They follow the values through `joins` and `unions`.
 //! A small one masks a value (`answer`), and never takes a large row away (`deciding`, `lookups`).
 
 mod across;
@@ -19,6 +20,7 @@ mod deciding;
 mod distinct_rows;
 mod empty;
 mod errors;
+mod filters;
 mod guard;
 mod joins;
 mod lineage;
@@ -29,6 +31,7 @@ mod percentiles;
 mod scales;
 mod self_service;
 mod stored;
+mod subtotals;
 mod support;
 pub mod template;
 mod terms;

@@ -19,6 +19,10 @@ pub(crate) struct Origin<'a> {
     pub is_indicator: bool,
     /// It is measured, as a charge or the days between two dates are. Its zeros do not stand for rows that are left out.
     pub is_amount: bool,
+    /// A condition has helped to make it, by a `CASE` or as a number.
+    pub has_condition: bool,
+    /// It can be capped, so that its difference from the value itself is zero for most.
+    pub is_capped: bool,
     pub gaps: Gaps,
 }
 
@@ -51,6 +55,7 @@ impl<'a> Lineage<'a> {
                     is_indicator: has_two_values(column),
                     is_amount: !has_two_values(column),
                     gaps: if column.nullable { Gaps::Stored } else { Gaps::Nowhere },
+                    ..Origin::default()
                 }
             }),
             Rel::Project { columns, .. } => {
@@ -132,11 +137,31 @@ impl<'a> Lineage<'a> {
     }
 
     pub fn of(&self, value: &Scalar) -> Origin<'a> {
+        let mut origin = self.of_operands(value);
+        origin.has_condition |= matches!(value, Scalar::Case { .. });
+        origin.is_capped |=
+            matches!(value, Scalar::Case { .. } | Scalar::Call(Function::Least | Function::Greatest, _));
+        origin.is_amount &= match value {
+            Scalar::Arithmetic(Arithmetic::Subtract, ..) => !origin.is_capped,
+            // Rounding makes a zero of all that is small.
+            Scalar::Arithmetic(Arithmetic::Divide, ..) => value.ty() == Type::Double,
+            Scalar::Call(Function::Floor | Function::RoundHalfToEven, _) => false,
+            Scalar::Cast(from, to) if from.ty().is_number() && to.scale().is_some() => {
+                keeps_digits(from.ty(), *to)
+            }
+            _ => true,
+        };
+        origin
+    }
+
+    fn of_operands(&self, value: &Scalar) -> Origin<'a> {
         match value {
             Scalar::Literal(..) => {
                 Origin { is_indicator: true, is_amount: value.as_number() != Some(0), ..Origin::default() }
             }
-            _ if value.ty() == Type::Boolean => Origin { is_indicator: true, ..Origin::default() },
+            _ if value.ty() == Type::Boolean => {
+                Origin { is_indicator: true, has_condition: true, ..Origin::default() }
+            }
             Scalar::Column(id) => self.0.get(id).copied().unwrap_or_default(),
             Scalar::Cast(from, _) => self.of(from),
             Scalar::Call(
@@ -185,6 +210,8 @@ impl<'a> Lineage<'a> {
             reveals: a.reveals.or(b.reveals),
             is_indicator: a.is_indicator && b.is_indicator,
             is_amount: a.is_amount && b.is_amount,
+            has_condition: a.has_condition || b.has_condition,
+            is_capped: a.is_capped || b.is_capped,
             ..Origin::default()
         };
         Origin {

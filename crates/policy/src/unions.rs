@@ -86,6 +86,9 @@ impl Guard<'_> {
         for (id, _, patients) in &copies {
             rows.copies.extend(union.made.get(&as_key(patients)).and_then(|it| Some((*id, it.witness()?))));
         }
+        if self.is_self_service() && !rows.is_personal {
+            self.with_subtotals(&mut union.node, &mut rows, &columns, inputs);
+        }
         (union.node, rows)
     }
 

@@ -8,7 +8,11 @@ use trefoil_store::upload::Failure;
 use trefoil_wire::{Approval, Budget, Policy, Profile, Role, Rules, Terms, Zeros};
 
 /// The study under which the audit log lists a result that waits for release. No real study has a space in its name.
-const FOR_RELEASE: &str = "for release";
+pub const FOR_RELEASE: &str = "for release";
+
+/// In place of the time, for a query whose times have been checked.
+const WHEN_ADMITTED: u64 = 0;
+const DAY_S: u64 = 24 * 60 * 60;
 
 /// What one query is allowed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,7 +65,18 @@ impl Permit {
         researcher: &str,
         sql: &str,
     ) -> Result<Permit, Failure> {
-        Permit::at(basis, policy, researcher, sql, 0)
+        Permit::at(basis, policy, researcher, sql, WHEN_ADMITTED)
+    }
+
+    /// The checks of any query on this `basis`.
+    pub fn disclosure(basis: &Basis, rules: &Rules) -> Disclosure {
+        let Rules { min_cell, zeros, .. } = *rules;
+        match basis {
+            Basis::SelfService => {
+                Disclosure { shows_zeros: zeros == Zeros::Everybody, ..Disclosure::self_service(min_cell) }
+            }
+            _ => Disclosure { shows_zeros: zeros != Zeros::Nobody, ..Disclosure::approved(min_cell) },
+        }
     }
 
     fn at(
@@ -72,23 +87,16 @@ impl Permit {
         time_s: u64,
     ) -> Result<Permit, Failure> {
         let Some(rules) = policy.rules() else { return Ok(Permit::default()) };
-        let approved =
-            Disclosure { shows_zeros: rules.zeros != Zeros::Nobody, ..Disclosure::approved(rules.min_cell) };
+        let disclosure = Some(Permit::disclosure(basis, rules));
         Ok(match basis {
-            Basis::SelfService => {
-                let shows_zeros = rules.zeros == Zeros::Everybody;
-                let disclosure = Disclosure { shows_zeros, ..Disclosure::self_service(rules.min_cell) };
-                Permit { disclosure: Some(disclosure), budget: Some(rules.self_service), study: None }
-            }
+            Basis::SelfService => Permit { disclosure, budget: Some(rules.self_service), study: None },
             Basis::Approval(approval) => {
                 let Terms { study, budget, .. } = &approval.terms;
                 check_at(approval, rules, researcher, Some(sql), time_s)
                     .map_err(|why| Failure::Refused(format!("the approval {study} does not hold: {why}")))?;
-                Permit { disclosure: Some(approved), budget: Some(*budget), study: Some(study.clone()) }
+                Permit { disclosure, budget: Some(*budget), study: Some(study.clone()) }
             }
-            Basis::Release => {
-                Permit { disclosure: Some(approved), budget: None, study: Some(FOR_RELEASE.to_owned()) }
-            }
+            Basis::Release => Permit { disclosure, budget: None, study: Some(FOR_RELEASE.to_owned()) },
         })
     }
 }
@@ -125,12 +133,13 @@ fn check_at(
         return Err(Unapproved::Expired);
     }
     match (&terms.template, sql) {
-        (Some(template), Some(sql)) if !is_instance(template, sql) => Err(Unapproved::OtherQuery),
+        (Some(template), Some(sql)) if !is_instance(template, sql, time_s) => Err(Unapproved::OtherQuery),
         _ => Ok(()),
     }
 }
 
-fn is_instance(template: &str, sql: &str) -> bool {
+fn is_instance(template: &str, sql: &str, time_s: u64) -> bool {
+    let today = (time_s != WHEN_ADMITTED).then_some(time_s / DAY_S);
     let [template, sql] = [template, sql].map(trefoil_plan::without_settings);
-    template.zip(sql).is_some_and(|(template, sql)| template::matches(&template, &sql))
+    template.zip(sql).is_some_and(|(template, sql)| template::matches(&template, &sql, today))
 }

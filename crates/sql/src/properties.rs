@@ -186,7 +186,9 @@ impl Rel {
             | Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, on: condition, .. } => {
                 condition.null_rejected().into_iter().collect()
             }
-            Rel::Project { columns, .. } => chosen(columns, |value| value.never_null(&known)),
+            Rel::Project { input, columns } => chosen(columns, |value| {
+                value.never_null(&known) || input.has_any(&alternatives(value), schema)
+            }),
             Rel::Join { kind: JoinKind::Mark(mark), .. } => vec![*mark],
             Rel::Join { kind: JoinKind::Group(aggregates), .. } => chosen(aggregates, counts),
             Rel::Aggregate { keys, aggregates, .. } => chosen(aggregates, |aggregate| {
@@ -207,6 +209,23 @@ impl Rel {
         };
         known.extend(more);
         known
+    }
+
+    /// Whether each row has a value in one of several `columns`, as it has in the keys of a full join.
+    fn has_any(&self, columns: &ColumnSet, schema: &Schema) -> bool {
+        let has = |input: &Rel, columns: &ColumnSet| {
+            let own = columns & &input.columns();
+            !own.is_empty() && (input.has_any(&own, schema) || !input.not_null(schema).is_disjoint(&own))
+        };
+        match self {
+            _ if columns.len() < 2 => false,
+            Rel::Join { kind: JoinKind::Full, left, right, .. } => has(right, columns) && has(left, columns),
+            Rel::Join { left: input, .. }
+            | Rel::Filter { input, .. }
+            | Rel::Window { input, .. }
+            | Rel::Project { input, .. } => input.has_any(columns, schema),
+            _ => false,
+        }
     }
 
     /// The columns of all inputs that are never NULL as this node reads them.
@@ -351,4 +370,13 @@ fn fixed_partition(window: &Rel, predicate: &Scalar) -> Vec<ColumnId> {
     let value = |id| columns.iter().find(|(own, _)| *own == id).map(|(_, value)| value.clone());
     let predicate = predicate.clone().substitute(&value);
     partition.iter().copied().filter(|&id| value(id).is_some_and(|value| fixes(&predicate, &value))).collect()
+}
+
+/// The columns of which `value` is NULL only if all are.
+fn alternatives(value: &Scalar) -> ColumnSet {
+    match value {
+        Scalar::Column(id) => [*id].into(),
+        Scalar::Call(crate::Function::Coalesce, choices) => choices.iter().flat_map(alternatives).collect(),
+        _ => ColumnSet::new(),
+    }
 }

@@ -66,7 +66,10 @@ pub struct Approve {
 pub async fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Approve(arguments) => approve(arguments)?,
-        Command::Withdraw { profile, study } => client(&profile)?.withdraw_study(&study).await?,
+        Command::Withdraw { profile, study } => {
+            Role::Researcher(study.clone()).check_name().or_bad_input(&study)?;
+            client(&profile)?.withdraw_study(&study).await?;
+        }
         Command::Waiting(profile) => {
             let waiting = client(&profile)?.waiting().await?;
             waiting.iter().for_each(show);

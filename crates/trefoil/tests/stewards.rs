@@ -166,9 +166,106 @@ fn a_column_that_becomes_sensitive_is_so_in_retained_snapshots_too() {
         run(&network, "query", "researcher", &["--snapshot", retained.trim(), "SELECT SUM(cost) FROM visits"])
     };
     total().succeeds();
+    let tickets = ["SUM(cost)", "COUNT(*)"].map(|cell| {
+        run(&network, "query", "researcher", &["--detach", &format!("SELECT {cell} FROM visits")]).succeeds()
+    });
+    let fetch = |at: usize| run(&network, "fetch", "researcher", &[tickets[at].trim()]);
+    (0..2).for_each(|at| _ = fetch(at).succeeds());
     let schema =
         network.write("new.sql", &format!("{SCHEMA} COMMENT ON COLUMN visits.cost IS 'trefoil: sensitive';"));
     let altered = Ended::of(network.dev("alter").arg("--schema").arg(schema));
     assert!(format!("{altered:?}").contains("visits.cost goes from undeclared to sensitive"), "{altered:?}");
     total().fails(2, &["the sensitive column cost"]);
+    fetch(0).fails(2, &["the sensitive column cost"]);
+    fetch(1).succeeds();
+}
+
+#[test]
+fn a_result_is_released_after_a_slip_of_the_steward_and_a_lost_ticket() {
+    let network = loaded();
+    run(&network, "steward withdraw", "steward", &["for release"]).fails(2, &["for release"]);
+    let ticket = run(&network, "query", "researcher", &["--for-release", MOST]).succeeds();
+    let fetch = || run(&network, "fetch", "researcher", &["--format", "csv", ticket.trim()]);
+    fetch().fails(2, &["ask a steward to release it"]);
+    let waiting = run(&network, "steward waiting", "steward", &[]).succeeds();
+    network.kill(|node| node["party"] == 1);
+    std::fs::remove_dir_all(network.path().join("party-1/store")).unwrap();
+    restart_without_catalog(&network, 1);
+    run(&network, "steward release", "steward", &[waiting.split(' ').next().unwrap()]).succeeds();
+    assert_eq!(fetch().succeeds(), "most\n30.00\n");
+}
+
+#[test]
+fn a_mark_names_the_column_as_json_does() {
+    let sql = "SET small_cells = 'mark'; SELECT COUNT(*), COUNT(*) FILTER (WHERE cost > 27) FROM visits";
+    let json = run(&loaded(), "query", "approved", &["--format", "json", sql]).succeeds().replace(' ', "");
+    assert!(json.contains(r#""count_2":null"#) && json.contains(r#""masked_cells":"count_2""#), "{json}");
+}
+
+#[test]
+fn no_node_can_dump_its_keys() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let maximum = getrlimit(Resource::Core).maximum;
+    setrlimit(Resource::Core, Rlimit { current: maximum, maximum }).unwrap();
+    let network = Network::guarded();
+    let nodes = Ended::of(network.dev("ps").arg("--json")).succeeds();
+    let nodes: Vec<serde_json::Value> = serde_json::from_str(&nodes).unwrap();
+    assert!(!nodes.is_empty());
+    for node in nodes {
+        let limits = std::fs::read_to_string(format!("/proc/{}/limits", node["pid"])).unwrap();
+        assert!(limits.replace(' ', "").contains("corefilesize00bytes"), "{limits}");
+    }
+}
+
+/// Two wards of twenty people. All of the first have a drug, and three of the second.
+fn with_vocabulary() -> Network {
+    let ddl = "CREATE TABLE doses (person BIGINT NOT NULL, ward SMALLINT NOT NULL, drug INT); CREATE INDEX ON doses (person);
+        CREATE TABLE drugs (drug INT NOT NULL, name VARCHAR(60) NOT NULL); CREATE INDEX ON drugs (drug);
+        COMMENT ON TABLE drugs IS 'trefoil: vocabulary';";
+    let network = Network::guarded_with(ddl);
+    network.write("own.sql", ddl);
+    network.write(
+        "drugs.csv",
+        &format!("drug,name\n{}", String::from_iter((1..200_000).map(|id| format!("{id},drug {id}\n")))),
+    );
+    let build = "vocabulary build --schema own.sql --out built drugs.csv".split(' ');
+    Ended::of(crate::support::trefoil().current_dir(network.path()).args(build)).succeeds();
+    Ended::of(network.dev("alter").arg("--vocabulary").arg(network.path().join("built"))).succeeds();
+    let dose = |person| format!("{person},{},{}\n", person / 20, if person < 23 { "7" } else { "" });
+    let doses = format!("person,ward,drug\n{}", String::from_iter((0..40).map(dose)));
+    network.upload_files(1, "first", &[("doses", &doses)]).succeeds();
+    network
+}
+
+const NAMED: &str = "SELECT ward, name FROM (SELECT ward, MAX(drug) AS drug FROM doses GROUP BY 1) AS t";
+
+#[test]
+fn a_client_asks_for_the_names_of_an_answer_that_is_withheld_too() {
+    let network = with_vocabulary();
+    let cache = network.path().join("own-vocabularies");
+    let sql = format!("{NAMED} JOIN drugs USING (drug)");
+    Ended::of(network.client("query", "approved").env("TREFOIL_VOCABULARIES", &cache).arg(sql))
+        .fails(2, &["withheld"]);
+    assert!(
+        cache.read_dir().is_ok_and(|mut files| files.next().is_some()),
+        "the parties can tell that it was withheld"
+    );
+}
+
+#[test]
+fn a_masked_name_decides_neither_the_place_nor_the_presence_of_a_row() {
+    let network = with_vocabulary();
+    let ask = |rest: &str| {
+        let sql = format!("SET small_cells = 'suppress'; {NAMED} {rest}");
+        let mut query = network.client("query", "approved");
+        Ended::of(
+            query
+                .env("TREFOIL_VOCABULARIES", network.path().join("own-vocabularies"))
+                .args(["--format", "csv", &sql]),
+        )
+    };
+    assert_eq!(ask("LEFT JOIN drugs USING (drug) ORDER BY ward").succeeds(), "ward,name\n0,drug 7\n1,\n");
+    for rest in ["LEFT JOIN drugs USING (drug) ORDER BY name", "JOIN drugs USING (drug)"] {
+        ask(rest).fails(2, &["would take large rows"]);
+    }
 }

@@ -364,7 +364,8 @@ async fn two_offers_cannot_both_be_charged_to_the_rest_of_a_budget() {
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
     let trails = [0, 1].map(|nonce| audit.admit(question(&ada, nonce)).unwrap());
-    assert!(trails.iter().all(|trail| trail.check_budget(&bits(6), BUDGET).is_ok()));
+    audit.admit(question(&ada, 2)).unwrap().check_budget(&bits(6), BUDGET).unwrap();
+    assert_eq!(trails.each_ref().map(|trail| trail.check_budget(&bits(6), BUDGET).is_ok()), [true, false]);
     assert_eq!(trails.map(|trail| trail.charge(bits(6), None, BUDGET).is_ok()), [true, false]);
 }
 

@@ -3,6 +3,7 @@
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_records::Author;
+use trefoil_sandbox::permit::FOR_RELEASE;
 use trefoil_store::upload::Failure;
 use trefoil_wire::message::encode;
 use trefoil_wire::{Policy, PublicKey, Steward};
@@ -27,6 +28,7 @@ impl Queries {
     }
 
     pub(super) fn check_not_withdrawn(&self, study: Option<&String>) -> Result<(), Failure> {
+        let study = study.filter(|&study| study != FOR_RELEASE);
         match study.filter(|&study| self.ledger.records().state().withdrawn_studies.contains(study)) {
             Some(study) => Err(Failure::Refused(format!(
                 "a steward has withdrawn the study {study}; `trefoil approvals remove {study}` returns you to self-service"

@@ -81,6 +81,7 @@ fn constants_do_not_make_a_count_of_a_few_rows_large() {
         for counted in [
             "SELECT COUNT(*) FROM t",
             "SELECT SUM(1) FROM t",
+            "SELECT COUNT(DISTINCT x) FROM t",
             "SELECT COUNT(*) FROM (SELECT DISTINCT x FROM t) AS d",
             "SELECT MAX(n) FROM (SELECT COUNT(*) OVER () AS n FROM t) AS w",
             "SELECT MAX(n) FROM (SELECT ROW_NUMBER() OVER () AS n FROM t) AS w",

@@ -5,6 +5,7 @@ mod borrowed;
 mod channels;
 mod costs;
 mod declarations;
+mod dropped_rows;
 mod estimates;
 mod extraction;
 mod generated;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 use trefoil_schema::Datum;
 use trefoil_schema::calendar::MICROS_PER_DAY;
-use trefoil_schema::vocabulary::Lookup;
+use trefoil_schema::vocabulary::{IfMissing, Lookup};
 use trefoil_sql::{DeclaredType, Field, Name, Type};
 
 use super::marks;
@@ -135,8 +135,8 @@ pub enum DataError {
     Malformed,
 }
 
-/// The cells of a row, and the names of the columns that are masked in it.
-type Row<'a> = (Vec<Option<Clear>>, Vec<&'a str>);
+/// The cells of a row, and the places of the columns that are masked in it.
+type Row = (Vec<Option<Clear>>, Vec<usize>);
 
 impl Heading {
     /// The heading of a query's column.
@@ -216,6 +216,7 @@ impl ResultLayout {
             return Err(DataError::Fault(self.faults[raised].clone()));
         }
         let mut rows = self.cells(planes)?;
+        self.check_masked_codes(&rows)?;
         rows.sort_by(|(a, _), (b, _)| {
             self.order.iter().fold(Ordering::Equal, |so_far, key| so_far.then_with(|| key.compare(a, b)))
         });
@@ -258,10 +259,25 @@ impl ResultLayout {
         })
     }
 
-    fn cells(&self, planes: &[Plane]) -> Result<Vec<Row<'_>>, DataError> {
+    /// Rule 4 of the policy, for the joins and the order that are left to the client: a masked code must not decide them.
+    fn check_masked_codes(&self, rows: &[Row]) -> Result<(), DataError> {
+        for (place, lookup, _) in self.lookups() {
+            let decides = lookup.if_missing != IfMissing::Null || lookup.order.is_some() && rows.len() > 1;
+            if decides && rows.iter().any(|(_, masked)| masked.contains(&place)) {
+                return Err(DataError::Fault(format!(
+                    "withheld by the disclosure policy: a small cell would take large rows with it, since its {} decides \
+                     whether they are there or their place. Write LEFT JOIN {}, and order by the keys",
+                    lookup.column, lookup.table
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn cells(&self, planes: &[Plane]) -> Result<Vec<Row>, DataError> {
         let real: Vec<usize> = (0..self.rows).filter(|&row| planes[0].get(row)).collect();
         let (mut rows, mut start) = (vec![Row::default(); real.len()], 1);
-        for column in &self.columns {
+        for (place, column) in self.columns.iter().enumerate() {
             let (bits, is_known) = (&planes[start..start + column.width], &planes[start + column.width]);
             start += column.planes();
             for (((cells, masked), &row), code) in
@@ -271,7 +287,7 @@ impl ResultLayout {
                     is_known.get(row).then(|| column.encoding.decode(&code).ok_or(DataError::Malformed));
                 cells.push(cell.transpose()?);
                 if column.has_mask && planes[start - 1].get(row) {
-                    masked.push(&column.heading.name);
+                    masked.push(place);
                 }
             }
         }

@@ -22,8 +22,8 @@ pub(crate) use bounds::Bounds;
 use failures::Failures;
 pub(crate) use failures::check_faults;
 use identifiers::Identifiers;
-pub(crate) use repeats::MAX_LIST_ROWS;
 use repeats::Repeats;
+pub(crate) use repeats::{MAX_LIST_ROWS, has_events};
 
 /// Refuses `rel` unless it is on the allow-list.
 pub(crate) fn check(rel: &Rel, schema: &Schema, places: &Places, suppresses: bool) -> crate::Result<()> {

@@ -93,7 +93,7 @@ impl Repeats {
 }
 
 /// Whether `rel` reads a table in which a patient has a series of rows.
-fn has_events(rel: &Rel, schema: &Schema) -> bool {
+pub(crate) fn has_events(rel: &Rel, schema: &Schema) -> bool {
     rel.fold(&|node, inputs| match node {
         Rel::Scan { table, .. } => schema.tables[*table].order_column.is_some(),
         _ => inputs.contains(&true),

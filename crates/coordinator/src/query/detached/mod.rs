@@ -2,6 +2,7 @@
 //!
 //! The catalog and the store both have a record of each, before its ticket is given. `run` sees them through.
 
+mod in_force;
 mod recompute;
 mod restore;
 mod run;
@@ -28,6 +29,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
 use trefoil_wire::{PublicKey, Signature};
 
+use self::in_force::Checked;
 use self::recompute::Recomputation;
 use self::run::{Peers, Running};
 use super::stewards::with_key;
@@ -147,13 +149,17 @@ fn is_claimed(file: &str, slots: &BTreeMap<String, Slot>) -> bool {
     })
 }
 
-/// A file of a result: the query's label, and this party's shares. One that has no lineage is an earlier release's.
-fn decode_result(bytes: &[u8], lineage: Option<&Digest>) -> Option<(Digest, (Admission, Outcome))> {
+/// A file of a result: the query's label, this party's shares, and the checks that they have passed.
+#[derive(Deserialize)]
+struct ResultFile(Digest, (Admission, Outcome), #[serde(deserialize_with = "empty_if_absent")] Checked);
+
+/// One that has no lineage is an earlier release's.
+fn decode_result(bytes: &[u8], lineage: Option<&Digest>) -> Option<ResultFile> {
     if lineage.is_some() {
         return decode(bytes);
     }
     let (label, snapshot, job, layout, outcome): (_, _, _, ResultLayout<u8>, _) = decode(bytes)?;
-    Some((label, (Admission { snapshot, job, layout: layout.into() }, outcome)))
+    Some(ResultFile(label, (Admission { snapshot, job, layout: layout.into() }, outcome), Checked::Unknown))
 }
 
 impl Detached {
@@ -181,11 +187,12 @@ impl Detached {
     }
 
     /// This party's shares of a result, unless they are lost.
-    async fn shares(&self, name: &str, slot: &Slot) -> Result<Option<(Admission, Outcome)>, StoreError> {
+    async fn shares(&self, name: &str, slot: &Slot) -> Result<Option<ResultFile>, StoreError> {
         let lineage = slot.lineages.first();
         let file = self.result_store.get(&file_of(name, lineage)).await?;
-        let is_its = |(label, _): &(Digest, _)| slot.record.iter().any(|record| record.label == *label);
-        Ok(file.and_then(|bytes| decode_result(&bytes, lineage)).filter(is_its).map(|(_, shares)| shares))
+        let is_its =
+            |ResultFile(label, ..): &ResultFile| slot.record.iter().any(|record| record.label == *label);
+        Ok(file.and_then(|bytes| decode_result(&bytes, lineage)).filter(is_its))
     }
 
     /// Changes the slot of the query with this label, unless that has been discarded.
@@ -425,9 +432,10 @@ impl Queries {
             return Err(Failure::Refused(format!("you have no released result with the ticket {ticket}")));
         };
         self.check_still_allowed(&record.basis, record.released_by.as_deref())?;
-        let Some(shares) = detached.shares(&name, &slot).await? else {
+        let Some(ResultFile(_, shares, checked)) = detached.shares(&name, &slot).await? else {
             return Err(Failure::Refused("its shares of the result are lost; ask the query again".into()));
         };
+        self.check_policy_in_force(&record, checked).await?;
         if !slot.is_fetched {
             if !request.holds(researcher, self.ledger.endpoint()) {
                 let why = "the request lacks the signature of a key that two parties have certified";
@@ -447,10 +455,13 @@ impl Queries {
         key: PublicKey,
         signature: Signature,
     ) -> Result<(), Failure> {
-        let found =
-            self.detached.records().find(|(_, record)| record.question.release_name() == release_name);
+        let find =
+            || self.detached.records().find(|(_, record)| record.question.release_name() == release_name);
+        if find().is_none() {
+            self.restore_tickets(&Peers::new(self.ledger.endpoint())).await?;
+        }
         let (name, record) =
-            found.ok_or_else(|| Failure::Refused(format!("no result has the name {release_name}")))?;
+            find().ok_or_else(|| Failure::Refused(format!("no result has the name {release_name}")))?;
         if !is_release_signed(release_name, key, &signature) {
             return Err(Failure::Refused("the request lacks the steward's signature".into()));
         }

@@ -99,7 +99,7 @@ impl Queries {
         }
     }
 
-    async fn restore_tickets(&self, peers: &Peers) -> Result<(), Failure> {
+    pub(super) async fn restore_tickets(&self, peers: &Peers) -> Result<(), Failure> {
         self.ledger.records().await_caught_up().await?;
         let [Some(one), Some(other)] = peers.call::<BTreeSet<String>>(RetentionRequest::TicketNames).await
         else {

@@ -361,7 +361,7 @@ impl Queries {
 
     async fn store(&self, run: &Run, admission: &Admission, outcome: &Outcome) -> Result<(), Failure> {
         let (Run { name, record, .. }, lineage) = (run, outcome.lineage);
-        let shares = encode(&(record.label, (admission, outcome)));
+        let shares = encode(&(record.label, (admission, outcome), self.checks_of(record)));
         self.detached.result_store.put(&file_of(name, Some(&lineage)), shares).await?;
         self.audit.end_detached(record.question.identity(), Ending::Stored).await?;
         Ok(self.detached.update(name, record.label, |slot| slot.lineages.push(lineage)).await?)

@@ -202,6 +202,29 @@ async fn known_issue_a_result_is_lost_with_one_disk_after_a_withdrawal_from_its_
     scene.fetch(ticket).await.unwrap();
 }
 
+#[tokio::test]
+async fn a_stored_result_leaves_only_while_the_policy_is_no_stricter_than_its_own() {
+    let mut scene = Scene::new().await;
+    let mut tickets = Vec::new();
+    for (policy, leave) in [
+        (Policy::Open, &[][..]),
+        (Policy::guarded(2), &[false]),
+        (Policy::guarded(3), &[false, false]),
+        (Policy::guarded(2), &[false, true, true]),
+    ] {
+        scene.cluster.network.policy = policy;
+        scene.ada.approvals.clear();
+        (0..PARTIES).for_each(|party| scene.offline(party, "true"));
+        for (&ticket, &leaves) in tickets.iter().zip(leave) {
+            match leaves {
+                true => scene.fetch(ticket).await.unwrap(),
+                false => scene.assert_refused(ticket, "has become stricter").await,
+            }
+        }
+        tickets.push(scene.finished().await);
+    }
+}
+
 /// As K1682.
 #[tokio::test]
 async fn a_result_is_computed_again_by_the_plan_that_is_now_in_force() {

@@ -1,0 +1,119 @@
+//! No cell tells of a few patients by what it lacks: rows that a filter drops, zeros, or the rows under a subtotal.
+
+use super::*;
+
+#[test]
+fn a_filter_that_drops_the_rows_of_a_few_masks_wherever_it_lies() {
+    let mut network = Network::new(Disclosure::self_service(11));
+    let numbered = "(SELECT charge, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY encounter_id) AS n FROM encounters) AS t";
+    let patient = "SELECT 1 FROM patients p WHERE p.patient_id = e.patient_id";
+    for (sql, few, many) in [
+        (format!("SUM(charge) FROM {numbered} WHERE n <= ?"), "3", "2"),
+        ("SUM(charge) FROM encounters JOIN patients USING (patient_id) WHERE dx_group < zip3 / ?".into(), "10", "50"),
+        ("SUM(charge) FROM patients JOIN encounters USING (patient_id) WHERE dx_group < zip3 / ?".into(), "10", "50"),
+        (format!("SUM(charge) FROM encounters e WHERE EXISTS ({patient} AND dx_group < zip3 / ?)"), "10", "50"),
+        ("SUM(charge) FROM medications JOIN encounters USING (patient_id) WHERE dx_group < days_supply - ?".into(), "1", "26"),
+        ("SUM(charge * (dx_group < ?)::integer) FROM encounters".into(), "99", "4"),
+        ("COUNT(CASE WHEN dx_group < ? THEN 1 END) FROM encounters".into(), "99", "4"),
+    ] {
+        network.hides(&[&format!("SELECT {}", sql.replace('?', few))]);
+        network.answers(&[&format!("SELECT {}", sql.replace('?', many))]);
+    }
+}
+
+#[test]
+fn a_few_are_not_excluded_however_they_are_picked() {
+    let mut network = Network::new(Disclosure::self_service(11));
+    let sql = "SELECT COUNT(*) FROM patients WHERE birth_year < 1951 AND patient_id NOT IN (SELECT patient_id FROM encounters";
+    for (pick, few, many) in [
+        ("GROUP BY 1 HAVING AVG(charge) < ?", "11", "21"),
+        ("JOIN patients USING (patient_id) WHERE charge < zip3 - ?", "220", "209"),
+    ] {
+        network.hides(&[&format!("{sql} {})", pick.replace('?', few))]);
+        network.answers(&[&format!("{sql} {})", pick.replace('?', many))]);
+    }
+}
+
+#[test]
+fn computed_zeros_pad_no_sum_under_a_study() {
+    let mut network = Network::new(Disclosure::approved(11));
+    for value in [
+        "? - LEAST(?, 30)",
+        "GREATEST(?, 30) - 30",
+        "? / 30",
+        "FLOOR(? / 30.0)",
+        "TRUNC(? / 30.0)",
+        "ROUND(? / 60.0)",
+        "ROUND(? / 600.0, 1)",
+        "(? / 60.0)::integer",
+        "ROUND(? / 60.0::float8)",
+        "CASE WHEN ? > 30 THEN charge ELSE -(dx_group < 50)::integer END",
+    ] {
+        let [few, many] = ["dx_group", "charge::integer"]
+            .map(|it| format!("SELECT SUM({}) FROM encounters", value.replace('?', it)));
+        network.hides(&[&few]);
+        network.answers(&[&many]);
+    }
+}
+
+#[test]
+fn a_subtotal_rests_on_the_smallest_row_that_it_sums_up() {
+    let by = |sets| format!("SELECT sex, birth_year, COUNT(*) FROM patients GROUP BY {sets} ORDER BY 1, 2");
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (&by("sex, ROLLUP (birth_year)"), "F 1950 14; F 1951 15; F ? 29; M ? ?"),
+        (&by("ROLLUP (sex, birth_year)"), "F 1950 14; F 1951 15; F ? 29; M ? ?; ? ? ?"),
+        (&by("GROUPING SETS (sex, birth_year)"), "F ? 29; M ? 11; ? 1950 19; ? 1951 20"),
+        (
+            "SELECT COALESCE(birth_year, 0), COUNT(*) FROM patients GROUP BY ROLLUP (birth_year) ORDER BY 1",
+            "0 ?; 1950 19; 1951 20",
+        ),
+    ]);
+    Network::new(Disclosure::approved(11))
+        .shows(&[(&by("sex, ROLLUP (birth_year)"), "F 1950 14; F 1951 15; F ? 29; M ? 11")]);
+}
+
+#[test]
+fn with_hidden_zeros_a_row_in_doubt_does_not_tell_a_few_from_none() {
+    let network = Network::new(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
+    let [few, none] = [8, 0].map(|patients| {
+        network.ask(&format!(
+            "{SUPPRESS} WITH picked AS (SELECT * FROM patients WHERE patient_id < {patients}) SELECT sex, SUM(n)
+             FROM picked FULL JOIN (SELECT sex, COUNT(*) AS n FROM picked GROUP BY 1) AS g USING (sex) GROUP BY 1"
+        ))
+    });
+    assert_eq!(few, none);
+}
+
+/// See journal/bugs/S2511.
+#[test]
+#[should_panic(expected = "a few differ from none")]
+fn known_issue_united_groups_tell_a_few_from_none() {
+    let network = Network::new(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
+    let [few, none] = [8, 0].map(|patients| {
+        let groups =
+            format!("SELECT sex, COUNT(*) AS n FROM patients WHERE patient_id < {patients} GROUP BY 1");
+        network
+            .ask(&format!("{SUPPRESS} SELECT sex, SUM(n) FROM ({groups} UNION ALL {groups}) AS t GROUP BY 1"))
+    });
+    assert_eq!(few, none, "a few differ from none");
+}
+
+#[test]
+fn having_enough_patients_never_fails_for_a_small_count() {
+    let enough = "GROUP BY 1 HAVING COUNT(DISTINCT patient_id) >= 11 ORDER BY 1";
+    let years = "(VALUES (1900), (1950), (1960)) AS y (birth_year) LEFT JOIN patients USING (birth_year)";
+    for network in both_researchers() {
+        network.shows(&[
+            (&format!("SELECT birth_year FROM patients WHERE birth_year < 1951 {enough}"), "1950"),
+            (&format!("SELECT birth_year FROM {years} {enough}"), "1950"),
+        ]);
+    }
+}
+
+#[test]
+fn the_merged_key_of_a_full_join_is_the_patient() {
+    for mut network in both_researchers() {
+        network.answers(&["SELECT SUM(n) FROM (SELECT COUNT(*) AS n FROM encounters
+            FULL JOIN (SELECT DISTINCT patient_id FROM medications) AS m USING (patient_id) GROUP BY patient_id) AS t"]);
+    }
+}

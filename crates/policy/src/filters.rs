@@ -1,0 +1,195 @@
+//! A cell less the same cell without one filter is the rows that the filter drops. So self-service counts their patients,
+//! wherever the filter lies: on a table, above a join, a window or a patient's totals, or in a join's condition.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use trefoil_sql::{Aggregate, ColumnIds, ColumnSet, Function, JoinKind, Rel, Scalar, Type};
+
+use crate::complements::is_not_true;
+use crate::counting::{count_of, least};
+use crate::support::{Set, Support};
+use crate::{Guard, coalesce};
+
+impl Guard<'_> {
+    /// The patients whose rows each filter below some `rows` drops. If those whom it keeps can exclude rows, also them:
+    /// `NOT IN` a few leaves out a few.
+    pub(crate) fn outside_filters(&mut self, rows: &Rel) -> Set {
+        let (mut checked, mut supports) = (Vec::new(), BTreeSet::new());
+        for_each_node(rows, Role::Kept, &ColumnSet::new(), &mut |node, role| {
+            let picked = picked_by(node).filter(|_| role == Role::Excluding).map(|it| (it, true));
+            for (rows, is_picked) in self.dropped_by(node).into_iter().map(|it| (it, false)).chain(picked) {
+                let alike = rows.duplicate(&mut ColumnIds::default()).0;
+                if !checked.contains(&alike) {
+                    checked.push(alike);
+                    supports.insert(self.patients_in_all(rows, is_picked && !self.disclosure.shows_zeros));
+                }
+            }
+        });
+        supports
+    }
+
+    /// The rows that a condition of `node` drops. Of a join, those of each side whose patient the other side has.
+    fn dropped_by(&mut self, node: &Rel) -> Vec<Rel> {
+        let (kind, left, right, on) = match node {
+            Rel::Filter { input, predicate } => {
+                return vec![input.clone().filter(is_not_true(predicate.clone()))];
+            }
+            Rel::Join { kind: kind @ (JoinKind::Inner | JoinKind::Semi), left, right, on } => {
+                (kind, &**left, &**right, on)
+            }
+            _ => return Vec::new(),
+        };
+        let is_link = |term: &Scalar| {
+            term.as_equality_with(&right.columns()).is_some() && term.reads_only(&self.known.patients)
+        };
+        let (links, others): (Vec<_>, Vec<_>) = on.conjuncts().iter().cloned().partition(is_link);
+        let link = Scalar::all(links);
+        // A side that events only look up loses no patient whom they do not.
+        let sides = match [left, right].map(|side| self.has_events(side, &link)) {
+            _ if others.is_empty() => Vec::new(),
+            _ if *kind == JoinKind::Semi => vec![(left, right)],
+            [true, true] => vec![(left, right), (right, left)],
+            [_, has_events] if has_events || matches!(left, Rel::Values { .. }) => vec![(right, left)],
+            _ => vec![(left, right)],
+        };
+        let unmatched = |(ours, theirs): (&Rel, &Rel)| {
+            let (copy, names) = self.copy(theirs);
+            let linked = ours.clone().join(JoinKind::Semi, copy, link.clone().rename(&names));
+            linked.join(JoinKind::Anti, theirs.clone(), on.clone())
+        };
+        sides.into_iter().map(unmatched).collect()
+    }
+
+    fn has_events(&self, side: &Rel, on: &Scalar) -> bool {
+        crate::self_service::has_events(side, self.schema) && crate::joins::can_repeat(side, on)
+    }
+
+    /// The patients of some `rows`. Those that name nobody count as one, and none are large unless they are `needed`.
+    fn patients_in_all(&mut self, mut rows: Rel, needed: bool) -> Support {
+        let names = &rows.columns() & &self.known.patients;
+        let never_null = (&names & &rows.not_null(self.schema)).pop_first();
+        let patient = never_null.unwrap_or_else(|| {
+            let alike = names.iter().filter(|id| names.last().is_some_and(|it| it.ty() == id.ty()));
+            let any = alike.map(|&id| Scalar::from(id)).reduce(coalesce);
+            rows.materialize(any.expect("each row of self-service has its patient"), self.ids)
+        });
+        let [named, all] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
+        let mut counted =
+            rows.aggregate(Vec::new(), vec![(named, count_of(patient)), (all, Aggregate::count_rows())]);
+        let count = match never_null {
+            Some(_) => named.into(),
+            None => {
+                Scalar::Call(Function::Greatest, vec![named.into(), least([all.into(), Scalar::integer(1)])])
+            }
+        };
+        let count = if needed { self.capped(count) } else { self.unless_nobody(count) };
+        let count = counted.materialize(count, self.ids);
+        self.total(&Rc::new(counted), Support::exactly(count))
+    }
+}
+
+/// Rows of just the patients whom `node` keeps, if it can drop any.
+fn picked_by(node: &Rel) -> Option<Rel> {
+    match node {
+        Rel::Filter { .. } | Rel::Join { kind: JoinKind::Semi | JoinKind::Anti, .. } => Some(node.clone()),
+        Rel::Join { kind: JoinKind::Inner, left, right, on } => {
+            let (ours, theirs) = if let Rel::Values { .. } = **left { (right, left) } else { (left, right) };
+            Some(ours.clone().join(JoinKind::Semi, (**theirs).clone(), on.clone()))
+        }
+        _ => None,
+    }
+}
+
+/// What the rows of a relation do to those that are aggregated.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// They are among them.
+    Kept,
+    /// They are among them, if they pass a later filter.
+    Filtered,
+    /// They can be the reason why others are left out.
+    Excluding,
+    /// They only add columns.
+    Optional,
+}
+
+/// Later filters may keep a row because one of the `later` columns is false, zero or NULL: for want of a match.
+fn for_each_node(rel: &Rel, role: Role, later: &ColumnSet, check: &mut dyn FnMut(&Rel, Role)) {
+    check(rel, role);
+    let negated = later | &negated_by(rel, later);
+    for (side, input) in rel.inputs().into_iter().enumerate() {
+        let role = match (rel, side, role) {
+            (.., Role::Optional) => Role::Optional,
+            (Rel::Join { kind: JoinKind::Mark(_) | JoinKind::Group(_), .. }, 1, _)
+                if rel.columns_made().iter().any(|id| negated.contains(id)) =>
+            {
+                Role::Excluding
+            }
+            (Rel::Join { kind: JoinKind::Left | JoinKind::Single, .. }, 1, _)
+                if !input.columns().is_disjoint(later) =>
+            {
+                Role::Excluding
+            }
+            // A mark that is a term of a filter keeps rows as a semi join does.
+            (Rel::Join { kind: JoinKind::Mark(_), .. }, 1, Role::Filtered | Role::Excluding) => role,
+            (Rel::Join { kind: JoinKind::Left | JoinKind::Mark(_) | JoinKind::Group(_), .. }, 1, _) => {
+                Role::Optional
+            }
+            (Rel::Join { kind: JoinKind::Anti, .. }, 1, _) => Role::Excluding,
+            // The filter can keep just the patients who are on one side alone.
+            (Rel::Join { kind: JoinKind::Full, .. } | Rel::UnionAll { .. }, _, Role::Filtered) => {
+                Role::Excluding
+            }
+            (Rel::Filter { .. }, _, Role::Kept) => Role::Filtered,
+            // Beside the patients' equality, a join's condition is a filter too.
+            (
+                Rel::Join { kind: JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, on, .. },
+                _,
+                Role::Kept,
+            ) if on.conjuncts().len() > 1 => Role::Filtered,
+            _ => role,
+        };
+        for_each_node(input, role, &negated, check);
+    }
+}
+
+/// The columns that a node tests, and those from which it makes the ones that are tested `later`.
+/// A mark that is a term of its own can only keep a row that has a match.
+fn negated_by(rel: &Rel, later: &ColumnSet) -> ColumnSet {
+    match rel {
+        Rel::Filter { predicate, .. }
+        | Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, on: predicate, .. } => {
+            let mut read = predicate.columns();
+            rel.walk(&mut |node| {
+                if let Rel::Join { kind: JoinKind::Mark(mark), .. } = node {
+                    read.remove(mark);
+                }
+            });
+            &read | &negated_in(predicate)
+        }
+        Rel::Join { kind: JoinKind::Anti | JoinKind::Mark(_), on, .. } => on.columns(),
+        Rel::Project { columns, .. } => {
+            columns.iter().filter(|(id, _)| later.contains(id)).flat_map(|(_, it)| it.columns()).collect()
+        }
+        Rel::UnionAll { columns, .. } => {
+            columns.iter().filter(|(id, _)| later.contains(id)).flat_map(|(_, ids)| ids.clone()).collect()
+        }
+        Rel::Join { kind: JoinKind::Left | JoinKind::Full | JoinKind::Single, right, on, .. }
+            if !right.columns().is_disjoint(later) =>
+        {
+            on.columns()
+        }
+        _ if rel.columns_made().iter().any(|id| later.contains(id)) => rel.columns_read(),
+        _ => ColumnSet::new(),
+    }
+}
+
+/// The columns that a `condition` reads other than as its own terms.
+fn negated_in(condition: &Scalar) -> ColumnSet {
+    match condition {
+        Scalar::Column(_) => ColumnSet::new(),
+        Scalar::And(terms) | Scalar::Or(terms) => terms.iter().flat_map(negated_in).collect(),
+        _ => condition.columns(),
+    }
+}
