@@ -49,6 +49,8 @@ impl Guard<'_> {
         let sides = match [left, right].map(|side| self.has_events(side, &link)) {
             _ if others.is_empty() => Vec::new(),
             _ if *kind == JoinKind::Semi => vec![(left, right)],
+            // The planner could find these rows only by listing pairs, which self-service refuses. See journal/bugs/S2507.
+            [true, true] if others.len() > 2 || has_inner_join(left) || has_inner_join(right) => Vec::new(),
             [true, true] => vec![(left, right), (right, left)],
             [_, has_events] if has_events || matches!(left, Rel::Values { .. }) => vec![(right, left)],
             _ => vec![(left, right)],
@@ -99,6 +101,12 @@ fn picked_by(node: &Rel) -> Option<Rel> {
         }
         _ => None,
     }
+}
+
+fn has_inner_join(rel: &Rel) -> bool {
+    rel.fold(&|node, inputs| {
+        matches!(node, Rel::Join { kind: JoinKind::Inner, .. }) || inputs.contains(&true)
+    })
 }
 
 /// What the rows of a relation do to those that are aggregated.

@@ -435,6 +435,10 @@ impl Trail {
         self.usage(&mut self.audit.state.lock()).offer(self.asked, &self.question, output, budget_bits)
     }
 
+    pub fn end_offer(&self) {
+        self.usage(&mut self.audit.state.lock()).end_offer(self.asked);
+    }
+
     /// Records what the query gives out, if that is still within the budget.
     pub fn charge(
         &self,

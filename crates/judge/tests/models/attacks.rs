@@ -64,6 +64,14 @@ fn two_terms_may_not_differ_in_two_patients() {
     assert_errors(&small_cohort(1).guarded(Some(11)), &[(text, "would decide")]);
 }
 
+/// See journal/bugs/S2513.
+#[test]
+#[should_panic(expected = "three patients' mean is shown")]
+fn known_issue_two_terms_give_the_mean_of_three_patients() {
+    let text = "FIT linear 'cost ~ x + I(x == 1 | k == 4 | k == 6 | k == 8)'; SELECT * FROM t";
+    assert!(fit(&small_cohort(1).guarded(Some(11)), text).is_err(), "three patients' mean is shown");
+}
+
 #[test]
 fn a_null_is_in_no_list() {
     let (engine, rows) = (small_cohort(1), "SELECT cost, NULLIF(k % 4, 0) AS code FROM t");

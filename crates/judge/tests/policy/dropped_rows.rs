@@ -21,6 +21,16 @@ fn a_filter_that_drops_the_rows_of_a_few_masks_wherever_it_lies() {
     }
 }
 
+/// See journal/bugs/S2507.
+#[test]
+#[should_panic(expected = "Ok(")]
+fn known_issue_a_condition_between_events_of_three_tables_drops_the_rows_of_a_few() {
+    Network::new(Disclosure::self_service(11)).hides(&[
+        "SELECT SUM(charge) FROM patients JOIN medications USING (patient_id) JOIN encounters USING (patient_id)
+         WHERE dx_group < days_supply",
+    ]);
+}
+
 #[test]
 fn a_few_are_not_excluded_however_they_are_picked() {
     let mut network = Network::new(Disclosure::self_service(11));
