@@ -430,13 +430,9 @@ impl Trail {
         self.progress.lock().proof = proof;
     }
 
-    /// Checks that `output` is within its researcher's `budget_bits` for any 24 hours, and sets its bits aside.
+    /// Checks that `output` is within its researcher's `budget_bits` for any 24 hours.
     pub fn check_budget(&self, output: &Output, budget_bits: Option<u64>) -> Result<(), Failure> {
-        self.usage(&mut self.audit.state.lock()).offer(self.asked, &self.question, output, budget_bits)
-    }
-
-    pub fn end_offer(&self) {
-        self.usage(&mut self.audit.state.lock()).end_offer(self.asked);
+        self.usage(&mut self.audit.state.lock()).check_output(&self.question, output, budget_bits)
     }
 
     /// Records what the query gives out, if that is still within the budget.
@@ -500,7 +496,6 @@ impl Trail {
 impl Drop for Trail {
     fn drop(&mut self) {
         let (progress, mut state, asked) = (self.progress.get_mut(), self.audit.state.lock(), self.asked);
-        state.usage.entry(self.question.researcher.clone()).and_modify(|usage| usage.end_offer(asked));
         if let Some(proof) = progress.proof.take() {
             self.audit.append(&mut state, Event::Confirmed { asked, proof: proof.into() });
         }

@@ -33,8 +33,6 @@ struct Asking {
     time_s: u64,
     text_bytes: usize,
     output: Option<Output>,
-    /// What has been offered for it, while that may still be confirmed.
-    offered: Option<Output>,
     /// The time at which it was first seen to lie in the future, while it does. Its day then runs from that.
     early_s: Option<u64>,
     /// Whether it was within its day when the clock was last read. The clock may be wrong, so that can come back.
@@ -48,14 +46,10 @@ impl Asking {
     }
 }
 
-/// The charge for each query, by study, perhaps `with_offers`. One that was asked again pays once.
-fn charges<'a>(
-    askings: impl Iterator<Item = &'a Asking>,
-    with_offers: bool,
-) -> BTreeMap<Option<String>, BTreeMap<Digest, u64>> {
+/// The charge for each query, by study. One that was asked again pays once.
+fn charges<'a>(askings: impl Iterator<Item = &'a Asking>) -> BTreeMap<Option<String>, BTreeMap<Digest, u64>> {
     let mut charges = BTreeMap::<_, BTreeMap<_, u64>>::new();
-    let output = |it: &'a Asking| it.output.as_ref().or(it.offered.as_ref().filter(|_| with_offers));
-    for (asking, output) in askings.filter_map(|it| Some((it, output(it)?))) {
+    for (asking, output) in askings.filter_map(|it| Some((it, it.output.as_ref()?))) {
         let bits = charges.entry(output.study.clone()).or_default().entry(asking.identity).or_default();
         *bits = output.bits.max(*bits);
     }
@@ -73,7 +67,6 @@ impl Usage {
             time_s,
             text_bytes,
             output: None,
-            offered: None,
             early_s: None,
             counts: true,
             added,
@@ -143,7 +136,7 @@ impl Usage {
 
     /// The bits that count against each study's budget, and against that of self-service.
     pub fn spent_bits(&self, now_s: u64) -> Vec<(Option<String>, u64)> {
-        let charges = charges(self.askings.values().filter(|asking| asking.until_s() > now_s), false);
+        let charges = charges(self.askings.values().filter(|asking| asking.until_s() > now_s));
         charges
             .into_iter()
             .map(|(study, each)| (study, each.into_values().fold(0, u64::saturating_add)))
@@ -170,40 +163,9 @@ impl Usage {
                 return Err(Failure::Unavailable("the request has been run on other terms".into()));
             }
         }
-        self.check_budget(question, output, budget_bits, false)
-    }
-
-    /// The same for an offer, whose bits are then set aside. The parties hear confirmations in different orders, so one that
-    /// offered more than it can charge would refuse a query that another has charged.
-    pub fn offer(
-        &mut self,
-        number: u64,
-        question: &Question,
-        output: &Output,
-        budget_bits: Option<u64>,
-    ) -> Result<(), Failure> {
-        self.check_output(question, output, budget_bits)?;
-        self.check_budget(question, output, budget_bits, true)?;
-        self.askings.entry(number).and_modify(|asking| asking.offered = Some(output.clone()));
-        Ok(())
-    }
-
-    pub fn end_offer(&mut self, number: u64) {
-        self.askings.entry(number).and_modify(|asking| asking.offered = None);
-    }
-
-    fn check_budget(
-        &self,
-        question: &Question,
-        output: &Output,
-        budget_bits: Option<u64>,
-        with_offers: bool,
-    ) -> Result<(), Failure> {
-        let (submission, identity) = (question.submission(), question.identity());
-        let counts =
-            |it: &&Asking| budget_bits.is_some() && (it.output.is_some() || it.submission != submission);
-        let mut spent =
-            charges(self.askings().filter(counts), with_offers).remove(&output.study).unwrap_or_default();
+        let mut spent = charges(self.askings().filter(|_| budget_bits.is_some()))
+            .remove(&output.study)
+            .unwrap_or_default();
         if spent.remove(&identity).is_some_and(|paid| paid >= output.bits) {
             return Ok(());
         }

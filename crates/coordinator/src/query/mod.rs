@@ -204,7 +204,6 @@ impl Queries {
             never = heartbeat => never,
             () = query.outstayed() => Failure::Unavailable("the result was not collected in time".into()).into(),
             left = query.listen(&mut channel.receiver) => {
-                query.trail().inspect(|trail| trail.end_offer());
                 if left.is_err() {
                     query.await_client(|| self.jobs.status().ready).await;
                 }
