@@ -208,7 +208,7 @@ impl Guard<'_> {
         {
             read.extend(&rows.counted_by);
         }
-        read.extend(rows.padded.iter().filter(|_| !made.is_test));
+        read.extend(rows.padded.iter().filter(|_| of.distinct));
         if self.is_self_service() && !rows.is_personal {
             // One large match decides a test, whatever small ones there are besides.
             return if made.is_test {

@@ -32,6 +32,7 @@ impl Guard<'_> {
     /// The rows that a condition of `node` drops. Of a join, those of each side whose patient the other side has.
     fn dropped_by(&mut self, node: &Rel) -> Vec<Rel> {
         let (kind, left, right, on) = match node {
+            _ if self.numbers_pairs(node) => return Vec::new(),
             Rel::Filter { input, predicate } => {
                 return vec![input.clone().filter(is_not_true(predicate.clone()))];
             }
@@ -61,6 +62,20 @@ impl Guard<'_> {
             linked.join(JoinKind::Anti, theirs.clone(), on.clone())
         };
         sides.into_iter().map(unmatched).collect()
+    }
+
+    /// Whether a window in `rel` reads pairs of events. The planner can find each first pair unlisted, but not the others.
+    fn numbers_pairs(&self, rel: &Rel) -> bool {
+        let has_pairs = |rel: &Rel| {
+            rel.fold(&|node, inputs| {
+                inputs.contains(&true)
+                    || matches!(node, Rel::Join { kind, left, right, on }
+                    if kind.keeps_right_columns() && self.has_events(left, on) && self.has_events(right, on))
+            })
+        };
+        rel.fold(&|node, inputs| {
+            inputs.contains(&true) || matches!(node, Rel::Window { .. }) && has_pairs(node)
+        })
     }
 
     fn has_events(&self, side: &Rel, on: &Scalar) -> bool {
