@@ -165,7 +165,7 @@ fn a_division_that_is_seen_not_to_fail_fails_in_no_row() {
         &format!("SELECT COUNT(*) FROM {daily} WHERE daily > 1"),
         &format!("SELECT COUNT(*) FILTER (WHERE daily > 30) FROM {daily} JOIN patients USING (patient_id)"),
         &format!("SELECT COUNT(*) FROM patients p WHERE EXISTS (SELECT 1 FROM {daily} WHERE t.patient_id = p.patient_id AND daily < zip3)"),
-        &format!("SELECT COUNT(*) FROM (SELECT LAG(daily) OVER (PARTITION BY patient_id ORDER BY admit_date, daily) AS x FROM {daily}) AS u WHERE x IS NULL"),
+        &format!("SELECT COUNT(*) FROM (SELECT LAG(daily) OVER (PARTITION BY patient_id ORDER BY admit_date, daily) AS x FROM {daily}) AS u WHERE x IS NULL OR x > 0"),
     ]);
 }
 
