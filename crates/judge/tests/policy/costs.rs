@@ -83,3 +83,14 @@ fn groups_by_hospital_and_code_have_a_bound_of_their_own() {
 fn known_issue_some_counts_of_patients_cost_more_than_their_query() {
     assert_little_is_added(&["more", "first-sight", "queries", "analysts/queries"], true);
 }
+
+#[test]
+fn counting_dropped_rows_makes_no_plan_list_its_pairs() {
+    let names =
+        ["first_left_join", "first_pair_index", "readmitted_within_thirty_days_people", "three_tables"];
+    for name in names {
+        let path =
+            queries_in(&workload()).into_iter().find(|path| path.file_stem().unwrap() == name).unwrap();
+        gates(&path, Some(Disclosure::self_service(11))).unwrap_or_else(|error| panic!("{name}: {error}"));
+    }
+}
