@@ -359,6 +359,17 @@ async fn a_query_that_is_charged_has_one_proof_on_record() {
     assert_eq!(Vec::from_iter(proofs), [charged]);
 }
 
+/// See journal/bugs/B2520.
+#[tokio::test]
+#[should_panic(expected = "offers more than it can charge")]
+async fn known_issue_a_party_offers_more_than_the_rest_of_a_budget() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let trails = [0, 1].map(|nonce| audit.admit(question(&ada, nonce)).unwrap());
+    let is_refused = |trail: &Trail| trail.check_budget(&bits(6), BUDGET).is_err();
+    assert!(trails.iter().any(is_refused), "it offers more than it can charge");
+}
+
 #[tokio::test]
 async fn two_offers_cannot_both_be_charged_to_the_rest_of_a_budget() {
     let ([catalog, store], ada) = (folders(), ada());
