@@ -20,3 +20,8 @@ A standing list is a list whose turn is after all rows. The merge adds it to the
 ## Keys
 
 Trimming at the hospital would miss stored rows. Trimming in every merge would sort each batch again, and old timelines too. So keys are trimmed only where they are compared. A list of patients with a `CHAR(n)` key takes a sort where other types take two scans.
+
+## When a list comes to name other rows
+
+A new patient column, or better matching, made old timelines and rewrites disagree with a merge anew (W3060, S3062). Each list could have kept the reach that it had at first, but withdrawn patients would then stay in the answers until their hospital acted.
+Instead that entry is merged anew and marked, and the batches are rewritten again. It costs as much as a first load, needs every raw batch, and gives kept snapshots a new number.

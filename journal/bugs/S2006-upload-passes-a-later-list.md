@@ -8,4 +8,4 @@
 
 **Fix.** Later changes wait, and what they have overtaken is never merged.
 
-**Test.** `an_upload_that_a_list_has_overtaken_is_refused_even_after_restarts` and `no_party_takes_changes_in_another_order_from_the_proposer` in `coordinator/src/ledger/tests/sequence.rs`.
+**Test.** `an_upload_that_a_list_has_overtaken_is_refused_once_the_list_is_withdrawn` and `no_party_takes_changes_in_another_order_from_the_proposer` in `coordinator/src/ledger/tests/sequence.rs`.

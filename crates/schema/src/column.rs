@@ -13,6 +13,9 @@ pub struct Column {
     pub ty: Type,
     /// Whether it is a `CHAR(n)`, in which spaces at the end do not count.
     pub is_padded: bool,
+    /// How many changes of the schema have dropped the padding of its stored values. None did before stored format 3.
+    #[serde(skip)]
+    pub trims: u32,
     pub nullable: bool,
     /// Whether it came with a later version of the schema than its table. A hospital's file may then lack it.
     pub is_added: bool,
@@ -142,6 +145,11 @@ impl Column {
     /// Whether some of its values may be stored with spaces that count in no comparison.
     pub fn may_have_padding(&self) -> bool {
         self.is_padded && self.may_end_in_a_space()
+    }
+
+    /// Whether its stored values lose the spaces at their end on the way to this `later` version of it.
+    pub fn loses_padding_in(&self, later: &Column) -> bool {
+        self.trims < later.trims && self.may_end_in_a_space()
     }
 
     pub(crate) fn may_end_in_a_space(&self) -> bool {

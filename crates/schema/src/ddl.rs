@@ -284,6 +284,7 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
     Ok(Column {
         name: name(&definition.name),
         ty,
+        trims: 0,
         is_padded: matches!(definition.data_type, DataType::Char(_) | DataType::Character(_)),
         nullable,
         is_added: false,

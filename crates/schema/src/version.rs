@@ -73,6 +73,9 @@ struct ColumnRecord {
     ty: Type,
     nullable: bool,
     is_added: bool,
+    /// See [`SchemaRecord::trims`].
+    #[serde(skip)]
+    trims: u32,
     domain: Domain,
     encoding: Encoding,
 }
@@ -97,9 +100,30 @@ impl SchemaVersion {
             let Some(earlier) = self.schema.table(&table.name) else { continue };
             for column in &mut table.columns {
                 column.is_added |= earlier.column(&column.name).is_none_or(|earlier| earlier.is_added);
+                if let Some(earlier) = earlier.column(&column.name) {
+                    column.trims = earlier.trims + u32::from(earlier.may_have_padding() && !column.is_padded);
+                }
             }
         }
         Ok(SchemaVersion { number: self.number + 1, definition, schema: schema.into() })
+    }
+
+    /// Fails if following `earlier` changes stored rows in a way that only stored format 3 can record.
+    pub fn check_before_format_3(&self, earlier: &SchemaVersion) -> Result<(), SchemaError> {
+        for new in &self.schema.tables {
+            let Some(old) = earlier.schema.table(&new.name) else { continue };
+            let [was, is] = [old, new].map(|table| table.patient_column().map(|it| &table.columns[it].name));
+            for column in &new.columns {
+                let what = match old.column(&column.name) {
+                    Some(stored) if stored.trims < column.trims => "drop its padding",
+                    Some(_) if was != is && is == Some(&column.name) => "become the patient",
+                    _ => continue,
+                };
+                let (table, column) = (&new.name, &column.name);
+                return Err(SchemaError::new(format!("{table}.{column} can {what} only after `trefoil upgrade finalize`")));
+            }
+        }
+        Ok(())
     }
 
     /// The same version with the layout that this release would choose. It is what the next merge writes.
@@ -139,6 +163,11 @@ impl SchemaVersion {
 }
 
 impl SchemaRecord {
+    /// Each column's [trims](crate::Column::trims). They are stored behind the record, where earlier releases have none.
+    pub fn trims(&mut self) -> impl Iterator<Item = &mut u32> {
+        self.tables.iter_mut().flat_map(|table| &mut table.columns).map(|column| &mut column.trims)
+    }
+
     /// The version that was recorded. Only what no stored bit depends on, such as the rows of public tables, is
     /// read from the definition again.
     pub fn into_version(self) -> Result<SchemaVersion, SchemaError> {
@@ -166,6 +195,7 @@ impl TableRecord {
             ty: column.ty,
             nullable: column.nullable,
             is_added: column.is_added,
+            trims: column.trims,
             domain: column.domain.clone(),
             encoding: column.encoding.clone(),
         });
@@ -191,6 +221,7 @@ impl TableRecord {
             column.ty = record.ty;
             column.nullable = record.nullable;
             column.is_added = record.is_added;
+            column.trims = record.trims;
             column.domain = record.domain;
             column.encoding = record.encoding;
         }

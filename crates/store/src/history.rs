@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{PrivateKey, PublicKey, Signature, SigningKey, SigningKeys};
 
-use crate::{Batch, BatchKind, BatchName, Dataset, Folder, Position, Snapshot, encode};
+use crate::{Batch, BatchKind, BatchName, Change, Dataset, Folder, Position, Snapshot, encode};
 
 const SIGNING_CONTEXT: &str = "trefoil snapshot signature";
 const CO_SIGNERS_CONTEXT: &str = "trefoil snapshot signature, with these keys only";
@@ -163,6 +163,8 @@ pub struct History {
     patient_lists: BTreeMap<(u32, usize), BatchName>,
     /// The lists of patients that apply to later batches too, until they are withdrawn.
     standing: BTreeSet<BatchName>,
+    /// For each entry that rematches, the first snapshot of any hospital that had a list of patients then.
+    rematches: BTreeMap<u64, u64>,
     /// By hospital.
     first_snapshots: BTreeMap<u32, u64>,
     /// For each snapshot that has been revised, the number of its latest revision.
@@ -230,24 +232,41 @@ impl History {
         known.copied().unwrap_or(self.turns.len() + place)
     }
 
-    /// A batch that is in the snapshot with this number, and has been withdrawn since.
+    /// A batch whose withdrawal has erased the snapshot with this number.
     pub fn withdrawn_from(&self, number: u64) -> Option<&BatchName> {
-        let mut withdrawn = self.after(number).flat_map(|entry| &entry.snapshot.change.withdrawn);
-        withdrawn.find(|name| self.was_added_by(name, number))
+        self.after(number).find_map(|entry| self.withdrawn_by(&entry.snapshot.change, number))
+    }
+
+    /// A list of patients is withdrawn only once no batch has them, so no snapshot needs it any more.
+    fn withdrawn_by<'a>(&self, change: &'a Change, number: u64) -> Option<&'a BatchName> {
+        let is_list = |name| self.batch(name).is_some_and(|(it, _)| it.kind == BatchKind::Patients);
+        let mut withdrawn = change.withdrawn.iter().filter(|name| !(change.is_of_format_3 && is_list(name)));
+        withdrawn.find(|name| self.was_added_by(name, self.last_rows_for(change, number)))
+    }
+
+    /// The last entry whose rows this `change` takes the snapshot `number` to have. What an earlier format has erased is gone.
+    fn last_rows_for(&self, change: &Change, number: u64) -> u64 {
+        if change.is_of_format_3 { self.origin_of(number) } else { number }
     }
 
     /// The first entry that has withdrawn a batch of the snapshot with this number, or patients who may be in it. From
-    /// then on no query begins on that snapshot, and its timelines are erased.
+    /// then on no query begins on that snapshot, and what it [reads](Snapshot::readable) is erased.
     pub fn erasure_of(&self, number: u64) -> Option<&Snapshot> {
-        let may_reach = |it: &Batch| {
-            it.kind == BatchKind::Patients
-                && !self.was_added_by(&it.name, number)
-                && self.first_snapshot_of(it.name.hospital) <= number
-        };
-        self.after(number).map(|entry| &*entry.snapshot).find(|Snapshot { change, .. }| {
-            change.withdrawn.iter().any(|name| self.was_added_by(name, number))
+        self.after(number).map(|entry| &*entry.snapshot).find(|Snapshot { change, parent, .. }| {
+            let may_reach = |it: &Batch| {
+                it.kind == BatchKind::Patients
+                    && !self.was_added_by(&it.name, number)
+                    && self.first_snapshot_of(it.name.hospital) <= self.last_rows_for(change, number)
+            };
+            self.withdrawn_by(change, number).is_some()
                 || change.added.iter().any(may_reach)
+                || self.rematches.get(&(parent.number + 1)).is_some_and(|&first| first <= self.origin_of(number))
         })
+    }
+
+    /// The number of the last entry that [rematches](Change::rematches), or 0.
+    pub fn last_rematch(&self) -> u64 {
+        self.rematches.last_key_value().map_or(0, |(&number, _)| number)
     }
 
     fn was_added_by(&self, name: &BatchName, number: u64) -> bool {
@@ -274,6 +293,7 @@ impl History {
     pub fn lists_to_erase_from(&self, batch: &Batch) -> impl Iterator<Item = &Batch> + use<'_> {
         let first = match batch.kind {
             BatchKind::Rows if batch.manifest.rows() > 0 => 0,
+            BatchKind::Rewritten { .. } if self.last_change_of(&batch.name) < self.last_rematch() => 0,
             BatchKind::Rewritten { through, .. } => through.saturating_add(1),
             BatchKind::Rows | BatchKind::Patients => usize::MAX,
         };
@@ -374,13 +394,17 @@ impl History {
             self.first_snapshots.entry(hospital).or_insert(position.number);
             if batch.kind == BatchKind::Patients {
                 self.patient_lists.insert((hospital, turn), batch.name.clone());
-                self.standing.extend(snapshot.change.has_standing_lists.then(|| batch.name.clone()));
+                self.standing.extend(snapshot.change.is_of_format_3.then(|| batch.name.clone()));
             }
             // A new sharing of the same rows changes nothing that a receipt says.
             let fate = self.end_sharing(&batch.name, position.number);
             let fate = fate.unwrap_or(Fate { added: position, withdrawn: None });
             self.batches.insert(batch.name.clone(), (fate, (position.number, index)));
             self.uploads.insert(batch.folder(), ((position.number, index), None));
+        }
+        if snapshot.change.rematches {
+            let first = self.patient_lists.keys().map(|&(hospital, _)| self.first_snapshot_of(hospital)).min();
+            self.rematches.extend(first.map(|first| (position.number, first)));
         }
         self.revisions.extend(snapshot.change.revision.as_ref().map(|it| (it.of, position.number)));
         for name in &snapshot.change.withdrawn {

@@ -75,16 +75,20 @@ fn no_batch() -> BatchName {
     BatchName { hospital: NO_HOSPITAL, name: String::new() }
 }
 
-/// A change has standing lists if its withdrawals, but for that one, end with this batch.
-fn standing_mark() -> BatchName {
-    BatchName { hospital: NO_HOSPITAL, name: "standing".into() }
+const FORMAT_3: &str = "standing";
+const REMATCHES: &str = "rematches";
+
+/// Each flag of a change is such a withdrawal, before that one.
+fn mark(flag: &str) -> BatchName {
+    BatchName { hospital: NO_HOSPITAL, name: flag.into() }
 }
 
 impl Serialize for Change {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Change { added, withdrawn, revision, has_standing_lists } = self;
+        let Change { added, withdrawn, revision, is_of_format_3, rematches } = self;
+        let marks = [is_of_format_3.then_some(FORMAT_3), rematches.then_some(REMATCHES)];
         let withdrawn =
-            Vec::from_iter(withdrawn.iter().cloned().chain(has_standing_lists.then(standing_mark)));
+            Vec::from_iter(withdrawn.iter().cloned().chain(marks.into_iter().flatten().map(mark)));
         if revision.is_none() && withdrawn.last() != Some(&no_batch()) {
             (added, withdrawn).serialize(serializer)
         } else {
@@ -111,9 +115,9 @@ impl<'de> Visitor<'de> for EitherChange {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Change, A::Error> {
         let (added, mut withdrawn): (_, Vec<BatchName>) = (next(&mut fields)?, next(&mut fields)?);
         let is_marked = withdrawn.pop_if(|last| *last == no_batch()).is_some();
-        let has_standing_lists = withdrawn.pop_if(|last| *last == standing_mark()).is_some();
+        let [rematches, is_of_format_3] = [REMATCHES, FORMAT_3].map(|flag| withdrawn.pop_if(|last| *last == mark(flag)).is_some());
         let revision = if is_marked { next(&mut fields)? } else { None };
-        Ok(Change { added, withdrawn, revision, has_standing_lists })
+        Ok(Change { added, withdrawn, revision, is_of_format_3, rematches })
     }
 }
 
@@ -156,8 +160,9 @@ mod tests {
         assert_eq!(encode(&plain), encode(&(&plain.added, &plain.withdrawn)));
         let revision = Some(crate::Revision { of: 3, manifest: Default::default() });
         let odd = Change { withdrawn: vec![no_batch()], ..Change::default() };
-        let standing = Change { has_standing_lists: true, ..plain.clone() };
-        let changes = vec![Change { revision, ..Change::default() }, odd, standing, plain];
+        let standing = Change { is_of_format_3: true, ..plain.clone() };
+        let rematching = Change { rematches: true, ..standing.clone() };
+        let changes = vec![Change { revision, ..Change::default() }, odd, standing, rematching, plain];
         assert_eq!(decode::<Vec<Change>>(&encode(&changes)), Some(changes));
     }
 }

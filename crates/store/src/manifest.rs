@@ -79,7 +79,7 @@ pub struct RecordedSchema {
     pub id: SchemaId,
     /// What the record says.
     pub version: SchemaVersion,
-    /// The encoding of its [`SchemaRecord`], and then that of `stated_format`, which a reader may skip.
+    /// The encoding of its [`SchemaRecord`], and then those of `stated_format` and of any trims, which a client may skip.
     pub record: Bytes,
     /// The stored format that was in force when it was recorded. Formats 1 and 2 do not state it.
     stated_format: Option<u32>,
@@ -113,8 +113,12 @@ impl RecordedSchema {
     /// Records a version for a network that has this stored format.
     pub fn in_format(version: SchemaVersion, format: u32) -> Self {
         let stated_format = (format >= 3).then_some(format);
-        let mut record = encode(&version.record());
+        let mut described = version.record();
+        let mut record = encode(&described);
         record.extend(stated_format.iter().flat_map(encode));
+        if described.trims().any(|count| *count > 0) {
+            record.extend(encode(&Vec::from_iter(described.trims())));
+        }
         let id = SchemaId { version: version.number, digest: SchemaId::digest_of(&record) };
         Self { id, version, record: record.into(), stated_format }
     }
@@ -129,8 +133,10 @@ impl RecordedSchema {
         if !id.matches(&record) {
             return Err(RecordError::WrongDigest(id));
         }
-        let (version, rest) =
+        let (mut version, rest) =
             postcard::take_from_bytes::<SchemaRecord>(&record).or(Err(RecordError::UnknownFormat(id)))?;
+        let (_, trims) = decode::<(u32, Vec<u32>)>(rest).unwrap_or_default();
+        version.trims().zip(trims).for_each(|(count, stored)| *count = stored);
         Ok(Self { id, version: version.into_version()?, stated_format: decode(rest), record })
     }
 

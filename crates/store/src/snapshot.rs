@@ -108,8 +108,11 @@ pub struct Change {
     pub withdrawn: Vec<BatchName>,
     /// If there is one, nothing else changes, and this entry's number names the revision.
     pub revision: Option<Revision>,
-    /// Whether it adds lists of patients that apply to later batches too, as all do from stored format 3 on.
-    pub has_standing_lists: bool,
+    /// Whether it adds a list of patients or withdraws a batch by the rules of stored format 3. Such a list applies to
+    /// later batches too, and neither [erases](crate::History::erasure_of) a snapshot that it takes no rows from.
+    pub is_of_format_3: bool,
+    /// Whether earlier lists of patients name other rows from here on, and so must be erased again.
+    pub rematches: bool,
 }
 
 /// A kept snapshot that is made again, without the patients who have withdrawn since.
@@ -124,7 +127,7 @@ pub struct Revision {
 impl Change {
     /// Whether some rows of earlier snapshots must be erased.
     pub fn erases(&self) -> bool {
-        !self.withdrawn.is_empty() || self.added.iter().any(|batch| batch.kind == BatchKind::Patients)
+        self.rematches || !self.withdrawn.is_empty() || self.added.iter().any(|batch| batch.kind == BatchKind::Patients)
     }
 
     /// Whether the parties have made it by themselves, after patients have withdrawn.

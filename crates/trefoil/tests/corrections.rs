@@ -164,13 +164,13 @@ fn a_stale_update_brings_no_withdrawn_patient_back_unasked() {
     assert_eq!(rows(&network, "visits"), renewed);
 }
 
-fn ask_kept(network: &Network, number: &str) -> Ended {
+pub fn ask_kept(network: &Network, number: &str) -> Ended {
     let sql = "SELECT person, hospital_id FROM visits ORDER BY 1, 2";
     Ended::of(network.client("query --format csv", "researcher").args(["--snapshot", number, sql]))
 }
 
 /// The number under which a kept snapshot lives on.
-fn new_number(network: &Network, old: &str) -> String {
+pub fn new_number(network: &Network, old: &str) -> String {
     loop {
         let ended = ask_kept(network, old);
         assert!(ended.stderr.contains("patients who have withdrawn"), "{}{}", ended.stdout, ended.stderr);

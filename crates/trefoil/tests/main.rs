@@ -14,6 +14,7 @@ mod faults;
 mod faults_in_turn;
 mod keeping;
 mod links;
+mod list_reach;
 mod lists;
 mod log;
 mod lost_changes;

@@ -70,6 +70,30 @@ fn a_list_that_does_not_stand_claims_nothing_of_later_batches() {
     site.ok(&format!("{withdraw}-again"));
 }
 
+/// Of five visits, two were deleted by their padded keys, before and after those became a `VARCHAR(n)`. A list has missed
+/// the padded patient of a third.
+#[test]
+fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased() {
+    let mut site = unpack("6f922d06-padded");
+    let rows = |said: String| json(&said)["tables"][0]["rows"].as_u64().unwrap();
+    let visits = |site: &Site| rows(site.ok("totals --profile 1 --json"));
+    assert_eq!(rows(site.read("totals.said")), 3);
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
+    start_all(&mut site);
+    eventually(|| visits(&site) != 3);
+    assert_eq!(visits(&site), 2);
+    let commands = ["--work-dir work-1 --name out --patients out.csv --wait", "--batch out"];
+    let commands = commands.map(|it| format!("withdraw --profile 1 {it}"));
+    commands.iter().for_each(|it| drop(site.expect(it, 2, "may have missed")));
+
+    let finalize = |p| site.run(&format!("upgrade finalize {} --config coordinator-{p}", Release::own())).1;
+    eventually(|| [0, 1, 2].map(finalize).iter().all(|said| said.contains("In force")));
+    commands.iter().for_each(|it| drop(site.ok(it)));
+    site.ok("remerge --profile eve");
+    assert_eq!(visits(&site), 2);
+}
+
 fn opens_whole(release: &str) -> Site {
     let mut site = unpack(release);
     // The second start reads what the first has migrated.

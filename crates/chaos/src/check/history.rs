@@ -137,11 +137,6 @@ impl History {
         self.batches.values().map(|batch| batch.receipt.added).filter(|&added| added > number).min()
     }
 
-    /// Whether the newest snapshot had this batch when the log ended at this number.
-    pub fn has_at(&self, name: &Name, number: u64) -> bool {
-        self.batches.get(name).is_some_and(|batch| batch.is_in(number))
-    }
-
     pub fn withdrawn_in(&self, name: &Name) -> Option<u64> {
         self.batches.get(name)?.receipt.withdrawn
     }

@@ -81,11 +81,9 @@ impl Past<'_> {
         call.withdrawn().is_some_and(|name| self.history.withdrawn_from(number).any(|it| *it == name))
     }
 
-    /// Whether the call has withdrawn patients after this snapshot, or after a new number any batch that was there by then.
+    /// Whether the call has withdrawn patients after this snapshot.
     fn outdates(&self, call: &Call, number: u64) -> bool {
-        let is_new = self.history.origin_of(number) != number;
         matches!(call, Call::Upload(name, _) if self.history.patients_withdrawn_in(name) > Some(number))
-            || is_new && call.withdrawn().is_some_and(|name| self.history.has_at(&name, number))
     }
 
     fn may_be_replaced(&self, number: u64) -> bool {

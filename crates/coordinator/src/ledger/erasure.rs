@@ -288,14 +288,15 @@ impl Ledger {
     }
 
     /// The lists whose patients must be erased from this snapshot's batches before it is made again. They are of later
-    /// schemas, and may have tables and values that its own cannot express.
+    /// schemas or were matched again under one, and may have tables and values that its own cannot express.
     fn lists_before_revision(&self, number: u64) -> BTreeSet<BatchName> {
         let history = self.log.history();
         let version = history.snapshot(number).map_or(0, |it| it.manifest.schema.version);
         let batches =
             history.batches().filter(|(_, fate)| fate.withdrawn.is_none() && fate.added.number <= number);
         let lists = batches.flat_map(|(batch, _)| history.lists_to_erase_from(batch));
-        lists.filter(|list| list.manifest.schema.version > version).map(|list| list.name.clone()).collect()
+        let is_later = |list: &&Batch| list.manifest.schema.version > version || history.last_rematch() > number;
+        lists.filter(is_later).map(|list| list.name.clone()).collect()
     }
 
     /// A snapshot is made again under its own schema, and so with its own public tables and vocabulary.

@@ -25,6 +25,7 @@ use trefoil_wire::Sender;
 use super::intake::{PendingChange, Stage};
 use super::room::OBSTACLE_AFTER;
 use super::running::Running;
+use super::merge::STANDING_LISTS_FORMAT;
 use super::sequence::{Rank, Reach, must_stay};
 use super::uploads::Uploads;
 use super::{Ledger, POLL, blocking};
@@ -138,16 +139,22 @@ impl UploadSession {
         }
         batch.replaces.iter().chain([&batch.name.name]).try_for_each(|name| check_name(name))?;
         ledger.await_caught_up().await?;
-        let tables = ledger.schema_of_batch(batch).await?.version.schema.tables.len();
+        let schema = ledger.schema_of_batch(batch).await?;
+        let tables = schema.version.schema.tables.len();
         let has_lists = batch.manifest.sizes.table_rows.iter().skip(tables).any(|&rows| rows > 0);
         let corrects = has_lists || withdraws_list(&ledger.log.history(), &pending);
-        let rank = Rank::new(stamp, if corrects { Reach::Corrects } else { Reach::Adds })?;
+        let reach = match batch.kind {
+            BatchKind::Patients if batch.replaces.is_none() && schema.format() >= STANDING_LISTS_FORMAT => Reach::Stands,
+            _ if corrects => Reach::Corrects,
+            _ => Reach::Adds,
+        };
+        let rank = Rank::new(stamp, reach)?;
         let is_settled = pending.is_settled_in(&ledger.log.history());
         if !is_settled && ledger.intake.look_up(&pending.digest()).is_none() {
             if matches!(pending, PendingChange::Resend { .. }) && !self.may_replace(batch).await? {
                 return Ok(Reply::Noted);
             }
-            check_erased(&ledger.log.history(), &pending)?;
+            check_erased(ledger, &pending).await?;
             self.uploads.check_room(batch).await?;
         }
         if !is_settled {
@@ -304,7 +311,7 @@ impl UploadSession {
         }
         let pending = PendingChange::Withdraw(name);
         if !pending.is_settled_in(&ledger.log.history()) {
-            check_erased(&ledger.log.history(), &pending)?;
+            check_erased(ledger, &pending).await?;
             let ends_list = withdraws_list(&ledger.log.history(), &pending);
             let rank = Rank::new(stamp, if ends_list { Reach::EndsList } else { Reach::Unordered })?;
             ledger.intake.enter_at(pending.clone(), Stage::Passed, rank)?;
@@ -316,6 +323,7 @@ impl UploadSession {
     /// Waits a moment for the patients of a list to be erased here.
     async fn await_erasure(&self, list: BatchName) -> Result<Reply, Failure> {
         self.ledger.await_caught_up().await?;
+        self.ledger.check_matched(&list).await?;
         if self.uploads.commit.has_erased(&list).await? {
             return Ok(Reply::Erased);
         }
@@ -343,7 +351,7 @@ impl UploadSession {
         let since = since.min(self.ledger.intake.note_awaited(&digest, since) + OBSTACLE_AFTER);
         let check_writable = || self.uploads.check_writable(since.elapsed());
         let queue = self.ledger.queue_of(self.hospital);
-        let changes = Vec::from_iter(queue.ahead_of(&digest).map(|it| &it.pending).chain([pending]).cloned());
+        let changes = Vec::from_iter(queue.all_ahead_of(&digest).map(|it| &it.pending).chain([pending]).cloned());
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
@@ -446,11 +454,10 @@ impl UploadSession {
 }
 
 /// Fails if the change would withdraw a list of patients who could then come back.
-fn check_erased(history: &History, pending: &PendingChange) -> Result<(), Failure> {
-    match pending.withdrawn().filter(|name| history.is_being_erased(name)) {
-        Some(list) => Err(must_stay(list)),
-        None => Ok(()),
-    }
+async fn check_erased(ledger: &Arc<Ledger>, pending: &PendingChange) -> Result<(), Failure> {
+    let Some(name) = pending.withdrawn() else { return Ok(()) };
+    ledger.check_matched(&name).await?;
+    if ledger.log.history().is_being_erased(&name) { Err(must_stay(name)) } else { Ok(()) }
 }
 
 fn withdraws_list(history: &History, pending: &PendingChange) -> bool {

@@ -14,7 +14,7 @@ use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, BatchKind, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position,
+    Batch,  Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position,
     RecordedSchema, Revision, SchemaId, Snapshot, shares_of,
 };
 use trefoil_wire::{Party, Signature};
@@ -265,7 +265,10 @@ impl Commit {
                 (self.ledger.schema_of_revision(*number).await?, Some(*number))
             }
         };
-        let change = merged_into(change, &schema);
+        let change = match revised {
+            None => self.ledger.marked(change, &parent.manifest, &schema).await?,
+            Some(_) => change,
+        };
         // A later job goes on only from a part that this party has made.
         if order.after.is_none() {
             self.verify_keys((&order, round), &parent.manifest, &change, &schema).await?;
@@ -506,12 +509,6 @@ impl Commit {
         }
         Ok(())
     }
-}
-
-/// Whether new lists stand goes by the order's schema, since the parties do not hear at one moment that a format is finalized.
-pub(super) fn merged_into(change: Change, schema: &RecordedSchema) -> Change {
-    let has_lists = change.added.iter().any(|it| it.kind == BatchKind::Patients);
-    Change { has_standing_lists: has_lists && schema.format() >= STANDING_LISTS_FORMAT, ..change }
 }
 
 fn lost_sources() -> Failure {

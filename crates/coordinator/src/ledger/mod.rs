@@ -32,6 +32,7 @@ pub(crate) mod parties;
 mod pins;
 mod progress;
 pub(crate) mod proposer;
+mod rematch;
 mod remerge;
 mod repair;
 pub mod resolve;

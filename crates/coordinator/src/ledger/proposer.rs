@@ -63,6 +63,9 @@ impl Commit {
         let mut called_off = CalledOff::new();
         loop {
             self.remerge_if_in_blocks();
+            if let Err(failure) = self.remerge_if_lists_are_doubtful().await {
+                tracing::warn!(%failure, "cannot tell whether the lists must be applied again");
+            }
             if head_since.0 != self.ledger.next_number() {
                 head_since = (self.ledger.next_number(), Instant::now());
                 called_off.clear();

@@ -157,6 +157,21 @@ impl Commit {
             self.remerges.want_after(newest.position.number);
         }
     }
+
+    /// At the proposer: applies the lists again with which an earlier release may have missed rows. Until stored format 3
+    /// no entry can say that this was done, so each coordinator does it once.
+    pub(super) async fn remerge_if_lists_are_doubtful(&self) -> Result<(), Failure> {
+        let newest = self.ledger.newest_known();
+        let target = self.ledger.targets_after(&newest.manifest).await?.unchanged;
+        let is_first = self.remerges.0.borrow().made == 0;
+        if (is_first || target.id != newest.manifest.schema)
+            && self.ledger.has_doubtful_lists(|_| true).await?
+            && self.repair.batches_lost_anywhere().await.is_empty()
+        {
+            self.remerges.want_after(newest.position.number);
+        }
+        Ok(())
+    }
 }
 
 impl Repair {

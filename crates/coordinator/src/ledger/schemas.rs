@@ -20,6 +20,7 @@ use trefoil_schema::{Definition, SchemaError, SchemaVersion};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Files, Manifest, RecordedSchema, SchemaId, StoreError};
 
+use super::merge::STANDING_LISTS_FORMAT;
 use super::parties::Request;
 use super::{Ledger, POLL, blocking};
 
@@ -66,7 +67,11 @@ impl Targets {
         // A network that began in a later format has no earlier release to go back to.
         let (version, format) = (&current.version, finalized.max(current.format()));
         let recorded = |it: SchemaVersion| Arc::new(RecordedSchema::in_format(it.in_format(format), format));
-        let changed = (!version.has_definition(wanted)).then(|| version.next(wanted).map(recorded));
+        let checked = |next: SchemaVersion| match next.check_before_format_3(version) {
+            Err(why) if format < STANDING_LISTS_FORMAT => Err(why),
+            _ => Ok(recorded(next)),
+        };
+        let changed = (!version.has_definition(wanted)).then(|| version.next(wanted).and_then(checked));
         let anew = recorded(version.laid_out_anew()?);
         let unchanged = if anew.id == current.id { current.clone() } else { anew };
         Ok(Self { current: current.id, finalized, format, unchanged, changed, starts_over: false })

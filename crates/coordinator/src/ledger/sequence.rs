@@ -24,15 +24,26 @@ pub(super) enum Reach {
     Unordered,
     /// It only adds rows.
     Adds,
-    /// It has updates, deletions or a list of patients.
+    /// It has updates, deletions or a list of patients that may not stand.
     Corrects,
     /// It withdraws a list of patients.
     EndsList,
+    /// It is a list of patients that stands, and so reaches the rows of earlier changes even if it overtakes them.
+    Stands,
 }
 
 impl Reach {
     fn commutes_with(self, other: Self) -> bool {
-        self == Self::Unordered || other == Self::Unordered || (self == other && self != Self::Corrects)
+        match (self, other) {
+            (Self::Unordered, _) | (_, Self::Unordered) => true,
+            (Self::Stands, it) | (it, Self::Stands) => it != Self::EndsList,
+            _ => self == other && self != Self::Corrects,
+        }
+    }
+
+    /// Later rows wait for a standing list, so that no snapshot has its patients, and their unique keys are free.
+    fn holds_back(self, later: Self) -> bool {
+        !self.commutes_with(later) || self == Self::Stands && matches!(later, Self::Adds | Self::Corrects)
     }
 }
 
@@ -77,7 +88,7 @@ impl Queued {
         let withdrawn = self.pending.withdrawn();
         self.place() < other.place()
             && !self.is_try_beside(other)
-            && (!self.rank.reach.commutes_with(other.rank.reach)
+            && (self.rank.reach.holds_back(other.rank.reach)
                 || (withdrawn.is_some() && withdrawn == other.pending.withdrawn()))
     }
 
@@ -116,7 +127,7 @@ impl Queue {
         Self { unsettled: changes, last_places, premature }
     }
 
-    fn live(&self) -> impl Iterator<Item = &Queued> {
+    fn live(&self) -> impl DoubleEndedIterator<Item = &Queued> {
         self.unsettled.iter().filter(|it| !matches!(it.stage, Stage::Failed(_)))
     }
 
@@ -153,9 +164,20 @@ impl Queue {
     }
 
     /// The changes that this one waits for.
-    pub(super) fn ahead_of(&self, digest: &Digest) -> impl Iterator<Item = &Queued> {
+    fn ahead_of(&self, digest: &Digest) -> impl Iterator<Item = &Queued> {
         let change = self.find(digest);
         self.live().filter(move |it| it.is_advancing && change.is_some_and(|change| it.must_precede(change)))
+    }
+
+    /// Those, and all that they wait for in turn.
+    pub(super) fn all_ahead_of(&self, digest: &Digest) -> impl Iterator<Item = &Queued> {
+        let mut chain = Vec::from_iter(self.find(digest));
+        for earlier in self.live().rev().filter(|it| it.is_advancing) {
+            if chain.iter().any(|later| earlier.must_precede(later)) {
+                chain.push(earlier);
+            }
+        }
+        chain.into_iter().skip(1)
     }
 
     /// Whether a newer try under its name has ended this one, and may yet go in.
@@ -195,7 +217,7 @@ pub(super) fn note_done(last_places: &mut LastPlaces, rank: Rank) {
 }
 
 pub(super) fn must_stay(list: trefoil_store::BatchName) -> Failure {
-    Failure::Refused(format!("{list} names patients who are not yet erased, so it must stay"))
+    Failure::Refused(format!("{list} names patients who are not yet erased, so it must stay. Repeat its command with --name and --wait first"))
 }
 
 fn now_us() -> u64 {

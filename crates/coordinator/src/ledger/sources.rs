@@ -224,7 +224,7 @@ impl<'a> Reader<'a> {
         let mut added = Vec::new();
         for (place, batch) in change.added.iter().enumerate() {
             self.ledger.schema_of_batch(batch).await?;
-            let stands = change.has_standing_lists && batch.kind == BatchKind::Patients;
+            let stands = change.is_of_format_3 && batch.kind == BatchKind::Patients;
             let stamp = stamp_of(&self.ledger.log.history(), batch, place, stands);
             added.push(self.read(batch.manifest.clone(), Some(stamp)).await?);
         }
@@ -280,7 +280,7 @@ impl Ledger {
         withdrawn: &BTreeSet<BatchName>,
         lost: &Lost,
     ) -> BTreeSet<BatchName> {
-        if lost.batches.is_empty() || pending.is_settled_in(&self.log.history()) {
+        if lost.batches.is_empty() || matches!(pending, PendingChange::Resend { .. }) || pending.is_settled_in(&self.log.history()) {
             return BTreeSet::new();
         }
         let reads = self.reads(pending, withdrawn, lost.timelines).await.unwrap_or(Reads::AllBatches);
@@ -315,7 +315,8 @@ impl Ledger {
             job.leaving = reader.live(&Change::default(), leaves).await?.into_iter().map(|it| it.0).collect();
             reads = if are_timelines_lost { Reads::AllBatches } else { Reads::OwnBatches };
         }
-        Ok(if job.can_start_from(&parent, &target) { reads } else { Reads::AllBatches })
+        let anew = self.must_rematch(&parent, &target, |_| true).await?;
+        Ok(if !anew && job.can_start_from(&parent, &target) { reads } else { Reads::AllBatches })
     }
 
     /// What the snapshot after the newest is made from, whose timelines are the `parent`'s.
@@ -337,6 +338,7 @@ impl Ledger {
             Job { lists: added.iter().filter(is_for_timelines).cloned().collect(), ..Job::default() };
         let mut again = reader.live(change, |batch, _| leaves(batch.name.hospital)).await?;
         last.leaving = again.iter().map(|(batch, _)| batch.clone()).collect();
+        let anew = anew || self.must_rematch(parent, target, |_| true).await?;
         // Before the first batch, the schema need not follow from the parent's.
         if anew || !self.has_had_a_batch() || !last.can_start_from(parent, target) {
             (last, again) = (Job::default(), reader.live(change, |_, _| true).await?);

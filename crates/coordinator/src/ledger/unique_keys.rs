@@ -67,6 +67,7 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
         anew: bool,
     ) -> Result<Option<KeySources>, Failure> {
+        let anew = anew || self.must_rematch(parent, target, |_| true).await?;
         let mut reader = Reader::new(self, target);
         let added = reader.added(change).await?;
         let keyed = added.iter().filter(|it| keyed_tables(&target.version.schema, it.source()).next().is_some());
@@ -158,7 +159,7 @@ impl Commit {
     async fn check_keys(self: Arc<Self>, order: MergeCommand, label: Digest) -> Result<Vec<BitShares>, Failure> {
         let parent = self.ledger.for_own_work(self.ledger.pin(order.parent.number).await?);
         let target = self.schema_for(&order, &parent).await?;
-        let change = super::merge::merged_into(self.change_for(&order, &parent)?.0, &target);
+        let change = self.ledger.marked(self.change_for(&order, &parent)?.0, &parent.manifest, &target).await?;
         let Some(sources) = self.ledger.key_sources(&parent.manifest, &change, &target, order.anew).await? else {
             return Ok(Vec::new());
         };

@@ -118,7 +118,7 @@ impl Move<'_> {
             [table.key_column, table.order_column].into_iter().flatten().map(|it| &table.columns[it])
         });
         self.from.table.index() == self.to.table.index()
-            && from.zip(to).all(|(old, new)| !value::loses_padding(old, new))
+            && from.zip(to).all(|(old, new)| !old.loses_padding_in(new))
     }
 
     fn changes_no_bit(&self) -> bool {

@@ -12,15 +12,10 @@ use crate::stored::Stored;
 /// The one bit that is set in a space.
 const SPACE_BIT: usize = b' '.trailing_zeros() as usize;
 
-/// Whether a `CHAR(n)` becomes a text in which its padding would count. As in PostgreSQL, the padding is dropped.
-pub(super) fn loses_padding(old: &Column, new: &Column) -> bool {
-    old.may_have_padding() && !new.is_padded
-}
-
 /// Whether each value of `old` has the same code in `new`.
 pub(super) fn keeps_codes(old: &Column, new: &Column) -> bool {
     match (&old.encoding, &new.encoding) {
-        _ if loses_padding(old, new) => false,
+        _ if old.loses_padding_in(new) => false,
         (Encoding::Offset { min, .. }, Encoding::Offset { min: new_min, .. }) => {
             min == new_min && factor(old, new) == 1
         }
@@ -55,15 +50,15 @@ pub(super) fn reencode(
 /// An indexed column's encoding also covers the other tables of its group. So the new one can be the narrower, and
 /// lack values that the old one had; this column never held them.
 pub(crate) fn recode(c: &mut Circuit, code: &[Wire], old: &Column, new: &Column) -> Vec<Wire> {
-    if loses_padding(old, new) {
+    if old.loses_padding_in(new) {
         let (code, encoding) = match &old.encoding {
             Encoding::Dictionary(strings) => (
                 code.to_vec(),
-                Encoding::Dictionary(strings.iter().map(|it| old.compared(it).to_owned()).collect()),
+                Encoding::Dictionary(strings.iter().map(|it| it.trim_end_matches(' ').to_owned()).collect()),
             ),
             bytes => (trimmed(c, code), bytes.clone()),
         };
-        return recode(c, &code, &Column { is_padded: false, encoding, ..old.clone() }, new);
+        return recode(c, &code, &Column { trims: new.trims, encoding, ..old.clone() }, new);
     }
     let width = new.encoding.bits();
     match (&old.encoding, &new.encoding) {

@@ -34,7 +34,11 @@ impl Target {
             let listed = columns
                 .clone()
                 .zip(&stored)
-                .map(|(it, stored)| Column { is_padded: it.is_padded, ..stored.clone() });
+                .map(|(it, stored)| {
+                    // An entry keeps its padding just if the rows of its time do.
+                    let is_padded = it.loses_padding_in(&schema.tables[table].columns[number(it)]);
+                    Column { is_padded, ..stored.clone() }
+                });
             Target { table, listed: listed.collect(), columns: columns.map(number).collect() }
         };
         let mut targets = Vec::from_iter(list.targets.iter().map(renumbered));

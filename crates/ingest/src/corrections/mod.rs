@@ -18,7 +18,7 @@ use trefoil_circuits::compare::equal_constant;
 use trefoil_circuits::sort::{compact_in_turns, would_shuffle};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes};
+use trefoil_schema::{Column, Table, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes};
 
 pub use self::erasing::erasure_graph;
 use self::keys::Target;
@@ -85,9 +85,17 @@ pub fn batch_schema<'a>(schema: &'a Schema, sizes: &Sizes) -> Cow<'a, Schema> {
 /// Whether the rows that this batch's lists can name say in a timeline of `schema` which hospital sent them. If not, the
 /// lists can only be applied to raw batches.
 pub fn can_correct_timelines(batch: Source<'_>, schema: &Schema) -> bool {
-    Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0)
-        .flat_map(|it| Target::all(&it.list, it.schema, schema))
-        .all(|target| schema.tables[target.table].column(HOSPITAL_COLUMN).is_some())
+    named_columns(batch, schema).iter().all(|(table, _)| table.column(HOSPITAL_COLUMN).is_some())
+}
+
+/// The columns of a later `schema` by which the lists of this batch name rows.
+pub fn named_columns<'a>(batch: Source<'_>, schema: &'a Schema) -> Vec<(&'a Table, &'a Column)> {
+    let lists = Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0);
+    let columns = |Target { table, columns, .. }| {
+        let table = &schema.tables[table];
+        columns.into_iter().map(move |column| (table, &table.columns[column]))
+    };
+    lists.flat_map(|it| Target::all(&it.list, it.schema, schema)).flat_map(columns).collect()
 }
 
 /// Whether the rows of this batch say in a timeline which hospital sent them.

@@ -265,8 +265,7 @@ fn random_histories_survive_a_disaster_and_leave_nothing_erased_behind() {
 }
 
 #[test]
-#[should_panic(expected = "a batch that it never had has erased the revision")]
-fn known_issue_a_revision_outlasts_the_withdrawal_of_a_later_batch() {
+fn a_revision_outlasts_the_withdrawal_of_a_later_batch() {
     let mut scene = Scene::start();
     scene.keep();
     scene.upload(2);

@@ -85,7 +85,7 @@ struct Span {
     hospital: u32,
     /// It has added the hospital's first batch.
     first: u64,
-    /// It has added the list.
+    /// It has added the list, or has matched it again.
     listed: u64,
     /// It has rewritten a batch last, or is `listed`. Until then, a part of any merge may have had the patients.
     rewritten: u64,
@@ -94,7 +94,7 @@ struct Span {
 impl Span {
     fn of(history: &History, list: &BatchName) -> Option<Self> {
         let (list, fate) = history.batch(list).filter(|(batch, _)| batch.kind == BatchKind::Patients)?;
-        let (hospital, listed) = (list.name.hospital, fate.added.number);
+        let (hospital, listed) = (list.name.hospital, fate.added.number.max(history.last_rematch()));
         let own = history.batches().filter(|(it, _)| {
             it.name.hospital == hospital && history.turn_of(it, 0) < history.turn_of(list, 0)
         });
@@ -106,12 +106,14 @@ impl Span {
     fn clean_objects(&self, history: &History, party: usize, folder: Folder) -> Option<BTreeSet<Commitment>> {
         let is_suspect = match folder {
             Folder::Timelines { snapshot, .. } => {
+                let spared = history.snapshot(snapshot).filter(|_| history.origin_of(snapshot) < self.first);
+                let spared = spared.into_iter().flat_map(|it| &it.readable().datasets);
                 let objects =
-                    history.datasets_in(folder, self.listed).flat_map(|it| it.objects_of_party(party));
+                    history.datasets_in(folder, self.listed).chain(spared).flat_map(|it| it.objects_of_party(party));
                 let is_suspect = (self.first..=self.rewritten).contains(&snapshot);
                 return is_suspect.then(|| objects.map(|(_, id)| id.commitment).collect());
             }
-            Folder::Table { snapshot, .. } => (self.first..self.listed).contains(&snapshot),
+            Folder::Table { snapshot, .. } => self.first <= history.origin_of(snapshot) && snapshot < self.listed,
             Folder::Upload(_) | Folder::Rewrite { .. } => match history.sharing_since(folder, 0) {
                 Some(batch) => batch.name.hospital == self.hospital && history.end_of(folder).is_some(),
                 None => folder.made_for().is_some_and(|number| number <= history.head().number),

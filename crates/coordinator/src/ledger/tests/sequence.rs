@@ -141,12 +141,26 @@ async fn no_party_takes_changes_in_another_order_from_the_proposer() {
 }
 
 #[tokio::test]
-async fn an_upload_that_a_list_has_overtaken_is_refused_even_after_restarts() {
+async fn an_upload_that_a_correction_has_overtaken_is_refused_even_after_restarts() {
+    is_refused_behind(async |cluster| drop(cluster.correct(1, "fix", delete(), &[7], None).await.unwrap())).await;
+}
+
+#[tokio::test]
+async fn an_upload_that_a_list_has_overtaken_is_refused_once_the_list_is_withdrawn() {
+    is_refused_behind(async |cluster| {
+        cluster.correct(1, "list", Action::Withdraw, &[7], None).await.unwrap();
+        await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+        withdraw(&cluster.hospitals[&1], "list").await.unwrap();
+    })
+    .await;
+}
+
+async fn is_refused_behind(overtake: impl AsyncFn(&Cluster)) {
     let cluster = cluster();
     let (upload::Request::Submit(batch), _) = batch_of_ones(&cluster, 1, 1) else { unreachable!() };
     let sent = cluster.ledger(0).queue_of(1).places().last;
     cluster.upload(1, "first", &[1, 7]).await.unwrap();
-    cluster.correct(1, "list", Action::Withdraw, &[7], None).await.unwrap();
+    overtake(&cluster).await;
     eventually(async || cluster.ledger(1).intake.hospitals().is_empty()).await;
     (0..PARTIES).for_each(|party| cluster.kill_party(party));
     let (cluster, late) = (cluster.started(), upload::Request::SubmitAt(batch, Stamp { place: sent, sent }));
@@ -192,4 +206,53 @@ async fn a_list_whose_merge_was_given_up_does_not_come_back_after_later_rows() {
     cluster.await_ready();
     cluster.correct(1, "wednesday", insert(), &[8], None).await.unwrap();
     assert_eq!(visits(&cluster).await, [1, 7, 8]);
+}
+
+/// Hospital 1 has the people 1 and 2, and all parties have lost its list of 7.
+async fn with_a_lost_list() -> Cluster {
+    let ddl = KEYED_SCHEMA.to_owned() + "COMMENT ON COLUMN visits.person IS 'trefoil: patient';";
+    let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
+    cluster.correct(1, "first", insert(), &[1, 2], None).await.unwrap();
+    let list = cluster.correct(1, "list", Action::Withdraw, &[7], None).await.unwrap().receipt.name;
+    await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+    lose(&cluster, &list).await;
+    cluster
+}
+
+async fn lose(cluster: &Cluster, name: &BatchName) {
+    let folder = cluster.ledger(0).log.history().batch(name).unwrap().0.folder();
+    eventually(async || {
+        (0..PARTIES).for_each(|party| _ = fs::remove_dir_all(cluster.path(party, &format!("store/{folder}"))));
+        _ = list_batches(&cluster.hospitals[&name.hospital]).await;
+        (0..PARTIES).all(|party| cluster.ledger(party).repair.lost_batches().contains(name))
+    })
+    .await;
+}
+
+async fn assert_stays_pending<T: std::fmt::Debug>(command: impl Future<Output = Result<T, Failure>>) {
+    let ended = tokio::time::timeout(LONG, command).await.unwrap();
+    assert!(matches!(&ended, Err(Failure::Unavailable(why)) if why.contains("stays pending")), "{ended:?}");
+}
+
+#[tokio::test]
+async fn a_patient_withdraws_past_a_blocked_upload_and_stays_out_of_it() {
+    let cluster = with_a_lost_list().await;
+    assert_stays_pending(cluster.correct(1, "night", insert(), &[2, 3, 7], None)).await;
+    let second = cluster.correct(1, "second", Action::Withdraw, &[2], None);
+    tokio::time::timeout(LONG, second).await.unwrap().unwrap();
+    assert_eq!(visits(&cluster).await, [1]);
+    cluster.correct(1, "list", Action::Withdraw, &[7], None).await.unwrap();
+    cluster.correct(1, "night", insert(), &[2, 3, 7], None).await.unwrap();
+    assert_eq!(visits(&cluster).await, [1, 3]);
+}
+
+#[tokio::test]
+async fn an_upload_hears_of_a_loss_that_blocks_a_change_two_places_ahead() {
+    let cluster = cluster();
+    let lost = cluster.correct(1, "first", insert(), &[1], None).await.unwrap().receipt.name;
+    cluster.correct(1, "second", insert(), &[2], None).await.unwrap();
+    lose(&cluster, &lost).await;
+    assert_stays_pending(cluster.correct(1, "again", insert(), &[3], Some("second"))).await;
+    assert_stays_pending(cluster.correct(1, "fix", delete(), &[3], None)).await;
+    assert_stays_pending(cluster.correct(1, "night", insert(), &[4], None)).await;
 }

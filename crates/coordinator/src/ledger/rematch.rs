@@ -1,0 +1,94 @@
+//! When lists that are in the log come to name other rows. `crates/ingest/README.md` has the argument.
+//!
+//! That happens if a table with rows gets another patient column, and at stored format 3, before which a release may
+//! have matched a `CHAR(n)` byte by byte, or passed over newer tables.
+//! Neither the old timelines nor earlier rewrites can then be built on.
+
+use std::sync::Arc;
+
+use trefoil_ingest::named_columns;
+use trefoil_store::upload::Failure;
+use trefoil_store::{Batch, BatchKind, BatchName, Change, Manifest, RecordedSchema};
+
+use super::Ledger;
+use super::merge::STANDING_LISTS_FORMAT;
+use super::sources::{Input, Reader};
+
+/// Whether an earlier release may have missed rows that the lists of this `batch` name, in data under this `schema`.
+fn may_have_missed(batch: &Input, schema: &RecordedSchema) -> bool {
+    let [own, now] = [batch.source().schema, &schema.version.schema].map(|it| named_columns(batch.source(), it));
+    schema.format() < STANDING_LISTS_FORMAT
+        && (now.len() > own.len() || now.iter().any(|(_, column)| column.may_have_padding()))
+}
+
+/// Whether the lists of this `batch` may name other rows of the `parent`, whose schema is `old`, under the `new` one.
+fn names_other_rows(batch: &Input, parent: &Manifest, old: &RecordedSchema, new: &RecordedSchema) -> bool {
+    let stored = trefoil_ingest::Source { schema: &old.version.schema, sizes: &parent.sizes };
+    let [before, after] = [old, new].map(|recorded| {
+        let named = named_columns(batch.source(), &recorded.version.schema).into_iter();
+        let mut names = Vec::from_iter(named.map(|(table, column)| (&table.name, &column.name)));
+        names.retain(|(table, column)| {
+            stored.rows_of(table) > 0 && stored.schema.table(table).is_some_and(|it| it.column(column).is_some())
+        });
+        names.sort();
+        names
+    });
+    before != after || new.format() >= STANDING_LISTS_FORMAT && may_have_missed(batch, old)
+}
+
+impl Ledger {
+    /// Whether the lists of some `wanted` batch may name other rows under `target` than in the newest snapshot, `parent`.
+    pub(super) async fn must_rematch(
+        self: &Arc<Self>,
+        parent: &Manifest,
+        target: &Arc<RecordedSchema>,
+        wanted: impl Fn(&Batch) -> bool,
+    ) -> Result<bool, Failure> {
+        if parent.schema == target.id {
+            return Ok(false);
+        }
+        let old = self.schema_of(parent).await?;
+        let batches = Reader::new(self, target).live(&Change::default(), |batch, _| wanted(batch)).await?;
+        Ok(batches.iter().any(|(batch, _)| names_other_rows(batch, parent, &old, target)))
+    }
+
+    /// Whether the newest snapshot is of a format in which the lists of some `wanted` batch may have missed rows.
+    pub(super) async fn has_doubtful_lists(
+        self: &Arc<Self>,
+        wanted: impl Fn(&Batch) -> bool,
+    ) -> Result<bool, Failure> {
+        let schema = self.schema_of(&self.newest_known().manifest).await?;
+        if schema.format() >= STANDING_LISTS_FORMAT {
+            return Ok(false);
+        }
+        let wanted = |batch: &Batch, _| wanted(batch) && batch.manifest.schema.version <= schema.id.version;
+        let batches = Reader::new(self, &schema).live(&Change::default(), wanted).await?;
+        Ok(batches.iter().any(|(batch, _)| may_have_missed(batch, &schema)))
+    }
+
+    /// Fails for a list of patients of which the log cannot tell whether they are erased.
+    pub(super) async fn check_matched(self: &Arc<Self>, list: &BatchName) -> Result<(), Failure> {
+        if !self.has_doubtful_lists(|it| it.name == *list && it.kind == BatchKind::Patients).await? {
+            return Ok(());
+        }
+        let why = format!("an earlier release may have missed patients of {list}");
+        Err(match self.stored_format().await? < STANDING_LISTS_FORMAT {
+            true => Failure::Refused(format!("{why}. They are erased after `trefoil upgrade finalize`")),
+            false => Failure::Unavailable(format!("{why}. The parties have yet to apply it again")),
+        })
+    }
+
+    /// The `change` as its entry has it. That goes by the `target`, since the parties do not hear at one moment that a
+    /// format is finalized.
+    pub(super) async fn marked(
+        self: &Arc<Self>,
+        change: Change,
+        parent: &Manifest,
+        target: &Arc<RecordedSchema>,
+    ) -> Result<Change, Failure> {
+        let rematches = target.format() >= STANDING_LISTS_FORMAT
+            && self.must_rematch(parent, target, |it| it.kind == BatchKind::Patients).await?;
+        let is_of_format_3 = target.format() >= STANDING_LISTS_FORMAT && change.erases();
+        Ok(Change { is_of_format_3, rematches, ..change })
+    }
+}
