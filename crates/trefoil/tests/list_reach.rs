@@ -55,8 +55,8 @@ fn a_revision_outlasts_all_that_a_later_hospital_takes_back() {
     let revised = new_number(&network, &kept);
 
     // It ends only once the timelines that the revision's entry lists beside its own are gone.
-    let mut list = network.client("withdraw --wait --patients", "hospital-2");
-    Ended::of(list.arg(network.write("late.csv", "person\n3\n"))).succeeds();
+    let mut list = network.client("withdraw --wait", "hospital-2");
+    Ended::of(list.arg("--patients").arg(network.write("late.csv", "person\n3\n"))).succeeds();
     withdraw_batch(&network, 2, "late");
     assert_eq!(ask_kept(&network, &revised).succeeds(), "person,hospital_id\n2,1\n");
 }

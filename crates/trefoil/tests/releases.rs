@@ -75,7 +75,7 @@ fn a_list_that_does_not_stand_claims_nothing_of_later_batches() {
 #[test]
 fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased() {
     let mut site = unpack("6f922d06-padded");
-    let rows = |said: String| json(&said)["tables"][0]["rows"].as_u64().unwrap();
+    let rows = |said: String| json(&said)[0]["rows"].as_u64().unwrap();
     let visits = |site: &Site| rows(site.ok("totals --profile 1 --json"));
     assert_eq!(rows(site.read("totals.said")), 3);
     site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));

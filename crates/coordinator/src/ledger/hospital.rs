@@ -323,7 +323,9 @@ impl UploadSession {
     /// Waits a moment for the patients of a list to be erased here.
     async fn await_erasure(&self, list: BatchName) -> Result<Reply, Failure> {
         self.ledger.await_caught_up().await?;
-        self.ledger.check_matched(&list).await?;
+        if let Err(doubt) = self.ledger.check_matched(&list).await {
+            return if self.ledger.await_first_remerge().await? { Err(doubt) } else { Ok(Reply::Noted) };
+        }
         if self.uploads.commit.has_erased(&list).await? {
             return Ok(Reply::Erased);
         }

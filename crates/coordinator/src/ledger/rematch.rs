@@ -7,11 +7,13 @@
 use std::sync::Arc;
 
 use trefoil_ingest::named_columns;
+use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, BatchKind, BatchName, Change, Manifest, RecordedSchema};
 
 use super::Ledger;
 use super::merge::STANDING_LISTS_FORMAT;
+use super::parties::Request;
 use super::sources::{Input, Reader};
 
 /// Whether an earlier release may have missed rows that the lists of this `batch` name, in data under this `schema`.
@@ -76,6 +78,11 @@ impl Ledger {
             true => Failure::Refused(format!("{why}. They are erased after `trefoil upgrade finalize`")),
             false => Failure::Unavailable(format!("{why}. The parties have yet to apply it again")),
         })
+    }
+
+    /// Waits a moment for the proposer's word that it has merged anew, which takes missed patients out of the answers.
+    pub(super) async fn await_first_remerge(self: &Arc<Self>) -> Result<bool, Failure> {
+        Ok(self.ask::<Option<u64>>(PROPOSER, &Request::Remerge(0)).await?.is_some())
     }
 
     /// The `change` as its entry has it. That goes by the `target`, since the parties do not hear at one moment that a

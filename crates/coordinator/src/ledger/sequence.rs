@@ -33,17 +33,13 @@ pub(super) enum Reach {
 }
 
 impl Reach {
-    fn commutes_with(self, other: Self) -> bool {
-        match (self, other) {
-            (Self::Unordered, _) | (_, Self::Unordered) => true,
-            (Self::Stands, it) | (it, Self::Stands) => it != Self::EndsList,
-            _ => self == other && self != Self::Corrects,
-        }
-    }
-
-    /// Later rows wait for a standing list, so that no snapshot has its patients, and their unique keys are free.
+    /// Whether a `later` change must not go in first. Rows wait for a standing list, which may free their unique keys.
     fn holds_back(self, later: Self) -> bool {
-        !self.commutes_with(later) || self == Self::Stands && matches!(later, Self::Adds | Self::Corrects)
+        match (self, later) {
+            (Self::Unordered, _) | (_, Self::Unordered) => false,
+            (_, Self::Stands) => self == Self::EndsList,
+            _ => self != later || self == Self::Corrects,
+        }
     }
 }
 
@@ -146,7 +142,7 @@ impl Queue {
         } else if self
             .last_places
             .iter()
-            .any(|(it, &place)| place > change.place() && !it.commutes_with(reach))
+            .any(|(it, &place)| place > change.place() && reach.holds_back(*it))
         {
             Some(Failure::Refused(format!(
                 "the change to {name} was held up, and one that you sent later has gone in first, so it is not made. \
