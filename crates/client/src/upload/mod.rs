@@ -11,6 +11,7 @@ pub(crate) mod spool;
 mod stale;
 #[cfg(test)]
 mod tests;
+mod token_key;
 mod turn;
 mod verdict;
 
@@ -61,6 +62,8 @@ pub enum Progress {
     /// So many of the hospital's lists of patients apply to the batch. `None` if the network's lists do not yet apply to
     /// later batches.
     StandingLists(Option<usize>),
+    /// None of the hospital's batches says which token key it was sent under.
+    UnknownTokenKey,
     /// Shares are on their way.
     Sending {
         /// What the three parties have, from this try or from one that was interrupted.
@@ -142,7 +145,12 @@ pub struct Done {
 impl Done {
     fn new(file: Saved, replaced: Option<String>, receipts: Option<&Notes>) -> Self {
         let acknowledgment = file.acknowledgment.clone();
-        Self { acknowledgment, replaced, is_outdated: false, unsaved: receipts.and_then(|notes| file.save(notes).err()) }
+        Self {
+            acknowledgment,
+            replaced,
+            is_outdated: false,
+            unsaved: receipts.and_then(|notes| file.save(notes).err()),
+        }
     }
 }
 
@@ -226,6 +234,9 @@ async fn try_upload(
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
     progress(Progress::StandingLists(earlier.standing_lists()));
+    if token_key::is_unknown(&input, &earlier) {
+        progress(Progress::UnknownTokenKey);
+    }
     let (shared, mut options) = (Arc::new(shared), Options::of(&input.export));
     let losses = hospital.losses(saved).await?;
     let admitted = async {
@@ -284,6 +295,7 @@ fn check_new(
     if earlier.has(&input.name.name) {
         return Ok(());
     }
+    token_key::check(input, &shared.tallies, earlier)?;
     let verdict = match (&shared.bad_keys, duplicates) {
         (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
         (None, Duplicates::Refuse) => stale::check_fresh(input, shared, earlier),
@@ -510,15 +522,23 @@ impl Hospital {
     /// An update's list is made by the table's key, and a list's file has the key's columns. So if the batch is in the log,
     /// and its lists had other columns than they would have now, its files are read under its own schema.
     async fn as_first_read(&self, input: Input) -> Result<Input, Failure> {
-        if input.schema_id.version <= 1 || input.export.actions().iter().all(|it| matches!(it, Action::Insert(_))) {
+        if input.schema_id.version <= 1
+            || input.export.actions().iter().all(|it| matches!(it, Action::Insert(_)))
+        {
             return Ok(input);
         }
         if !self.earlier(&input).await?.has(&input.name.name) {
             return Ok(input);
         }
-        let logs = try_join_all(self.parties.iter().map(Conversation::logged)).await.map_err(verdict::turned_away)?;
-        let ids = Vec::from_iter(logs.iter().filter_map(|log| Some(log.iter().find(|it| it.name == input.name)?.schema)));
-        let Some(&id) = ids.iter().find(|&id| ids.iter().filter(|&it| it == id).count() >= 2) else { return Ok(input) };
+        let logs = try_join_all(self.parties.iter().map(Conversation::logged))
+            .await
+            .map_err(verdict::turned_away)?;
+        let ids = Vec::from_iter(
+            logs.iter().filter_map(|log| Some(log.iter().find(|it| it.name == input.name)?.schema)),
+        );
+        let Some(&id) = ids.iter().find(|&id| ids.iter().filter(|&it| it == id).count() >= 2) else {
+            return Ok(input);
+        };
         let first = self.under_schema(id, &input).await?;
         Ok(if first.listed_columns() == input.listed_columns() { input } else { first })
     }
@@ -547,8 +567,10 @@ impl Hospital {
         let shared =
             shared.map_err(|error| Failure::Unavailable(format!("cannot share the rows again: {error}")))?;
         let shared = Arc::new(shared.ok_or_else(|| other_rows(&name))?);
-        let receipts =
-            self.submit(&shared, Offer::Instead(lost.folder), None, progress).await.and_then(verdict::receipts);
+        let receipts = self
+            .submit(&shared, Offer::Instead(lost.folder), None, progress)
+            .await
+            .and_then(verdict::receipts);
         if !matches!(receipts, Err(Failure::Unavailable(_))) {
             shared.resume_token.spend();
         }
