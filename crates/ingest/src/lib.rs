@@ -37,7 +37,8 @@ pub use check::check_graph;
 pub use clustered_indexes::clustered_indexes;
 pub use convert::Source;
 pub use corrections::{
-    Corrections, KeyCheck, keyed_tables, Stamp, batch_schema, can_correct_timelines, can_leave_timelines, erasure_graph, named_columns,
+    Corrections, KeyCheck, Stamp, batch_schema, can_correct_timelines, can_leave_timelines, erasure_graph,
+    keyed_tables, named_columns,
 };
 pub use counts::{declared_counts, declared_year, with_declared};
 pub use merge::{

@@ -120,7 +120,9 @@ impl SchemaVersion {
                     _ => continue,
                 };
                 let (table, column) = (&new.name, &column.name);
-                return Err(SchemaError::new(format!("{table}.{column} can {what} only after `trefoil upgrade finalize`")));
+                return Err(SchemaError::new(format!(
+                    "{table}.{column} can {what} only after `trefoil upgrade finalize`"
+                )));
             }
         }
         Ok(())

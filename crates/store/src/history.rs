@@ -260,7 +260,10 @@ impl History {
             };
             self.withdrawn_by(change, number).is_some()
                 || change.added.iter().any(may_reach)
-                || self.rematches.get(&(parent.number + 1)).is_some_and(|&first| first <= self.origin_of(number))
+                || self
+                    .rematches
+                    .get(&(parent.number + 1))
+                    .is_some_and(|&first| first <= self.origin_of(number))
         })
     }
 
@@ -403,7 +406,8 @@ impl History {
             self.uploads.insert(batch.folder(), ((position.number, index), None));
         }
         if snapshot.change.rematches {
-            let first = self.patient_lists.keys().map(|&(hospital, _)| self.first_snapshot_of(hospital)).min();
+            let first =
+                self.patient_lists.keys().map(|&(hospital, _)| self.first_snapshot_of(hospital)).min();
             self.rematches.extend(first.map(|first| (position.number, first)));
         }
         self.revisions.extend(snapshot.change.revision.as_ref().map(|it| (it.of, position.number)));

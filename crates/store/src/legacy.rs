@@ -115,7 +115,8 @@ impl<'de> Visitor<'de> for EitherChange {
     fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Change, A::Error> {
         let (added, mut withdrawn): (_, Vec<BatchName>) = (next(&mut fields)?, next(&mut fields)?);
         let is_marked = withdrawn.pop_if(|last| *last == no_batch()).is_some();
-        let [rematches, is_of_format_3] = [REMATCHES, FORMAT_3].map(|flag| withdrawn.pop_if(|last| *last == mark(flag)).is_some());
+        let [rematches, is_of_format_3] =
+            [REMATCHES, FORMAT_3].map(|flag| withdrawn.pop_if(|last| *last == mark(flag)).is_some());
         let revision = if is_marked { next(&mut fields)? } else { None };
         Ok(Change { added, withdrawn, revision, is_of_format_3, rematches })
     }

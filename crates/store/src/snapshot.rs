@@ -127,7 +127,9 @@ pub struct Revision {
 impl Change {
     /// Whether some rows of earlier snapshots must be erased.
     pub fn erases(&self) -> bool {
-        self.rematches || !self.withdrawn.is_empty() || self.added.iter().any(|batch| batch.kind == BatchKind::Patients)
+        self.rematches
+            || !self.withdrawn.is_empty()
+            || self.added.iter().any(|batch| batch.kind == BatchKind::Patients)
     }
 
     /// Whether the parties have made it by themselves, after patients have withdrawn.

@@ -9,7 +9,8 @@ fn keep(network: &Network) -> String {
 }
 
 fn withdraw_batch(network: &Network, hospital: u32, name: &str) {
-    Ended::of(&mut network.client(&format!("withdraw --batch {name}"), &format!("hospital-{hospital}"))).succeeds();
+    Ended::of(&mut network.client(&format!("withdraw --batch {name}"), &format!("hospital-{hospital}")))
+        .succeeds();
 }
 
 #[test]
@@ -18,14 +19,18 @@ fn a_list_reaches_a_column_once_it_becomes_the_patient_and_is_erased_from_it() {
         "{SCHEMA} CREATE TABLE labs (subject BIGINT NOT NULL); COMMENT ON COLUMN visits.person IS 'trefoil: patient';"
     );
     let network = Network::with_schema(&ddl, &["--hospitals", "2"]);
-    upload(&network, 1, "a", &[("", "visits", &visits("7,1,1,1 8,1,2,2")), ("", "labs", "subject 7 8")]).succeeds();
+    upload(&network, 1, "a", &[("", "visits", &visits("7,1,1,1 8,1,2,2")), ("", "labs", "subject 7 8")])
+        .succeeds();
     withdraw(&network, "--name out --wait", "person 7").succeeds();
     let kept = keep(&network);
     alter(&network, &format!("{ddl} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';")).succeeds();
     assert_holds(&network, "labs", "8");
 
     let query = format!("query --format csv --snapshot {}", new_number(&network, &kept));
-    assert_eq!(Ended::of(network.client(&query, "researcher").arg("SELECT * FROM labs")).succeeds(), "subject\n8\n");
+    assert_eq!(
+        Ended::of(network.client(&query, "researcher").arg("SELECT * FROM labs")).succeeds(),
+        "subject\n8\n"
+    );
     withdraw(&network, "--name out --wait", "person 7").succeeds();
     withdraw_batch(&network, 1, "out");
     assert_holds(&network, "labs", "8");

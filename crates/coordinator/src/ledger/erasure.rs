@@ -295,7 +295,8 @@ impl Ledger {
         let batches =
             history.batches().filter(|(_, fate)| fate.withdrawn.is_none() && fate.added.number <= number);
         let lists = batches.flat_map(|(batch, _)| history.lists_to_erase_from(batch));
-        let is_later = |list: &&Batch| list.manifest.schema.version > version || history.last_rematch() > number;
+        let is_later =
+            |list: &&Batch| list.manifest.schema.version > version || history.last_rematch() > number;
         lists.filter(is_later).map(|list| list.name.clone()).collect()
     }
 

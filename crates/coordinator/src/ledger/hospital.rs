@@ -23,9 +23,9 @@ use trefoil_store::{
 use trefoil_wire::Sender;
 
 use super::intake::{PendingChange, Stage};
+use super::merge::STANDING_LISTS_FORMAT;
 use super::room::OBSTACLE_AFTER;
 use super::running::Running;
-use super::merge::STANDING_LISTS_FORMAT;
 use super::sequence::{Rank, Reach, must_stay};
 use super::uploads::Uploads;
 use super::{Ledger, POLL, blocking};
@@ -144,7 +144,9 @@ impl UploadSession {
         let has_lists = batch.manifest.sizes.table_rows.iter().skip(tables).any(|&rows| rows > 0);
         let corrects = has_lists || withdraws_list(&ledger.log.history(), &pending);
         let reach = match batch.kind {
-            BatchKind::Patients if batch.replaces.is_none() && schema.format() >= STANDING_LISTS_FORMAT => Reach::Stands,
+            BatchKind::Patients if batch.replaces.is_none() && schema.format() >= STANDING_LISTS_FORMAT => {
+                Reach::Stands
+            }
             _ if corrects => Reach::Corrects,
             _ => Reach::Adds,
         };
@@ -353,7 +355,8 @@ impl UploadSession {
         let since = since.min(self.ledger.intake.note_awaited(&digest, since) + OBSTACLE_AFTER);
         let check_writable = || self.uploads.check_writable(since.elapsed());
         let queue = self.ledger.queue_of(self.hospital);
-        let changes = Vec::from_iter(queue.all_ahead_of(&digest).map(|it| &it.pending).chain([pending]).cloned());
+        let changes =
+            Vec::from_iter(queue.all_ahead_of(&digest).map(|it| &it.pending).chain([pending]).cloned());
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;

@@ -14,8 +14,8 @@ use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch,  Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position,
-    RecordedSchema, Revision, SchemaId, Snapshot, shares_of,
+    Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
+    Revision, SchemaId, Snapshot, shares_of,
 };
 use trefoil_wire::{Party, Signature};
 

@@ -18,7 +18,8 @@ use super::sources::{Input, Reader};
 
 /// Whether an earlier release may have missed rows that the lists of this `batch` name, in data under this `schema`.
 fn may_have_missed(batch: &Input, schema: &RecordedSchema) -> bool {
-    let [own, now] = [batch.source().schema, &schema.version.schema].map(|it| named_columns(batch.source(), it));
+    let [own, now] =
+        [batch.source().schema, &schema.version.schema].map(|it| named_columns(batch.source(), it));
     schema.format() < STANDING_LISTS_FORMAT
         && (now.len() > own.len() || now.iter().any(|(_, column)| column.may_have_padding()))
 }
@@ -30,7 +31,8 @@ fn names_other_rows(batch: &Input, parent: &Manifest, old: &RecordedSchema, new:
         let named = named_columns(batch.source(), &recorded.version.schema).into_iter();
         let mut names = Vec::from_iter(named.map(|(table, column)| (&table.name, &column.name)));
         names.retain(|(table, column)| {
-            stored.rows_of(table) > 0 && stored.schema.table(table).is_some_and(|it| it.column(column).is_some())
+            stored.rows_of(table) > 0
+                && stored.schema.table(table).is_some_and(|it| it.column(column).is_some())
         });
         names.sort();
         names

@@ -139,10 +139,7 @@ impl Queue {
         if self.unsettled.iter().any(|newer| newer.supersedes(change)) {
             // No refusal, since this party may have signed it already.
             Some(Failure::Unavailable(format!("a newer upload of {name} has ended this one")))
-        } else if self
-            .last_places
-            .iter()
-            .any(|(it, &place)| place > change.place() && reach.holds_back(*it))
+        } else if self.last_places.iter().any(|(it, &place)| place > change.place() && reach.holds_back(*it))
         {
             Some(Failure::Refused(format!(
                 "the change to {name} was held up, and one that you sent later has gone in first, so it is not made. \
@@ -213,7 +210,9 @@ pub(super) fn note_done(last_places: &mut LastPlaces, rank: Rank) {
 }
 
 pub(super) fn must_stay(list: trefoil_store::BatchName) -> Failure {
-    Failure::Refused(format!("{list} names patients who are not yet erased, so it must stay. Repeat its command with --name and --wait first"))
+    Failure::Refused(format!(
+        "{list} names patients who are not yet erased, so it must stay. Repeat its command with --name and --wait first"
+    ))
 }
 
 fn now_us() -> u64 {

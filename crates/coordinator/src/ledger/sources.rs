@@ -280,7 +280,10 @@ impl Ledger {
         withdrawn: &BTreeSet<BatchName>,
         lost: &Lost,
     ) -> BTreeSet<BatchName> {
-        if lost.batches.is_empty() || matches!(pending, PendingChange::Resend { .. }) || pending.is_settled_in(&self.log.history()) {
+        if lost.batches.is_empty()
+            || matches!(pending, PendingChange::Resend { .. })
+            || pending.is_settled_in(&self.log.history())
+        {
             return BTreeSet::new();
         }
         let reads = self.reads(pending, withdrawn, lost.timelines).await.unwrap_or(Reads::AllBatches);

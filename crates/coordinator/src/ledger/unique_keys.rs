@@ -182,8 +182,10 @@ impl Commit {
     ) -> Result<Vec<BitShares>, Failure> {
         let parent = self.ledger.for_own_work(self.ledger.pin(order.parent.number).await?);
         let target = self.schema_for(&order, &parent).await?;
-        let change = self.ledger.marked(self.change_for(&order, &parent)?.0, &parent.manifest, &target).await?;
-        let Some(sources) = self.ledger.key_sources(&parent.manifest, &change, &target, order.anew).await? else {
+        let change =
+            self.ledger.marked(self.change_for(&order, &parent)?.0, &parent.manifest, &target).await?;
+        let Some(sources) = self.ledger.key_sources(&parent.manifest, &change, &target, order.anew).await?
+        else {
             return Ok(Vec::new());
         };
         let datasets = sources.datasets();

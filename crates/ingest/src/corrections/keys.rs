@@ -31,14 +31,11 @@ impl Target {
             let table = schema.table_number(&own.tables[*table].name).expect("no table is dropped");
             let number =
                 |it: &Column| schema.tables[table].column_number(&it.name).expect("no column is dropped");
-            let listed = columns
-                .clone()
-                .zip(&stored)
-                .map(|(it, stored)| {
-                    // An entry keeps its padding just if the rows of its time do.
-                    let is_padded = it.loses_padding_in(&schema.tables[table].columns[number(it)]);
-                    Column { is_padded, ..stored.clone() }
-                });
+            let listed = columns.clone().zip(&stored).map(|(it, stored)| {
+                // An entry keeps its padding just if the rows of its time do.
+                let is_padded = it.loses_padding_in(&schema.tables[table].columns[number(it)]);
+                Column { is_padded, ..stored.clone() }
+            });
             Target { table, listed: listed.collect(), columns: columns.map(number).collect() }
         };
         let mut targets = Vec::from_iter(list.targets.iter().map(renumbered));

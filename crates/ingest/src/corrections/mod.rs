@@ -18,7 +18,7 @@ use trefoil_circuits::compare::equal_constant;
 use trefoil_circuits::sort::{compact_in_turns, would_shuffle};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Column, Table, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes};
+use trefoil_schema::{Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes, Table};
 
 pub use self::erasing::erasure_graph;
 use self::keys::Target;

@@ -108,12 +108,16 @@ impl Span {
             Folder::Timelines { snapshot, .. } => {
                 let spared = history.snapshot(snapshot).filter(|_| history.origin_of(snapshot) < self.first);
                 let spared = spared.into_iter().flat_map(|it| &it.readable().datasets);
-                let objects =
-                    history.datasets_in(folder, self.listed).chain(spared).flat_map(|it| it.objects_of_party(party));
+                let objects = history
+                    .datasets_in(folder, self.listed)
+                    .chain(spared)
+                    .flat_map(|it| it.objects_of_party(party));
                 let is_suspect = (self.first..=self.rewritten).contains(&snapshot);
                 return is_suspect.then(|| objects.map(|(_, id)| id.commitment).collect());
             }
-            Folder::Table { snapshot, .. } => self.first <= history.origin_of(snapshot) && snapshot < self.listed,
+            Folder::Table { snapshot, .. } => {
+                self.first <= history.origin_of(snapshot) && snapshot < self.listed
+            }
             Folder::Upload(_) | Folder::Rewrite { .. } => match history.sharing_since(folder, 0) {
                 Some(batch) => batch.name.hospital == self.hospital && history.end_of(folder).is_some(),
                 None => folder.made_for().is_some_and(|number| number <= history.head().number),

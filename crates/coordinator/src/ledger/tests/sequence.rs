@@ -142,7 +142,8 @@ async fn no_party_takes_changes_in_another_order_from_the_proposer() {
 
 #[tokio::test]
 async fn an_upload_that_a_correction_has_overtaken_is_refused_even_after_restarts() {
-    is_refused_behind(async |cluster| drop(cluster.correct(1, "fix", delete(), &[7], None).await.unwrap())).await;
+    is_refused_behind(async |cluster| drop(cluster.correct(1, "fix", delete(), &[7], None).await.unwrap()))
+        .await;
 }
 
 #[tokio::test]
@@ -222,7 +223,8 @@ async fn with_a_lost_list() -> Cluster {
 async fn lose(cluster: &Cluster, name: &BatchName) {
     let folder = cluster.ledger(0).log.history().batch(name).unwrap().0.folder();
     eventually(async || {
-        (0..PARTIES).for_each(|party| _ = fs::remove_dir_all(cluster.path(party, &format!("store/{folder}"))));
+        (0..PARTIES)
+            .for_each(|party| _ = fs::remove_dir_all(cluster.path(party, &format!("store/{folder}"))));
         _ = list_batches(&cluster.hospitals[&name.hospital]).await;
         (0..PARTIES).all(|party| cluster.ledger(party).repair.lost_batches().contains(name))
     })
