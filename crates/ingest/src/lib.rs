@@ -38,7 +38,7 @@ pub use clustered_indexes::clustered_indexes;
 pub use convert::Source;
 pub use corrections::{
     Corrections, KeyCheck, Stamp, batch_schema, can_correct_timelines, can_leave_timelines, erasure_graph,
-    keyed_tables,
+    keyed_tables, named_columns,
 };
 pub use counts::{declared_counts, declared_year, with_declared};
 pub use merge::{
