@@ -1,7 +1,7 @@
-# X3027. A script panics between two statements once nobody reads its standard error (minor)
-- **Promise.** The exit codes of guarantees.md. `output.rs` means a reader that leaves early to be no error.
-- **Shows.** `trefoil query 'CREATE ..; CREATE ..; CREATE ..' 2>&1 | head -1` exits 101, and the third table is not made.
-- **Cause.** By reading: `eprintln!("{tag}")` in `trefoil/src/script.rs`, `execute`, panics on a broken pipe, as any other `eprintln!` would.
-- **Fix.** Write to standard error by a helper that ignores failures.
+# X3027. A script panicked once nobody read its standard error
 
-Open. Found by a model's test of the clients. Its script is not in this repository.
+- **Found by.** A model that tested the shell and the proxy.
+- **How it showed.** With `2>&1 | head -1` it exited 101 between two statements.
+- **Cause.** `eprintln!` panics on a broken pipe.
+- **Fix.** The command's own `eprintln!` ignores a failed write.
+- **Test.** `transactions::a_script_goes_on_when_nobody_reads_its_tags`.

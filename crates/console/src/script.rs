@@ -62,8 +62,11 @@ impl Api {
             }
         }
         let written = script.last_query.unwrap_or_default();
-        let whole = script.ending().await;
+        let (whole, is_undone) = (script.ending().await, session.has_uncommitted());
         session.close().await;
+        if is_undone {
+            return Err(Problem::bad_input(Session::NO_COMMIT));
+        }
         let whole = whole.map_err(|error| Problem::of_query(error, written, sql))?;
         Ok(whole.map(|whole| LastQuery { whole, written, sql }))
     }

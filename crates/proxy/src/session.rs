@@ -151,6 +151,9 @@ struct Fetched {
 }
 
 impl Session {
+    /// What a client says when it closes a session that [`Session::has_uncommitted`] changes.
+    pub const NO_COMMIT: &str = "ROLLBACK: the transaction had no COMMIT, so its changes are not saved";
+
     /// With no settings and no temporary views.
     pub fn new(network: Arc<Network>) -> Session {
         let (shares, is_unsettled, settings, leases, transaction, fetched) = Default::default();
@@ -186,10 +189,18 @@ impl Session {
     /// A query as the parties would be sent it now.
     pub async fn with_views(&self, query: &str) -> Result<WithViews, QueryError> {
         let settings = self.settings.lock().clone();
+        self.adopt_tables(query).await?;
         let dated = Dates::in_session(&settings, query);
         let zone_use = self.zone_use(&Text::new(&dated.0)?).await.map_err(Error::without_place)?;
         let whole = WithViews::of(&self.network.profile, &self.views()?, dated, settings.snapshot()).await?;
         Ok(whole.after(&settings, zone_use))
+    }
+
+    async fn adopt_tables(&self, query: &str) -> Result<(), Error> {
+        if !self.is_rehearsal() {
+            tables::adopt(&self.network.profile, &self.network.notes, &self.views()?, query).await;
+        }
+        Ok(())
     }
 
     /// The lasting views, and this session's temporary ones.
@@ -578,6 +589,7 @@ impl Session {
     }
 
     async fn ask_parties(&self, text: &Text<'_>, progress: impl FnMut(Progress)) -> Result<Answer, Error> {
+        self.adopt_tables(text.text).await?;
         let ((sql, prefix_len), pinned) = self.spelled_out(text).await?;
         let zone_use = self.zone_use(text).await?;
         let answer = query::run(&self.network.profile, &sql, pinned, progress).await;

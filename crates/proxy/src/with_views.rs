@@ -43,8 +43,9 @@ impl WithViews {
         sql: &str,
         pinned: Option<u64>,
     ) -> Result<WithViews, QueryError> {
-        WithViews::of(profile, &View::lasting(notes).map_err(crate::Error::from)?, Dates::today(sql), pinned)
-            .await
+        let views = View::lasting(notes).map_err(crate::Error::from)?;
+        tables::adopt(profile, notes, &views, sql).await;
+        WithViews::of(profile, &views, Dates::today(sql), pinned).await
     }
 
     pub(crate) async fn of(

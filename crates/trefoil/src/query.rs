@@ -11,7 +11,7 @@ use crate::failure::{Blame, Exit, Failure};
 use crate::files::{self, Output, ProfileOption};
 use crate::output::{self, Format};
 use crate::progress::Line;
-use crate::script::Script;
+use crate::script::{Script, check_last_query, check_one_answer};
 
 /// Time for a cancel to leave this machine. If it does not, the parties stop the query two seconds later.
 const FAREWELL: Duration = Duration::from_millis(50);
@@ -86,6 +86,14 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, sql) = (arguments.profile.load()?, arguments.text.read()?);
+    if trefoil_proxy::Script::needs_session(&sql) {
+        if arguments.detach || arguments.for_release {
+            check_last_query(&sql, "--detach or --for-release")?;
+            check_one_answer(&sql, "a ticket")?;
+        } else if arguments.destination.stats.is_some() {
+            check_last_query(&sql, "--stats")?;
+        }
+    }
     let script = Script {
         profile: &arguments.profile,
         snapshot: arguments.snapshot,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use trefoil_proxy::{Outcome, Script as Statements, Session, WithViews};
+use trefoil_proxy::{Outcome, Script as Statements, Session, Text, WithViews};
 
 use crate::failure::{Blame, Exit, Failure};
 use crate::files::ProfileOption;
@@ -31,6 +31,9 @@ impl Script<'_> {
                 WithViews::new(&self.profile.load()?, &self.profile.notes(), sql, self.snapshot).await;
             return Ok(Some((sql, whole.map_err(|error| explain_failure(error, sql))?)));
         }
+        if self.format == Some(Format::Parquet) {
+            check_one_answer(sql, "Parquet")?;
+        }
         let session = self.session().await?;
         let last = self.run(&session, sql).await;
         close(&session).await;
@@ -44,11 +47,6 @@ impl Script<'_> {
     ) -> Result<Option<(&'t str, WithViews)>, Failure> {
         let (script, mut interrupts) = (Statements::new(session, sql)?, Interrupts::listen()?);
         for statement in &script.statements {
-            if self.format == Some(Format::Parquet) && Statements::is_query(statement) {
-                return Err(Failure::bad_input(
-                    "Parquet holds one answer, which must be that of the last statement",
-                ));
-            }
             execute(session, statement, self.format.unwrap_or(Format::Table), &mut interrupts).await?;
         }
         let last = script.last_query.unwrap_or_default();
@@ -62,6 +60,27 @@ impl Script<'_> {
         let session = if self.format.is_some() { Session::new(network) } else { Session::rehearsal(network) };
         Ok(session.on(self.snapshot))
     }
+}
+
+/// Refuses a script in which a statement before the last gives rows, for a `holder` that has no place for them.
+pub fn check_one_answer(sql: &str, holder: &str) -> Result<(), Failure> {
+    for statement in Vec::from_iter(Text::new(sql)?.statements()).into_iter().rev().skip(1) {
+        let text = Text::new(statement)?;
+        if text.is_query() || ["explain", "show"].contains(&&*text.word(0)) {
+            return Err(Failure::bad_input(format!(
+                "{holder} holds one answer, which must be that of the last statement"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Refuses a script that has no last query for this `option` to act on.
+pub fn check_last_query(sql: &str, option: &str) -> Result<(), Failure> {
+    if Text::new(sql)?.statements().last().is_some_and(Statements::is_query) {
+        return Ok(());
+    }
+    Err(Failure::bad_input(format!("with {option}, a script must end with its query")))
 }
 
 /// Hears Ctrl-C through a run of statements, also while one that cannot be cancelled is at work.
@@ -86,7 +105,7 @@ impl Interrupts {
 /// Ends a session, and says so if that undoes anything.
 pub async fn close(session: &Session) {
     if session.has_uncommitted() {
-        eprintln!("ROLLBACK: the transaction had no COMMIT, so its changes are not saved");
+        eprintln!("{}", Session::NO_COMMIT);
     }
     session.close().await;
 }

@@ -11,6 +11,7 @@ use crate::support::{Ended, Network, eventually};
 
 const DESK: &str = "researcher";
 const LAPTOP: &str = "laptop";
+const AS_EARLIER: &str = "cd profiles/researcher.notes; rm claims.json; sed -i s/digest/unknown/ views.json";
 
 fn sql(network: &Network, machine: &str, text: &str) -> Ended {
     Ended::of(network.client("query --format csv", machine).arg(text))
@@ -210,17 +211,84 @@ fn a_table_is_not_read_from_another_snapshot_that_has_got_its_number() {
     assert_eq!(count(&network, DESK, "cohort").succeeds(), "n\n6\n");
 }
 
+fn with_an_earlier_table() -> Network {
+    let network = start();
+    create(&network, DESK, "cohort").succeeds();
+    // That release had one lease for both purposes, and noted no digest.
+    snapshots(&network, LAPTOP, "release 2 --tables").succeeds();
+    snapshots(&network, LAPTOP, "keep 2").succeeds();
+    shell(&network, AS_EARLIER);
+    night(&network, 3);
+    network
+}
+
+#[test]
+fn any_query_gives_an_earlier_release_s_table_its_lease() {
+    for text in [
+        "SELECT COUNT(*) FROM cohort",
+        "ANALYZE; SELECT COUNT(*) FROM visits",
+        "SELECT COUNT(*) FROM cohort; ANALYZE",
+    ] {
+        let network = with_an_earlier_table();
+        sql(&network, DESK, text).succeeds();
+        snapshots(&network, LAPTOP, "release 2").succeeds();
+        assert_eq!(count(&network, DESK, "cohort").succeeds(), "n\n4\n");
+    }
+}
+
+#[test]
+#[should_panic(expected = "`snapshots keep`")]
+fn known_issue_an_earlier_release_s_lease_takes_room_until_it_is_released() {
+    let network = with_an_earlier_table();
+    sql(&network, DESK, "REFRESH TABLE cohort").succeeds();
+    night(&network, 4);
+    sql(&network, DESK, "REFRESH TABLE cohort").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "was released")]
+fn known_issue_an_earlier_release_s_table_without_a_lease_must_be_refreshed() {
+    let network = start();
+    create(&network, DESK, "cohort").succeeds();
+    snapshots(&network, LAPTOP, "release 2 --tables").succeeds();
+    shell(&network, AS_EARLIER);
+    count(&network, DESK, "cohort").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "cannot be kept")]
+fn known_issue_a_transaction_that_replaces_a_table_needs_room_for_both_snapshots() {
+    let network = start();
+    snapshots(&network, DESK, "keep").succeeds();
+    night(&network, 3);
+    create(&network, DESK, "cohort").succeeds();
+    night(&network, 4);
+    sql(&network, DESK, "BEGIN; DROP TABLE cohort; CREATE TABLE cohort AS SELECT * FROM visits; COMMIT")
+        .succeeds();
+}
+
+#[test]
+fn a_rollback_leaves_the_old_table_its_year_and_the_new_one_no_room() {
+    let network = start();
+    create(&network, DESK, "cohort").succeeds();
+    for (number, change) in
+        [(3, "DROP TABLE cohort; CREATE TABLE cohort AS SELECT * FROM visits"), (4, "REFRESH TABLE cohort")]
+    {
+        night(&network, number);
+        sql(&network, DESK, &format!("BEGIN; {change}; ROLLBACK")).succeeds();
+        assert_eq!(days_left(&network), [((2, true), 365), ((number, true), 2)].into());
+    }
+    snapshots(&network, DESK, "keep").succeeds();
+    night(&network, 5);
+    sql(&network, DESK, "BEGIN; DROP TABLE cohort; CREATE TABLE other AS SELECT * FROM visits; ROLLBACK")
+        .fails(2, &["committed"]);
+    assert_eq!(count(&network, DESK, "cohort").succeeds(), "n\n4\n");
+}
+
 #[test]
 fn an_earlier_release_s_table_takes_its_own_lease_before_the_shared_one_ends() {
     for command in ["release 2", "keep 2 --days 1"] {
-        let network = start();
-        create(&network, DESK, "cohort").succeeds();
-        // That release had one lease for both purposes, and noted no digest.
-        snapshots(&network, LAPTOP, "release 2 --tables").succeeds();
-        snapshots(&network, LAPTOP, "keep 2").succeeds();
-        shell(&network, "cd profiles/researcher.notes; rm claims.json; sed -i s/digest/unknown/ views.json");
-        night(&network, 3);
-        assert_eq!(count(&network, DESK, "cohort").succeeds(), "n\n4\n");
+        let network = with_an_earlier_table();
         snapshots(&network, DESK, command).succeeds();
         assert_eq!(days_left(&network)[&(2, true)], 365);
         assert_eq!(count(&network, DESK, "cohort").succeeds(), "n\n4\n");

@@ -1,6 +1,7 @@
 //! `trefoil console`, in a real Chromium. `scripts/test` installs it.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -82,6 +83,22 @@ fn a_definition_from_atlas_gives_its_attrition_and_a_saved_cohort() {
         browser("atlas.py").args([&console.link, &definition, &attrition]).arg(network.path().join("files")),
     )
     .succeeds();
+}
+
+#[test]
+fn a_text_without_its_commit_is_not_reported_as_done() {
+    let network = Network::loaded(&[]);
+    let console = Console::start(&network, "researcher");
+    let (host, token) =
+        (console.link.split('/').nth(2).unwrap(), console.link.rsplit(['#', '=']).next().unwrap());
+    for (ending, reply) in [("", "had no COMMIT"), ("COMMIT", "answer")] {
+        let body = format!(r#"{{"sql": "BEGIN; CREATE TABLE codes (n INT); {ending}"}}"#);
+        let mut stream = TcpStream::connect(host).unwrap();
+        let head = format!("POST /api/run HTTP/1.0\r\nhost: {host}\r\nauthorization: Bearer {token}");
+        write!(stream, "{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()).unwrap();
+        let response = std::io::read_to_string(stream).unwrap();
+        assert!(response.contains(reply), "{response}");
+    }
 }
 
 #[test]

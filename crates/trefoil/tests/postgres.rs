@@ -118,6 +118,17 @@ fn saved_tables_serve_psql_pandas_and_dbplyr() {
     Ended::of(proxy.client("Rscript").arg("tables.R")).succeeds();
 }
 
+#[test]
+#[should_panic(expected = "the earlier rows are gone")]
+fn known_issue_r_drops_a_table_before_its_new_rows_are_refused() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    let script = "db <- DBI::dbConnect(RPostgreSQL::PostgreSQL(), host = Sys.getenv('PGHOST'), port = Sys.getenv('PGPORT')); \
+        for (rows in c(3, 30000)) try(DBI::dbWriteTable(db, 'doses', data.frame(n = 1:rows), overwrite = TRUE))";
+    Ended::of(proxy.client("Rscript").args(["-e", script])).succeeds();
+    assert_eq!(proxy.psql("SELECT COUNT(*) FROM doses").succeeds(), "3\n", "the earlier rows are gone");
+}
+
 /// Under the default policy. Half of ward a's 40 patients cost much, and 3 of the 40 in ward b,c. The ICU has 5.
 fn small_cells() -> Network {
     let network = Network::guarded();

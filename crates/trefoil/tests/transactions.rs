@@ -1,5 +1,10 @@
 //! A transaction changes nothing until it commits, and a confirmed statement leaves its table readable.
 
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+
 use crate::support::{Ended, Network};
 
 fn run(network: &Network, sql: &str) -> Ended {
@@ -74,4 +79,67 @@ fn a_scripts_last_query_has_its_snapshot_and_its_time_zone() {
 #[should_panic(expected = "already exists")]
 fn known_issue_a_temporary_table_cannot_hide_one_of_the_schema() {
     run(&Network::loaded(&[]), "CREATE TEMP TABLE visits AS SELECT 1 AS n").succeeds();
+}
+
+#[test]
+fn a_deletion_of_nothing_is_the_statement_that_is_taken_back() {
+    let script =
+        "CREATE TABLE lists (list INT, person BIGINT); INSERT INTO lists SELECT 1, person FROM visits;
+        INSERT INTO lists VALUES (2, 77); DELETE FROM lists WHERE list = 3; REVERT TABLE lists;
+        SELECT COUNT(*) AS n FROM lists";
+    assert_eq!(run(&Network::loaded(&[]), script).succeeds(), "n\n5\n");
+}
+
+#[test]
+fn a_terminal_runs_whole_statements_and_none_that_was_typed_behind_a_failure() {
+    let network = Network::loaded(&[]);
+    run(&network, "CREATE TABLE codes (n INT); INSERT INTO codes VALUES (1), (2), (3)").succeeds();
+    let (shell, mut python) = (network.client("shell", "researcher"), Command::new("python3"));
+    python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/terminal.py"));
+    Ended::of(python.arg(shell.get_program()).args(shell.get_args()).current_dir(network.path())).succeeds();
+    assert_eq!(run(&network, "SELECT n FROM codes ORDER BY 1").succeeds(), "n\n2\n3\n");
+}
+
+#[test]
+fn a_script_that_cannot_obey_an_option_is_refused_before_it_runs() {
+    let network = Network::loaded(&[]);
+    let (count, make) = ("SELECT COUNT(*) FROM visits", "CREATE TABLE made (n INT)");
+    for (option, rest, why) in [
+        ("--detach", format!("{count}; ANALYZE"), "must end"),
+        ("--for-release", format!("{count}; ANALYZE"), "must end"),
+        ("--stats stats.json", format!("{count}; ANALYZE"), "must end"),
+        ("--detach", format!("{count}; {count}"), "one answer"),
+        ("--format parquet", format!("EXPLAIN {count}; {count}"), "one answer"),
+        ("--format parquet", format!("SHOW timezone; {count}"), "one answer"),
+    ] {
+        let mut query = network.client(&format!("query {option}"), "researcher");
+        Ended::of(query.arg(format!("{make}; {rest}"))).fails(2, &[why]);
+    }
+    Ended::of(network.client("query --detach", "researcher").arg(format!("{make}; {count}"))).succeeds();
+}
+
+#[test]
+fn a_script_goes_on_when_nobody_reads_its_tags() {
+    let network = Network::loaded(&[]);
+    let mut query = network.client("query", "researcher");
+    query.arg("CREATE TABLE a (n INT); CREATE TABLE b (n INT)").stderr(std::io::pipe().unwrap().1);
+    assert!(query.status().unwrap().success());
+    run(&network, "DROP TABLE a, b").succeeds();
+}
+
+#[test]
+fn ctrl_c_ends_a_script_between_any_two_statements_and_commits_nothing() {
+    let network = Network::loaded(&[]);
+    // The last query waits for this worker, so the script cannot end before the signal.
+    network.kill(|node| node["role"] == "worker" && node["party"] == 1);
+    let views = String::from_iter((0..30).map(|n| format!("CREATE VIEW v{n} AS SELECT * FROM visits;")));
+    for tags in 2..12 {
+        let mut query = network.client("query", "researcher");
+        query.arg(format!("BEGIN; {views} SELECT SUM(cost) FROM visits; COMMIT"));
+        let mut script = query.stderr(Stdio::piped()).spawn().unwrap();
+        let mut lines = BufReader::new(script.stderr.take().unwrap()).lines();
+        assert_eq!(lines.nth(tags).unwrap().unwrap(), "CREATE VIEW");
+        kill_process(Pid::from_child(&script), Signal::INT).unwrap();
+        assert_eq!(script.wait().unwrap().code(), Some(130));
+    }
 }

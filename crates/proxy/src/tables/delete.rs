@@ -19,7 +19,6 @@ impl Tables<'_> {
         let before = table.clone();
         match whole_parts_left(name, &table, condition, &left).await {
             Some(parts) if parts.is_empty() => return self.truncate((old, table)).await,
-            Some(parts) if parts.len() == table.parts.len() => return Ok(()),
             Some(parts) => table.parts = parts,
             None => {
                 let targets = left.found.columns.iter().map(|column| column.ty.clone()).enumerate().collect();

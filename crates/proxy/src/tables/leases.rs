@@ -12,6 +12,7 @@ use trefoil_wire::Profile;
 use super::{Table, quoted};
 use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::Network;
+use crate::text::Text;
 use crate::views::{self, View};
 
 /// No snapshot has it. It is for an earlier release's table whose snapshot can no longer be told.
@@ -37,7 +38,10 @@ impl Leases {
         note_digests(profile, notes).await?;
         let (snapshot, in_use) =
             match Claims::new(profile, notes, needed)?.take(number, may_be_later, term).await {
-                Err(Failure::Refused(why)) => return Err(refusal(&why, &tables_by_snapshot(notes)?)),
+                Err(Failure::Refused(why)) => {
+                    let earlier = left_by_earlier_tables(profile, notes).await.unwrap_or_default();
+                    return Err(refusal(&why, &tables_by_snapshot(notes)?, &earlier));
+                }
                 taken => taken?,
             };
         self.0.lock().insert((snapshot.number, term), in_use);
@@ -58,12 +62,38 @@ impl Leases {
     }
 }
 
-fn refusal(why: &str, tables: &BTreeMap<u64, String>) -> Error {
+fn refusal(why: &str, tables: &BTreeMap<u64, String>, earlier: &[u64]) -> Error {
     let in_the_way = tables.iter().map(|(number, names)| format!("snapshot {number} has {names}; "));
+    let earlier = earlier.iter().map(|number| {
+        format!("an earlier version of trefoil kept snapshot {number} for a table, until `trefoil snapshots release {number}`; ")
+    });
     Error::from(Failure::Refused(format!("the table's snapshot cannot be kept: {why}"))).with_hint(format!(
-        "{}DROP TABLE ends a table's lease, and a view needs none; `trefoil snapshots list` shows the snapshots that are kept, for SET snapshot",
-        String::from_iter(in_the_way)
+        "{}DROP TABLE ends a table's lease once it is committed, and a view needs none; `trefoil snapshots list` shows the snapshots that are kept, for SET snapshot",
+        String::from_iter(earlier.chain(in_the_way))
     ))
+}
+
+/// The snapshots whose ordinary lease an earlier release took for a table. Only the researcher can end such a lease: a
+/// table on another machine may count on it.
+async fn left_by_earlier_tables(profile: &Profile, notes: &Notes) -> Result<Vec<u64>, Failure> {
+    let ends_s: BTreeMap<u64, u64> = notes.read("leases-of-tables.json").map_err(unusable)?;
+    let leases = RetentionClient::new(profile)?.leases().await?.into_iter();
+    Ok(leases.filter(|it| ends_s.get(&it.snapshot) == Some(&it.until_s)).map(|it| it.snapshot).collect())
+}
+
+/// Before a `query`, takes the leases of an earlier release's tables, and of those that it reads and that have none.
+/// Reading needs no lease, so what fails is left to the next query.
+pub(crate) async fn adopt(profile: &Profile, notes: &Notes, views: &[View], query: &str) {
+    let is_earlier = |table: &Table| table.snapshot.is_some() && table.digest.is_none();
+    let reads_unleased = || {
+        let used = views::used_by(views, &Text::new(query).ok()?);
+        let number = used.into_iter().find_map(View::snapshot)?;
+        let unleased = Claims::new(profile, notes, needed).ok()?.unleased().ok()?;
+        Some(unleased.iter().any(|it| it.number == number))
+    };
+    if views.iter().flat_map(|view| &view.table).any(is_earlier) || reads_unleased() == Some(true) {
+        _ = settled_claims(profile, notes).await;
+    }
 }
 
 /// Puts the table on a snapshot, and has nothing kept.
@@ -123,12 +153,14 @@ pub(super) async fn verify_table(profile: &Profile, subject: &str, table: &Table
     };
     let why = match parties.identify(number).await? {
         Some(identity) if identity.digest.0 == digest => return Ok(()),
-        _ if digest == UNKNOWN_DIGEST => "which is not kept for it",
+        _ if digest == UNKNOWN_DIGEST => {
+            "whose lease was released, so that a restore could have given its number to another"
+        }
         _ => "which is lost: the parties' log has gone back",
     };
-    Err(Error::new(NOT_SUPPORTED, format!("{subject} is of a snapshot {number}, {why}")).with_hint(
-        "REFRESH TABLE name makes it again: on the newest snapshot, or after SET snapshot = N on that one",
-    ))
+    Err(Error::new(NOT_SUPPORTED, format!("{subject} is of a snapshot {number}, {why}")).with_hint(format!(
+        "REFRESH TABLE name makes it again: on the newest snapshot, or after SET snapshot = {number} on the one that has this number now"
+    )))
 }
 
 /// An earlier release noted only a table's number. The lease that it took has the digest.

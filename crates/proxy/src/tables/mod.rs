@@ -25,7 +25,7 @@ use crate::session::schema_of;
 use crate::text::Text;
 use crate::views::{self, AFTER_QUERY, View};
 pub(crate) use change::Tables;
-pub(crate) use leases::Leases;
+pub(crate) use leases::{Leases, adopt};
 pub use leases::{settled_claims, tables_by_snapshot};
 pub(crate) use readable::{MAX_TEXT_BYTES, too_long};
 pub(crate) use shares::Shares;
@@ -54,7 +54,7 @@ pub struct Table {
 }
 
 /// The rows that one statement has added.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Part {
     /// With its views and tables spelled out.
     query: String,

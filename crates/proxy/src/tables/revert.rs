@@ -17,6 +17,7 @@ pub(super) struct Step {
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Earlier {
+    Same,
     WithoutLast,
     /// The list in this place was so long.
     Shorter {
@@ -44,7 +45,8 @@ impl Table {
 
     /// The same for a `DELETE`.
     pub(super) fn note_deletion(&mut self, before: &Table) {
-        self.note(before, Earlier::Others(before.parts.clone()));
+        let is_same = self.parts == before.parts;
+        self.note(before, if is_same { Earlier::Same } else { Earlier::Others(before.parts.clone()) });
     }
 
     fn note(&mut self, before: &Table, parts: Earlier) {
@@ -66,6 +68,7 @@ impl Tables<'_> {
             || Error::new(BAD_QUERY, format!("\"{name}\" has no INSERT or DELETE that can be taken back"));
         let Step { had_snapshot, parts } = table.steps.pop().ok_or_else(none)?;
         match parts {
+            Earlier::Same => {}
             Earlier::WithoutLast => drop(table.parts.pop()),
             Earlier::Shorter { place, bytes } => {
                 table.parts.get_mut(place).ok_or_else(none)?.query.truncate(bytes)

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io::{IsTerminal, stdin};
+use std::path::Path;
 
 use rustyline::completion::Completer;
 use rustyline::error::ReadlineError;
 use rustyline::highlight::Highlighter;
 use rustyline::hint::Hinter;
 use rustyline::history::FileHistory;
-use rustyline::{Context, Editor, Helper};
+use rustyline::{CompletionType, Config, Context, Editor, Helper};
 use trefoil_proxy::{Text, View};
 use trefoil_schema::Schema;
 
@@ -16,7 +17,17 @@ const KEYWORDS: &str = "AND AS AVG BETWEEN BY CASE COALESCE COUNT CREATE DATE DE
                         EXISTS EXPLAIN EXTRACT FILTER FROM GROUP HAVING INTERSECT INTERVAL JOIN LEFT LIMIT MAX MIN \
                         NOT NULL ORDER OVER PARTITION RESET SELECT SET SUM TEMPORARY THEN UNION USING VIEW WHEN \
                         WHERE WITH YEAR";
+const HISTORY_ENTRIES: usize = 2000;
 const SETTINGS: [&str; 3] = ["join_rows", "small_cells", "snapshot"];
+
+/// One that has read nothing ahead.
+pub fn editor(history: Option<&Path>) -> Result<Editor<Input, FileHistory>, ReadlineError> {
+    let config = Config::builder().completion_type(CompletionType::List).max_history_size(HISTORY_ENTRIES)?;
+    let mut editor = Editor::with_config(config.build())?;
+    // There is none at first, and the shell is of use without.
+    _ = history.map(|history| editor.load_history(history));
+    Ok(editor)
+}
 
 /// Reads lines until they make a command or end in a semicolon. The rest of a pasted text waits in `pending`.
 pub fn read(
@@ -28,7 +39,8 @@ pub fn read(
         if pending.is_empty() {
             match read_line(editor, if entry.is_empty() { "trefoil=> " } else { "trefoil-> " }) {
                 Ok(text) => pending.extend(text.split('\n').map(|line| format!("{line}\n"))),
-                Err(ReadlineError::Eof) if !entry.is_empty() => return Ok(entry),
+                // A script's last statement needs no semicolon. Ctrl-D abandons one that is half typed.
+                Err(ReadlineError::Eof) if !entry.is_empty() && !stdin().is_terminal() => return Ok(entry),
                 Err(error) => return Err(error),
             }
         }

@@ -8,9 +8,8 @@ use std::sync::Arc;
 
 use clap::ValueEnum;
 use input::Input;
+use rustix::termios::{QueueSelector, tcflush};
 use rustyline::error::ReadlineError;
-use rustyline::history::FileHistory;
-use rustyline::{CompletionType, Config, Editor};
 use trefoil_proxy::{Network, Session, Text};
 use trefoil_schema::{Column, Domain};
 
@@ -20,7 +19,6 @@ use crate::output::{Format, excerpt, grid};
 use crate::script::{Interrupts, close, execute, failure_in};
 
 const HISTORY_FILE: &str = "shell-history";
-const HISTORY_ENTRIES: usize = 2000;
 const HELP: &str = r"SELECT ...;                    ask a query; Tab completes, and Ctrl-C cancels it on the cluster
 EXPLAIN SELECT ...;            its plan and its cost, without running it
 CREATE VIEW name AS ...;       name a query for later; with TEMPORARY, for this run alone
@@ -47,15 +45,11 @@ pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
 }
 
 async fn converse(shell: &mut Shell) -> Result<(), Failure> {
-    let config = Config::builder().completion_type(CompletionType::List).max_history_size(HISTORY_ENTRIES);
-    let editor = config.and_then(|config| Editor::<Input, FileHistory>::with_config(config.build()));
-    let mut editor = editor.or_unavailable("the terminal")?;
-
     // A script stops at its first error, and leaves no history.
     let is_interactive = std::io::stdin().is_terminal();
     let history = is_interactive.then(|| shell.network.notes.path(HISTORY_FILE)).and_then(Result::ok);
-    // There is none at first, and the shell is of use without.
-    _ = history.as_ref().map(|history| editor.load_history(history));
+    let new_editor = || input::editor(history.as_deref()).or_unavailable("the terminal");
+    let mut editor = new_editor()?;
     if is_interactive {
         eprintln!("End a statement with a semicolon. \\? is for help, and \\q to leave.");
     }
@@ -79,8 +73,11 @@ async fn converse(shell: &mut Shell) -> Result<(), Failure> {
         }
         match shell.obey(entry.trim()).await {
             Err(failure) if is_interactive => {
-                // What was pasted after it may depend on it, as a query does on its `SET snapshot`.
+                // What was pasted or typed after it may depend on it, as a query does on its `SET snapshot`.
                 pending.clear();
+                drop(editor);
+                editor = new_editor()?;
+                tcflush(std::io::stdin(), QueueSelector::IFlush).or_unavailable("the terminal")?;
                 _ = failure.report();
             }
             ending => ending?,
