@@ -4,4 +4,4 @@
 - **How it showed.** Two leases of a year were left with no table.
 - **Cause.** Only a committed drop shortened leases.
 - **Fix.** Leases are settled after every transaction on tables.
-- **Test.** None in the project yet. The review's reproduction passes on running nodes.
+- **Test.** `claims::a_rollback_leaves_the_old_table_its_year_and_the_new_one_no_room`.

@@ -4,4 +4,4 @@
 - **How it showed.** After `DROP`, `CREATE` and `ROLLBACK` the snapshot was not kept.
 - **Cause.** A lease was released for a drop that was not committed.
 - **Fix.** Leases are settled only between transactions.
-- **Test.** None in the project yet. The review's reproduction passes on running nodes.
+- **Test.** `claims::a_rollback_leaves_the_old_table_its_year_and_the_new_one_no_room`.

@@ -5,3 +5,5 @@
 - **Cause.** There was no `COPY FROM`.
 - **Fix.** It is taken as one `INSERT`.
 - **Test.** `postgres::copy_from_adds_all_its_rows_or_none`.
+
+L3107 is what is left: rows that a table cannot take.

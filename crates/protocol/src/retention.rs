@@ -65,9 +65,12 @@ pub enum RetentionRequest {
     /// Gives the [`RecordId`] of each of my leases on that number, but for those of saved tables.
     #[n(3)]
     OwnLeases(#[n(0)] u64),
-    /// Gives every [`crate::retention::Lease`].
+    /// Gives every [`crate::retention::Lease`] but those of saved tables, on which no other claim may count.
     #[n(4)]
     Leases,
+    /// Gives those too.
+    #[n(30)]
+    LeasesWithTables,
     /// Run this query on without me.
     #[n(5)]
     Detach(#[n(0)] Ticket),

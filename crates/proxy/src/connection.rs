@@ -14,11 +14,13 @@ use trefoil_schema::Datum;
 
 use crate::answer::Answer;
 use crate::error::*;
+use crate::parameter::{self, Parameter};
 use crate::prepared::Prepared;
 use crate::session::{Outcome, Session};
 use crate::text::{Literal, Text};
 use crate::transaction::Status;
-use crate::{copy, settings, types};
+use crate::zone::Zone;
+use crate::{Script, copy, settings, types};
 
 /// Of statements, and of portals.
 const MAX_NAMED: usize = 10_000;
@@ -52,7 +54,15 @@ pub struct Portal {
     pub formats: Vec<FieldFormat>,
     /// Once it has run, the rows that are left.
     rows: Option<VecDeque<Vec<Datum>>>,
-    outlives_transaction: bool,
+    lifetime: Lifetime,
+}
+
+#[derive(PartialEq)]
+enum Lifetime {
+    Transaction,
+    /// `WITH HOLD`, in the transaction that has declared it.
+    HeldIfCommitted,
+    Held,
 }
 
 /// What a statement gives.
@@ -74,9 +84,20 @@ impl Connection {
     /// Ends what the client sent together.
     pub async fn sync(&mut self) -> Status {
         let status = self.session.sync().await;
-        self.portals.retain(|_, portal| status != Status::Implicit || portal.outlives_transaction);
+        if status == Status::Implicit {
+            self.end_transaction(true);
+        }
         self.statements.values_mut().for_each(|statement| statement.is_fresh = false);
         status
+    }
+
+    fn end_transaction(&mut self, is_committed: bool) {
+        self.portals.retain(|_, portal| {
+            if is_committed && portal.lifetime == Lifetime::HeldIfCommitted {
+                portal.lifetime = Lifetime::Held;
+            }
+            portal.lifetime == Lifetime::Held
+        });
     }
 
     pub async fn prepare(
@@ -91,7 +112,8 @@ impl Connection {
             _ => return Err(Error::new(BAD_QUERY, "a prepared statement holds one command")),
         };
         self.session.check_usable(sql)?;
-        let query = query_in(sql)?;
+        let query =
+            self.session.typed_values(sql)?.map_or_else(|| query_in(sql), |typed| Ok(typed.into()))?;
         let query = Text::new(&query)?;
         let prepared = Prepared::new(&self.session, sql, &query, declared).await;
         let prepared = prepared.map_err(|error| error.within(query.text, text.text))?;
@@ -174,7 +196,7 @@ impl Connection {
             columns,
             formats,
             rows: None,
-            outlives_transaction: false,
+            lifetime: Lifetime::Transaction,
         };
         self.portals.insert(name.to_owned(), portal);
         Ok(())
@@ -227,9 +249,15 @@ impl Connection {
             _ if sql.is_empty() => return Ok(Reply::Empty),
             ("prepare", _) => self.prepare_by_sql(&text).await.map(|()| "PREPARE")?,
             ("execute", _) => {
-                let answer =
-                    self.answer(&self.executed(&text).await?, report).await.map_err(Error::without_place)?;
-                return all_of(sql, answer);
+                let statement = self.executed(&text).await?;
+                let meant = Text::new(&statement)?;
+                if !meant.is_query() && !["insert", "delete"].contains(&&*meant.word(0)) {
+                    return Err(Error::new(BAD_QUERY, "a query, an INSERT or a DELETE is needed here"));
+                }
+                match self.session.run(&statement, report).await.map_err(Error::without_place)? {
+                    Outcome::Rows(answer) => return all_of(sql, answer),
+                    Outcome::Done(tag) | Outcome::Ended(tag) => tag,
+                }
             }
             ("deallocate", "all") => {
                 self.statements.retain(|name, _| name.is_empty());
@@ -276,7 +304,7 @@ impl Connection {
                 }
                 Outcome::Done(tag) => tag,
                 Outcome::Ended(tag) => {
-                    self.portals.retain(|_, portal| portal.outlives_transaction);
+                    self.end_transaction(tag == "COMMIT");
                     tag
                 }
             },
@@ -296,7 +324,8 @@ impl Connection {
 
     async fn answer(&self, query: &str, report: Report<'_>) -> Result<Answer, Error> {
         let text = Text::new(query)?;
-        if text.is_query()
+        if settings::commands(&text)?.len() == 1
+            && text.statements().last().is_some_and(Script::is_query)
             && let Outcome::Rows(answer) = self.session.run(query, report).await?
         {
             return Ok(answer);
@@ -310,10 +339,9 @@ impl Connection {
         if text.word(1).is_empty() || text.word(keyword) != "as" {
             return Err(Error::new(BAD_QUERY, "write PREPARE name [(types)] AS query"));
         }
-        // A parameter has no length or precision.
         let ty = |name: &str| {
-            let ty = types::spelled(name.split('(').next().unwrap_or(name));
-            ty.map(Some)
+            types::of_parameter(name)
+                .map(Some)
                 .ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("type \"{name}\" does not exist")))
         };
         let declared = names.into_iter().map(ty).collect::<Result<_, _>>()?;
@@ -336,8 +364,25 @@ impl Connection {
         // In its place, a value could name a column.
         let tests: String = values.iter().map(|value| format!(", ({value}) IS NULL")).collect();
         self.session.describe(&format!("SELECT 1{tests}")).await.map_err(Error::without_place)?;
-        prepared
-            .with(|index, parameter| Ok(Literal { constant: values[index].to_owned(), ..parameter.null() }))
+        let mut literals = Vec::new();
+        for (value, parameter) in values.into_iter().zip(&prepared.parameters) {
+            literals.push(self.argument(value, parameter).await?);
+        }
+        prepared.with(|index, _| Ok(literals[index].clone()))
+    }
+
+    /// A cast drops a zone, so a value that may have one is checked as one of the extended protocol is.
+    async fn argument(&self, value: &str, parameter: &Parameter) -> Result<Literal, Error> {
+        let (text, zone) = (Text::new(value)?, self.session.zone());
+        let cast = Literal { constant: value.to_owned(), ..parameter.null() };
+        if !parameter.has_zone() || value.eq_ignore_ascii_case("null") {
+            return Ok(cast);
+        } else if let Some(string) = text.list_from(0).filter(|_| value.starts_with('\'')) {
+            return parameter.literal(FieldFormat::Text, Some(string.as_bytes()), &zone);
+        }
+        let own = self.session.describe(&format!("SELECT {value}")).await.map_err(Error::without_place)?;
+        let is_local = own.is_some_and(|it| [Type::DATE, Type::TIMESTAMP].contains(&it.types[0]));
+        if is_local && zone == Zone::Utc { Ok(cast) } else { Err(parameter::zone_refused()) }
     }
 
     /// `DECLARE name [options] CURSOR [WITH HOLD] FOR query`. The query runs at once.
@@ -361,7 +406,7 @@ impl Connection {
             columns: None,
             formats,
             rows: None,
-            outlives_transaction: has("with"),
+            lifetime: if has("with") { Lifetime::HeldIfCommitted } else { Lifetime::Transaction },
         };
         self.portals.insert(name, portal.holding(answer));
         Ok(())
@@ -423,6 +468,7 @@ fn query_in(sql: &str) -> Result<Cow<'_, str>, Error> {
         return Ok(crate::tables::Statement::parse(&text)?.query().unwrap_or_default());
     }
     let start = match text.word(0).as_str() {
+        "copy" => return Ok("".into()),
         "explain" => Some(1),
         "declare" => text.words().iter().skip(2).position(|word| word == "for").map(|at| at + 3),
         _ => None,

@@ -27,6 +27,10 @@ impl Parameter {
         Literal { constant: "NULL".to_owned(), ty: (self.ty != Type::UNKNOWN).then(|| cast_to(&self.ty)) }
     }
 
+    pub fn has_zone(&self) -> bool {
+        *element_of(&self.ty).unwrap_or(&self.ty) == Type::TIMESTAMPTZ
+    }
+
     /// Some value, for the places that take no NULL.
     pub fn sample(&self) -> Literal {
         let sample = self.written(match self.ty {
@@ -49,7 +53,7 @@ impl Parameter {
                 )
             },
         )?;
-        if *element_of(&self.ty).unwrap_or(&self.ty) != Type::TIMESTAMPTZ {
+        if !self.has_zone() {
             return Ok(self.written(&text));
         }
         // The planner has no such type. In UTC it is a timestamp. Elsewhere the session checks a bare one as it does
@@ -59,11 +63,7 @@ impl Parameter {
             Some(time) if *zone == Zone::Utc || self.may_be_bare && !zone.may_skip(time) => {
                 Ok(self.written(in_utc.unwrap_or(&text)))
             }
-            _ => Err(Error::new(
-                NOT_SUPPORTED,
-                "a parameter with a time zone, its own or the session's, is not supported here",
-            )
-            .with_hint("cast it to timestamp, which drops the zone")),
+            _ => Err(zone_refused()),
         }
     }
 
@@ -80,6 +80,11 @@ impl Parameter {
             ty: self.null().ty.filter(|_| !is_bare),
         }
     }
+}
+
+pub fn zone_refused() -> Error {
+    Error::new(NOT_SUPPORTED, "a parameter with a time zone, its own or the session's, is not supported here")
+        .with_hint("cast it to timestamp, which drops the zone")
 }
 
 fn cast_to(ty: &Type) -> String {

@@ -30,7 +30,7 @@ impl Prepared {
         declared.resize(declared.len().max(query.parameters()), None);
         let parameters = match declared.iter().cloned().collect::<Option<Vec<_>>>() {
             Some(types) => types.into_iter().map(Parameter::cast).collect(),
-            None => session.parameters(query, &declared).await?,
+            None => session.ahead_of(sql)?.0.parameters(query, &declared).await?,
         };
         Ok(Prepared { sql: sql.to_owned(), parameters, told: OnceLock::new() })
     }

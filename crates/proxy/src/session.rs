@@ -32,11 +32,11 @@ use crate::tables::{self, Leases, Shares, Statement, Tables};
 use crate::text::Text;
 use crate::today::Dates;
 use crate::transaction::{Status, Transaction};
-use crate::types;
 use crate::views::{self, View, Views};
 use crate::with_views::WithViews;
 use crate::words::Words;
 use crate::zone::Zone;
+use crate::{sources, types};
 
 /// How long the parties are waited for, where the schema from the proxy's start would do.
 const SCHEMA_TIMEOUT: Duration = Duration::from_secs(3);
@@ -140,7 +140,7 @@ pub struct Session {
     leases: Leases,
     transaction: Mutex<Transaction<Point>>,
     /// Until the next [`Session::sync`].
-    fetched: Mutex<Option<Fetched>>,
+    fetched: Arc<Mutex<Option<Fetched>>>,
 }
 
 #[derive(Clone)]
@@ -216,9 +216,33 @@ impl Session {
 
     /// The columns that `statement` would return now, if it returns rows. It is not sent to the parties.
     pub(crate) async fn describe(&self, statement: &str) -> Result<Option<Answer>, Error> {
-        let mut settings = self.settings.lock().clone();
-        let text = settings.apply_leading(statement)?;
-        let marks = settings.marks_suppression() && self.network.profile.network.policy.rules().is_some();
+        let (ahead, text) = self.ahead_of(statement)?;
+        ahead.describe_last(text, statement).await
+    }
+
+    /// The last statement of a `command`, and a copy of this session with the settings before it, in which nothing lasts.
+    pub(crate) fn ahead_of<'a>(&self, command: &'a str) -> Result<(Session, Text<'a>), Error> {
+        let ahead = Session { fetched: self.fetched.clone(), ..Session::rehearsal(self.network.clone()) };
+        ahead.go_back(Some(self.point()));
+        let last = ahead.settings.lock().apply_leading(command)?;
+        Ok((ahead, last))
+    }
+
+    /// The `VALUES` of an `INSERT`, with its table's types. Its parameters take those.
+    pub(crate) fn typed_values(&self, statement: &str) -> Result<Option<String>, Error> {
+        let text = Text::new(statement)?;
+        if text.word(0) == "insert"
+            && let Statement::Insert { name, columns, query } = Statement::parse(&text)?
+            && let Some(View { table: Some(table), .. }) = views::named(&self.views()?, &name)
+        {
+            return tables::with_typed_cells(table, &columns, query);
+        }
+        Ok(None)
+    }
+
+    async fn describe_last(&self, text: Text<'_>, statement: &str) -> Result<Option<Answer>, Error> {
+        let marks =
+            self.settings.lock().marks_suppression() && self.network.profile.network.policy.rules().is_some();
         let columns = match Command::of(&text)? {
             Command::Show => self.show(&text)?.columns,
             Command::Explain => one_column("QUERY PLAN", []).columns,
@@ -278,7 +302,7 @@ impl Session {
     /// The parties know no zone, so a query that may depend on it is refused here.
     async fn describe_query(&self, text: &Text<'_>, marks: bool) -> Result<(Vec<Heading>, ZoneUse), Error> {
         let (schema, views) = (self.schema_for(text).await?, self.views()?);
-        views::check(&views, text, &schema)?;
+        sources::check(&views, text, &schema)?;
         let (columns, zone_use) = views::describe(&views, text, schema, marks).await?;
         self.zone().check_query(&zone_use).map(|()| (columns, zone_use))
     }
@@ -341,6 +365,9 @@ impl Session {
             }
             Command::Table => {
                 let change = Statement::parse(&text)?;
+                if change.qualified_targets(&text).any(|name| self.views.hides(&name)) {
+                    return Err(Error::new(READ_ONLY, "a table is read-only while a temporary one hides it"));
+                }
                 self.check_writable(match &change {
                     Statement::Insert { name, .. } | Statement::Delete { name, .. } => Some(name),
                     _ => None,
@@ -442,6 +469,7 @@ impl Session {
     /// A transaction that cannot be committed is rolled back.
     fn commit(&self) -> Result<(), Error> {
         let start = self.transaction.lock().end();
+        self.settings.lock().end_transaction();
         self.views.commit().inspect_err(|_| self.go_back(start))
     }
 
@@ -547,7 +575,9 @@ impl Session {
         if !catalog::may_concern(text) {
             return Ok(None);
         }
-        let (schema, views) = (self.likely_schema().await, self.views()?);
+        let (schema, mut views) = (self.likely_schema().await, self.views()?);
+        // The catalog has one schema, in which that name is taken.
+        views.retain(|view| !view.is_hiding() || schema.all_tables().all(|table| table.name != view.name));
         Ok(Some(Question {
             sql: text.text.to_owned(),
             schema,
@@ -571,7 +601,7 @@ impl Session {
         let (views, pinned) = (self.views()?, self.settings.lock().snapshot());
         let pinned = tables::snapshot_for(&self.network.profile, &views, text, pinned).await?;
         if !views::used_by(&views, text).is_empty() {
-            views::check(&views, text, &*self.schema_on(pinned).await?)?;
+            sources::check(&views, text, &*self.schema_on(pinned).await?)?;
         }
         Ok((views::spelled_out(&views, text, &self.settings.lock().as_sql()), pinned))
     }

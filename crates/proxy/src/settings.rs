@@ -89,6 +89,8 @@ pub struct Settings {
     initial: BTreeMap<String, String>,
     /// Of the transaction.
     pub is_read_only: bool,
+    /// From `SET LOCAL`, until the transaction ends.
+    local_timeout: Option<String>,
 }
 
 impl Settings {
@@ -115,6 +117,10 @@ impl Settings {
 
     pub fn open_transaction(&mut self) {
         self.is_read_only = self.values.get(DEFAULT_READ_ONLY).is_some_and(|value| value == "on");
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.local_timeout = None;
     }
 
     /// The retained snapshot that queries read, if it is not the newest.
@@ -159,11 +165,16 @@ impl Settings {
             (name, _) => (name.to_lowercase(), at + 2),
         };
         let usage = || Error::new(BAD_QUERY, format!("write SET {name} = VALUE"));
-        if text.word(1) == "local" && ([TIMEOUT, DEFAULT_READ_ONLY].contains(&&*name) || is_harmless(&name)) {
+        if text.word(1) == "local" && name == TIMEOUT {
+            let mut local = self.clone();
+            local.apply(&Text::new(&format!("SET {}", text.from(at)))?)?;
+            return local.show(TIMEOUT).map(|value| self.local_timeout = Some(value));
+        } else if text.word(1) == "local" && (name == DEFAULT_READ_ONLY || is_harmless(&name)) {
             return text.list_from(value_at).map(drop).ok_or_else(usage);
         } else if text.word(1) == "local" && is_honoured(&name) {
             return Err(Error::new(NOT_SUPPORTED, format!("SET LOCAL is not supported; write SET {name}")));
         }
+        self.local_timeout.take_if(|_| name == TIMEOUT || name == "all");
         let value = text.word(value_at);
         if text.word(0) == "reset" || value == "default" || name == TIME_ZONE && value == "local" {
             let name_end = at + 1 + usize::from(text.word(at) == "time");
@@ -181,13 +192,19 @@ impl Settings {
     }
 
     pub fn timeout(&self) -> Option<Duration> {
-        duration(self.values.get(TIMEOUT)?).filter(|timeout| !timeout.is_zero())
+        duration(self.local_timeout.as_ref().or(self.values.get(TIMEOUT))?)
+            .filter(|timeout| !timeout.is_zero())
     }
 
     pub fn all(&self) -> BTreeMap<String, String> {
         let unset = FIXED.iter().map(|(name, values)| (*name, values[0])).chain(DEFAULTS);
         let unset = unset.chain([(READ_ONLY, on_or_off(self.is_read_only))]);
-        unset.map(|(name, value)| (name.to_owned(), value.to_owned())).chain(self.values.clone()).collect()
+        let local = self.local_timeout.clone().map(|value| (TIMEOUT.to_owned(), value));
+        unset
+            .map(|(name, value)| (name.to_owned(), value.to_owned()))
+            .chain(self.values.clone())
+            .chain(local)
+            .collect()
     }
 
     /// Those of which a client keeps a copy.
@@ -245,10 +262,18 @@ impl Settings {
 /// The statements of `text`, but a query is one command with the query settings before it, as it is on the command line.
 /// Drivers give their callers only the first result of a text, or prepare only a text of one command.
 pub fn commands<'a>(text: &Text<'a>) -> Result<Vec<&'a str>, Error> {
+    // ADBC puts its caller's whole text into a COPY.
+    if (&*text.word(0), &*text.word(2)) == ("copy", "set")
+        && let Some((_, end)) = text.list(1)
+        && let [options] = &Vec::from_iter(Text::new(text.from(end))?.statement_places())[..]
+    {
+        return Ok(vec![&text.text[..text.text.len() - text.from(end).len() + options.end]]);
+    }
     let (mut commands, mut is_query) = (Vec::<Range<usize>>::new(), false);
     for place in text.statement_places().rev() {
         let statement = Text::new(&text.text[place.clone()])?;
-        let is_setting = statement.word(0) == "set" && QUERY_SETTINGS.contains(&statement.word(1).as_str());
+        let is_setting = statement.word(0) == "set"
+            && QUERY_SETTINGS.iter().chain([&SNAPSHOT]).any(|name| *name == statement.word(1));
         match commands.last_mut() {
             Some(query) if is_query && is_setting => query.start = place.start,
             _ => {

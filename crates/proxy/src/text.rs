@@ -16,6 +16,7 @@ const AFTER_TABLE: [Keyword; 11] = {
 };
 
 /// A parameter's value, as SQL.
+#[derive(Clone)]
 pub(crate) struct Literal {
     pub constant: String,
     /// The type that it is cast to.
@@ -195,13 +196,73 @@ impl<'a> Text<'a> {
         if has_schema { at + 2 } else { at }
     }
 
-    /// The places of `CURRENT_DATE`. After AS or a dot, it is a name.
-    pub(crate) fn current_dates(&self) -> impl Iterator<Item = Range<usize>> {
+    /// Whether a name without quotes has a capital letter outside ASCII, which the planner refuses.
+    pub(crate) fn has_foreign_capital(&self) -> bool {
+        self.tokens.iter().any(|(token, _)| {
+            matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.to_lowercase() != word.value.to_ascii_lowercase())
+        })
+    }
+
+    /// Whether it has this name with no schema before it.
+    pub(crate) fn has_bare(&self, name: &str) -> bool {
+        (0..self.tokens.len()).any(|at| self.word(at) == name && (at < 2 || self.after_schema(at - 2) != at))
+    }
+
+    /// The place of each `DATE '...'`.
+    pub(crate) fn date_literals(&self) -> impl DoubleEndedIterator<Item = Range<usize>> {
+        let is_one = |&at: &usize| {
+            self.is_any_of(at, &[Keyword::DATE])
+                && matches!(self.token(at + 1), Some(Token::SingleQuotedString(_)))
+        };
+        (0..self.tokens.len()).filter(is_one).map(|at| self.tokens[at].1.start..self.tokens[at + 1].1.end)
+    }
+
+    /// The places of `CURRENT_DATE`.
+    pub(crate) fn current_dates(&self) -> impl DoubleEndedIterator<Item = Range<usize>> {
+        self.current_date_tokens().map(|at| self.tokens[at].1.clone())
+    }
+
+    /// Where each column ends that has no alias, and so has the name of its `CURRENT_DATE`.
+    pub(crate) fn ends_of_date_columns(&self) -> Vec<usize> {
+        let is_in_list = self.select_lists();
+        let lasts =
+            self.current_date_tokens().filter_map(|at| self.end_of_column(self.with_casts(at), &is_in_list));
+        lasts.map(|last| self.tokens[last].1.end).collect()
+    }
+
+    /// Token number `at`, with the parentheses and casts around it.
+    fn with_casts(&self, at: usize) -> Range<usize> {
+        let after_type = |at: usize| {
+            use Keyword::{TIME, VARYING, WITH, WITHOUT, ZONE};
+            let mut end = at + 1;
+            loop {
+                end = match self.list(end) {
+                    Some((_, end)) => end,
+                    None if self.token(end) == Some(&Token::Period) => end + 2,
+                    None if self.is_any_of(end, &[TIME, VARYING, WITH, WITHOUT, ZONE]) => end + 1,
+                    None => return end.min(self.tokens.len()),
+                };
+            }
+        };
+        let (mut start, mut end) = (at, at + 1);
+        loop {
+            let is_enclosed = start > 0 && self.tokens[start - 1].0 == Token::LParen;
+            (start, end) = match self.token(end) {
+                Some(Token::DoubleColon) => (start, after_type(end + 1)),
+                Some(Token::RParen) if is_enclosed => (start - 1, end + 1),
+                _ if is_enclosed && start > 1 && self.is_any_of(end, &[Keyword::AS]) => {
+                    (start - 2, self.tokens.len().min(after_type(end + 1) + 1))
+                }
+                _ => return start..end,
+            };
+        }
+    }
+
+    /// After AS or a dot, it is a name.
+    fn current_date_tokens(&self) -> impl DoubleEndedIterator<Item = usize> {
         let is_name =
             |at: usize| self.is_any_of(at - 1, &[Keyword::AS]) || self.token(at - 1) == Some(&Token::Period);
-        let uses = (1..self.tokens.len())
-            .filter(move |&at| self.is_any_of(at, &[Keyword::CURRENT_DATE]) && !is_name(at));
-        uses.map(|at| self.tokens[at].1.clone())
+        (1..self.tokens.len()).filter(move |&at| self.is_any_of(at, &[Keyword::CURRENT_DATE]) && !is_name(at))
     }
 
     /// The text with spaces for the schema before each view's name, unless a CTE may have that name too.
@@ -238,7 +299,7 @@ impl<'a> Text<'a> {
             bound.extend([&self.text[done..place.start], " ", &sql, " "]);
             done = place.end;
             // A cast would give the column its type's name, and ORDER BY would prefer that to a table's `date`.
-            if let Some(last) = self.end_of_column(at, &is_in_list).filter(|_| literal.ty.is_some()) {
+            if let Some(last) = self.end_of_column(at..at + 1, &is_in_list).filter(|_| literal.ty.is_some()) {
                 let end = self.tokens[last].1.end;
                 bound.extend([&self.text[done..end], " AS \"?column?\" "]);
                 done = end;
@@ -275,17 +336,17 @@ impl<'a> Text<'a> {
         !goes_on && self.is_any_of(at, &clauses)
     }
 
-    /// If token number `at` is a whole column with no alias, in any parentheses, the number of its last token.
-    fn end_of_column(&self, at: usize, is_in_list: &[bool]) -> Option<usize> {
+    /// If these tokens are a whole column with no alias, in any parentheses, the number of its last token.
+    fn end_of_column(&self, tokens: Range<usize>, is_in_list: &[bool]) -> Option<usize> {
         let token = |at: usize| self.token(at);
-        let (mut before, mut after) = (at.checked_sub(1)?, at + 1);
+        let (mut before, mut after) = (tokens.start.checked_sub(1)?, tokens.end);
         while (token(before), token(after)) == (Some(&Token::LParen), Some(&Token::RParen)) {
             (before, after) = (before.checked_sub(1)?, after + 1);
         }
         let begins = matches!(token(before), Some(Token::Comma | Token::RParen))
             || self.is_any_of(before, &[Keyword::SELECT, Keyword::DISTINCT, Keyword::ALL]);
-        let ends =
-            matches!(token(after), None | Some(Token::Comma | Token::RParen)) || self.ends_select_list(after);
+        let ends = matches!(token(after), None | Some(Token::Comma | Token::RParen | Token::SemiColon))
+            || self.ends_select_list(after);
         (is_in_list[before + 1] && begins && ends).then_some(after - 1)
     }
 

@@ -12,11 +12,8 @@ use crate::settings::Settings;
 use crate::text::Text;
 use crate::zone::Zone;
 
-/// What `DATE '2024-02-29'` is longer by.
-const ADDED_BYTES: usize = 5;
-
-/// Where each date ends that has been written into a text.
-pub(crate) struct Dates(Vec<usize>);
+/// Where each date or name ends that has been written into a text, and how much longer that has become up to there.
+pub(crate) struct Dates(Vec<(usize, usize)>);
 
 impl Dates {
     /// The text with today's date in UTC, by this machine's clock.
@@ -43,9 +40,19 @@ impl Dates {
     /// A text that cannot be read stays as it is. The planner will say what is wrong with it.
     fn on(day: i32, text: &str) -> (String, Dates) {
         let (mut dated, mut ends, mut copied) = (String::new(), Vec::new(), 0);
-        for place in Text::new(text).iter().flat_map(Text::current_dates) {
-            dated += &format!("{}DATE '{}'", &text[copied..place.start], Datum::Date(day));
-            ends.push(dated.len());
+        let date = format!("DATE '{}'", Datum::Date(day));
+        let mut edits = Vec::new();
+        if let Ok(text) = Text::new(text) {
+            edits.extend(text.current_dates().map(|place| (place, date.as_str())));
+            // The column would have its type's name, and ORDER BY would prefer that to a table's `date`.
+            edits.extend(
+                text.ends_of_date_columns().into_iter().map(|end| (end..end, " AS \"current_date\"")),
+            );
+        }
+        edits.sort_by_key(|(place, _)| (place.start, place.end));
+        for (place, new) in edits {
+            dated.extend([&text[copied..place.start], new]);
+            ends.push((dated.len(), dated.len() - place.end));
             copied = place.end;
         }
         (dated + &text[copied..], Dates(ends))
@@ -53,7 +60,8 @@ impl Dates {
 
     /// A place in the dated text, as one in the text that was written.
     pub fn written(&self, place: Range<usize>) -> Range<usize> {
-        let before = |at: usize| at - ADDED_BYTES * self.0.partition_point(|&end| end <= at);
+        let before =
+            |at: usize| at - self.0.iter().rfind(|(end, _)| *end <= at).map_or(0, |(_, added)| *added);
         before(place.start)..before(place.end).max(before(place.start))
     }
 }

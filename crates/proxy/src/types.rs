@@ -45,6 +45,18 @@ pub fn spelled(name: &str) -> Option<Type> {
     }
 }
 
+/// By its name in `PREPARE`. A parameter has no length or precision, but that of a `float` chooses its type.
+pub fn of_parameter(name: &str) -> Option<Type> {
+    let Some((start, rest)) = name.split_once('(') else { return spelled(name) };
+    let (precision, end) = rest.split_once(')')?;
+    if start.trim().eq_ignore_ascii_case("float")
+        && precision.trim().parse::<u32>().ok()? <= f32::MANTISSA_DIGITS
+    {
+        return spelled(&format!("real{end}"));
+    }
+    spelled(&format!("{}{end}", start.trim_end()))
+}
+
 /// The inverse of [`spelled`].
 pub fn spelling(ty: &Type) -> String {
     match element_of(ty) {

@@ -1,7 +1,6 @@
 //! Views. The parties know nothing of them: each is spelled out in the queries that use it, so that the text which
 //! the researcher signs, and which the audit log has, says all that was asked.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -15,10 +14,11 @@ use trefoil_schema::Schema;
 
 use crate::draft::{Draft, conflict};
 use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
+use crate::sources::{self, Sources};
 use crate::tables::{Table, quoted};
 use crate::text::Text;
+use crate::view_file;
 
-pub const FILE: &str = "views.json";
 pub const MAX_NAME_BYTES: usize = 63;
 /// A query may end in a comment.
 pub const AFTER_QUERY: &str = "\n)";
@@ -33,8 +33,8 @@ pub struct View {
     /// What it gives.
     pub columns: Vec<Heading>,
     /// The columns that the tables and views which it names had when it was made.
-    #[serde(default)]
-    pub(crate) table_columns: BTreeMap<String, Vec<String>>,
+    #[serde(flatten)]
+    pub(crate) sources: Sources,
     /// Set if it is a saved table.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<Table>,
@@ -43,7 +43,7 @@ pub struct View {
 impl View {
     /// Those that the researcher has made for good.
     pub fn lasting(notes: &Notes) -> std::io::Result<Vec<View>> {
-        notes.read(FILE)
+        view_file::read(notes)
     }
 
     pub(crate) fn of_table(
@@ -52,13 +52,18 @@ impl View {
         table: Table,
         schema: &Schema,
     ) -> Result<View, Error> {
-        let table_columns = table_columns(name, &Text::new(&definition)?, schema, &[]);
-        Ok(View { name: name.to_owned(), definition, columns: Vec::new(), table_columns, table: Some(table) })
+        let sources = Sources::of(name, &Text::new(&definition)?, schema, &[]);
+        Ok(View { name: name.to_owned(), definition, columns: Vec::new(), sources, table: Some(table) })
     }
 
     /// The snapshot that it is of, if it is a saved table.
     pub fn snapshot(&self) -> Option<u64> {
         self.table.as_ref()?.snapshot
+    }
+
+    /// Whether it is a temporary table that hides a lasting one, or one of the schema's.
+    pub(crate) fn is_hiding(&self) -> bool {
+        self.table.as_ref().is_some_and(|table| table.is_hiding)
     }
 
     /// Whether a statement that was right for one is right for the other.
@@ -101,6 +106,10 @@ impl Views {
         named(&self.draft().temporary, name).is_some()
     }
 
+    pub fn hides(&self, name: &str) -> bool {
+        named(&self.draft().temporary, name).is_some_and(View::is_hiding)
+    }
+
     pub fn discard_temporary(&self) {
         Arc::make_mut(&mut self.draft.lock()).temporary.clear();
     }
@@ -121,7 +130,7 @@ impl Views {
     pub fn commit(&self) -> Result<(), Error> {
         if self.has_uncommitted() {
             let draft = self.draft();
-            block_in_place(|| self.notes.change(FILE, |committed| draft.commit(committed)))??;
+            block_in_place(|| view_file::change(&self.notes, |committed| draft.commit(committed)))??;
             *self.draft.lock() = draft.committed().into();
         }
         Ok(())
@@ -158,11 +167,13 @@ impl Views {
         let definition = format!("{head}({query}{AFTER_QUERY}");
 
         check_name(&name, schema)?;
-        let exists = self.all()?.iter().any(|view| view.name == name);
-        let table_columns = table_columns(&name, &Text::new(&definition)?, schema, &self.all()?);
+        let all = self.all()?;
+        check_unhidden(&all, &Text::new(&query)?)?;
+        check_replacement(&all, &name, &definition, schema)?;
+        let exists = named(&all, &name).is_some();
+        let sources = Sources::of(&name, &Text::new(&definition)?, schema, &all);
         self.change(is_temporary, &name, Some(schema), |views| {
-            let view =
-                View { name: name.clone(), definition, columns: Vec::new(), table_columns, table: None };
+            let view = View { name: name.clone(), definition, columns: Vec::new(), sources, table: None };
             match views.iter_mut().find(|view| view.name == name) {
                 Some(old) if replaces && old.table.is_none() => *old = view,
                 None if !exists => views.push(view),
@@ -287,6 +298,36 @@ pub fn describe_users(name: &str, before: &[View], views: &mut [View], schema: &
     Ok(())
 }
 
+/// A view's names are looked up anew in each query, where this one could come to mean the hidden table.
+fn check_unhidden(views: &[View], query: &Text<'_>) -> Result<(), Error> {
+    let Some(View { name, .. }) = views.iter().find(|view| view.is_hiding() && query.has_bare(&view.name))
+    else {
+        return Ok(());
+    };
+    let why = format!("a view cannot read the temporary table \"{name}\", which hides another");
+    Err(Error::new(NOT_SUPPORTED, why).with_hint("give the temporary table another name"))
+}
+
+/// As in PostgreSQL, a column keeps its type under the views that read it. Only a view that is refused may be mended so.
+fn check_replacement(views: &[View], name: &str, definition: &str, schema: &Schema) -> Result<(), Error> {
+    let Some(place) = views.iter().position(|view| view.name == name) else { return Ok(()) };
+    let select = format!("SELECT * FROM {}", quoted(name));
+    let select = Text::new(&select)?;
+    let is_read = views[place + 1..].iter().any(|view| view.table.is_none() && view.sources.has(name));
+    if !is_read || sources::check(views, &select, schema).is_err() {
+        return Ok(());
+    }
+    let mut changed = views[..=place].to_vec();
+    changed[place].definition = definition.to_owned();
+    let new = columns(&changed, &select, schema).map_err(Error::without_place)?;
+    let has_changed = |old: &&Heading| {
+        new.iter().any(|new| new.name == old.name && sources::type_of(new.kind) != sources::type_of(old.kind))
+    };
+    views[place].columns.iter().find(has_changed).map_or(Ok(()), |Heading { name, .. }| {
+        Err(Error::new(BAD_QUERY, format!("cannot change data type of view column \"{name}\"")))
+    })
+}
+
 fn taken(name: &str) -> Error {
     Error::new(DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
 }
@@ -301,21 +342,6 @@ fn check_name(name: &str, schema: &Schema) -> Result<(), Error> {
 
 fn names(columns: &[Heading]) -> Vec<String> {
     columns.iter().map(|column| column.name.clone()).collect()
-}
-
-/// The columns of each table and each other view that the view `name` may read.
-fn table_columns(
-    name: &str,
-    definition: &Text<'_>,
-    schema: &Schema,
-    views: &[View],
-) -> BTreeMap<String, Vec<String>> {
-    let tables = schema
-        .all_tables()
-        .map(|it| (it.name.clone(), it.columns.iter().map(|it| it.name.clone()).collect()));
-    let views = views.iter().map(|view| (view.name.clone(), names(&view.columns)));
-    let words = definition.words();
-    views.chain(tables).filter(|(other, _)| other != name && words.contains(other)).collect()
 }
 
 /// Those of the `views` that a query may use, in their order.
@@ -333,43 +359,6 @@ pub fn used_by<'a>(views: &'a [View], query: &Text<'_>) -> Vec<&'a View> {
     used
 }
 
-/// Refuses a query with a view that means something else under `schema` than when it was made.
-pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Error> {
-    for View { name, definition, table_columns: then, table: saved, .. } in used_by(views, query) {
-        if schema.all_tables().any(|table| table.name == *name) {
-            let why = format!(
-                "\"{name}\" is both a table and a view of yours; DROP VIEW it, and give it another name"
-            );
-            return Err(Error::new(DUPLICATE_TABLE, why));
-        }
-        // A saved table is read under its own snapshot's schema.
-        if saved.is_some() {
-            continue;
-        }
-        let definition = Text::new(definition)?;
-        let (now, words) = (table_columns(name, &definition, schema, views), definition.words());
-        for (table, then, now) in then.iter().filter_map(|(table, then)| Some((table, then, now.get(table)?)))
-        {
-            // Names are looked up anew in each query, and the column that is found may not be the one that was meant.
-            let has_changed = |column: &&String| then.contains(column) != now.contains(column);
-            let why = match now.iter().chain(then).filter(has_changed).find(|column| words.contains(column)) {
-                _ if now != then && definition.takes_all_columns(table) => {
-                    format!("takes all columns of {table}, and those have changed")
-                }
-                Some(column) => {
-                    format!("has the name {column}, and {table} has since gained or lost such a column")
-                }
-                None => continue,
-            };
-            return Err(Error::new(
-                NOT_SUPPORTED,
-                format!("the view \"{name}\" {why}; CREATE OR REPLACE it"),
-            ));
-        }
-    }
-    Ok(())
-}
-
 /// The query with those of the `views` that it may use, and the length of all that comes before its own text.
 pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String, usize) {
     let used: Vec<&str> = used_by(views, query).iter().map(|view| view.definition.as_str()).collect();
@@ -381,9 +370,9 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
     (format!("{settings}{open}{}{close}", unqualified(views, query)), settings.len() + open.len())
 }
 
-/// A view becomes a common table expression, which has no schema.
+/// A view becomes a common table expression, which has no schema. With one, a name means the table that is hidden.
 fn unqualified(views: &[View], query: &Text<'_>) -> String {
-    query.without_schema(|name| views.iter().any(|view| view.name == name))
+    query.without_schema(|name| named(views, name).is_some_and(|view| !view.is_hiding()))
 }
 
 /// The columns that a query would return, and what a time zone could change in it.
@@ -404,49 +393,4 @@ fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Head
     sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql, marks_suppression: false })
         .map(|(columns, _)| columns)
         .map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_new_column_does_not_take_over_a_name_in_a_view() {
-        let schema = |more: &str| {
-            Schema::parse(&format!("CREATE TABLE t (id INT, age INT); CREATE TABLE u (id INT{more})"), 1)
-                .unwrap()
-        };
-        let definition =
-            "old AS (SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.id AND age > 60))";
-        let table_columns = table_columns("old", &Text::new(definition).unwrap(), &schema(""), &[]);
-        let views = [View {
-            name: "old".into(),
-            definition: definition.into(),
-            columns: Vec::new(),
-            table_columns,
-            table: None,
-        }];
-        let query = Text::new("SELECT COUNT(*) FROM old").unwrap();
-        assert!(check(&views, &query, &schema(", weight INT")).is_ok());
-        assert!(check(&views, &query, &schema(", age INT")).is_err());
-    }
-
-    #[test]
-    fn columns_that_a_view_takes_by_their_places_cannot_change_places() {
-        let schema = |columns: &str| Schema::parse(&format!("CREATE TABLE t ({columns})"), 1).unwrap();
-        for (query, is_by_place) in [
-            ("SELECT a FROM t x (a, b)", true),
-            ("SELECT a FROM (t CROSS JOIN (SELECT 1) one) AS x (a, b)", true),
-            ("SELECT t.* AS x FROM t", true),
-            ("SELECT high * 2, COUNT(*) FROM t WHERE (low > 1) GROUP BY 1", false),
-        ] {
-            let definition = format!("v AS ({query})");
-            let table_columns =
-                table_columns("v", &Text::new(&definition).unwrap(), &schema("high INT, low INT"), &[]);
-            let views =
-                [View { name: "v".into(), definition, columns: Vec::new(), table_columns, table: None }];
-            let checked = check(&views, &Text::new("SELECT * FROM v").unwrap(), &schema("low INT, high INT"));
-            assert_eq!(checked.is_err(), is_by_place, "{query}");
-        }
-    }
 }

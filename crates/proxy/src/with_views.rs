@@ -10,11 +10,11 @@ use trefoil_wire::Profile;
 
 use crate::session::{in_time, schema_of};
 use crate::settings::Settings;
-use crate::tables;
 use crate::text::Text;
 use crate::today::Dates;
 use crate::views::{self, View};
 use crate::zone::Zone;
+use crate::{sources, tables};
 
 /// A query, perhaps after its settings, with the views that it uses and today's date spelled out.
 pub struct WithViews {
@@ -70,15 +70,19 @@ impl WithViews {
             return Ok(unchanged);
         };
         let query = Text::new(&sql[place.clone()])?;
-        if views::used_by(views, &query).is_empty() {
+        let used = views::used_by(views, &query);
+        if used.is_empty() {
             return Ok(unchanged);
         }
         let snapshot = tables::snapshot_for(profile, views, &query, pinned).await;
         let snapshot = snapshot.map_err(|error| unchanged.locate(error.within(query.text, sql).into()))?;
         let schema = schema_of(profile, snapshot).await?;
-        views::check(views, &query, &schema)?;
+        sources::check(views, &query, &schema)?;
         // A column or an alias may have a view's name.
-        if snapshot == pinned && views::describe(&[], &query, schema, false).await.is_ok() {
+        if snapshot == pinned
+            && !used.into_iter().any(View::is_hiding)
+            && views::describe(&[], &query, schema, false).await.is_ok()
+        {
             return Ok(unchanged);
         }
         let (sql, prefix_len) = views::spelled_out(views, &query, &sql[..place.start]);

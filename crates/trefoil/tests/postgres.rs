@@ -175,7 +175,7 @@ fn a_lasting_view_and_a_kept_snapshot_serve_the_proxy_and_the_shell() {
     let proxy = Proxy::start(&network);
     assert_eq!(proxy.psql("\\dv").succeeds(), "public|paid|view|trefoil\npublic|payers|view|trefoil\n");
     assert_eq!(proxy.psql("\\d payers").succeeds(), "person|bigint|||\n");
-    assert_eq!(proxy.psql("SET snapshot = 2; SELECT COUNT(*) FROM payers").succeeds(), "SET\n1\n");
+    assert_eq!(proxy.psql("SET snapshot = 2; SELECT COUNT(*) FROM payers").succeeds(), "1\n");
     proxy.psql("SET snapshot = yesterday").fails(1, &["SET snapshot = N"]);
 
     let shell = |script: &str| {
@@ -300,6 +300,51 @@ fn random_transactions_of_three_connections_leave_only_what_was_committed() {
 #[test]
 fn no_commit_leaves_a_view_without_its_table() {
     beside_postgresql("transactions.py", "dependents", false);
+}
+
+#[test]
+fn types_local_settings_held_cursors_and_names_are_as_in_postgresql() {
+    beside_postgresql("transactions.py", "statements", false);
+}
+
+#[test]
+fn execute_drops_no_offset() {
+    beside_postgresql("transactions.py", "instants", false);
+}
+
+#[test]
+fn a_deletion_takes_no_row_that_is_inserted_beside_it() {
+    beside_postgresql("transactions.py", "racing", false);
+}
+
+#[test]
+fn a_long_copy_that_lacks_a_parenthesis_is_refused() {
+    beside_postgresql("transactions.py", "unclosed", false);
+}
+
+#[test]
+fn a_transaction_keeps_no_copy_of_its_table_for_each_insert() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    let insert = format!("INSERT INTO codes VALUES (1 /* {} */ + 1);\n", "x".repeat(1500));
+    let script = network
+        .write("inserts.sql", &format!("BEGIN; CREATE TABLE codes (n INT); {} COMMIT;", insert.repeat(500)));
+    Ended::of(proxy.client("psql").args(["-Xq", "-v", "ON_ERROR_STOP=1", "-f"]).arg(script)).succeeds();
+    let status = std::fs::read_to_string(format!("/proc/{}/status", proxy.process.id())).unwrap();
+    let peak_kb: u64 =
+        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    // Three copies for each would take 570 MB.
+    assert!(peak_kb < 400_000, "{peak_kb} kB");
+}
+
+#[test]
+fn current_date_hides_no_column_named_date() {
+    beside_postgresql("transactions.py", "dates", false);
+}
+
+#[test]
+fn an_insert_types_its_parameters_and_a_setting_shares_its_text_in_every_driver() {
+    beside_postgresql("transactions.py", "drivers", true);
 }
 
 #[test]

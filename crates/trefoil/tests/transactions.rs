@@ -31,12 +31,16 @@ fn a_script_that_is_refused_or_never_commits_leaves_the_earlier_rows() {
         ("INSERT INTO codes SELECT 'a', 1 / n FROM codes", "division by zero"),
         ("INSERT INTO codes VALUES ('a', 1 / 0)", "exact constants"),
         ("INSERT INTO codes (n) VALUES (1)", "NOT NULL"),
-        ("CREATE TEMP TABLE IF NOT EXISTS codes (n INT); DROP TABLE codes", "already exists"),
+        ("CREATE TEMP TABLE codes (n INT); DROP TABLE public.codes", "read-only"),
         ("ANALYZE codes DELETE FROM codes", "syntax error"),
         (&format!("BEGIN; {long} {long} COMMIT"), "too long"),
     ] {
         run(&network, sql).fails(2, &[why]);
     }
+    let hiding =
+        "CREATE TEMP TABLE IF NOT EXISTS codes (n INT); TRUNCATE codes; INSERT INTO codes VALUES (5), (6);
+        DELETE FROM codes WHERE n < 6; SELECT * FROM codes; DROP TABLE codes";
+    assert_eq!(run(&network, hiding).succeeds(), "n\n6\n");
     assert_eq!(run(&network, "SELECT * FROM codes ORDER BY 1").succeeds(), "code,n\n250,1\nV10,0\n");
 }
 
@@ -76,9 +80,10 @@ fn a_scripts_last_query_has_its_snapshot_and_its_time_zone() {
 }
 
 #[test]
-#[should_panic(expected = "already exists")]
-fn known_issue_a_temporary_table_cannot_hide_one_of_the_schema() {
-    run(&Network::loaded(&[]), "CREATE TEMP TABLE visits AS SELECT 1 AS n").succeeds();
+#[should_panic(expected = "no table t")]
+fn known_issue_a_lasting_table_cannot_be_read_while_it_is_hidden() {
+    run(&Network::loaded(&[]), "CREATE TABLE t (n INT); CREATE TEMP TABLE t (n INT); SELECT * FROM public.t")
+        .succeeds();
 }
 
 #[test]
@@ -94,9 +99,12 @@ fn a_deletion_of_nothing_is_the_statement_that_is_taken_back() {
 fn a_terminal_runs_whole_statements_and_none_that_was_typed_behind_a_failure() {
     let network = Network::loaded(&[]);
     run(&network, "CREATE TABLE codes (n INT); INSERT INTO codes VALUES (1), (2), (3)").succeeds();
+    // A query of the network's rows waits for it, until Ctrl-C.
+    network.kill(|node| node["role"] == "worker" && node["party"] == 1);
     let (shell, mut python) = (network.client("shell", "researcher"), Command::new("python3"));
     python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/terminal.py"));
     Ended::of(python.arg(shell.get_program()).args(shell.get_args()).current_dir(network.path())).succeeds();
+    Ended::of(&mut network.dev("up")).succeeds();
     assert_eq!(run(&network, "SELECT n FROM codes ORDER BY 1").succeeds(), "n\n2\n3\n");
 }
 
@@ -141,5 +149,175 @@ fn ctrl_c_ends_a_script_between_any_two_statements_and_commits_nothing() {
         assert_eq!(lines.nth(tags).unwrap().unwrap(), "CREATE VIEW");
         kill_process(Pid::from_child(&script), Signal::INT).unwrap();
         assert_eq!(script.wait().unwrap().code(), Some(130));
+    }
+}
+
+fn alter(network: &Network, ddl: &str) {
+    Ended::of(network.dev("alter").arg("--schema").arg(network.write("new.sql", ddl))).succeeds();
+}
+
+#[test]
+fn no_view_and_no_refresh_reads_a_column_as_another_type() {
+    let ddl = |ty| format!("CREATE TABLE people (id BIGINT NOT NULL, age {ty});");
+    let network = Network::with_schema(&ddl("SMALLINT"), &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("people", "id,age\n1,60\n2,64\n")]).succeeds();
+    let sixties = "AS SELECT id FROM people WHERE age / 10 = 6";
+    let (inner, outer) = ("everyone AS SELECT * FROM people", "decades AS SELECT age / 10 FROM everyone");
+    run(
+        &network,
+        &format!(
+            "CREATE VIEW v {sixties}; CREATE TABLE t {sixties}; CREATE VIEW {inner}; CREATE VIEW {outer}"
+        ),
+    )
+    .succeeds();
+    run(&network, "CREATE VIEW ids AS SELECT id FROM people").succeeds();
+    alter(&network, &ddl("INTEGER"));
+    run(&network, "REFRESH TABLE t; SELECT * FROM v").succeeds();
+    alter(&network, &ddl("DECIMAL(12, 1)"));
+    run(&network, &format!("CREATE OR REPLACE VIEW {inner}; SELECT * FROM ids")).succeeds();
+    for sql in
+        ["SELECT * FROM v", "CREATE TABLE u AS SELECT * FROM v", "REFRESH TABLE t", "SELECT * FROM decades"]
+    {
+        run(&network, sql).fails(2, &[".age", "numeric"]);
+    }
+    assert_eq!(run(&network, "SELECT COUNT(*) AS n FROM t").succeeds(), "n\n2\n");
+}
+
+#[test]
+fn a_refresh_repeats_a_deletion_that_the_earlier_schema_ruled_out() {
+    let ddl = |rule, codes| {
+        format!(
+            "CREATE TABLE stays (id BIGINT NOT NULL, days INT {rule});
+             CREATE TABLE odd (n INT); INSERT INTO odd VALUES {codes};"
+        )
+    };
+    let network = Network::with_schema(&ddl("NOT NULL", "(0)"), &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("stays", "id,days\n1,1\n")]).succeeds();
+    let script = "CREATE TABLE t AS SELECT * FROM stays; DELETE FROM t WHERE days IS NULL;
+        DELETE FROM t WHERE days IN (SELECT n FROM odd WHERE n > 0)";
+    run(&network, script).succeeds();
+    alter(&network, &ddl("", "(0), (99)"));
+    network.upload_files(1, "second", &[("stays", "id,days\n2,2\n3,\n4,99\n")]).succeeds();
+    assert_eq!(run(&network, "REFRESH TABLE t; SELECT id FROM t ORDER BY 1").succeeds(), "id\n1\n2\n");
+}
+
+#[test]
+fn a_refresh_takes_the_new_date_unless_it_names_the_table_s_snapshot() {
+    let network = Network::loaded(&[]);
+    // These two zones never share a date.
+    let script = "SET TIME ZONE 'Pacific/Pago_Pago';
+        CREATE TABLE a AS SELECT DISTINCT CURRENT_DATE AS made, DATE '2020-01-01' AS fixed FROM visits WHERE day<=CURRENT_DATE;
+        CREATE TABLE b AS SELECT * FROM a; DELETE FROM b WHERE made = fixed";
+    run(&network, script).succeeds();
+    for (change, is_today) in
+        [("SET snapshot = 2; REFRESH TABLE b", 0), ("REFRESH TABLE b", 1), ("REVERT TABLE b", 1)]
+    {
+        let query = "SELECT (made > (SELECT MAX(made) FROM a))::int AS later, fixed FROM b";
+        let answer = run(&network, &format!("SET TIME ZONE 'Pacific/Kiritimati'; {change}; {query}"));
+        assert_eq!(answer.succeeds(), format!("later,fixed\n{is_today},2020-01-01\n"));
+    }
+}
+
+#[test]
+fn an_earlier_release_s_notes_are_read_and_then_closed_to_it() {
+    let network = Network::loaded(&[]);
+    run(
+        &network,
+        "CREATE TABLE stripped AS SELECT * FROM visits; CREATE TABLE whole AS SELECT * FROM visits",
+    )
+    .succeeds();
+    let file = network.path().join("profiles/researcher.notes/views.json");
+    let read = || serde_json::from_slice::<Vec<serde_json::Value>>(&std::fs::read(&file).unwrap()).unwrap();
+    let mut views = read().pop().unwrap();
+    views[0].as_object_mut().unwrap().remove("table");
+    views[1].as_object_mut().unwrap().remove("column_types");
+    std::fs::write(&file, views.to_string()).unwrap();
+    for sql in ["SELECT COUNT(*) FROM stripped", "INSERT INTO whole SELECT * FROM stripped"] {
+        run(&network, sql).fails(2, &["was a saved table"]);
+    }
+    let counted = run(&network, "DROP VIEW stripped; REFRESH TABLE whole; SELECT COUNT(*) AS n FROM whole");
+    assert_eq!(counted.succeeds(), "n\n4\n");
+    // Those releases take each item for a view.
+    assert!(read()[0].as_str().unwrap().contains("upgraded"));
+}
+
+#[test]
+fn a_temporary_table_hides_one_of_the_schema_but_not_from_what_was_made_before() {
+    let network = Network::loaded(&[]);
+    run(&network, "CREATE VIEW v AS SELECT * FROM visits").succeeds();
+    let hide = "SET snapshot = 2; CREATE TEMP TABLE visits AS SELECT person FROM visits WHERE person = 2";
+    let counts =
+        ["visits", "public.visits", "v", "later"].map(|name| format!("(SELECT COUNT(*) FROM {name})"));
+    let query = format!("{hide}; CREATE TEMP TABLE later AS SELECT * FROM v; SELECT {}", counts.join(", "));
+    for script in [query.clone(), query + "; DROP TABLE visits"] {
+        assert!(run(&network, &script).succeeds().ends_with("\n1,4,4,4\n"));
+    }
+    for (sql, why) in [
+        ("DROP TABLE public.visits", "read-only"),
+        ("INSERT INTO public.visits VALUES (1)", "read-only"),
+        ("CREATE VIEW w AS SELECT * FROM visits", "hides"),
+    ] {
+        run(&network, &format!("{hide}; {sql}")).fails(2, &[why]);
+    }
+}
+
+#[test]
+fn views_that_a_new_column_has_broken_block_no_other_statement() {
+    let ddl =
+        |more| format!("CREATE TABLE t (id INT NOT NULL, code INT); CREATE TABLE u (id INT NOT NULL{more});");
+    let network = Network::with_schema(&ddl(""), &["--hospitals", "1"]);
+    let query = "code FROM t JOIN u USING (id)";
+    run(
+        &network,
+        &format!("CREATE VIEW a AS SELECT {query}; CREATE VIEW b AS SELECT {query}; CREATE TABLE c (n INT)"),
+    )
+    .succeeds();
+    alter(&network, &ddl(", code INT"));
+    run(&network, &format!("DROP TABLE c; CREATE VIEW d AS SELECT 1; CREATE OR REPLACE VIEW a AS SELECT t.{query}; DROP VIEW b")).succeeds();
+}
+
+#[test]
+#[should_panic(expected = "Some(0)")]
+fn known_issue_a_smallint_column_takes_a_larger_number_from_a_query() {
+    run(&Network::loaded(&[]), "CREATE TABLE t (n SMALLINT); INSERT INTO t SELECT 50000")
+        .fails(2, &["range"]);
+}
+
+#[test]
+fn a_withdrawal_beside_a_create_is_not_blamed_on_the_statement() {
+    let network = Network::loaded(&[]);
+    std::thread::scope(|scope| {
+        let hospital = scope.spawn(|| {
+            for night in 0..25 {
+                network.upload(1, &format!("n{night}"), &format!("{night},1,2022-01-01,a,1\n")).succeeds();
+                Ended::of(&mut network.client(&format!("withdraw --batch n{night}"), "hospital-1"))
+                    .succeeds();
+            }
+        });
+        while !hospital.is_finished() {
+            let made = run(
+                &network,
+                "DROP TABLE IF EXISTS t; CREATE TABLE t WITH (max_rows = 9) AS SELECT person FROM visits",
+            );
+            assert!(matches!(made.code, Some(0 | 3)), "{made:?}");
+        }
+    });
+}
+
+#[test]
+fn a_table_that_a_withdrawal_has_deleted_during_the_planning_is_not_taken_for_damaged() {
+    let network = Network::loaded(&[]);
+    for lead_ms in [300, 1000] {
+        network.upload(1, &format!("n{lead_ms}"), &format!("{lead_ms},1,2022-01-01,a,1\n")).succeeds();
+        let rows = "SELECT person % 90 AS days, person % 2 AS event, cost FROM visits";
+        run(&network, &format!("DROP TABLE IF EXISTS t; CREATE TABLE t WITH (max_rows = 9) AS {rows}"))
+            .succeeds();
+        // This model takes seconds to plan.
+        let mut fit = network.client("fit --model cox --table t", "researcher");
+        let fit = std::thread::spawn(move || Ended::of(fit.arg("Surv(days, event) ~ cost + I(cost > 5)")));
+        std::thread::sleep(std::time::Duration::from_millis(lead_ms));
+        Ended::of(&mut network.client(&format!("withdraw --batch n{lead_ms}"), "hospital-1")).succeeds();
+        let fitted = fit.join().unwrap();
+        assert!(matches!(fitted.code, Some(0 | 2)), "{fitted:?}");
     }
 }

@@ -23,6 +23,11 @@ impl RetentionClient {
         Ok(self.newest_of_each().await?[1])
     }
 
+    /// Whether any party has a later snapshot.
+    pub async fn is_replaced(&self, number: u64) -> Result<bool, Failure> {
+        Ok(self.newest_of_each().await?[PARTIES - 1] > number)
+    }
+
     /// In ascending order.
     async fn newest_of_each(&self) -> Result<[u64; PARTIES], Failure> {
         let ask = async |party| {
@@ -148,7 +153,7 @@ impl RetentionClient {
 
     /// With those that lack votes, or that only one party shows. They take room until they are released.
     pub async fn all_leases(&self) -> Result<Vec<Lease>, Failure> {
-        let mut lists = self.all::<Vec<Lease>>(&RetentionRequest::Leases).await?;
+        let mut lists = self.all::<Vec<Lease>>(&RetentionRequest::LeasesWithTables).await?;
         let name = |lease: &Lease| (lease.snapshot, lease.researcher.clone(), lease.is_for_tables);
         let rank = |lease: &Lease| (name(lease), Reverse((lease.is_granted, lease.until_s)));
         for list in &mut lists {

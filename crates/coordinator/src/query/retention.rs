@@ -124,7 +124,12 @@ impl Queries {
             RetentionRequest::LeasedAs(number) => encode(&self.leases.leased_as(researcher, number).await?),
             RetentionRequest::TableLeases => encode(&self.leases.table_leases(researcher).await?),
             RetentionRequest::Identify(number) => encode(&self.leases.identify(number).await?),
-            RetentionRequest::Leases => encode(&self.leases.list_leases().await?),
+            RetentionRequest::Leases => {
+                let mut leases = self.leases.list_leases().await?;
+                leases.retain(|lease| lease.is_for_tables != Some(true));
+                encode(&leases)
+            }
+            RetentionRequest::LeasesWithTables => encode(&self.leases.list_leases().await?),
             RetentionRequest::Unreadable => encode(&self.leases.unreadable_snapshots().await),
             RetentionRequest::Detach(ticket) => encode(&self.detach(researcher, ticket).await?),
             RetentionRequest::StoredResult => encode(&detached.list(researcher)),

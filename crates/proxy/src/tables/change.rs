@@ -2,15 +2,17 @@
 
 use std::sync::Arc;
 
+use postgres_types::Type;
 use tokio::task::block_in_place;
 use trefoil_client::query::Progress;
 use trefoil_client::retention::RetentionClient;
+use trefoil_client::upload::Failure;
 use trefoil_operators::{Heading, Kind};
 use trefoil_sandbox::planning::TableColumn;
 use trefoil_schema::Schema;
 
 use super::statement::{Create, Statement};
-use super::{Leases, Part, Reading, Shares, Table, leases, listed, quoted, readable};
+use super::{Leases, Part, Reading, Shares, Table, leases, listed, quoted, readable, refresh};
 use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::session::{Network, read_only, schema_of};
 use crate::settings::Settings;
@@ -18,6 +20,7 @@ use crate::text::Text;
 use crate::today::Dates;
 use crate::views::{self, View, Views};
 use crate::zone::Zone;
+use crate::{sources, types};
 
 /// One session's saved tables.
 pub struct Tables<'a> {
@@ -99,8 +102,13 @@ impl Tables<'_> {
 
     async fn create(&self, create: Create<'_>, progress: impl FnMut(Progress)) -> Result<(), Error> {
         let Create { name, is_temporary, is_optional, columns, max_rows, query, with_data } = create;
-        match self.views.check_free(&name, &self.schema) {
-            // A script would take a table of the other kind for its own.
+        let free = self.views.check_free(&name, &self.schema);
+        let is_hiding = is_temporary
+            && !self.views.is_temporary(&name)
+            && free.as_ref().is_err_and(|error| error.code == DUPLICATE_TABLE);
+        match free {
+            _ if is_hiding => {}
+            // A script would take a temporary table for its lasting one.
             Err(error)
                 if is_optional
                     && error.code == DUPLICATE_TABLE
@@ -118,11 +126,14 @@ impl Tables<'_> {
             join_rows,
             columns,
             is_declared: query.is_none(),
+            is_hiding,
             parts,
             steps,
         };
+        let mut is_on_newest = false;
         if let Some(query) = query {
             let reading = self.read(query).await?;
+            is_on_newest = reading.snapshot.or(self.settings.snapshot()).is_none();
             if table.columns.len() > reading.found.columns.len() {
                 return Err(Error::new(BAD_QUERY, "too many column names were specified"));
             }
@@ -140,43 +151,37 @@ impl Tables<'_> {
             }
         }
         check_distinct(&Vec::from_iter(table.columns.iter().map(|column| column.name.clone())))?;
-        let view = self.view_of(&name, table).await?;
+        let chosen = table.snapshot.filter(|_| is_on_newest);
+        match (self.stored(&name, table, progress).await, chosen) {
+            // A withdrawal has erased it since, which is no fault of the statement's.
+            (Err(error), Some(number))
+                if error.code == BAD_QUERY
+                    && error.message.contains(&format!("snapshot {number} "))
+                    && RetentionClient::new(&self.network.profile)?.is_replaced(number).await? =>
+            {
+                Err(Failure::Unavailable(format!(
+                    "the newest snapshot has just changed; try again: {}",
+                    error.message
+                ))
+                .into())
+            }
+            (view, _) => self.views.add_table(view?, is_temporary),
+        }
+    }
+
+    /// A new table, which is in shares if it has `max_rows`.
+    async fn stored(&self, name: &str, table: Table, progress: impl FnMut(Progress)) -> Result<View, Error> {
+        let view = self.view_of(name, table).await?;
         if let Some(sql) = view.storing().filter(|_| !self.views.is_rehearsal()) {
             self.shares.doubt(&view);
             let stored =
                 trefoil_client::query::run(&self.network.profile, &sql, view.snapshot(), progress).await;
             stored.map_err(|error| Error::of_query(error, usize::MAX, ""))?;
         }
-        self.views.add_table(view, is_temporary)
+        Ok(view)
     }
 
-    /// Moves tables to the session's snapshot. The next query stores them.
-    async fn refresh(&self, names: &[String]) -> Result<(), Error> {
-        let mut chosen = self.settings.snapshot();
-        for name in names {
-            let (old, mut table) = self.own(name)?;
-            if table.snapshot.is_some() {
-                let (wanted, is_temporary) = (
-                    chosen.unwrap_or(RetentionClient::new(&self.network.profile)?.newest().await?),
-                    self.views.is_temporary(name),
-                );
-                self.keep(&mut table, wanted, chosen.is_none(), is_temporary).await?;
-                chosen = table.snapshot;
-                let new = self.view_of(name, table).await?;
-                // Under another schema its text could mean something else.
-                if new.table_columns != old.table_columns {
-                    let why = format!(
-                        "the columns of the tables that \"{name}\" reads have changed; drop it, and make it again"
-                    );
-                    return Err(Error::new(NOT_SUPPORTED, why));
-                }
-                self.replace(&old, new)?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn keep(
+    pub(super) async fn keep(
         &self,
         table: &mut Table,
         number: u64,
@@ -206,6 +211,7 @@ impl Tables<'_> {
         let mut targets = Vec::new();
         for (source, &place) in reading.found.columns.iter().zip(&places) {
             let TableColumn { name, is_never_null, .. } = &table.columns[place];
+            check_assignable(&table.columns[place], source)?;
             if *is_never_null && !source.is_never_null {
                 let why =
                     format!("the column \"{name}\" is NOT NULL, and the query does not rule out a NULL");
@@ -261,7 +267,7 @@ impl Tables<'_> {
     async fn read_among(&self, views: Vec<View>, query: &str) -> Result<Reading, Error> {
         // A list of constants needs no word from the parties.
         let known = cells(query).map(|_| &self.schema);
-        let dated = Dates::in_session(&self.settings, query).0;
+        let dated = Dates::in_session(&self.settings, &refresh::with_dates_marked(query)?).0;
         let reading = Reading::of(
             &self.network.profile,
             &views,
@@ -270,6 +276,7 @@ impl Tables<'_> {
         )
         .await;
         let reading = reading.map_err(|error| if dated == query { error } else { error.without_place() })?;
+        sources::check(&views, &Text::new(&dated)?, &reading.schema)?;
         if self.settings.zone() != Zone::Utc {
             let described =
                 views::describe(&[], &Text::new(&reading.sql)?, reading.schema.clone(), false).await;
@@ -352,6 +359,19 @@ fn places_of(table: &Table, names: &[String], values: usize) -> Result<Vec<usize
     Ok(places)
 }
 
+/// Only a cast that is written makes a number of a Boolean, or the reverse.
+fn check_assignable(own: &TableColumn, given: &TableColumn) -> Result<(), Error> {
+    let both = [own, given].map(|column| types::spelled(&column.ty));
+    if both.contains(&Some(Type::BOOL))
+        && [Type::INT2, Type::INT4, Type::INT8].into_iter().any(|ty| both.contains(&Some(ty)))
+    {
+        let why =
+            format!("column \"{}\" is of type {} but expression is of type {}", own.name, own.ty, given.ty);
+        return Err(Error::new(BAD_QUERY, why));
+    }
+    Ok(())
+}
+
 /// PostgreSQL would round, or not, by where the table's column has come from.
 fn check_scale(own: &Heading, given: &Heading) -> Result<(), Error> {
     let is_exact = match (own.kind, given.kind) {
@@ -367,7 +387,11 @@ fn check_scale(own: &Heading, given: &Heading) -> Result<(), Error> {
 }
 
 /// A list of `VALUES` with each cast to its column's type, since a quoted literal has none of its own.
-fn with_typed_cells(table: &Table, names: &[String], query: &str) -> Result<Option<String>, Error> {
+pub(crate) fn with_typed_cells(
+    table: &Table,
+    names: &[String],
+    query: &str,
+) -> Result<Option<String>, Error> {
     let Some(rows) = cells(query) else { return Ok(None) };
     let typed = |row: Vec<&str>| {
         let places = places_of(table, names, row.len())?;

@@ -1,10 +1,14 @@
 //! Deletes rows of a saved table, which is only to change its text.
 
+use std::sync::Arc;
+
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::HasNoRows;
+use trefoil_schema::Schema;
 
 use super::{Part, Reading, Table, Tables, listed, quoted};
 use crate::error::Error;
+use crate::text::Text;
 
 /// The query for the rows that stay.
 pub(super) fn rows_left(name: &str, condition: &str) -> String {
@@ -17,7 +21,9 @@ impl Tables<'_> {
         let left =
             self.read_to_change(name, &rows_left(name, condition)).await.map_err(Error::without_place)?;
         let before = table.clone();
-        match whole_parts_left(name, &table, condition, &left).await {
+        // Without its temporary table, such a name would mean the schema's.
+        let is_alone = !Text::new(condition)?.words().iter().any(|word| self.views.hides(word));
+        match whole_parts_left(name, &table, condition, &left).await.filter(|_| is_alone) {
             Some(parts) if parts.is_empty() => return self.truncate((old, table)).await,
             Some(parts) => table.parts = parts,
             None => {
@@ -35,13 +41,13 @@ impl Tables<'_> {
 /// inserted last time then leaves the table's text no longer.
 async fn whole_parts_left(name: &str, table: &Table, condition: &str, left: &Reading) -> Option<Vec<Part>> {
     let columns = listed(table.columns.iter().map(|column| quoted(&column.name)));
-    let mut parts = Vec::new();
+    let (mut parts, schema) = (Vec::new(), Arc::new(loosened(&left.schema)));
     for part in &table.parts {
         let rows = format!("SELECT 1 FROM {} AS {}({columns})", table.operand(part), quoted(name));
         // A condition that names a view or a saved table cannot be read here.
         let none_is = async |verdict: &str| {
             let sql = format!("{rows} WHERE ({condition}\n) {verdict}");
-            sandbox::run(&HasNoRows { schema: left.schema.clone(), sql }).await.ok()
+            sandbox::run(&HasNoRows { schema: schema.clone(), sql }).await.ok()
         };
         if none_is("IS TRUE").await? {
             parts.push(part.clone());
@@ -50,4 +56,14 @@ async fn whole_parts_left(name: &str, table: &Table, condition: &str, left: &Rea
         }
     }
     Some(parts)
+}
+
+/// Without what a later schema may take back, since `REFRESH TABLE` must repeat the deletion under that.
+fn loosened(schema: &Schema) -> Schema {
+    let mut schema = schema.clone();
+    // The planner then does not know their rows.
+    schema.references.iter_mut().for_each(|public| public.is_in_vocabulary = true);
+    let tables = schema.tables.iter_mut().chain(schema.references.iter_mut().map(|public| &mut public.table));
+    tables.flat_map(|table| &mut table.columns).for_each(|column| column.nullable = true);
+    schema
 }

@@ -13,6 +13,7 @@ use super::{Table, quoted};
 use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::Network;
 use crate::text::Text;
+use crate::view_file;
 use crate::views::{self, View};
 
 /// No snapshot has it. It is for an earlier release's table whose snapshot can no longer be told.
@@ -181,7 +182,7 @@ async fn note_digests(profile: &Profile, notes: &Notes) -> Result<(), Failure> {
                 .filter(|table| lacking(table) == Some(number))
                 .for_each(|table| table.digest = Some(digest));
         };
-        notes.change(views::FILE, note).map_err(unusable)?;
+        view_file::change(notes, note).map_err(unusable)?;
     }
     Ok(())
 }

@@ -4,6 +4,7 @@ mod change;
 mod delete;
 mod leases;
 mod readable;
+mod refresh;
 mod revert;
 mod shares;
 mod statement;
@@ -24,7 +25,7 @@ use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::schema_of;
 use crate::text::Text;
 use crate::views::{self, AFTER_QUERY, View};
-pub(crate) use change::Tables;
+pub(crate) use change::{Tables, with_typed_cells};
 pub(crate) use leases::{Leases, adopt};
 pub use leases::{settled_claims, tables_by_snapshot};
 pub(crate) use readable::{MAX_TEXT_BYTES, too_long};
@@ -47,6 +48,9 @@ pub struct Table {
     columns: Vec<TableColumn>,
     /// Whether the types were declared. If not, the precision that a `numeric` has in PostgreSQL is not known.
     is_declared: bool,
+    /// Whether it is temporary, and was made with the name of a lasting one, or of one of the schema's.
+    #[serde(skip)]
+    pub(crate) is_hiding: bool,
     parts: Vec<Part>,
     /// For `REVERT TABLE`, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

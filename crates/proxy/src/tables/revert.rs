@@ -28,6 +28,10 @@ enum Earlier {
 }
 
 impl Step {
+    pub(super) fn parts_mut(&mut self) -> &mut [Part] {
+        if let Earlier::Others(parts) = &mut self.parts { parts } else { &mut [] }
+    }
+
     fn bytes(&self) -> usize {
         let Earlier::Others(parts) = &self.parts else { return size_of::<Step>() };
         size_of::<Step>() + parts.iter().map(|part| part.query.len()).sum::<usize>()

@@ -97,6 +97,16 @@ impl<'a> Statement<'a> {
         words.create().map(Statement::Create)
     }
 
+    /// Those of the tables that it changes whose names have a schema in its `text`.
+    pub fn qualified_targets(&self, text: &Text<'_>) -> impl Iterator<Item = String> {
+        let places = match self {
+            Statement::Create(_) => 0..0,
+            Statement::Insert { .. } | Statement::Delete { .. } => 2..3,
+            _ => 0..text.token_count(),
+        };
+        places.filter(|&at| text.after_schema(at) > at).map(|at| text.word(at + 2))
+    }
+
     /// The query whose rows it adds or keeps.
     pub fn query(&self) -> Option<Cow<'a, str>> {
         match self {
@@ -165,6 +175,12 @@ impl<'a> Words<'_, 'a> {
                 "write CREATE [TEMP] TABLE name [WITH (max_rows = N)] AS query, or INSERT INTO name query",
             )
         };
+        if self.text.has_foreign_capital() {
+            let why = "a capital letter outside ASCII in a name without quotes is not supported";
+            return Err(
+                Error::new(NOT_SUPPORTED, why).with_hint("write it in lower case, or in double quotes")
+            );
+        }
         let is_temporary = self.take(&["create"]) && self.lifetime();
         self.take(&["table"]).then_some(()).ok_or_else(usage)?;
         let (is_optional, name) = (self.take(&["if", "not", "exists"]), self.name()?);

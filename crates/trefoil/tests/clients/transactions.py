@@ -3,9 +3,16 @@
     transactions.py POSTGRESQL CHECK
 """
 
+import asyncio
+import datetime
+import os
 import random
 import sys
+import time
+from urllib.parse import quote
 
+import asyncpg
+import polars
 import psycopg
 
 proxy = psycopg.connect(autocommit=True)
@@ -72,6 +79,85 @@ def copies():
                 continue
             raise AssertionError(data)
     compare("SELECT * FROM a ORDER BY 1")
+
+
+def last_answer(db: psycopg.Connection, script: str) -> object:
+    """What the last statement gives, if each is sent by itself."""
+    for sql in script.split("; "):
+        try:
+            cursor = db.execute(sql)
+            answer = cursor.description and cursor.fetchall()
+        except psycopg.Error:
+            answer = "refused"
+    db.execute("ROLLBACK")
+    return answer
+
+
+def statements() -> None:
+    for script in [
+        "CREATE VIEW a AS SELECT 65 AS n; CREATE VIEW b AS SELECT n / 10 FROM a; CREATE OR REPLACE VIEW a AS SELECT 65.0 AS n; SELECT * FROM b",
+        "CREATE TABLE i (n INT); INSERT INTO i SELECT id > 1 FROM t; SELECT * FROM i",
+        "BEGIN; SET LOCAL statement_timeout = '7001ms'; SHOW statement_timeout",
+        "BEGIN; SET LOCAL statement_timeout = '7001ms'; COMMIT; SHOW statement_timeout",
+        "BEGIN; SET LOCAL statement_timeout = '7001ms'; RESET ALL; SHOW statement_timeout",
+        "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1; ROLLBACK; FETCH c",
+        "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1; COMMIT; BEGIN; ROLLBACK; FETCH c",
+        "PREPARE q(int) AS INSERT INTO i VALUES ($1); EXECUTE q(7); SELECT * FROM i",
+    ]:
+        ours, theirs = (last_answer(db, script) for db in [proxy, judge])
+        assert ours == theirs, (script, ours, theirs)
+    assert last_answer(proxy, "CREATE TABLE Ärzte (n INT)") == "refused"
+
+
+def instants() -> None:
+    taken = ["'2020-02-03 00:00:00+00'", "'2020-02-03'", "DATE '2020-02-03'", "NULL"]
+    for kind in ["(timestamptz)", "(timestamp(3) with time zone)"]:
+        for value in taken + ["'2020-02-02 22:00:00-05'", "('2020-02-02 22:00:00-05')", "$$2020-02-02 22:00:00-05$$"]:
+            script = f"DEALLOCATE ALL; PREPARE p{kind} AS SELECT COUNT(*) FROM t WHERE date >= $1; EXECUTE p({value})"
+            ours, theirs = (last_answer(db, script) for db in [proxy, judge])
+            assert ours == theirs or ours == "refused" and value not in taken, (script, ours, theirs)
+
+
+def dates() -> None:
+    for today in ["CURRENT_DATE", "(CURRENT_DATE)", "CURRENT_DATE::date", "CAST((CURRENT_DATE::timestamp without time zone) AS date)", "(SELECT CURRENT_DATE)"]:
+        compare(f"SELECT id FROM (SELECT id, {today} FROM t ORDER BY date, id LIMIT 1) s")
+        compare(f"SELECT COUNT(*) FROM t NATURAL JOIN (SELECT id, {today} FROM t) s")
+        assert proxy.execute(f"SELECT {today};").description[0].name == "current_date"
+
+
+def drivers() -> None:
+    url = "postgresql://ada:{}@127.0.0.1:{}/t".format(quote(os.environ["PGPASSWORD"]), os.environ["PGPORT"])
+    earlier = "SET snapshot = 1; SELECT COUNT(*) FROM t"
+
+    async def by_asyncpg() -> None:
+        db, row = await asyncpg.connect(url), (7, datetime.date(2020, 1, 1), "a")
+        await db.execute("CREATE TABLE codes (n INT, day DATE, code TEXT)")
+        await db.executemany("INSERT INTO codes VALUES ($1, $2, $3)", [row])
+        assert tuple(await db.fetchrow("SELECT * FROM codes")) == row
+        assert await db.fetchval(earlier + " WHERE id > $1", 0) == 3
+
+    asyncio.run(by_asyncpg())
+    assert proxy.execute(earlier).fetchall() == [(3,)]
+    assert polars.read_database_uri(earlier, url, engine="adbc").item() == 3
+
+
+def racing() -> None:
+    other = psycopg.connect(autocommit=True)
+    proxy.execute("CREATE TABLE lists (list INT, id BIGINT)")
+    for lead_ms in range(20):
+        proxy.execute("TRUNCATE lists; INSERT INTO lists SELECT 1, id FROM t")
+        other.pgconn.send_query(b"DELETE FROM lists WHERE list = 1")
+        time.sleep(lead_ms / 1000)
+        inserted = last_answer(proxy, "INSERT INTO lists VALUES (2, 77)")
+        while other.pgconn.get_result():
+            pass
+        assert last_answer(proxy, "SELECT id FROM lists WHERE list = 2") == [(77,)] * (inserted != "refused")
+
+
+def unclosed() -> None:
+    tests = " OR ".join(f"id={n}" for n in range(80_000))
+    assert b"parentheses" in proxy.pgconn.exec_(f"COPY (SELECT 1 FROM t WHERE ({tests}) TO STDOUT".encode()).error_message
+    compare("SELECT COUNT(*) FROM t")
 
 
 globals()[sys.argv[2]]()

@@ -122,6 +122,15 @@ impl Queries {
         mut folders: Vec<Folder>,
         made: Option<(String, TableShares)>,
     ) -> Result<Option<Arc<Claim>>, Failure> {
+        // A withdrawal during the planning has the unclaimed tables deleted, which a worker would take for damage.
+        if !folders.is_empty() && self.ledger.time_to_erasure(snapshot).await.is_some() {
+            let left = self.ledger.table_folders().await?;
+            if folders.iter().any(|folder| !left.contains(folder)) {
+                return Err(Failure::Refused(format!(
+                    "snapshot {snapshot} has just been erased by a withdrawal"
+                )));
+            }
+        }
         let (mut terms, made_mib) = (None, made.as_ref().map_or(0, |it| mib_of(&it.1.dataset)));
         if let Some((name, mut shares)) = made {
             self.check_making(query, &name, &shares).await?;

@@ -285,3 +285,15 @@ async fn a_lease_of_tables_and_one_of_the_researcher_never_end_each_other() {
     deliver(&ada, gather(&ALL, &ada, &propose(&ada, release(&cluster))).await).await;
     assert_eq!(days(&cluster), [Some(1); 2]);
 }
+
+/// L3105.
+#[tokio::test]
+async fn a_client_that_knows_no_leases_of_tables_is_shown_none_to_count_on() {
+    let (cluster, ada, adas) = start().await;
+    let (snapshot, replaces) = (name_of(&cluster, 1), vec![RecordId::FOR_TABLES]);
+    let of_tables = propose(&ada, Body::Keep { snapshot, until_s: now_s() + DAY_S, replaces });
+    deliver(&ada, gather(&ALL, &ada, &of_tables).await).await;
+    let listed: Vec<trefoil_protocol::retention::Lease> =
+        ask(0, &ada, RetentionRequest::Leases).await.unwrap();
+    assert_eq!((listed.len(), adas.leases().await.unwrap().len()), (0, 1));
+}

@@ -1,0 +1,177 @@
+//! Whether a view or a saved table still means what it did when it was made.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use trefoil_operators::Kind;
+use trefoil_schema::{Column, Schema, Type};
+
+use crate::error::{DUPLICATE_TABLE, Error, NOT_SUPPORTED};
+use crate::text::Text;
+use crate::views::{View, used_by};
+
+/// The columns of each table and each other view that a definition may read.
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Sources {
+    table_columns: BTreeMap<String, Vec<String>>,
+    /// In the same order. An earlier release noted none.
+    column_types: BTreeMap<String, Vec<String>>,
+}
+
+/// Types that differ only in their room have one name, since no expression means something else under them.
+pub fn type_of(kind: Kind) -> &'static str {
+    match kind {
+        Kind::Boolean => "boolean",
+        Kind::Integer => "integer",
+        Kind::Decimal { .. } | Kind::Numeric => "numeric",
+        Kind::Double => "float",
+        Kind::Date => "date",
+        Kind::Timestamp => "timestamp",
+        Kind::Text => "text",
+    }
+}
+
+fn declared_type(column: &Column) -> &'static str {
+    type_of(match column.ty {
+        _ if column.is_padded => return "char",
+        Type::Boolean => Kind::Boolean,
+        Type::SmallInt | Type::Integer | Type::BigInt => Kind::Integer,
+        Type::Decimal { .. } => Kind::Numeric,
+        Type::Date => Kind::Date,
+        Type::Timestamp => Kind::Timestamp,
+        Type::Text { .. } => Kind::Text,
+    })
+}
+
+impl Sources {
+    /// For the view `name`.
+    pub fn of(name: &str, definition: &Text<'_>, schema: &Schema, views: &[View]) -> Sources {
+        let (mut sources, words) = (Sources::default(), definition.words());
+        let views = views.iter().map(|view| {
+            (&view.name, Vec::from_iter(view.columns.iter().map(|it| (&it.name, type_of(it.kind)))))
+        });
+        let tables = schema.all_tables().map(|table| {
+            (&table.name, Vec::from_iter(table.columns.iter().map(|it| (&it.name, declared_type(it)))))
+        });
+        for (other, columns) in
+            views.chain(tables).filter(|(other, _)| *other != name && words.contains(other))
+        {
+            let (names, types) = columns.into_iter().map(|(name, ty)| (name.clone(), ty.to_owned())).unzip();
+            sources.table_columns.insert(other.clone(), names);
+            sources.column_types.insert(other.clone(), types);
+        }
+        sources
+    }
+
+    pub fn has(&self, table: &str) -> bool {
+        self.table_columns.contains_key(table)
+    }
+
+    pub fn lacks_types(&self) -> bool {
+        self.column_types.len() < self.table_columns.len()
+    }
+
+    fn type_of(&self, table: &str, column: &str) -> Option<&String> {
+        self.column_types.get(table)?.get(self.table_columns.get(table)?.iter().position(|it| it == column)?)
+    }
+
+    /// Why the `definition` could mean something else with the `later` sources, if it could.
+    pub fn change(&self, later: &Sources, definition: &Text<'_>) -> Option<String> {
+        let words = definition.words();
+        self.table_columns.iter().find_map(|(table, then)| {
+            let (now, takes_all) = (later.table_columns.get(table)?, definition.takes_all_columns(table));
+            if now != then && takes_all {
+                return Some(format!("takes all columns of {table}, and those have changed"));
+            }
+            now.iter().chain(then).filter(|column| takes_all || words.contains(column)).find_map(|column| {
+                // Names are looked up anew in each query, and the column that is found may not be the one that was meant.
+                if then.contains(column) != now.contains(column) {
+                    return Some(format!(
+                        "has the name {column}, and {table} has since gained or lost such a column"
+                    ));
+                }
+                let (old, new) = self.type_of(table, column).zip(later.type_of(table, column))?;
+                (old != new)
+                    .then(|| format!("may read {table}.{column}, whose type has changed from {old} to {new}"))
+            })
+        })
+    }
+}
+
+/// Refuses a query with a view that means something else under `schema` than when it was made.
+pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Error> {
+    for view @ View { name, definition, sources, table, .. } in used_by(views, query) {
+        if !view.is_hiding() && schema.all_tables().any(|table| table.name == *name) {
+            let why = format!(
+                "\"{name}\" is both a table and a view of yours; DROP VIEW it, and give it another name"
+            );
+            return Err(Error::new(DUPLICATE_TABLE, why));
+        }
+        // A saved table is read under its own snapshot's schema.
+        if table.is_some() {
+            continue;
+        }
+        let definition = Text::new(definition)?;
+        let was_table = definition.list(1).is_some_and(|(_, end)| definition.word(end + 1) == "table");
+        if was_table && !sources.table_columns.is_empty() {
+            let why = format!(
+                "\"{name}\" was a saved table, and an earlier version of trefoil has erased the note of its snapshot"
+            );
+            return Err(Error::new(NOT_SUPPORTED, why).with_hint(
+                "the shell's \\d NAME shows its SQL, and `trefoil snapshots list` the snapshots. DROP VIEW it, SET snapshot, and make it again",
+            ));
+        }
+        if let Some(why) = sources.change(&Sources::of(name, &definition, schema, views), &definition) {
+            return Err(Error::new(
+                NOT_SUPPORTED,
+                format!("the view \"{name}\" {why}; CREATE OR REPLACE it"),
+            ));
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_column_does_not_take_over_a_name_in_a_view() {
+        let schema = |more: &str| {
+            Schema::parse(&format!("CREATE TABLE t (id INT, age INT); CREATE TABLE u (id INT{more})"), 1)
+                .unwrap()
+        };
+        let definition =
+            "old AS (SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.id AND age > 60))";
+        let sources = Sources::of("old", &Text::new(definition).unwrap(), &schema(""), &[]);
+        let views = [View {
+            name: "old".into(),
+            definition: definition.into(),
+            columns: Vec::new(),
+            sources,
+            table: None,
+        }];
+        let query = Text::new("SELECT COUNT(*) FROM old").unwrap();
+        assert!(check(&views, &query, &schema(", weight INT")).is_ok());
+        assert!(check(&views, &query, &schema(", age INT")).is_err());
+    }
+
+    #[test]
+    fn columns_that_a_view_takes_by_their_places_cannot_change_places() {
+        let schema = |columns: &str| Schema::parse(&format!("CREATE TABLE t ({columns})"), 1).unwrap();
+        for (query, is_by_place) in [
+            ("SELECT a FROM t x (a, b)", true),
+            ("SELECT a FROM (t CROSS JOIN (SELECT 1) one) AS x (a, b)", true),
+            ("SELECT t.* AS x FROM t", true),
+            ("SELECT high * 2, COUNT(*) FROM t WHERE (low > 1) GROUP BY 1", false),
+        ] {
+            let definition = format!("v AS ({query})");
+            let sources =
+                Sources::of("v", &Text::new(&definition).unwrap(), &schema("high INT, low INT"), &[]);
+            let views = [View { name: "v".into(), definition, columns: Vec::new(), sources, table: None }];
+            let checked = check(&views, &Text::new("SELECT * FROM v").unwrap(), &schema("low INT, high INT"));
+            assert_eq!(checked.is_err(), is_by_place, "{query}");
+        }
+    }
+}
