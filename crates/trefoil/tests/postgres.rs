@@ -118,6 +118,17 @@ fn saved_tables_serve_psql_pandas_and_dbplyr() {
     Ended::of(proxy.client("Rscript").arg("tables.R")).succeeds();
 }
 
+#[test]
+#[should_panic(expected = "the earlier rows are gone")]
+fn known_issue_r_drops_a_table_before_its_new_rows_are_refused() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    let script = "db <- DBI::dbConnect(RPostgreSQL::PostgreSQL(), host = Sys.getenv('PGHOST'), port = Sys.getenv('PGPORT')); \
+        for (rows in c(3, 30000)) try(DBI::dbWriteTable(db, 'doses', data.frame(n = 1:rows), overwrite = TRUE))";
+    Ended::of(proxy.client("Rscript").args(["-e", script])).succeeds();
+    assert_eq!(proxy.psql("SELECT COUNT(*) FROM doses").succeeds(), "3\n", "the earlier rows are gone");
+}
+
 /// Under the default policy. Half of ward a's 40 patients cost much, and 3 of the 40 in ward b,c. The ICU has 5.
 fn small_cells() -> Network {
     let network = Network::guarded();
@@ -164,7 +175,7 @@ fn a_lasting_view_and_a_kept_snapshot_serve_the_proxy_and_the_shell() {
     let proxy = Proxy::start(&network);
     assert_eq!(proxy.psql("\\dv").succeeds(), "public|paid|view|trefoil\npublic|payers|view|trefoil\n");
     assert_eq!(proxy.psql("\\d payers").succeeds(), "person|bigint|||\n");
-    assert_eq!(proxy.psql("SET snapshot = 2; SELECT COUNT(*) FROM payers").succeeds(), "SET\n1\n");
+    assert_eq!(proxy.psql("SET snapshot = 2; SELECT COUNT(*) FROM payers").succeeds(), "1\n");
     proxy.psql("SET snapshot = yesterday").fails(1, &["SET snapshot = N"]);
 
     let shell = |script: &str| {
@@ -289,6 +300,51 @@ fn random_transactions_of_three_connections_leave_only_what_was_committed() {
 #[test]
 fn no_commit_leaves_a_view_without_its_table() {
     beside_postgresql("transactions.py", "dependents", false);
+}
+
+#[test]
+fn types_local_settings_held_cursors_and_names_are_as_in_postgresql() {
+    beside_postgresql("transactions.py", "statements", false);
+}
+
+#[test]
+fn execute_drops_no_offset() {
+    beside_postgresql("transactions.py", "instants", false);
+}
+
+#[test]
+fn a_deletion_takes_no_row_that_is_inserted_beside_it() {
+    beside_postgresql("transactions.py", "racing", false);
+}
+
+#[test]
+fn a_long_copy_that_lacks_a_parenthesis_is_refused() {
+    beside_postgresql("transactions.py", "unclosed", false);
+}
+
+#[test]
+fn a_transaction_keeps_no_copy_of_its_table_for_each_insert() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    let insert = format!("INSERT INTO codes VALUES (1 /* {} */ + 1);\n", "x".repeat(1500));
+    let script = network
+        .write("inserts.sql", &format!("BEGIN; CREATE TABLE codes (n INT); {} COMMIT;", insert.repeat(500)));
+    Ended::of(proxy.client("psql").args(["-Xq", "-v", "ON_ERROR_STOP=1", "-f"]).arg(script)).succeeds();
+    let status = std::fs::read_to_string(format!("/proc/{}/status", proxy.process.id())).unwrap();
+    let peak_kb: u64 =
+        status.split_once("VmHWM:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap();
+    // Three copies for each would take 570 MB.
+    assert!(peak_kb < 400_000, "{peak_kb} kB");
+}
+
+#[test]
+fn current_date_hides_no_column_named_date() {
+    beside_postgresql("transactions.py", "dates", false);
+}
+
+#[test]
+fn an_insert_types_its_parameters_and_a_setting_shares_its_text_in_every_driver() {
+    beside_postgresql("transactions.py", "drivers", true);
 }
 
 #[test]

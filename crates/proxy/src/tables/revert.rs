@@ -17,6 +17,7 @@ pub(super) struct Step {
 
 #[derive(Clone, Serialize, Deserialize)]
 enum Earlier {
+    Same,
     WithoutLast,
     /// The list in this place was so long.
     Shorter {
@@ -27,6 +28,10 @@ enum Earlier {
 }
 
 impl Step {
+    pub(super) fn parts_mut(&mut self) -> &mut [Part] {
+        if let Earlier::Others(parts) = &mut self.parts { parts } else { &mut [] }
+    }
+
     fn bytes(&self) -> usize {
         let Earlier::Others(parts) = &self.parts else { return size_of::<Step>() };
         size_of::<Step>() + parts.iter().map(|part| part.query.len()).sum::<usize>()
@@ -44,7 +49,8 @@ impl Table {
 
     /// The same for a `DELETE`.
     pub(super) fn note_deletion(&mut self, before: &Table) {
-        self.note(before, Earlier::Others(before.parts.clone()));
+        let is_same = self.parts == before.parts;
+        self.note(before, if is_same { Earlier::Same } else { Earlier::Others(before.parts.clone()) });
     }
 
     fn note(&mut self, before: &Table, parts: Earlier) {
@@ -66,6 +72,7 @@ impl Tables<'_> {
             || Error::new(BAD_QUERY, format!("\"{name}\" has no INSERT or DELETE that can be taken back"));
         let Step { had_snapshot, parts } = table.steps.pop().ok_or_else(none)?;
         match parts {
+            Earlier::Same => {}
             Earlier::WithoutLast => drop(table.parts.pop()),
             Earlier::Shorter { place, bytes } => {
                 table.parts.get_mut(place).ok_or_else(none)?.query.truncate(bytes)
