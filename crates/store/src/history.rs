@@ -374,7 +374,7 @@ impl History {
             self.first_snapshots.entry(hospital).or_insert(position.number);
             if batch.kind == BatchKind::Patients {
                 self.patient_lists.insert((hospital, turn), batch.name.clone());
-                self.standing.extend(snapshot.change.has_standing_lists.then(|| batch.name.clone()));
+                self.standing.extend(snapshot.change.makes_stand(batch).then(|| batch.name.clone()));
             }
             // A new sharing of the same rows changes nothing that a receipt says.
             let fate = self.end_sharing(&batch.name, position.number);

@@ -27,7 +27,10 @@ impl Serialize for Batch {
             table_macs,
             replaces,
             kind,
+            spares_later_batches,
         } = self;
+        // A list replaces nothing, and no batch has the empty name.
+        let replaces = if *spares_later_batches { Some("") } else { replaces.as_deref() };
         if replaces.is_some() || *kind != BatchKind::Rows {
             (NO_OTHER_HOSPITAL, hospital, name, content, nonce, manifest, table_macs, replaces, kind)
                 .serialize(serializer)
@@ -58,7 +61,7 @@ impl<'de> Visitor<'de> for EitherForm {
         let first: u32 = next(&mut fields)?;
         let is_marked = [NO_HOSPITAL, NO_OTHER_HOSPITAL].contains(&first);
         let hospital = if is_marked { next(&mut fields)? } else { first };
-        Ok(Batch {
+        let mut batch = Batch {
             name: BatchName { hospital, name: next(&mut fields)? },
             content: next(&mut fields)?,
             nonce: next(&mut fields)?,
@@ -66,7 +69,11 @@ impl<'de> Visitor<'de> for EitherForm {
             table_macs: if is_marked { next(&mut fields)? } else { Vec::new() },
             replaces: if first == NO_OTHER_HOSPITAL { next(&mut fields)? } else { None },
             kind: if first == NO_OTHER_HOSPITAL { next(&mut fields)? } else { BatchKind::Rows },
-        })
+            spares_later_batches: false,
+        };
+        batch.spares_later_batches =
+            batch.kind == BatchKind::Patients && batch.replaces.take_if(|name| name.is_empty()).is_some();
+        Ok(batch)
     }
 }
 
@@ -130,7 +137,7 @@ mod tests {
     fn a_batch_without_macs_of_tables_keeps_its_first_form() {
         let batch = |hospital, table_macs| {
             let (content, nonce, manifest, replaces, kind) = Default::default();
-            Batch {
+            Batch { spares_later_batches: false,
                 name: BatchName { hospital, name: "new".into() },
                 content,
                 nonce,

@@ -59,6 +59,8 @@ pub struct Batch {
     pub replaces: Option<String>,
     /// What its shares hold.
     pub kind: BatchKind,
+    /// Whether it repeats a lost list of patients that did not stand, and so must not stand either.
+    pub spares_later_batches: bool,
 }
 
 /// What the shares of a batch hold.
@@ -122,6 +124,11 @@ pub struct Revision {
 }
 
 impl Change {
+    /// Whether this one of its new batches is a list of patients that applies to later batches too.
+    pub fn makes_stand(&self, batch: &Batch) -> bool {
+        self.has_standing_lists && batch.kind == BatchKind::Patients && !batch.spares_later_batches
+    }
+
     /// Whether some rows of earlier snapshots must be erased.
     pub fn erases(&self) -> bool {
         !self.withdrawn.is_empty() || self.added.iter().any(|batch| batch.kind == BatchKind::Patients)

@@ -15,6 +15,8 @@ use crate::{Batch, BatchName, Digest, Fate, Folder, LogError, ObjectId, SchemaId
 pub const PART_BYTES: usize = 4 << 20;
 /// The most objects that one connection may have partly sent.
 pub const OBJECTS_IN_FLIGHT: usize = 2;
+/// The most receipts in a [`Request::Effects`].
+pub const EFFECTS_PER_REQUEST: usize = 100;
 /// The longest name of a batch.
 const NAME_BYTES: usize = 200;
 
@@ -80,6 +82,9 @@ pub enum Request {
     /// As [`Request::List`], but no share is read, and nothing is signed.
     #[n(12)]
     Logged(#[n(0)] Option<String>),
+    /// Asks for the [`Effect`] of the batch in each of these receipts.
+    #[n(16)]
+    Effects(#[n(0)] Vec<Receipt>),
 }
 
 trefoil_wire::message!(from_client Request);
@@ -118,6 +123,9 @@ pub struct Effect {
     /// The batch whose place it has taken.
     #[n(1)]
     pub replaced: Option<String>,
+    /// Whether it was added as a list of patients that applies to later batches too.
+    #[n(2)]
+    pub stands: bool,
 }
 
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
@@ -200,6 +208,9 @@ pub enum Reply {
     /// The answer to [`Request::Logged`].
     #[n(11)]
     Logged(#[n(0)] Vec<Receipt>),
+    /// The answer to [`Request::Effects`], with none where the log lacks the receipt's snapshot.
+    #[n(16)]
+    Effects(#[n(0)] Vec<Option<Effect>>),
 }
 
 trefoil_wire::message!(to_client Reply);

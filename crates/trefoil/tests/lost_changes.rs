@@ -1,5 +1,8 @@
 //! All three parties go back, and a hospital does only what its commands print.
 
+use trefoil_wire::Release;
+
+use crate::support::eventually;
 use crate::restores::{DISKS, founded, offline, shell};
 use crate::support::site::{COUNT, Site};
 
@@ -79,4 +82,65 @@ fn lost_shares_are_named_before_lost_changes_and_can_be_withdrawn() {
     site.expect("batches --profile 1", 4, "The shares of \"one\" are lost");
     site.ok(&filled_in(WITHDRAWAL));
     repeat(&site, &[FAULTY, CORRECTED, LIST], "1");
+}
+
+/// Leaves in each receipt only what earlier releases saved.
+fn strip_receipts(site: &Site) {
+    for file in shell(site, "ls 1.notes/receipt-*").lines() {
+        let mut saved: serde_json::Map<_, _> = serde_json::from_str(&site.read(file)).unwrap();
+        saved.retain(|field, _| ["receipt", "signatures"].contains(&&field[..]));
+        site.write(file, &serde_json::to_string(&saved).unwrap());
+    }
+}
+
+#[test]
+fn an_earlier_release_s_receipt_learns_from_the_log_what_its_batch_has_replaced() {
+    let mut site = after_a_loss();
+    shell(&site, "rm 1.notes/receipt-*");
+    _ = [FAULTY, CORRECTED].map(|it| site.ok(&filled_in(it)));
+    strip_receipts(&site);
+    site.ok("batches --profile 1");
+    go_back(&mut site);
+    site.ok(&filled_in(FAULTY));
+    site.expect(&filled_in("upload --batch corrected visits=FILE"), 2, "must replace");
+    site.ok(&filled_in(CORRECTED));
+    site.ok("batches --profile 1");
+
+    site.write("1.notes/receipt-damaged.json", "");
+    site.expect(&filled_in(NEW), 2, "Restore");
+}
+
+#[test]
+fn a_repeated_list_stands_just_if_it_did_at_first() {
+    let mut site = crate::releases::unpack("9cad2026");
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
+    offline(&mut site, &format!("mkdir old; cp -a {DISKS} old"));
+    let finalize = |site: &Site| {
+        for step in ["activate", "finalize"] {
+            let vote = |p| site.run(&format!("upgrade {step} {} --config coordinator-{p}", Release::own())).1;
+            eventually(|| [0, 1, 2].map(vote).iter().all(|said| said.contains("In force")));
+        }
+    };
+    let send = |site: &Site, person: u32| {
+        site.write(&format!("list-{person}.csv"), &format!("person\n{person}\n"));
+        site.write(&format!("{person}.csv"), &format!("person,day,ward,cost,code\n{person},2024-03-01,a,{person},530\n"));
+        site.ok(&filled_in(&format!("withdraw --name list-{person} --patients FILE --wait")));
+        site.ok(&filled_in(&format!("upload --batch {person} visits=FILE")));
+    };
+    send(&site, 100);
+    finalize(&site);
+    send(&site, 200);
+
+    go_back(&mut site);
+    send(&site, 100);
+    site.expect(&filled_in("withdraw --name list-200 --patients FILE"), 2, "finalize");
+    go_back(&mut site);
+    finalize(&site);
+    _ = [100, 200].map(|person| send(&site, person));
+    site.ok("batches --profile 1");
+    for _ in 0..2 {
+        site.expect("query --format csv --file wards.sql --profile ada", 0, "a,41,1700.00\n");
+        site.ok("remerge --profile eve");
+    }
 }

@@ -56,6 +56,21 @@ fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_fina
     site.expect(&format!("{WARDS} running"), 0, "a,40,1600.00\nicu,39,1638.00\n");
 }
 
+/// Its parties may have backups of which they have no note.
+#[test]
+fn a_backup_in_an_upgraded_network_waits_for_each_party_s_first_new_one() {
+    let mut site = unpack("9cad2026");
+    start_all(&mut site);
+    await_status(&site, Some(0), "");
+    let back_up = |p| site.expect(&format!("backup --config coordinator-{p} --to backup-{p}"), 0, "--up-to");
+    back_up(1);
+    site.write("list.csv", "person\n1\n");
+    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait");
+    assert!(back_up(1).contains("until party 0"));
+    back_up(0);
+    assert!(!back_up(1).contains("until party 0"));
+}
+
 fn opens_whole(release: &str) -> Site {
     let mut site = unpack(release);
     // The second start reads what the first has migrated.
@@ -76,7 +91,7 @@ fn opens_whole(release: &str) -> Site {
 }
 
 /// The release's network, at addresses of its own. Its clocks go on from when it stopped, so nothing has expired.
-fn unpack(release: &str) -> Site {
+pub fn unpack(release: &str) -> Site {
     let mut site = Site::new();
     shell(&site, &format!("tar -xf '{}/tests/releases/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
     let stopped_s: i64 = site.read("stopped").trim().parse().unwrap();

@@ -1,5 +1,6 @@
 //! What a hospital does: upload a batch, list its batches, withdraw one.
 
+mod losses;
 mod party;
 mod receipts;
 mod recovery;
@@ -214,15 +215,17 @@ async fn try_upload(
         preparing.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
     };
     // The parties are asked while the files are read, so a stale export looks to them like any other bad one.
-    let (shared, earlier) = tokio::select! {
+    let (mut shared, earlier) = tokio::select! {
         both = try_join(prepared, hospital.earlier(&input)) => both?,
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
-    progress(Progress::StandingLists(earlier.standing_lists()));
-    let (shared, mut options) = (Arc::new(shared), Options::of(&input.export));
-    let losses = hospital.losses(saved).await?;
+    let (losses, options) = (hospital.losses(saved).await?, Options::of(&input.export));
+    let (standing_lists, spares) = (earlier.standing_lists(), losses.must_not_stand(&name.name, &options));
+    shared.batch.spares_later_batches = spares && standing_lists.is_some();
+    progress(Progress::StandingLists(standing_lists.filter(|_| !spares)));
+    let shared = Arc::new(shared);
     let admitted = async {
-        let admitted = losses.admit_batch(&name.name, &options);
+        let admitted = losses.admit_batch(&name.name, &options, standing_lists.is_some());
         let again = hospital.unless_in_the_way(admitted, options.replaces.as_deref()).await?;
         match again.and_then(|lost| lost.awaited_rows()) {
             Some(receipt) => hospital.check_same_rows(receipt, &shared, &input).await?,
@@ -261,9 +264,8 @@ async fn try_upload(
     if !hospital.is_repeat(&acknowledgment.receipt, shared, input).await? {
         return Err(other_rows(&name));
     }
-    let (index, replaced) = effect.map_or((0, options.replaces), |it| (it.index, it.replaced));
-    options.replaces = replaced.clone();
-    Ok(Done::new(losses.file_for(acknowledgment, again, Some((index, options))), replaced, saved))
+    let replaced = effect.as_ref().map_or(&options.replaces, |it| &it.replaced).clone();
+    Ok(Done::new(losses.file_for(acknowledgment, again, Some((effect, options))), replaced, saved))
 }
 
 /// Refuses repeated keys, stale rows and forgotten tables, unless the batch is in. Then it adds nothing, and may have to be sent again.
@@ -361,7 +363,8 @@ pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment])
 
 /// As [`list_batches_against`] the saved `receipts`.
 pub async fn list_batches_after(profile: &Profile, receipts: &Notes) -> Result<Listing, Failure> {
-    list_against(profile, |hospital| receipts::read(receipts, hospital)).await
+    let listing = list_against(profile, |hospital| receipts::read(receipts, hospital)).await?;
+    Hospital::new(profile)?.completed(receipts).await.map(|_| listing)
 }
 
 async fn list_against(

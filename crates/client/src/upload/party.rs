@@ -70,6 +70,17 @@ impl Conversation {
         persist(ask).await
     }
 
+    pub(super) async fn effects(&self, receipts: Vec<Receipt>) -> Result<Vec<Option<Effect>>, Failure> {
+        let request = Request::Effects(receipts);
+        let ask = || async {
+            match self.call(&request, CALL_TIMEOUT).await? {
+                Reply::Effects(effects) => Ok(Some(effects)),
+                _ => Ok(Some(Vec::new())),
+            }
+        };
+        persist(ask).await
+    }
+
     /// What the party's log says of each of the hospital's batches.
     pub(super) async fn logged(&self) -> Result<Vec<Receipt>, Failure> {
         let request = |last: Option<&Receipt>| Request::Logged(last.map(|it| it.name.name.clone()));
@@ -238,6 +249,7 @@ impl Conversation {
             Request::Announce
             | Request::Places
             | Request::Logged(_)
+            | Request::Effects(_)
             | Request::List(_)
             | Request::TableMacs(_) => Failure::from(error),
             // Anybody on the link can refuse a connection, and an earlier one may have carried the change.

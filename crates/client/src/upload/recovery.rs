@@ -1,11 +1,12 @@
 //! Compares the parties' logs with the saved receipts, before each change and in each listing.
 
 use futures::future::try_join_all;
-use trefoil_store::upload::{Failure, Receipt, Statement};
+use trefoil_store::upload::{EFFECTS_PER_REQUEST, Failure, Receipt, Statement};
 use trefoil_wire::{Network, Profile};
 
 use super::party::Conversation;
-use super::receipts::{self, Logged, Losses, Missing, Saved};
+use super::losses::{Losses, Missing};
+use super::receipts::{self, Logged, Saved};
 use super::{Hospital, verdict};
 use crate::notes::Notes;
 
@@ -19,10 +20,28 @@ pub async fn give_up(profile: &Profile, receipts: &Notes, name: &str) -> Result<
 }
 
 impl Hospital {
+    /// The saved receipts. Those that lack their batch's effect get it, while the log still has it.
+    pub(super) async fn completed(&self, notes: &Notes) -> Result<Vec<Saved>, Failure> {
+        let mut saved = receipts::read(notes, self.number)?;
+        let mut bare = Vec::from_iter(saved.iter_mut().filter(|it| it.lacks_effect()));
+        for files in bare.chunks_mut(EFFECTS_PER_REQUEST) {
+            let asked = Vec::from_iter(files.iter().map(|it| it.receipt().clone()));
+            let answers = try_join_all(self.parties.iter().map(|party| party.effects(asked.clone()))).await;
+            let answers = answers.map_err(verdict::turned_away)?;
+            for (at, file) in files.iter_mut().enumerate() {
+                if let Some(effect) = verdict::said_twice(answers.iter().filter_map(|it| it.get(at)?.as_ref())) {
+                    // A folder that takes no writes stops no change, and the next command asks again.
+                    _ = file.complete(effect, notes);
+                }
+            }
+        }
+        Ok(saved)
+    }
+
     /// What two parties lack, so that none alone can hide a loss or have a change refused.
     pub(super) async fn losses(&self, receipts: Option<&Notes>) -> Result<Losses, Failure> {
         // Read first, so that the logs are newer than every receipt.
-        let saved = receipts.map(|it| receipts::read(it, self.number)).transpose()?.unwrap_or_default();
+        let saved = if let Some(notes) = receipts { self.completed(notes).await? } else { Vec::new() };
         if saved.is_empty() {
             return Ok(Losses::default());
         }
@@ -40,7 +59,7 @@ impl Hospital {
         let mut seconded = Vec::from_iter(logs.iter().flat_map(Logged::values).filter(is_seconded));
         seconded.sort_by_key(|it| it.fate.withdrawn);
         let schema = self.schemas.newest().await.map_err(verdict::turned_away)?.1;
-        Ok(Losses::new(&saved, by_name(seconded), &schema.version.schema))
+        Ok(Losses::new(&saved, by_name(seconded), (schema.id, &schema.version.schema)))
     }
 
     /// Lifts a refusal if the change takes out a batch whose shares are lost, since no other may be possible before it.
@@ -64,10 +83,11 @@ impl Hospital {
         if saved.is_empty() {
             return Ok(());
         }
-        let schema = self.schemas.newest().await?.1.version.schema;
+        let schema = self.schemas.newest().await?.1;
+        let schema = (schema.id, &*schema.version.schema);
         let losses = lists
             .iter()
-            .map(|list| Losses::new(saved, by_name(list.iter().map(Statement::receipt)), &schema));
+            .map(|list| Losses::new(saved, by_name(list.iter().map(Statement::receipt)), schema));
         let worst = losses.enumerate().rev().max_by_key(|(_, it)| it.missing().count());
         let (party, losses) = worst.expect("there are three parties");
         let Some(first) = losses.missing().next().map(|it| it.saved.receipt()) else { return Ok(()) };

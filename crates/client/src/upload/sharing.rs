@@ -109,7 +109,7 @@ impl SharedBatch {
         let manifest = Manifest::new(input.schema_id, plain.sizes.clone(), datasets);
         let table_macs = table_macs(input, &nonce, &tallies);
         let (replaces, kind) = (input.export.replaces.clone(), input.export.kind());
-        let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs, replaces, kind };
+        let batch = Batch { name, content: plain.contents[0], nonce, manifest, table_macs, replaces, kind, spares_later_batches: false };
         Ok(Self { batch, resume_token, tallies, bad_keys: None, spool, plain, objects })
     }
 

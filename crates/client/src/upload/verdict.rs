@@ -152,7 +152,7 @@ pub(super) fn effect(outcomes: &[Outcome]) -> Option<Effect> {
     )
 }
 
-fn said_twice<'a, T: Clone + PartialEq + 'a>(said: impl Iterator<Item = &'a T> + Clone) -> Option<T> {
+pub(super) fn said_twice<'a, T: Clone + PartialEq + 'a>(said: impl Iterator<Item = &'a T> + Clone) -> Option<T> {
     said.clone().find(|one| said.clone().filter(|other| other == one).count() > 1).cloned()
 }
 

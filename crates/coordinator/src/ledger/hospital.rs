@@ -126,6 +126,7 @@ impl UploadSession {
             Request::WithdrawAt(name, stamp) => self.withdraw(name, Some(stamp)).await,
             Request::Places => Ok(Reply::Places(self.ledger.queue_of(self.hospital).places())),
             Request::Logged(after) => self.logged(after).await.map(Reply::Logged),
+            Request::Effects(receipts) => self.effects(&receipts).await.map(Reply::Effects),
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
             Request::AtStake(replaced) => self.at_stake(replaced).await.map(Reply::AtStake),
@@ -140,6 +141,9 @@ impl UploadSession {
         }
         batch.replaces.iter().chain([&batch.name.name]).try_for_each(|name| check_name(name))?;
         ledger.await_caught_up().await?;
+        if batch.spares_later_batches && ledger.stored_format().await? < super::merge::STANDING_LISTS_FORMAT {
+            return Err(Failure::Unavailable("it has yet to hear that the upgrade is finalized".into()));
+        }
         let tables = ledger.schema_of_batch(batch).await?.version.schema.tables.len();
         let has_lists = batch.manifest.sizes.table_rows.iter().skip(tables).any(|&rows| rows > 0);
         let corrects = has_lists || withdraws_list(&ledger.log.history(), &pending);
@@ -207,6 +211,13 @@ impl UploadSession {
                 Err(Failure::Unavailable(format!("the shares of {} are not known to be lost", new.name)))
             }
         }
+    }
+
+    async fn effects(&self, receipts: &[Receipt]) -> Result<Vec<Option<Effect>>, Failure> {
+        self.uploads.repair.await_restored().await?;
+        let history = self.ledger.log.history();
+        let is_known = |it: &&Receipt| it.name.hospital == self.hospital && history.contains(it.fate.added);
+        Ok(receipts.iter().map(|it| effect_of(&history, Some(it).filter(is_known)?)).collect())
     }
 
     /// Reads this party's shares of `datasets` afresh. Once that has ended, returns the folders with a lost one.
@@ -525,9 +536,9 @@ fn check_lists_stand(history: &History, lost: &Batch) -> Result<(), Failure> {
 }
 
 fn effect_of(history: &History, receipt: &Receipt) -> Option<Effect> {
-    let mut added = history.snapshot(receipt.fate.added.number)?.change.added.iter().zip(0..);
-    let (batch, index) = added.find(|(batch, _)| batch.name == receipt.name)?;
-    Some(Effect { index, replaced: batch.replaces.clone() })
+    let change = &history.snapshot(receipt.fate.added.number)?.change;
+    let (batch, index) = change.added.iter().zip(0..).find(|(batch, _)| batch.name == receipt.name)?;
+    Some(Effect { index, replaced: batch.replaces.clone(), stands: change.makes_stand(batch) })
 }
 
 /// Fails if a change that is settled was to replace a batch, and has not done so.
@@ -564,6 +575,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
                 && encode(batch).len() <= PART_BYTES
         }
         Request::Put(part) => part.bytes.len() <= PART_BYTES,
+        Request::Effects(receipts) => receipts.len() <= trefoil_store::upload::EFFECTS_PER_REQUEST,
         Request::Withdraw(name)
         | Request::WithdrawAt(name, _)
         | Request::Logged(Some(name))

@@ -119,6 +119,20 @@ impl Parties {
 }
 
 impl Storage {
+    /// Releases before this format left no note of a backup, so a party of their time cannot say that it has none.
+    const NOTED_BACKUPS_FORMAT: u32 = 3;
+
+    async fn last_backup(&self) -> Result<Option<Inventory>, Failure> {
+        let inventory = Inventory::read(self.ledger.parts.term.catalog()).await?;
+        let first = self.ledger.log.history().snapshot(1).map(|it| it.manifest.clone());
+        if let (None, Some(first)) = (&inventory, first)
+            && self.ledger.schema_of(&first).await?.format() < Self::NOTED_BACKUPS_FORMAT
+        {
+            return Err(Failure::Unavailable("it may have a backup that an earlier release took".into()));
+        }
+        Ok(inventory)
+    }
+
     pub(super) fn answer(self: Arc<Self>, asker: Party, request: Request) -> BoxFuture<'static, Reply> {
         fn reply(answer: Result<impl Serialize, Failure>) -> Reply {
             answer.map(|answer| encode(&answer).into())
@@ -133,9 +147,7 @@ impl Storage {
                 Request::Remerge(snapshot) => reply(self.commit.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.repair.poll_newest_held().await),
                 Request::Clock => reply(Ok(self.ledger.clock_s())),
-                Request::Backup => {
-                    reply(Inventory::read(self.ledger.parts.term.catalog()).await.map_err(Failure::from))
-                }
+                Request::Backup => reply(self.last_backup().await),
                 Request::LostBatches => reply(Ok(self.repair.lost_batches())),
                 Request::HasLostSnapshot(number) => reply(Ok(self.repair.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {

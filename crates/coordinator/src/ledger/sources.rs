@@ -283,7 +283,7 @@ impl Ledger {
         let mut added = Vec::new();
         for (place, batch) in change.added.iter().enumerate() {
             self.schema_of_batch(batch).await?;
-            let stands = change.has_standing_lists && batch.kind == BatchKind::Patients;
+            let stands = change.makes_stand(batch);
             let stamp = stamp_of(&self.log.history(), batch, place, stands);
             added.push(reader.read(batch.manifest.clone(), Some(stamp)).await?);
         }

@@ -132,6 +132,7 @@ mod tests {
             table_macs: Vec::new(),
             replaces: None,
             kind: BatchKind::Rows,
+spares_later_batches: false,
         };
         let change = Change { added: vec![batch], ..Change::default() };
         let snapshot = Snapshot { parent, change, ..Snapshot::default() }.into();

@@ -180,8 +180,8 @@ impl Sending {
 fn warn_of_lists(sent: BatchKind, standing_lists: Option<usize>) {
     match (sent, standing_lists) {
         (BatchKind::Patients, None) => warn(
-            "This list applies only to what you have sent so far. Send it again, under a new name, once the operators \
-             have finalized their upgrade.",
+            "This list applies only to what you have sent so far. To keep its patients out of later batches, send it \
+             again, under a new name, once the operators have finalized their upgrade.",
         ),
         (BatchKind::Rows, Some(count @ 1..)) => warn(&format!(
             "Lists of withdrawn patients that apply to this batch: {count}. Any rows of those patients are left out."
