@@ -87,10 +87,7 @@ pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
 /// As [`run`], for the snapshot with this number if there is one.
 pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Forecast, QueryError> {
     let endpoint = &Endpoint::client(profile).map_err(Failure::from)?;
-    let ask = |party| async move {
-        let status = Status::ask(endpoint, party, STATUS_TIMEOUT).await;
-        status.map_err(|error| Failure::from(error).at(party))
-    };
+    let ask = |party| crate::persist::status_of(endpoint, party, STATUS_TIMEOUT);
     let statuses = try_join_all((0..PARTIES).map(ask)).await?;
     let cores_of =
         |status: &Status| status.workers.iter().map(|worker| worker.cores).fold(0, usize::saturating_add);

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use trefoil_protocol::status::Status;
+use trefoil_wire::{Endpoint, Party};
 use trefoil_store::upload::Failure;
 
 /// How long a party may be out of reach before the client gives up. It covers a restart.
@@ -23,4 +25,10 @@ where
             Err(failure) => return Err(failure),
         }
     }
+}
+
+/// A party's status, from whichever coordinator is in charge after a handover.
+pub(crate) async fn status_of(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Status, Failure> {
+    let ask = || async move { Ok(Some(Status::ask(endpoint, party, timeout).await?)) };
+    persist(ask).await.map_err(|failure| failure.at(party))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use trefoil_node::Config;
 use trefoil_records::LeaseStatus;
-use trefoil_store::backup::{self, BackupError, Disks, PeerBackup, Scope, Taken};
+use trefoil_store::backup::{self, BackupError, Cells, Disks, PeerBackup, Scope, Taken};
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::{History, Owner, Shares, StoreError, decode, encode};
 use trefoil_wire::{Party, Release};
@@ -97,8 +97,25 @@ impl Operator<'_> {
             false => ask_for_backup(&endpoint, peer).await,
         };
         let scope = Scope { left_out: &LEFT_OUT, note, accepts_loss: allowed.accepts_loss };
-        backup::take(&self.disks(), location, scope, async |history| self.kept_snapshots(history).await, ask)
-            .await
+        let kept = async |history: &History| self.kept_snapshots(history).await;
+        backup::take(&self.disks(), location, scope, kept, ask, async |last, now| self.lost_between(last, now).await).await
+    }
+
+    /// Names a record that a party never forgets, and that this one has had.
+    async fn lost_between(&self, last: &Cells<'_>, now: &Cells<'_>) -> Result<Option<String>, StoreError> {
+        let changed = Cells::from_iter(last.clone().into_iter().filter(|(key, bytes)| now.get(key) != Some(bytes)));
+        for (key, bytes) in &changed {
+            let is_lost = match now.get(key) {
+                _ if Votes::has_gone_back(key, bytes, now.get(key).copied()) => true,
+                Some(_) => false,
+                None => Records::is_lasting(key, bytes) || key.starts_with(crate::enrolment::PREFIX),
+            };
+            if is_lost {
+                return Ok(Some(format!("the record {key}")));
+            }
+        }
+        let page = crate::audit::page_with_lost_record(&changed, now, &self.config.store).await?;
+        Ok(page.map(|page| format!("a record on page {page} of the audit log")))
     }
 
     /// One clock ends no lease, so one that has expired here counts until the party has deleted its snapshot.
@@ -127,12 +144,14 @@ impl Operator<'_> {
     pub async fn restore(&self, location: &str, up_to: Option<u64>) -> Result<Restored, BackupError> {
         let restored = backup::restore(&self.disks(), location, up_to).await?;
         let gap = Gap { from_s: restored.taken_s, until_s: now_s() };
+if !restored.was_finished {
         let term =
             tokio::time::timeout(SEIZE_TIMEOUT, Term::seize(self.catalog.clone(), crate::ELECTION_TIMEOUT))
                 .await;
         let term = Arc::new(term.map_err(|_| StoreError::Catalog("it takes no writes".into()))?);
         Record::restore(decode(&restored.note).flatten(), gap, term.clone(), &self.config.store).await?;
         term.resign().await?;
+}
         let report = Restored {
             snapshot: restored.snapshot,
             damaged: restored.damaged,

@@ -16,7 +16,7 @@ use trefoil_wire::{Channel, Endpoint, Peer, PublicKey, Registrar, Role, rpc};
 
 use crate::audit::{DAY_S, now_s};
 
-const PREFIX: &str = "members/";
+pub(crate) const PREFIX: &str = "members/";
 const CERTIFICATE_DAYS: u64 = 365;
 const MAX_INVITATIONS: usize = 10_000;
 

@@ -33,6 +33,12 @@ pub struct Votes {
 }
 
 impl Votes {
+    /// Whether this cell of a catalog had a later certificate `before`.
+    pub(crate) fn has_gone_back(key: &str, before: &[u8], now: Option<&[u8]>) -> bool {
+        let certified = |bytes| decode::<Versioned<Tally>>(bytes)?.value.certified().cloned();
+        key == KEY && certified(before) > now.and_then(certified)
+    }
+
     /// Reads them.
     pub async fn read(catalog: &dyn Catalog, network: &Network) -> Result<Self, StoreError> {
         let (stored, cell) = (catalog.get(KEY).await?, catalog.get(OPERATORS_KEY).await?);

@@ -81,7 +81,8 @@ impl SignedVote {
     }
 
     pub(crate) fn weight(&self, network: &Network) -> Vote {
-        if self.key == network.parties[self.party].signing_key { Vote::Present } else { Vote::Retired }
+        let keys = &network.signing_keys()[self.party].0;
+        if keys.iter().any(|it| it.key == self.key && it.last_snapshot.is_none()) { Vote::Present } else { Vote::Retired }
     }
 }
 

@@ -19,9 +19,9 @@ pub enum Vote {
     /// It has not.
     #[default]
     Missing,
-    /// With a key that it has replaced, and that anybody may have by now.
+    /// With a key that it has retired, and that anybody may have by now.
     Retired,
-    /// With its present key.
+    /// With a key that is not retired. It has two while it changes them.
     Present,
 }
 

@@ -66,6 +66,12 @@ impl Tally {
         self.highest(|votes| votes.has(party))
     }
 
+    /// Whether both parties other than this one have last voted to finalize `release`.
+    pub fn others_finalize(&self, party: Party, release: &Release) -> bool {
+        let finalizes = |step: &Step| (step.stored, &step.release) == (release.stored, release);
+        (0..PARTIES).all(|other| other == party || self.vote_of(other).is_some_and(finalizes))
+    }
+
     fn highest(&self, fits: impl Fn(&SignedVotes) -> bool) -> Option<&Step> {
         self.0.iter().rev().find(|(_, votes)| fits(votes)).map(|(step, _)| step)
     }

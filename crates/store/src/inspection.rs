@@ -6,6 +6,7 @@ use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutOptions};
 
+use crate::bucket::Bucket;
 use crate::file_system::FileSystem;
 use crate::s3::Garbled;
 use crate::{Shares, StoreError};
@@ -20,11 +21,33 @@ const UNSYNCED_SERVER: &str =
 const UNCHECKED_WRITES: &str = "it stores a write that does not match its checksum, so one that is broken off may replace a \
                                 sound object; try `AWS_CHECKSUM_ALGORITHM=sha256`";
 const KEPT_VERSIONS: &str =
-    "store does not erase withdrawn batches: turn its bucket's versioning off, and delete the old versions";
+    "store does not erase withdrawn batches: its bucket has had versioning; copy it to a new one, and delete the old";
 
 /// The reason to doubt that the catalog at `location` keeps what it acknowledges. It begins with "catalog".
 pub fn inspect_catalog(location: &str) -> Option<String> {
     FileSystem::of(location.as_ref())?.volatility().map(|why| format!("catalog may lose data: {why}"))
+}
+
+impl Bucket {
+    /// A bucket with versioning names the version of each write. Such versions outlast a deletion even once versioning is
+    /// suspended, so the file that has shown one stays. The owner's mark tells of the time before.
+    pub(crate) async fn keeps_versions(&self) -> bool {
+        if self.origin.is_none() {
+            return false;
+        }
+        let is_named = |version: Option<String>| version.is_some_and(|version| version != "null");
+        let witness = Path::from(format!("{FOLDER}/version"));
+        for path in self.files_in(crate::owner::FOLDER).await.iter().flatten().chain([&witness]) {
+            if self.objects.head(path).await.is_ok_and(|found| is_named(found.version)) {
+                return true;
+            }
+        }
+        let keeps = self.objects.put(&witness, "sound".into()).await.is_ok_and(|it| is_named(it.version));
+        if !keeps {
+            _ = self.delete(vec![witness]).await;
+        }
+        keeps
+    }
 }
 
 impl Shares {
@@ -66,18 +89,10 @@ impl Shares {
         let others = [volatility, self.unsynced_server().await, self.unchecked_writes().await];
         doubts.extend(others.into_iter().flatten().map(Into::into));
         let mut warnings = Vec::from_iter(doubts.iter().map(|why| format!("store may lose data: {why}")));
-        if self.0.origin.is_some() && self.keeps_versions().await {
+        if self.0.keeps_versions().await {
             warnings.push(KEPT_VERSIONS.into());
         }
         warnings
-    }
-
-    /// A bucket with versioning names the version of each write.
-    async fn keeps_versions(&self) -> bool {
-        let path = Path::from(format!("{FOLDER}/version"));
-        let written = self.0.objects.put(&path, "sound".into()).await;
-        _ = self.0.delete(vec![path]).await;
-        written.is_ok_and(|written| written.version.is_some_and(|version| version != "null"))
     }
 
     /// A server that does not know a kind of checksum may ignore it.

@@ -10,11 +10,15 @@ use crate::catalog::Catalog;
 use crate::log_copy::Shelf;
 use crate::{Entry, LogCopy, StoreError, StoredLog, shares_of};
 
-const FOLDER: &str = "owner";
+pub(crate) const FOLDER: &str = "owner";
 /// Begins the mark of a backup.
 const BACKUP: &str = "backup-of-";
 /// Begins the mark of a store that a restore has yet to fill.
 const RESTORING: &str = "restoring-";
+/// Begins the mark that voids that one, whose write or deletion may arrive late.
+const RESTORED: &str = "restored-";
+/// The mark of a restored store on which a node has started.
+const RESUMED: &str = "resumed";
 /// Enough of a key to tell networks apart. This guards against slips, and not against attacks.
 const KEY_DIGITS: usize = 16;
 
@@ -74,6 +78,10 @@ impl Owner {
     /// Refuses a store that is another's, and marks one that is nobody's. One that is full is marked later.
     pub async fn claim_store(&self) -> Result<(), StoreError> {
         if self.check_store().await? {
+            if self.unused_restore().await?.is_some() {
+                // A store that is full must still open.
+                _ = self.put_mark(RESUMED).await;
+            }
             return Ok(());
         }
         self.bucket.make_private();
@@ -124,6 +132,13 @@ impl Owner {
         Ok(self.marks_in_store().await?.contains(&format!("{RESTORING}{attempt}")))
     }
 
+    /// The attempt at a restore that has finished, if no node has started since.
+    pub(crate) async fn unused_restore(&self) -> Result<Option<String>, StoreError> {
+        let marks = self.marks_in_store().await?;
+        let attempt = marks.iter().find_map(|mark| mark.strip_prefix(RESTORED));
+        Ok(attempt.filter(|_| marks.iter().all(|mark| mark != RESUMED)).map(str::to_owned))
+    }
+
     /// Shuts coordinators out, and marks the store as this party's.
     pub(crate) async fn begin_restore(&self, attempt: &str) -> Result<(), StoreError> {
         let restoring = format!("{RESTORING}{attempt}");
@@ -135,6 +150,7 @@ impl Owner {
     }
 
     pub(crate) async fn end_restore(&self, attempt: &str) -> Result<(), StoreError> {
+        self.put_mark(&format!("{RESTORED}{attempt}")).await?;
         self.bucket.delete(vec![Path::from_iter([FOLDER, &format!("{RESTORING}{attempt}")])]).await
     }
 
@@ -167,7 +183,10 @@ impl Owner {
     }
 
     async fn marks_in_store(&self) -> Result<Vec<String>, StoreError> {
-        Ok(self.bucket.files_in(FOLDER).await?.iter().filter_map(Path::filename).map(str::to_owned).collect())
+        let files = self.bucket.files_in(FOLDER).await?;
+        let marks = || files.iter().filter_map(Path::filename);
+        let has_ended = |attempt| marks().any(|mark| mark.strip_prefix(RESTORED) == Some(attempt));
+        Ok(marks().filter(|mark| !mark.strip_prefix(RESTORING).is_some_and(has_ended)).map(str::to_owned).collect())
     }
 
     fn mark(&self) -> String {

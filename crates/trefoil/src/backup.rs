@@ -1,6 +1,7 @@
 //! `trefoil backup`, `restore` and `reopen`: an operator copies their party's data, and brings it back.
 
 use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use indicatif::DecimalBytes;
@@ -87,7 +88,10 @@ fn report_restorable(snapshots: &[RangeInclusive<u64>]) {
 }
 
 pub async fn restore(Restore { config, from, up_to }: Restore) -> Result<(), Failure> {
-    let config = files::read_toml(&config)?;
+    let config: Config = files::read_toml(&config)?;
+    if rustix::process::geteuid().is_root() {
+        [&config.store, &files::coordinator_of(&config)?.catalog].into_iter().try_for_each(|it| check_owner(it, 0))?;
+    }
     let Restored { snapshot, damaged, restorable, gap } =
         operator(&config).await?.restore(&from, up_to).await?;
     println!("This party is back at snapshot {snapshot}, as of {}.", moment(gap.from_s));
@@ -101,6 +105,19 @@ pub async fn restore(Restore { config, from, up_to }: Restore) -> Result<(), Fai
         "Start its nodes. If another party has gone back too, or has restarted meanwhile, no query is answered before `trefoil reopen`."
     );
     Ok(())
+}
+
+/// Fails if the folder would be made within another account's, whose nodes could not open it.
+fn check_owner(location: &str, account: u32) -> Result<(), Failure> {
+    let path = std::path::absolute(location).ok().filter(|_| !location.contains("://")).unwrap_or_default();
+    match path.ancestors().find_map(|folder| Some((folder, folder.metadata().ok()?.uid()))) {
+        Some((folder, owner)) if owner != account => Err(Failure::bad_input(format!(
+            "{} belongs to account {owner}, which could not open what this one restores. Run this as the nodes' \
+             account. If that is this one, first make it the owner of an empty {location}",
+            folder.display()
+        ))),
+        _ => Ok(()),
+    }
 }
 
 pub async fn reopen(Reopen { config, accept_loss, forgive_budgets }: Reopen) -> Result<(), Failure> {
@@ -154,5 +171,18 @@ impl From<BackupError> for Failure {
             BackupError::Incomplete(_) | BackupError::Store(_) => Exit::Unavailable,
         };
         Failure::new(exit, error)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nothing_is_restored_into_another_account_s_folder() {
+        let folder = tempfile::tempdir().unwrap();
+        let (store, owner) = (format!("{}/store", folder.path().display()), folder.path().metadata().unwrap().uid());
+        assert!(check_owner(&store, owner).is_ok() && check_owner(&store, owner + 1).is_err());
+        assert!(check_owner("https://s3.example/bucket", owner + 1).is_ok());
     }
 }

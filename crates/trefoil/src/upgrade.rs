@@ -155,6 +155,8 @@ impl Operator {
             // The one in force is the way back.
             Motion::Activate(release) => vec![release, in_force],
             Motion::Finalize(release) if release.works_like(&running) => vec![release],
+            // A party that has lost its disks and its keys has lost its vote, and runs the release only once it is back.
+            Motion::Finalize(release) if tally.others_finalize(self.endpoint.party(), release) => vec![release],
             Motion::Finalize(release) => {
                 return Err(Failure::bad_input(format!(
                     "this party runs {running}; activate {release} first"

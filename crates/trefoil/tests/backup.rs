@@ -2,6 +2,7 @@
 
 mod attacks;
 mod disasters;
+mod reruns;
 
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};

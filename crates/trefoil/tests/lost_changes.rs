@@ -2,6 +2,7 @@
 
 use trefoil_wire::Release;
 
+use crate::support::aged::{await_status, start_all};
 use crate::support::eventually;
 use crate::restores::{DISKS, founded, offline, shell};
 use crate::support::site::{COUNT, Site};
@@ -115,6 +116,8 @@ fn a_repeated_list_stands_just_if_it_did_at_first() {
     let mut site = crate::releases::unpack("9cad2026");
     site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
     site.ok("upgrade install");
+    start_all(&mut site);
+    await_status(&site, Some(0), "");
     offline(&mut site, &format!("mkdir old; cp -a {DISKS} old"));
     let finalize = |site: &Site| {
         for step in ["activate", "finalize"] {

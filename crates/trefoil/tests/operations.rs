@@ -118,6 +118,14 @@ fn draining_fails_no_query() {
                 }
             });
         }
+        for (command, words) in [("explain", &["SELECT COUNT(*) FROM visits"][..]), ("snapshots keep", &[])] {
+            let (network, over) = (&network, &over);
+            scope.spawn(move || {
+                while !over.load(Ordering::Relaxed) {
+                    crate::records::run(network, "researcher", command, words).succeeds();
+                }
+            });
+        }
         let drained = draining.join();
         over.store(true, Ordering::Relaxed);
         drained.unwrap();

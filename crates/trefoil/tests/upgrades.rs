@@ -3,6 +3,7 @@
 //! The later release is a copy of this build with other numbers in its stamp. So the two refuse each other's nodes, and
 //! give each job another name, as real releases do. Clients and the nodes' first program are always the earlier one.
 
+mod new_keys;
 mod restored;
 
 use std::fs;

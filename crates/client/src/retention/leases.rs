@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join;
 use trefoil_protocol::retention::{Identity, Lease, LeaseTerms, RetentionRequest};
-use trefoil_protocol::status::Status;
 use trefoil_records::{Body, MAX_NAMED, RecordId};
 use trefoil_store::upload::Failure;
 use trefoil_wire::{PARTIES, Party};
@@ -26,8 +25,8 @@ impl RetentionClient {
     /// In ascending order.
     async fn newest_of_each(&self) -> Result<[u64; PARTIES], Failure> {
         let ask = async |party| {
-            let status = Status::ask(&self.endpoint, party, TIMEOUT).await;
-            status.map(|status| status.snapshot).map_err(|error| Failure::from(error).at(party))
+            let status = crate::persist::status_of(&self.endpoint, party, TIMEOUT).await;
+            status.map(|status| status.snapshot)
         };
         let mut numbers = all_three(each_party(ask).await)?;
         numbers.sort_unstable();

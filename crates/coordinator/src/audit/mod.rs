@@ -24,6 +24,7 @@ use trefoil_store::{Digest, Position, StoreError, decode, encode};
 use trefoil_wire::Party;
 
 use self::pages::Pages;
+pub(crate) use self::pages::page_with_lost_record;
 pub(crate) use self::restore::keep_restoring;
 use self::usage::Usage;
 

@@ -120,6 +120,12 @@ impl Records {
         Ok(State::of(&set))
     }
 
+    /// Whether this cell of a catalog has a record that is not yet due to be forgotten.
+    pub(crate) fn is_lasting(key: &str, bytes: &[u8]) -> bool {
+        let record = || trefoil_store::decode::<StoredBallot>(bytes)?.0.proposal.record();
+        key.starts_with(PREFIX) && record().is_some_and(|it| it.time_s().is_none_or(|time_s| time_s > crate::audit::now_s()))
+    }
+
     fn load(&self) -> Result<(), StoreError> {
         let known = &mut *self.known.lock();
         for StoredBallot(ballot) in self.stored.all().into_values() {

@@ -4,6 +4,7 @@
 //! owner/                 a mark, for which no coordinator takes this as its store
 //! uploads/, timelines/   share objects, under the names that they have in the store
 //! runs/N-NONCE/part-I    the store's small files, many to a part
+//! runs/N-NONCE/lacking   the share objects whose loss the operator has accepted
 //! runs/N-NONCE/index     the log, the catalog, and a list of all the rest. It is written last
 //! ```
 
@@ -11,7 +12,7 @@ mod inventory;
 mod restore;
 mod take;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
@@ -30,6 +31,7 @@ use crate::{Entry, ObjectId, Owner, Position, Shares, StoreError, decode, encode
 const FORMAT: u32 = 1;
 const RUNS: &str = "runs";
 const INDEX: &str = "index";
+const LACKING: &str = "lacking";
 const COPIES_AT_ONCE: usize = 8;
 
 /// Why no backup was made, or none was restored.
@@ -63,6 +65,9 @@ impl Disks<'_> {
         Owner::new(self.party, self.keys.clone(), location)
     }
 }
+
+/// A catalog's cells, by key.
+pub type Cells<'a> = BTreeMap<&'a str, &'a [u8]>;
 
 /// Cells of the catalog, or files of the store.
 type Named = Vec<(String, Vec<u8>)>;

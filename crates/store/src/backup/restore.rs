@@ -26,6 +26,8 @@ pub struct Restored {
     pub damaged: usize,
     /// The snapshots of which the backup has every batch.
     pub restorable: Vec<RangeInclusive<u64>>,
+    /// Whether an earlier run has done it all, so that nothing may be written now.
+    pub was_finished: bool,
     owner: Owner,
     attempt: String,
 }
@@ -40,9 +42,9 @@ impl Restored {
 /// Restores the backup at `location`, without the snapshots after number `up_to`.
 pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> Result<Restored, BackupError> {
     let (runs, run) = open(disks, location).await?;
-    let index: Index = runs.read(&run, INDEX).await?;
+    let mut index: Index = runs.read(&run, INDEX).await?;
     let (mut history, mut taken_s) = (History::default(), index.taken_s);
-    for entry in index.log {
+    for entry in index.log.drain(..) {
         match up_to {
             Some(last) if entry.snapshot.parent.number >= last => {
                 taken_s = taken_s.min(entry.snapshot.time_s)
@@ -53,29 +55,37 @@ pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> R
 
     let (owner, store) = (disks.owner_of(disks.store)?, Bucket::open(disks.store, true)?);
     let attempt = format!("{run}-{}", history.head().number);
-    if !owner.is_restoring(&attempt).await? {
-        check_empty(&store, disks.catalog).await?;
+    let inventory = Inventory::new(&history, disks.party, &index.objects);
+    let (was_finished, mut damaged) = (owner.unused_restore().await?.as_ref() == Some(&attempt), 0);
+    if was_finished {
+        owner.require_marks(disks.catalog).await?;
+    } else {
+        if !owner.is_restoring(&attempt).await? {
+            check_empty(&store, disks.catalog).await?;
+        }
+        owner.begin_restore(&attempt).await?;
+        owner.claim_catalog(disks.catalog).await?;
+        damaged = fill(disks, &store, (&runs, &run), &index, &history).await?;
+        inventory.publish(disks.catalog).await?;
     }
-    owner.begin_restore(&attempt).await?;
-    owner.claim_catalog(disks.catalog).await?;
+    let (snapshot, restorable) = (history.head().number, inventory.restorable(&history));
+    Ok(Restored { taken_s, snapshot, note: index.note, damaged, restorable, was_finished, owner, attempt })
+}
 
+/// Returns how many share objects are damaged in the backup.
+async fn fill(disks: &Disks<'_>, store: &Bucket, (runs, run): (&Runs, &str), index: &Index, history: &History) -> Result<usize, BackupError> {
     let is_current = |id: &ObjectId| history.lists(id.folder) && history.end_of(id.folder).is_none();
     let objects = Vec::from_iter(index.objects.iter().copied().filter(is_current));
     let (wanted, mut copied) = (objects.len(), Copied::default());
     copy_objects(&Shares(runs.0.clone()), &Shares(store.clone()), objects, &mut copied).await?;
     for number in 0..index.parts {
-        let files: Named = runs.read(&run, &part_name(number)).await?;
+        let files: Named = runs.read(run, &part_name(number)).await?;
         in_parallel(files, async |(name, bytes)| store.put_checked(&name.into(), bytes).await).await?;
     }
     let copy = LogCopy::open(disks.store)?;
     in_parallel(history.after(0), async |entry| copy.put(Shelf::Entries, entry).await).await?;
     write_cells(disks.catalog, &index.cells).await?;
-    let inventory = Inventory::new(&history, disks.party, &index.objects);
-    inventory.publish(disks.catalog).await?;
-
-    let (snapshot, damaged) = (history.head().number, wanted - copied.sound.len());
-    let restorable = inventory.restorable(&history);
-    Ok(Restored { taken_s, snapshot, note: index.note, damaged, restorable, owner, attempt })
+    Ok(wanted - copied.sound.len())
 }
 
 /// This party's backup at `location`, and its newest run.

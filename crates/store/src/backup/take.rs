@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 
 use super::{
-    BackupError, COPIES_AT_ONCE, Copied, Disks, INDEX, Index, Inventory, Named, PeerBackup, RUNS, Runs,
+    BackupError, COPIES_AT_ONCE, Cells, Copied, LACKING, Disks, INDEX, Index, Inventory, Named, PeerBackup, RUNS, Runs,
     copy_objects, folder_in_use, inventory, part_name,
 };
 use crate::bucket::Bucket;
@@ -45,13 +45,14 @@ pub struct Taken {
 }
 
 /// Replaces the backup at `location`. `kept` gives the numbers of the snapshots that researchers keep, and `ask`
-/// what another party says of its own backup.
+/// what another party says of its own backup. `lost_between` names a record that the first cells have for good, and the second lack.
 pub async fn take(
     disks: &Disks<'_>,
     location: &str,
     scope: Scope<'_>,
     kept: impl AsyncFn(&History) -> Result<BTreeSet<u64>, StoreError>,
     ask: impl AsyncFn(usize) -> PeerBackup,
+    lost_between: impl AsyncFn(&Cells<'_>, &Cells<'_>) -> Result<Option<String>, StoreError>,
 ) -> Result<Taken, BackupError> {
     disks.owner_of(disks.store)?.require_marks(disks.catalog).await?;
     let mut run = Run::begin(disks, location, scope.accepts_loss).await?;
@@ -69,6 +70,11 @@ pub async fn take(
         let why = format!("the store's file {file} is lost, or differs from the last backup's");
         run.tolerate(BackupError::Refused, why)?;
     }
+    if let Some(last) = &last
+        && let Some(record) = lost_between(&by_key(&last.cells), &by_key(&cells)).await?
+    {
+        run.tolerate(BackupError::Refused, format!("the last backup has {record}, which this party lacks"))?;
+    }
 
     let log = history.after(0).cloned().collect();
     let index = Index { taken_s, note: scope.note, log, cells, objects, parts, permanent };
@@ -85,6 +91,10 @@ pub async fn take(
     })
 }
 
+fn by_key(cells: &Named) -> Cells<'_> {
+    cells.iter().map(|(key, value)| (&key[..], &value[..])).collect()
+}
+
 struct Run<'a> {
     disks: &'a Disks<'a>,
     source: Bucket,
@@ -93,6 +103,8 @@ struct Run<'a> {
     name: String,
     accepts_loss: bool,
     losses: Vec<String>,
+    /// The share objects whose loss was accepted for the last backup.
+    lacking_before: BTreeSet<ObjectId>,
 }
 
 /// The log at one time, and the objects that it then needed, all of which the backup has.
@@ -114,6 +126,10 @@ impl<'a> Run<'a> {
             }
             owner.claim_backup().await?;
         }
+        if runs.0.keeps_versions().await {
+            let why = "the backup's bucket has had versioning, so it erases nothing. Give a new one that has none";
+            return Err(BackupError::Refused(why.into()));
+        }
         let last =
             runs.list().await?.iter().filter_map(|run| run.split_once('-')?.0.parse::<u64>().ok()).max();
         let name = format!("{:010}-{:016x}", last.unwrap_or(0).saturating_add(1), rand::random::<u64>());
@@ -125,6 +141,7 @@ impl<'a> Run<'a> {
             name,
             accepts_loss,
             losses: Vec::new(),
+            lacking_before: BTreeSet::new(),
         })
     }
 
@@ -142,6 +159,7 @@ impl<'a> Run<'a> {
 
     async fn last_index(&mut self) -> Result<Option<Index>, BackupError> {
         let Some(run) = self.runs.newest_finished().await? else { return Ok(None) };
+        self.lacking_before = self.runs.read(&run, LACKING).await.unwrap_or_default();
         match self.runs.read(&run, INDEX).await {
             Err(BackupError::Refused(why)) => self.tolerate(BackupError::Refused, why).map(|()| None),
             read => read.map(Some),
@@ -168,7 +186,11 @@ impl<'a> Run<'a> {
             if missing.is_subset(&missed) {
                 if let Some(id) = missing.first() {
                     let why = format!("{} share objects are missing or damaged, such as {id}", missing.len());
-                    self.tolerate(BackupError::Incomplete, why)?;
+                    match missing.is_subset(&self.lacking_before) {
+                        true => self.losses.push(why),
+                        false => self.tolerate(BackupError::Incomplete, why)?,
+                    }
+                    self.runs.write(&self.name, LACKING, &missing).await?;
                 }
                 return Ok(Cut { taken_s, history, objects, written_bytes: copied.written_bytes });
             }

@@ -153,6 +153,15 @@ mod tests {
         assert!(warnings.iter().any(|why| why.contains("versioning")), "{warnings:?}");
     }
 
+    #[tokio::test]
+    async fn a_bucket_whose_versioning_is_suspended_is_noticed() {
+        const OLD: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nx-amz-version-id: 7\r\n\
+                           Content-Length: 0\r\n\r\n";
+        let rule = |_, request: &str| (Duration::ZERO, if request.starts_with("HEAD") { OLD } else { NO_FILES });
+        let (location, _) = server(Arc::new(rule)).await;
+        assert!(crate::bucket::Bucket::open(&location, true).unwrap().keeps_versions().await);
+    }
+
     /// AWS throttles by prefix, so the probe of the store is answered meanwhile.
     #[tokio::test]
     async fn a_file_that_is_throttled_or_forbidden_is_not_damaged() {
