@@ -1,14 +1,11 @@
-# B3044: a drain fails `CREATE TABLE`, `explain` and `snapshots keep`, though a standby takes over
+# B3044. A drain failed `CREATE TABLE`, `explain` and `snapshots keep`
 
-**Promise.** P76 (a drain fails no query), P27 (clients attach again), P38 (exit 3 only after 8 s), P68.
+**Found by** a model's test of the operators' tools.
 
-**How it shows.** `trefoil drain` of a coordinator with a standby. `query "CREATE TABLE ..."`, `explain`, `snapshots keep` and `snapshots list` that fall in the handover exit 3 at once with "Connection refused" or "reset".
-Plain queries, `totals`, `batches`, `tickets` and `audit` all got through. A script of ATLAS or dbplyr would die halfway.
+**How it showed.** During the handover to a standby they exited 3 at once.
 
-**Cause.** `Status::ask` (`protocol/src/status.rs:301`) dials once. Its callers do not repeat: `client/src/retention/leases.rs:29`, `client/src/explain.rs:91`. Check `client/src/remerge.rs:19` too.
+**Cause.** Each asked for the parties' statuses with a single dial.
 
-**Proposed fix.** Repeat within the timeout, in those callers.
+**Fix.** They ask through `persist::status_of`, which repeats for 15 s.
 
-Script: `B3044-drain-fails-create-table-and-explain.py` (needs `tool_operators.py` beside it). Exit 1 at 6f922d06, and 0 with `--control`.
-
-Open. Found by a model's test of the operators' tools. Its script is not in this repository.
+**Test.** `draining_fails_no_query` in `trefoil/tests/operations.rs` runs `explain` and `snapshots keep` too.

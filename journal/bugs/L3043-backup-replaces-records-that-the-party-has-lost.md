@@ -1,15 +1,11 @@
-# L3043: a backup deletes the only copy of leases and audit records that the party has lost
+# L3043. A backup deleted the only copy of records that the party had lost
 
-**Promise.** P293 (a backup fails without deleting if the party has lost what the last backup has), P200.
+**Found by** a model's test of the operators' tools.
 
-**How it shows.** The parties go back to disk images from after the last snapshot, but from before a lease and a query. Their backups have both. The next scheduled `backup` exits 0 at all three, and deletes the last run.
-A restore then has neither the lease nor the audit record. Without that run it has both. It takes all parties' going back for the loss to be final, but each party's check is missing by itself.
-By reading, the same goes for a study's withdrawal, the list of members and the release's certificate.
+**How it showed.** All three went back to disk images from before a lease and a query. The next backups exited 0, and dropped both.
 
-**Cause.** `store/src/backup/take.rs:59` and `:203` compare only the log's head, full audit pages and schemas. `mirrored::ROOT` and the audit log's tail are not compared.
+**Cause.** A run compared the log, full audit pages and schemas with the last backup's, and nothing in the catalog.
 
-**Proposed fix.** Note the audit log's head and the ids of the records that are never forgotten in the index, and ask for `--accept-loss` if the party lacks one.
+**Fix.** It also compares the certified records that are never forgotten, the members, the release's certificate and the audit log's tail. The last index has those cells, so earlier releases' backups are covered.
 
-Script: `L3043-backup-replaces-records-that-the-party-has-lost.py` (needs `tool_operators.py` beside it). Exit 1 at 6f922d06, and 0 with `--control`.
-
-Open. Found by a model's test of the operators' tools. Its script is not in this repository.
+**Test.** `no_backup_drops_a_lease_or_an_audit_record_that_only_the_last_one_has` in `trefoil/tests/backup/reruns.rs`.

@@ -70,6 +70,8 @@ mod tests {
     const FILE: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 4\r\n\r\nfile";
     const NO_FILES: &str =
         "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n<ListBucketResult></ListBucketResult>";
+    const VERSION: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nx-amz-version-id: 7\r\n\
+                       Content-Length: 0\r\n\r\n";
     const BUSY: &str = "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
 
     /// How late the server answers a request, and with what, by the number of earlier ones and by its first line.
@@ -155,11 +157,18 @@ mod tests {
 
     #[tokio::test]
     async fn a_bucket_whose_versioning_is_suspended_is_noticed() {
-        const OLD: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nx-amz-version-id: 7\r\n\
-                           Content-Length: 0\r\n\r\n";
-        let rule = |_, request: &str| (Duration::ZERO, if request.starts_with("HEAD") { OLD } else { NO_FILES });
+        let rule = |_, request: &str| (Duration::ZERO, if request.starts_with("HEAD") { VERSION } else { NO_FILES });
         let (location, _) = server(Arc::new(rule)).await;
         assert!(crate::bucket::Bucket::open(&location, true).unwrap().keeps_versions().await);
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "it is taken as a store")]
+    async fn known_issue_no_party_claims_a_bucket_that_keeps_versions() {
+        let rule = |_, request: &str| (Duration::ZERO, if request.starts_with("GET") { NO_FILES } else { VERSION });
+        let (location, _) = server(Arc::new(rule)).await;
+        let owner = crate::Owner::new(0, [(); 3].map(|()| trefoil_wire::SigningKeys(Vec::new())), &location).unwrap();
+        assert!(owner.claim_store().await.is_err(), "it is taken as a store");
     }
 
     /// AWS throttles by prefix, so the probe of the store is answered meanwhile.
