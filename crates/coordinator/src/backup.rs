@@ -98,12 +98,16 @@ impl Operator<'_> {
         };
         let scope = Scope { left_out: &LEFT_OUT, note, accepts_loss: allowed.accepts_loss };
         let kept = async |history: &History| self.kept_snapshots(history).await;
-        backup::take(&self.disks(), location, scope, kept, ask, async |last, now| self.lost_between(last, now).await).await
+        backup::take(&self.disks(), location, scope, kept, ask, async |last, now| {
+            self.lost_between(last, now).await
+        })
+        .await
     }
 
     /// Names a record that a party never forgets, and that this one has had.
     async fn lost_between(&self, last: &Cells<'_>, now: &Cells<'_>) -> Result<Option<String>, StoreError> {
-        let changed = Cells::from_iter(last.clone().into_iter().filter(|(key, bytes)| now.get(key) != Some(bytes)));
+        let changed =
+            Cells::from_iter(last.clone().into_iter().filter(|(key, bytes)| now.get(key) != Some(bytes)));
         for (key, bytes) in &changed {
             let is_lost = match now.get(key) {
                 _ if Votes::has_gone_back(key, bytes, now.get(key).copied()) => true,
@@ -144,14 +148,16 @@ impl Operator<'_> {
     pub async fn restore(&self, location: &str, up_to: Option<u64>) -> Result<Restored, BackupError> {
         let restored = backup::restore(&self.disks(), location, up_to).await?;
         let gap = Gap { from_s: restored.taken_s, until_s: now_s() };
-if !restored.was_finished {
-        let term =
-            tokio::time::timeout(SEIZE_TIMEOUT, Term::seize(self.catalog.clone(), crate::ELECTION_TIMEOUT))
-                .await;
-        let term = Arc::new(term.map_err(|_| StoreError::Catalog("it takes no writes".into()))?);
-        Record::restore(decode(&restored.note).flatten(), gap, term.clone(), &self.config.store).await?;
-        term.resign().await?;
-}
+        if !restored.was_finished {
+            let term = tokio::time::timeout(
+                SEIZE_TIMEOUT,
+                Term::seize(self.catalog.clone(), crate::ELECTION_TIMEOUT),
+            )
+            .await;
+            let term = Arc::new(term.map_err(|_| StoreError::Catalog("it takes no writes".into()))?);
+            Record::restore(decode(&restored.note).flatten(), gap, term.clone(), &self.config.store).await?;
+            term.resign().await?;
+        }
         let report = Restored {
             snapshot: restored.snapshot,
             damaged: restored.damaged,

@@ -82,7 +82,11 @@ impl SignedVote {
 
     pub(crate) fn weight(&self, network: &Network) -> Vote {
         let keys = &network.signing_keys()[self.party].0;
-        if keys.iter().any(|it| it.key == self.key && it.last_snapshot.is_none()) { Vote::Present } else { Vote::Retired }
+        if keys.iter().any(|it| it.key == self.key && it.last_snapshot.is_none()) {
+            Vote::Present
+        } else {
+            Vote::Retired
+        }
     }
 }
 

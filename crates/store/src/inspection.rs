@@ -20,8 +20,7 @@ const UNSYNCED_SERVER: &str =
     "it is SeaweedFS, which acknowledges a write before it is on the disk, unless its folder is synchronous";
 const UNCHECKED_WRITES: &str = "it stores a write that does not match its checksum, so one that is broken off may replace a \
                                 sound object; try `AWS_CHECKSUM_ALGORITHM=sha256`";
-const KEPT_VERSIONS: &str =
-    "store does not erase withdrawn batches: its bucket has had versioning; copy it to a new one, and delete the old";
+const KEPT_VERSIONS: &str = "store does not erase withdrawn batches: its bucket has had versioning; copy it to a new one, and delete the old";
 
 /// The reason to doubt that the catalog at `location` keeps what it acknowledges. It begins with "catalog".
 pub fn inspect_catalog(location: &str) -> Option<String> {

@@ -137,7 +137,8 @@ mod tests {
     fn a_batch_without_macs_of_tables_keeps_its_first_form() {
         let batch = |hospital, table_macs| {
             let (content, nonce, manifest, replaces, kind) = Default::default();
-            Batch { spares_later_batches: false,
+            Batch {
+                spares_later_batches: false,
                 name: BatchName { hospital, name: "new".into() },
                 content,
                 nonce,

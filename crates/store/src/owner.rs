@@ -186,7 +186,10 @@ impl Owner {
         let files = self.bucket.files_in(FOLDER).await?;
         let marks = || files.iter().filter_map(Path::filename);
         let has_ended = |attempt| marks().any(|mark| mark.strip_prefix(RESTORED) == Some(attempt));
-        Ok(marks().filter(|mark| !mark.strip_prefix(RESTORING).is_some_and(has_ended)).map(str::to_owned).collect())
+        Ok(marks()
+            .filter(|mark| !mark.strip_prefix(RESTORING).is_some_and(has_ended))
+            .map(str::to_owned)
+            .collect())
     }
 
     fn mark(&self) -> String {

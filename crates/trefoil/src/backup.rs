@@ -90,7 +90,9 @@ fn report_restorable(snapshots: &[RangeInclusive<u64>]) {
 pub async fn restore(Restore { config, from, up_to }: Restore) -> Result<(), Failure> {
     let config: Config = files::read_toml(&config)?;
     if rustix::process::geteuid().is_root() {
-        [&config.store, &files::coordinator_of(&config)?.catalog].into_iter().try_for_each(|it| check_owner(it, 0))?;
+        [&config.store, &files::coordinator_of(&config)?.catalog]
+            .into_iter()
+            .try_for_each(|it| check_owner(it, 0))?;
     }
     let Restored { snapshot, damaged, restorable, gap } =
         operator(&config).await?.restore(&from, up_to).await?;
@@ -181,7 +183,8 @@ mod tests {
     #[test]
     fn nothing_is_restored_into_another_account_s_folder() {
         let folder = tempfile::tempdir().unwrap();
-        let (store, owner) = (format!("{}/store", folder.path().display()), folder.path().metadata().unwrap().uid());
+        let (store, owner) =
+            (format!("{}/store", folder.path().display()), folder.path().metadata().unwrap().uid());
         assert!(check_owner(&store, owner).is_ok() && check_owner(&store, owner + 1).is_err());
         assert!(check_owner("https://s3.example/bucket", owner + 1).is_ok());
     }

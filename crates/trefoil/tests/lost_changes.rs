@@ -2,9 +2,9 @@
 
 use trefoil_wire::Release;
 
+use crate::restores::{DISKS, founded, offline, shell};
 use crate::support::aged::{await_status, start_all};
 use crate::support::eventually;
-use crate::restores::{DISKS, founded, offline, shell};
 use crate::support::site::{COUNT, Site};
 
 const FAULTY: &str = "upload --batch faulty visits=FILE";
@@ -127,7 +127,10 @@ fn a_repeated_list_stands_just_if_it_did_at_first() {
     };
     let send = |site: &Site, person: u32| {
         site.write(&format!("list-{person}.csv"), &format!("person\n{person}\n"));
-        site.write(&format!("{person}.csv"), &format!("person,day,ward,cost,code\n{person},2024-03-01,a,{person},530\n"));
+        site.write(
+            &format!("{person}.csv"),
+            &format!("person,day,ward,cost,code\n{person},2024-03-01,a,{person},530\n"),
+        );
         site.ok(&filled_in(&format!("withdraw --name list-{person} --patients FILE --wait")));
         site.ok(&filled_in(&format!("upload --batch {person} visits=FILE")));
     };

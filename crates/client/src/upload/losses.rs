@@ -32,7 +32,8 @@ enum Step {
 impl Missing {
     /// Such batches give the same rows in any order.
     fn only_adds(&self) -> bool {
-        self.step == Step::Send { replaces: None } && self.saved.options.as_ref().is_some_and(Options::only_adds)
+        self.step == Step::Send { replaces: None }
+            && self.saved.options.as_ref().is_some_and(Options::only_adds)
     }
 
     /// The receipt for the rows that must come again, unless they are given up.
@@ -62,7 +63,9 @@ impl Missing {
             None => match (replaces, &self.saved.effect) {
                 (Some(old), _) => format!("with the options that it had, and --replaces {}", quote(old)),
                 (None, Some(_)) => "with the options that it had, and no --replaces".into(),
-                (None, None) => "with the options that it had, and in the place of any that it had replaced".into(),
+                (None, None) => {
+                    "with the options that it had, and in the place of any that it had replaced".into()
+                }
             },
             Some(Options { is_list: true, .. }) => {
                 format!("trefoil withdraw --name {word} --patients FILE --wait")
@@ -94,7 +97,8 @@ struct Comparison<'a> {
 impl Comparison<'_> {
     fn missing(&self, change: &Saved) -> Option<Missing> {
         let step = if change.is_withdrawal() {
-            let is_replaced = self.changes.values().any(|it| !it.is_given_up && it.replaces() == Some(change.name()));
+            let is_replaced =
+                self.changes.values().any(|it| !it.is_given_up && it.replaces() == Some(change.name()));
             Step::Withdraw(self.taken_out_by(change).filter(|_| !is_replaced)?)
         } else if self.is_upheld(change) {
             Step::Withdraw(self.taken_out_by(change)?)
@@ -127,7 +131,9 @@ impl Comparison<'_> {
         let is_back = |it: &Saved| self.is_upheld(it) && self.changes[&(name, false)].is_given_up;
         match meant {
             Some(void) if void.is_given_up && !is_back(void) => self.taken_out_by(void),
-            _ => self.logged.get(name).is_none_or(|now| now.fate.withdrawn.is_none()).then(|| name.to_owned()),
+            _ => {
+                self.logged.get(name).is_none_or(|now| now.fate.withdrawn.is_none()).then(|| name.to_owned())
+            }
         }
     }
 
@@ -146,7 +152,10 @@ impl Comparison<'_> {
         let mut same = self.uploads_of(&batch.name.name).filter(|it| it.receipt().content == batch.content);
         match same.find_map(|it| it.options.as_ref()) {
             Some(options) => options.only_adds(),
-            None => batch.schema == self.id && batch.table_rows.iter().skip(self.schema.tables.len()).all(|&it| it == 0),
+            None => {
+                batch.schema == self.id
+                    && batch.table_rows.iter().skip(self.schema.tables.len()).all(|&it| it == 0)
+            }
         }
     }
 }
@@ -166,7 +175,9 @@ impl Losses {
         let era = saved.iter().map(|it| it.era + u32::from(!it.is_in(&logged))).max().unwrap_or(0);
         // A change that was made again is judged by its new receipt, which may have another schema or key.
         let mut saved = Vec::from_iter(saved);
-        saved.sort_by_key(|it| (it.is_in(&logged), it.era, it.receipt().time_s, it.is_given_up, it.effect.is_some()));
+        saved.sort_by_key(|it| {
+            (it.is_in(&logged), it.era, it.receipt().time_s, it.is_given_up, it.effect.is_some())
+        });
         let changes = BTreeMap::from_iter(saved.iter().map(|&it| ((it.name(), it.is_withdrawal()), it)));
         let comparison = Comparison { saved, changes, logged: &logged, id, schema };
         let mut all = Vec::from_iter(comparison.changes.values().filter_map(|it| comparison.missing(it)));
@@ -203,7 +214,12 @@ impl Losses {
         }
     }
 
-    pub(super) fn admit_batch(&self, name: &str, options: &Options, lists_stand: bool) -> Result<Option<&Missing>, Failure> {
+    pub(super) fn admit_batch(
+        &self,
+        name: &str,
+        options: &Options,
+        lists_stand: bool,
+    ) -> Result<Option<&Missing>, Failure> {
         if self.logged.contains_key(name) {
             // It adds nothing, or only takes the place of lost shares.
             return Ok(None);
@@ -284,7 +300,11 @@ mod tests {
 
     fn file(losses: &Losses, acknowledgment: Acknowledgment, index: u32) -> Saved {
         let again = losses.admit_batch(&acknowledgment.receipt.name.name, &Options::default(), true).unwrap();
-        losses.file_for(acknowledgment, again, Some((Some(Effect { index, ..Effect::default() }), Options::default())))
+        losses.file_for(
+            acknowledgment,
+            again,
+            Some((Some(Effect { index, ..Effect::default() }), Options::default())),
+        )
     }
 
     #[test]
@@ -322,8 +342,11 @@ mod tests {
         };
         for (content, is_last) in [(1, true), (2, true), (2, false)] {
             let first = file(&Losses::default(), acknowledgment("march", 5, 1, &[16]), 0);
-            let mut saved = vec![withdrawal(&Losses::default(), &first, 6), Saved { is_given_up: true, ..first }];
-            saved.extend((!is_last).then(|| file(&Losses::default(), acknowledgment("night", 7, 3, &[16]), 0)));
+            let mut saved =
+                vec![withdrawal(&Losses::default(), &first, 6), Saved { is_given_up: true, ..first }];
+            saved.extend(
+                (!is_last).then(|| file(&Losses::default(), acknowledgment("night", 7, 3, &[16]), 0)),
+            );
             let new = file(&losses(&saved, &[]), acknowledgment("march", 2, content, &[16]), 0);
             saved.push(new.clone());
             assert!(losses(&saved, &[&new]).missing().all(|it| it.name() == "night"));
@@ -336,7 +359,8 @@ mod tests {
     fn a_lost_change_is_not_repeated_after_a_later_one_unless_both_only_add() {
         let (adds, corrects) = (&[16][..], &[16, 16][..]);
         for (lost, later) in [(adds, adds), (adds, corrects), (corrects, adds), (corrects, corrects)] {
-            let mut saved = [acknowledgment("lost", 5, 1, lost), acknowledgment("later", 2, 2, later)].map(Saved::from);
+            let mut saved =
+                [acknowledgment("lost", 5, 1, lost), acknowledgment("later", 2, 2, later)].map(Saved::from);
             saved[1].acknowledgment.receipt.time_s = 1;
             let admits = |saved: &[Saved], logged| {
                 losses(saved, &[logged]).admit_batch("lost", &Options::default(), true).is_ok()

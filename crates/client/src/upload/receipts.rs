@@ -128,7 +128,9 @@ impl Saved {
         let latest = self.receipt().fate.latest();
         let stem = format!("{PREFIX}{:08}-{:?}", latest.number, self.receipt().content);
         Ok(match notes.read::<Option<Self>>(&format!("{stem}.json"))? {
-            Some(other) if other.receipt().fate.latest() != latest => format!("{stem}-{:?}.json", latest.digest),
+            Some(other) if other.receipt().fate.latest() != latest => {
+                format!("{stem}-{:?}.json", latest.digest)
+            }
             _ => format!("{stem}.json"),
         })
     }
@@ -164,4 +166,3 @@ pub(super) fn read(notes: &Notes, hospital: u32) -> Result<Vec<Saved>, Failure> 
         ))),
     }
 }
-

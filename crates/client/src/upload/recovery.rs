@@ -4,8 +4,8 @@ use futures::future::try_join_all;
 use trefoil_store::upload::{EFFECTS_PER_REQUEST, Failure, Receipt, Statement};
 use trefoil_wire::{Network, Profile};
 
-use super::party::Conversation;
 use super::losses::{Losses, Missing};
+use super::party::Conversation;
 use super::receipts::{self, Logged, Saved};
 use super::{Hospital, verdict};
 use crate::notes::Notes;
@@ -29,7 +29,9 @@ impl Hospital {
             let answers = try_join_all(self.parties.iter().map(|party| party.effects(asked.clone()))).await;
             let answers = answers.map_err(verdict::turned_away)?;
             for (at, file) in files.iter_mut().enumerate() {
-                if let Some(effect) = verdict::said_twice(answers.iter().filter_map(|it| it.get(at)?.as_ref())) {
+                if let Some(effect) =
+                    verdict::said_twice(answers.iter().filter_map(|it| it.get(at)?.as_ref()))
+                {
                     // A folder that takes no writes stops no change, and the next command asks again.
                     _ = file.complete(effect, notes);
                 }
@@ -85,9 +87,8 @@ impl Hospital {
         }
         let schema = self.schemas.newest().await?.1;
         let schema = (schema.id, &*schema.version.schema);
-        let losses = lists
-            .iter()
-            .map(|list| Losses::new(saved, by_name(list.iter().map(Statement::receipt)), schema));
+        let losses =
+            lists.iter().map(|list| Losses::new(saved, by_name(list.iter().map(Statement::receipt)), schema));
         let worst = losses.enumerate().rev().max_by_key(|(_, it)| it.missing().count());
         let (party, losses) = worst.expect("there are three parties");
         let Some(first) = losses.missing().next().map(|it| it.saved.receipt()) else { return Ok(()) };

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_protocol::audit::{PAGE_RECORDS, Record};
-use trefoil_store::catalog::{Term, fit_in_one_write};
 use trefoil_store::backup::Cells;
+use trefoil_store::catalog::{Term, fit_in_one_write};
 use trefoil_store::{AuditTail, Digest, Files, Position, StoreError, decode, encode};
 
 const HEAD_KEY: &str = "audit/head";
@@ -110,8 +110,14 @@ impl Pages {
 
     /// Moves the pages before `newest` from the catalog to the archive.
     pub async fn archive_before(&self, newest: u64) -> Result<(), StoreError> {
-        let pages: BTreeSet<u64> =
-            self.term.catalog().list(RECORDS_PREFIX).await?.iter().filter_map(|(key, _)| page_of(key)).collect();
+        let pages: BTreeSet<u64> = self
+            .term
+            .catalog()
+            .list(RECORDS_PREFIX)
+            .await?
+            .iter()
+            .filter_map(|(key, _)| page_of(key))
+            .collect();
         for page in pages.into_iter().filter(|&page| page < newest) {
             // A coordinator that has been replaced must not write a page from a catalog that has moved on.
             let records = self.read(page).await?;
@@ -150,8 +156,13 @@ fn page_of(key: &str) -> Option<u64> {
 }
 
 /// The page of a record that has `left` the catalog, and is not in the archive. A damaged cell is empty, and tells nothing.
-pub(crate) async fn page_with_lost_record(left: &Cells<'_>, now: &Cells<'_>, store: &str) -> Result<Option<u64>, StoreError> {
-    let sound = left.iter().filter(|&(key, bytes)| !bytes.is_empty() && now.get(key).is_none_or(|it| !it.is_empty()));
+pub(crate) async fn page_with_lost_record(
+    left: &Cells<'_>,
+    now: &Cells<'_>,
+    store: &str,
+) -> Result<Option<u64>, StoreError> {
+    let sound =
+        left.iter().filter(|&(key, bytes)| !bytes.is_empty() && now.get(key).is_none_or(|it| !it.is_empty()));
     let records = Vec::from_iter(sound.filter_map(|(key, bytes)| Some((page_of(key)?, bytes.to_vec()))));
     for page in records.chunk_by(|one, next| one.0 == next.0) {
         let file = Files::audit_archive(store)?.get(&name_of(page[0].0)).await?;

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
 use trefoil_store::upload::{
     AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request,
-    SignedReceipt, Stamp, Statement, TableMacs, check_name,
+    SPARE_MACS, SignedReceipt, Stamp, Statement, TableMacs, check_name,
 };
 use trefoil_store::{
     Batch, BatchKind, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object,
@@ -32,8 +32,6 @@ use super::{Ledger, POLL, blocking};
 /// A batch's sizes take a few bytes for each table, and up to 1 KB for each that has partitions.
 pub(super) const MAX_SIZES_BYTES: usize = 64 << 10;
 const RECEIPTS_PER_PAGE: usize = 1000;
-/// An export is compared with this many of its hospital's latest batches.
-const COMPARED_BATCHES: usize = 400;
 /// An uploader that has begun an object, and has sent no byte for this long, is paused or cut off.
 const MAX_SILENCE: Duration = Duration::from_secs(10);
 
@@ -356,17 +354,7 @@ impl UploadSession {
         let since = since.min(self.ledger.intake.note_awaited(&digest, since) + OBSTACLE_AFTER);
         let check_writable = || self.uploads.check_writable(since.elapsed());
         let queue = self.ledger.queue_of(self.hospital);
-        let mut reads_raw_batches = self.ledger.reads_raw_batches(pending).await;
-        for ahead in Vec::from_iter(queue.ahead_of(&digest)) {
-            reads_raw_batches = reads_raw_batches || self.ledger.reads_raw_batches(&ahead.pending).await;
-        }
-        if let Some(list) =
-            (&self.ledger.standing_lists_for(pending) & &self.uploads.repair.lost_batches()).first()
-        {
-            return Err(Failure::Unavailable(format!(
-                "the upload stays pending until {list}, a list of patients with lost shares, is sent again"
-            )));
-        }
+        let changes = Vec::from_iter(queue.ahead_of(&digest).map(|it| &it.pending).chain([pending]).cloned());
         let settled = async { history.wait_for(|history| pending.is_settled_in(history)).await.map(drop) };
         tokio::select! {
             biased;
@@ -374,10 +362,11 @@ impl UploadSession {
             // A try that a newer one has ended learns which of them has got the name.
             failure = self.ledger.intake.await_failure(&digest), if !queue.has_successor(&digest) => Err(failure),
             () = tokio::time::sleep(POLL) => match self.ledger.parts.jobs.status().ready {
-                true if reads_raw_batches => {
-                    check_writable().and(self.uploads.repair.check_withdrawable()).map(|()| Reply::Noted)
+                true => {
+                    check_writable()?;
+                    self.uploads.repair.check_mergeable(&changes).await?;
+                    Ok(self.uploads.commit.report_wait(&digest))
                 }
-                true => check_writable().map(|()| self.uploads.commit.report_wait(&digest)),
                 false => Err(Failure::Unavailable("some party is out of reach, or has no worker".into())),
             },
         }
@@ -421,46 +410,12 @@ impl UploadSession {
 
     async fn table_macs(&self, name: String) -> Result<TableMacs, Failure> {
         self.uploads.repair.await_restored().await?;
-        let history = self.ledger.log.history();
-        let macs = |batch: &Batch| (batch.name.name.clone(), (batch.nonce, batch.table_macs.clone()));
-        if let Some((batch, _)) = history.batch(&BatchName { hospital: self.hospital, name }) {
-            return Ok([macs(batch)].into());
-        }
-        Ok(self.live_batches(&history).into_iter().take(COMPARED_BATCHES).map(macs).collect())
+        Ok(self.ledger.table_macs(&BatchName { hospital: self.hospital, name }))
     }
 
     async fn at_stake(&self, replaced: Option<String>) -> Result<AtStake, Failure> {
         self.uploads.repair.await_restored().await?;
-        let (mut at_stake, replaced) = {
-            let history = self.ledger.log.history();
-            let (live, turn) = (self.live_batches(&history), |batch: &&Batch| history.turn_of(batch, 0));
-            let last_list = live.iter().filter(|batch| batch.kind == BatchKind::Patients).map(turn).max();
-            let earlier = live.iter().take(COMPARED_BATCHES).filter(|batch| Some(turn(batch)) < last_list);
-            let batches_before_lists = earlier.map(|batch| batch.name.name.clone()).collect();
-            let replaced = live.iter().find(|batch| Some(&batch.name.name) == replaced.as_ref());
-            (AtStake { batches_before_lists, ..AtStake::default() }, replaced.map(|it| it.manifest.clone()))
-        };
-        if let Some(manifest) = replaced {
-            let recorded = self.ledger.schema_of(&manifest).await?;
-            let with_lists = recorded.version.schema.with_lists();
-            let tables = with_lists.tables.iter().zip(manifest.sizes.table_rows);
-            let names = tables.filter(|(_, rows)| *rows > 0).map(|(it, _)| it.name.clone());
-            let (tables, lists) = names.partition(|name| recorded.version.schema.table(name).is_some());
-            (at_stake.replaced_tables, at_stake.replaced_lists) = (tables, Some(lists));
-        }
-        if self.ledger.stored_format().await? >= super::merge::STANDING_LISTS_FORMAT {
-            at_stake.standing_lists = Some(self.ledger.log.history().standing_lists(self.hospital).count());
-        }
-        Ok(at_stake)
-    }
-
-    /// Those of this hospital that are not withdrawn, the latest first.
-    fn live_batches<'a>(&self, history: &'a History) -> Vec<&'a Batch> {
-        let is_live =
-            |(batch, fate): &(&Batch, Fate)| batch.name.hospital == self.hospital && fate.withdrawn.is_none();
-        let mut live: Vec<_> = history.batches().filter(is_live).collect();
-        live.sort_by_key(|(_, fate)| fate.added);
-        live.into_iter().rev().map(|(batch, _)| batch).collect()
+        self.ledger.at_stake(self.hospital, replaced).await
     }
 
     /// This hospital's next few batches, by name.
@@ -570,7 +525,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         Request::Submit(batch) | Request::SubmitAt(batch, _) | Request::Resend { batch, .. } => {
             let Manifest { sizes, datasets, .. } = &batch.manifest;
             datasets.len() == sizes.table_groups.len()
-                && batch.table_macs.len() <= sizes.table_rows.len()
+                && batch.table_macs.len() <= 2 * sizes.table_rows.len() + SPARE_MACS
                 && encode(sizes).len() <= MAX_SIZES_BYTES
                 && encode(batch).len() <= PART_BYTES
         }

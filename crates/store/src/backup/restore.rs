@@ -73,7 +73,13 @@ pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> R
 }
 
 /// Returns how many share objects are damaged in the backup.
-async fn fill(disks: &Disks<'_>, store: &Bucket, (runs, run): (&Runs, &str), index: &Index, history: &History) -> Result<usize, BackupError> {
+async fn fill(
+    disks: &Disks<'_>,
+    store: &Bucket,
+    (runs, run): (&Runs, &str),
+    index: &Index,
+    history: &History,
+) -> Result<usize, BackupError> {
     let is_current = |id: &ObjectId| history.lists(id.folder) && history.end_of(id.folder).is_none();
     let objects = Vec::from_iter(index.objects.iter().copied().filter(is_current));
     let (wanted, mut copied) = (objects.len(), Copied::default());

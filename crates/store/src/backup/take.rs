@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 
 use super::{
-    BackupError, COPIES_AT_ONCE, Cells, Copied, LACKING, Disks, INDEX, Index, Inventory, Named, PeerBackup, RUNS, Runs,
-    copy_objects, folder_in_use, inventory, part_name,
+    BackupError, COPIES_AT_ONCE, Cells, Copied, Disks, INDEX, Index, Inventory, LACKING, Named, PeerBackup,
+    RUNS, Runs, copy_objects, folder_in_use, inventory, part_name,
 };
 use crate::bucket::Bucket;
 use crate::{Folder, History, LogCopy, ObjectId, Shares, StoreError, StoredLog, audit_tail, files, mirrored};
@@ -127,7 +127,8 @@ impl<'a> Run<'a> {
             owner.claim_backup().await?;
         }
         if runs.0.keeps_versions().await {
-            let why = "the backup's bucket has had versioning, so it erases nothing. Give a new one that has none";
+            let why =
+                "the backup's bucket has had versioning, so it erases nothing. Give a new one that has none";
             return Err(BackupError::Refused(why.into()));
         }
         let last =

@@ -157,7 +157,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_bucket_whose_versioning_is_suspended_is_noticed() {
-        let rule = |_, request: &str| (Duration::ZERO, if request.starts_with("HEAD") { VERSION } else { NO_FILES });
+        let rule =
+            |_, request: &str| (Duration::ZERO, if request.starts_with("HEAD") { VERSION } else { NO_FILES });
         let (location, _) = server(Arc::new(rule)).await;
         assert!(crate::bucket::Bucket::open(&location, true).unwrap().keeps_versions().await);
     }
@@ -165,9 +166,11 @@ mod tests {
     #[tokio::test]
     #[should_panic(expected = "it is taken as a store")]
     async fn known_issue_no_party_claims_a_bucket_that_keeps_versions() {
-        let rule = |_, request: &str| (Duration::ZERO, if request.starts_with("GET") { NO_FILES } else { VERSION });
+        let rule =
+            |_, request: &str| (Duration::ZERO, if request.starts_with("GET") { NO_FILES } else { VERSION });
         let (location, _) = server(Arc::new(rule)).await;
-        let owner = crate::Owner::new(0, [(); 3].map(|()| trefoil_wire::SigningKeys(Vec::new())), &location).unwrap();
+        let owner =
+            crate::Owner::new(0, [(); 3].map(|()| trefoil_wire::SigningKeys(Vec::new())), &location).unwrap();
         assert!(owner.claim_store().await.is_err(), "it is taken as a store");
     }
 

@@ -40,7 +40,10 @@ fn a_finished_restore_outlasts_a_late_mark_and_can_be_run_again_until_a_node_sta
     back_up(&network, 1);
     wipe(&network, &[1]);
     (0..2).for_each(|_| _ = restore(&network, 1).succeeds());
-    shell(&network, "cd party-1/store/owner; for mark in restored-*; do cp $mark restoring-${mark#restored-}; done");
+    shell(
+        &network,
+        "cd party-1/store/owner; for mark in restored-*; do cp $mark restoring-${mark#restored-}; done",
+    );
     operate(&network, 1, REOPEN).succeeds();
     start(&network);
     restore(&network, 1).fails(2, &["overwrites nothing"]);

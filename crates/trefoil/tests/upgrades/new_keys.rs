@@ -9,7 +9,8 @@ fn switched() -> (Site, String) {
     let mut site = founded(None);
     site.environment.push(("TREFOIL_RELEASES", RELEASES.to_owned()));
     site.ok("upgrade install");
-    let install = format!("{} upgrade install --releases {RELEASES}", later_program(site.folder.path()).display());
+    let install =
+        format!("{} upgrade install --releases {RELEASES}", later_program(site.folder.path()).display());
     let new = shell(&site, &install).trim().to_owned();
     offline(&mut site, "");
     for step in ["activate", "finalize"] {
