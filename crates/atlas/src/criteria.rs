@@ -88,11 +88,14 @@ impl Writer<'_> {
         }
         let period = given("UserDefinedPeriod").map(Period::deserialize).transpose()?.unwrap_or_default();
         let dates = defined_dates(&period, &mut conditions)?;
+        // Circe adjusts no specimen, and drops a record that its adjustment makes end before it starts.
+        let adjustment = given("DateAdjustment").filter(|_| name != "Specimen");
+        conditions.record.extend(adjustment.map(|_| "c.end_date >= c.start_date".to_owned()));
         let (sets, mut filter) = (all(&conditions.sets), conditions.of_record());
-        let mut columns = own_dates(domain, given("DateAdjustment"))?;
+        let mut columns = own_dates(domain, adjustment)?;
         if is_first(criterion) {
             let tells_apart = reading.tells_apart
-                || given("DateAdjustment").is_some()
+                || adjustment.is_some()
                 || tells_events_apart(&filter, "c")
                 || nested.as_ref().is_some_and(|nested| tells_events_apart(nested, "e"));
             columns +=
@@ -145,6 +148,9 @@ impl Writer<'_> {
                 Attribute::SourceSet(column) => sets.push(self.in_set(column, u32::deserialize(value)?)?),
                 Attribute::Concepts(column) => record.push(membership(column)?),
                 Attribute::Related(PERSON, column) => person.push(membership(column)?),
+                Attribute::Related(..) if value["IsExclusion"] == true && value["CodesetId"].is_null() => {
+                    return Err(DefinitionError::Unsupported(format!("{key} as an exclusion without a concept set")));
+                }
                 Attribute::Related(rows, column) => {
                     joined.push(format!("{rows} AND {}", membership(column)?))
                 }
@@ -167,7 +173,8 @@ impl Writer<'_> {
 
     fn in_selection(&mut self, column: &str, selection: &Value) -> Result<String> {
         let Selection { codeset_id: Some(id), is_exclusion } = Selection::deserialize(selection)? else {
-            return Ok("TRUE".to_owned());
+            let not = if selection["IsExclusion"] == true { "" } else { "NOT " };
+            return Ok(format!("{column} IS {not}NULL"));
         };
         Ok(format!("{}{}", if is_exclusion == Some(true) { "NOT " } else { "" }, self.in_set(column, id)?))
     }
@@ -218,6 +225,8 @@ fn own_dates(domain: &Domain, adjustment: Option<&Value>) -> Result<String> {
         let date = |chosen: &Option<String>, usual| match chosen.as_deref().map(str::to_uppercase).as_deref()
         {
             None => Ok(usual),
+            // Circe only adds the offsets to a death's dates.
+            Some("START_DATE" | "END_DATE") if domain.name == "Death" => Ok(usual),
             Some("START_DATE") => Ok(domain.start),
             Some("END_DATE") => Ok(domain.end),
             Some(other) => Err(DefinitionError::Unsupported(format!("the adjustment to {other}"))),
@@ -237,4 +246,34 @@ fn defined_dates(period: &Period, conditions: &mut Conditions) -> Result<String>
         columns.push(day.map_or(name.to_owned(), |day| format!("{day} AS {name}")));
     }
     Ok(columns.join(", "))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use crate::{Definition, Periods};
+
+    #[test]
+    fn attributes_mean_what_they_do_in_java() {
+        let day = json!({"Op": "lte", "Value": "2020-01-01"});
+        for (criterion, expected) in [
+            (json!({"VisitOccurrence": {"DateAdjustment": {"StartOffset": 2}}}), "c.end_date >= c.start_date"),
+            (json!({"Specimen": {"DateAdjustment": {"StartOffset": 2}}}), "specimen_date AS start_date"),
+            (json!({"Death": {"DateAdjustment": {"StartWith": "END_DATE"}}}), "death_date AS start_date"),
+            (json!({"Measurement": {"UnitCS": {}}}), "unit_concept_id IS NOT NULL"),
+            (json!({"Measurement": {"UnitCS": {"IsExclusion": true}}}), "unit_concept_id IS NULL"),
+            (json!({"Measurement": {"ValueAsNumber": {"Op": "lte", "Value": 0.03125}}}), "<= 0.0313"),
+            (json!({"DrugExposure": {"OccurrenceEndDate": day}}), "c.start_date <= DATE"),
+            (json!({"VisitDetail": {"Age": {"Op": "gte", "Value": 18}}}), "YEAR FROM c.end_date"),
+        ] {
+            let entry = json!({
+                "CriteriaList": [criterion], "ObservationWindow": {"PriorDays": 0, "PostDays": 0},
+                "PrimaryCriteriaLimit": {"Type": "All"},
+            });
+            let text = json!({"ConceptSets": [], "PrimaryCriteria": entry}).to_string();
+            let sql = Definition::parse(&text).unwrap().cohort(Periods::Any).unwrap();
+            assert!(sql.contains(expected), "{expected}: {sql}");
+        }
+    }
 }

@@ -104,6 +104,8 @@ pub(crate) const DOMAINS: &[Domain] = &[
             ("DrugSourceConcept", SourceSet("drug_source_concept_id")),
             ("DrugType", Concepts("c.drug_type_concept_id")),
             ("RouteConcept", Concepts("c.route_concept_id")),
+            // Circe tests the start here.
+            ("OccurrenceEndDate", Date("c.start_date")),
             ("Refills", Integer("c.refills")),
             ("Quantity", Decimal("c.quantity")),
             ("DaysSupply", Integer("c.days_supply")),
@@ -226,6 +228,8 @@ pub(crate) const DOMAINS: &[Domain] = &[
             ("VisitDetailType", Concepts("c.visit_detail_type_concept_id")),
             ("VisitDetailStartDate", Date("c.start_date")),
             ("VisitDetailEndDate", Date("c.end_date")),
+            // Circe takes this age at the end.
+            ("Age", Age("c.end_date")),
             ("VisitDetailLength", LENGTH),
             PROVIDER,
             PLACE,

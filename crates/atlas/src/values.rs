@@ -52,9 +52,12 @@ pub(crate) fn integer(value: &Value) -> Result<String> {
     Ok((number(value)? as i64).to_string())
 }
 
-/// Circe keeps four digits after the point.
+/// Circe keeps four digits after the point. Java rounds the shortest decimal text, with a half away from zero.
 pub(crate) fn decimal(value: &Value) -> Result<String> {
-    Ok(format!("{:.4}", number(value)?))
+    let text = number(value)?.to_string();
+    // One more digit takes a half off the tie, which binary rounding would settle either way.
+    let is_tie = text.split_once('.').is_some_and(|(_, digits)| digits.len() == 5 && digits.ends_with('5'));
+    Ok(format!("{:.4}", number(&Value::String(if is_tie { text + "9" } else { text }))?))
 }
 
 pub(crate) fn date(value: &Value) -> Result<String> {

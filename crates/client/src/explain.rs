@@ -12,7 +12,7 @@ use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 pub use crate::explanation::{Explain, Explanation};
 use crate::query::QueryError;
 use crate::schema::SchemaClient;
-use crate::vocabulary::fetched;
+use crate::vocabulary::repaired;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(8);
 
@@ -105,12 +105,14 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
     let spent = spent.map(|(_, bits)| *bits).max().unwrap_or(0);
     let bits_left = permit.budget.map(|budget| budget.day_bits.saturating_sub(spent));
     let (sql, links) = (sql.to_owned(), profile.network.links);
-    let schema = schema.version.schema.clone();
+    let schema = &schema.version.schema;
+    let copy = schema.vocabulary.as_ref().map(|it| trefoil_vocabulary::Library::of_user().path(it.id));
+    let schema = copy.map_or(schema.clone(), |path| schema.with_vocabulary_at(path).into());
     let work = Explain { schema, sizes, sql, permit, links };
     let explanation = match (sandbox::run(&work).await, &work.schema.vocabulary) {
         // A vocabulary can take gigabytes, so it is fetched only for a query that reads it.
         (Err(refusal), Some(vocabulary)) if sandbox::planning::lacks_vocabulary(&refusal) => {
-            let schema = work.schema.with_vocabulary_at(fetched(profile, vocabulary.id).await?).into();
+            let schema = work.schema.with_vocabulary_at(repaired(profile, vocabulary.id).await?).into();
             sandbox::run(&Explain { schema, ..work }).await?
         }
         (explained, _) => explained?,

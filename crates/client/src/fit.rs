@@ -22,6 +22,7 @@ pub fn add_tests(table: &mut Rows, family: Family) {
         let (statistic, places) = (estimate / error, places_for(error, DIGITS));
         let (p_value, margin) = match StudentsT::new(0.0, 1.0, freedom) {
             Ok(t) if statistic.is_finite() => (2.0 * t.sf(statistic.abs()), quantile(&t) * error),
+            _ if family == Family::KaplanMeier && error == 0.0 => (f64::NAN, 0.0),
             _ => (f64::NAN, f64::NAN),
         };
         let [low, high] = [-margin, margin].map(|margin| match family {
@@ -49,9 +50,14 @@ pub fn add_tests(table: &mut Rows, family: Family) {
     }
 }
 
-/// The standard errors on each side of a 95% interval.
+/// The standard errors on each side of a 95% interval. The library's search fails at some large degrees of freedom, where
+/// Fisher's expansion is right to eight digits.
 fn quantile(t: &StudentsT) -> f64 {
-    if t.freedom() > 1e6 { 1.959_964 } else { t.inverse_cdf(0.975) }
+    let (z, freedom) = (1.959_963_984_540_054_f64, t.freedom());
+    if freedom <= 1000.0 {
+        return t.inverse_cdf(0.975);
+    }
+    z + (z.powi(3) + z) / (4.0 * freedom) + (5.0 * z.powi(5) + 16.0 * z.powi(3) + 3.0 * z) / (96.0 * freedom.powi(2))
 }
 
 /// The places after the point that show so many `digits` of a number.
@@ -64,5 +70,19 @@ fn rounded(number: f64, places: i32) -> Datum {
     match number.is_finite() {
         true => Datum::Decimal { units: (number * 10_f64.powi(scale)).round() as i128, scale: scale as u8 },
         false => Datum::Null,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_interval_narrows_with_each_degree_of_freedom() {
+        let of = |freedom: u32| quantile(&StudentsT::new(0.0, 1.0, freedom.into()).unwrap());
+        for freedom in 1..1 << 21 {
+            assert!((1.959_963..of(freedom)).contains(&of(freedom + 1)), "{freedom}");
+        }
+        assert!((of(1) - 12.706_205).abs() < 1e-5 && (of(109_810) - 1.959_986).abs() < 1e-6);
     }
 }

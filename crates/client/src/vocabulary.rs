@@ -2,12 +2,14 @@
 //! to it. The whole file is fetched, once, so they do not learn which of its rows are wanted.
 
 use std::cmp::Ordering;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use trefoil_operators::{DataError, ResultLayout, Rows};
+use tokio::runtime::Handle;
+use trefoil_operators::{DataError, Kind, ResultLayout, Rows};
 use trefoil_protocol::vocabulary::obtain;
 use trefoil_schema::vocabulary::{IfMissing, Lookup, LookupOrder};
+use trefoil_schema::calendar::MICROS_PER_DAY;
 use trefoil_schema::{Datum, VocabularyId};
 use trefoil_store::upload::Failure;
 use trefoil_vocabulary::{Library, VocabularyError, VocabularyFile};
@@ -15,31 +17,64 @@ use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 use crate::query::QueryError;
 
-/// Where this machine has the vocabulary, once it has.
-pub async fn fetched(profile: &Profile, id: VocabularyId) -> Result<PathBuf, Failure> {
-    let library = Arc::new(Library::of_user());
-    match library.untouched(id) {
-        Some(path) => Ok(path),
-        None => obtain(&Endpoint::client(profile)?, 0..PARTIES, &library, id).await,
+/// Where this machine has the vocabulary, once that has been checked anew, and fetched if need be.
+pub(crate) async fn repaired(profile: &Profile, id: VocabularyId) -> Result<PathBuf, Failure> {
+    obtain(&Endpoint::client(profile)?, 0..PARTIES, &Arc::new(Library::of_user()), id).await
+}
+
+/// This machine's copy of a vocabulary.
+pub struct OwnCopy {
+    profile: Profile,
+    id: VocabularyId,
+}
+
+/// Fetches the file if it cannot be opened here.
+pub async fn fetched(profile: &Profile, id: VocabularyId) -> Result<OwnCopy, Failure> {
+    if VocabularyFile::open(&Library::of_user().path(id)).is_err() {
+        repaired(profile, id).await?;
+    }
+    Ok(OwnCopy { profile: profile.clone(), id })
+}
+
+impl OwnCopy {
+    /// What `read` makes of the file, which is fetched again if a page proves to be damaged. It blocks.
+    pub fn read<T>(&self, read: impl Fn(&VocabularyFile) -> Result<T, VocabularyError>) -> Result<T, Failure> {
+        let attempt = |path: PathBuf| read(&VocabularyFile::open(&path)?);
+        match attempt(Library::of_user().path(self.id)) {
+            Err(VocabularyError::Unreadable(_)) => attempt(Handle::current().block_on(repaired(&self.profile, self.id))?),
+            outcome => outcome,
+        }
+        .map_err(|error| Failure::Unavailable(error.to_string()))
     }
 }
 
 /// Does the lookups of a `layout` in the rows that were decoded by it.
-pub fn look_up(rows: &mut Rows, layout: &ResultLayout, vocabulary: &Path) -> Result<(), QueryError> {
-    let unreadable = |error: VocabularyError| Failure::Unavailable(error.to_string());
-    let file = VocabularyFile::open(vocabulary).map_err(unreadable)?;
+pub fn look_up(rows: &mut Rows, layout: &ResultLayout, copy: &OwnCopy) -> Result<(), QueryError> {
+    *rows = copy.read(|file| with_names(rows.clone(), layout, file))??;
+    Ok(())
+}
+
+/// The same in any file.
+pub fn with_names(
+    mut rows: Rows,
+    layout: &ResultLayout,
+    file: &VocabularyFile,
+) -> Result<Result<Rows, DataError>, VocabularyError> {
     for (place, lookup, kind) in layout.lookups() {
         let codes = rows.rows.iter().map(|row| &row[place]);
-        let names = file.look_up(lookup, codes).map_err(unreadable)?;
+        let names = file.look_up(lookup, codes)?;
         let mut kept = Vec::new();
         for (mut row, name) in std::mem::take(&mut rows.rows).into_iter().zip(names) {
             row[place] = match (name, lookup.if_missing) {
+                (Some(Datum::Date(days)), _) if kind == Kind::Timestamp => {
+                    Datum::Timestamp(i64::from(days) * MICROS_PER_DAY)
+                }
                 (Some(name), _) => name,
                 // The policy has masked it.
                 (None, _) if row[place] == Datum::Null => Datum::Null,
                 (None, IfMissing::Null) => Datum::Null,
                 (None, IfMissing::DropRow) => continue,
-                (None, IfMissing::Fail) => return Err(unknown(&row[place], lookup).into()),
+                (None, IfMissing::Fail) => return Ok(Err(unknown(&row[place], lookup))),
             };
             kept.push(row);
         }
@@ -54,7 +89,7 @@ pub fn look_up(rows: &mut Rows, layout: &ResultLayout, vocabulary: &Path) -> Res
             so_far.then_with(|| compare(&a[place], &b[place], order))
         })
     });
-    Ok(())
+    Ok(Ok(rows))
 }
 
 fn unknown(code: &Datum, Lookup { table, key, .. }: &Lookup) -> DataError {

@@ -2,7 +2,7 @@
 
 import * as api from "./api.js";
 import { h, problemBox, show } from "./dom.js";
-import { count } from "./format.js";
+import { count, listText } from "./format.js";
 
 /** `field` has the filter's codes as they are typed or pasted. */
 export function codeFinder(form, table, filter, field) {
@@ -23,7 +23,7 @@ export function codeFinder(form, table, filter, field) {
   function toggle({ code, name }) {
     filter.values = filter.values.includes(code) ? filter.values.filter((it) => it !== code) : [...filter.values, code];
     filter.names = Object.fromEntries(filter.values.map((it) => [it, it === code ? name : nameOf(it)]).filter(([, known]) => known));
-    field.value = filter.values.join(", ");
+    field.value = listText(filter.values);
     drawChosen();
     form.changed();
   }

@@ -3,6 +3,7 @@
 
 import { codeFinder } from "./codes.js";
 import { button, h, iconButton, select } from "./dom.js";
+import { listText, listValues } from "./format.js";
 import { domain } from "./schema.js";
 
 const TESTS = {
@@ -75,10 +76,10 @@ export function checkbox(form, label, owner, field) {
 /** Values with commas between them, at `owner[field]`. */
 export function listField(form, label, owner, field, placeholder, parse = String) {
   const oninput = ({ target }) => {
-    owner[field] = target.value.split(",").map((value) => value.trim()).filter(Boolean).map(parse);
+    owner[field] = listValues(target.value).map(parse);
     form.changed();
   };
-  return h("input.wide", { "aria-label": label, value: owner[field].join(", "), placeholder, title: placeholder, oninput });
+  return h("input.wide", { "aria-label": label, value: listText(owner[field]), placeholder, title: placeholder, oninput });
 }
 
 function testsFor({ kind, values, isNullable, hasHierarchy }) {
@@ -95,7 +96,7 @@ function valueField(form, filter, column) {
   if (["is_missing", "is_known"].includes(filter.test)) return null;
   const values = column.kind === "boolean" ? ["true", "false"] : column.values;
   if (!values || column.hasNames || values.length > MOST_CHIPS || !["is", "is_not"].includes(filter.test)) {
-    return listField(form, "Values", filter, "values", domain(column) || "values, with commas");
+    return listField(form, "Values", filter, "values", domain(column) || 'one, another, "one, with a comma"');
   }
   const chip = (value) => {
     const onclick = ({ target }) => {

@@ -19,3 +19,9 @@ export function duration(seconds) {
 }
 
 export const shorten = (text, length) => (text.length > length ? `${text.slice(0, length - 1)}…` : text);
+
+/** Values with commas between them. One that has a comma or a quote is in double quotes, as in CSV. */
+export const listText = (values) => values.map((it) => (/[,"]|^\s|\s$/.test(it) ? `"${it.replaceAll('"', '""')}"` : it)).join(", ");
+
+export const listValues = (text) =>
+  [...text.matchAll(/\s*"((?:[^"]|"")*)"\s*(?=,|$)|[^,]+/g)].map(([plain, quoted]) => quoted?.replaceAll('""', '"') ?? plain.trim()).filter(Boolean);

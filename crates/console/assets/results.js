@@ -3,7 +3,7 @@
 import * as api from "./api.js";
 import { button, card, download, h, problemBox, select, show, table } from "./dom.js";
 import { bytes, count, duration, plural } from "./format.js";
-import { figure, saveButton } from "./plots.js";
+import { COLOURS, figure, saveButton } from "./plots.js";
 import { drawChart } from "./series.js";
 
 export function tableCard(answer) {
@@ -38,7 +38,9 @@ export function chartCard(title, { columns, rows, suppression, count: allRows = 
   const others = columns.map((_, at) => at).filter((at) => at !== y);
   const distinct = (of) => new Set(rows.map((row) => JSON.stringify(of.map((at) => row[at])))).size;
   const repeats = distinct([others[0]]) < rows.length;
-  const axes = { y, x: others[0], series: repeats && others.length > 1 ? others[1] : -1 };
+  // Where small groups are left out, a second key may tell rows apart though the first does not repeat.
+  const key = others.slice(1).find((at) => columns[at].kind !== "number" && distinct([at]) <= COLOURS.length);
+  const axes = { y, x: others[0], series: (repeats ? others[1] : key) ?? -1 };
 
   const chart = h("div");
   const draw = () => show(chart, figure((width) => drawChart(columns, rows, axes, Boolean(suppression), width)));

@@ -60,8 +60,10 @@ export function drawChart(columns, rows, axes, mayLackRows = false, width = USUA
   const why = obstacle(points, names, isLine);
   if (why) return h("p.empty", {}, why);
 
-  const [title, gaps] = [`${columns[axes.y].name} by ${columns[axes.x].name}`, all.length - points.length];
-  const notes = [title, gaps > 0 && `${gaps} masked or NULL, and not drawn`, mayLackRows && "small groups may be left out"].filter(Boolean);
+  const by = [axes.x, axes.series].filter((at) => at >= 0).map((at) => columns[at].name);
+  const [title, gaps] = [`${columns[axes.y].name} by ${by.join(" and ")}`, all.length - points.length];
+  const hidden = columns.filter((_, at) => !Object.values(axes).includes(at)).map((it) => it.name);
+  const notes = [title, hidden.length > 0 && `not shown: ${hidden.join(", ")}`, gaps > 0 && `${gaps} masked or NULL, and not drawn`, mayLackRows && "small groups may be left out"].filter(Boolean);
   const { marks, ...scales } = isLine ? lines(all, mayLackRows, kind, valueOf) : bars(points, names, places, width);
   const top = heading(notes, names.length > 1 ? names : [], COLOURS, width, isLine ? {} : { fx: () => places[0] });
   return plot(title, {

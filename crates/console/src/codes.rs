@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use trefoil_client::vocabulary::fetched;
@@ -94,7 +93,7 @@ impl<'a> Names<'a> {
     }
 
     /// The rows are in the `vocabulary`, or else in the schema.
-    fn find(self, wanted: &Wanted, vocabulary: Option<&Path>) -> Result<Found, VocabularyError> {
+    fn find(self, wanted: &Wanted, vocabulary: Option<&VocabularyFile>) -> Result<Found, VocabularyError> {
         let Reference { table, rows, .. } = self.reference;
         let details = (1..table.columns.len()).filter(|&at| at != self.name && is_text(&table.columns[at]));
         let columns = Vec::from_iter([0, self.name].into_iter().chain(details));
@@ -121,7 +120,7 @@ impl<'a> Names<'a> {
             }
         };
         match vocabulary {
-            Some(path) => VocabularyFile::open(path)?.read(table, &columns, &access, &mut add)?,
+            Some(file) => file.read(table, &columns, &access, &mut add)?,
             None => {
                 let mut rows = rows.iter().filter(|row| access.finds(row));
                 _ = rows.try_for_each(|row| add(columns.iter().map(|&at| row[at].clone()).collect()));
@@ -157,12 +156,14 @@ impl Api {
         let (turn, network) = (self.searching.clone().lock_owned().await, self.network.clone());
         let found = tokio::spawn(async move {
             let (_turn, names) = (turn, search.names(&network.schema)?);
-            let path = match network.schema.vocabulary.as_ref().filter(|_| names.reference.is_in_vocabulary) {
+            let copy = match network.schema.vocabulary.as_ref().filter(|_| names.reference.is_in_vocabulary) {
                 Some(vocabulary) => Some(fetched(&network.profile, vocabulary.id).await?),
                 None => None,
             };
-            tokio::task::block_in_place(|| names.find(&search.wanted, path.as_deref()))
-                .map_err(Problem::bad_input)
+            tokio::task::block_in_place(|| match copy {
+                Some(copy) => Ok(copy.read(|file| names.find(&search.wanted, Some(file)))?),
+                None => names.find(&search.wanted, None).map_err(Problem::bad_input),
+            })
         });
         found.await.map_err(|_| Problem::bad_input("the search failed"))?
     }

@@ -13,6 +13,7 @@ use trefoil_client::query::{Answer, Progress};
 use trefoil_client::{export, fit};
 use trefoil_models::Request;
 use trefoil_operators::{Heading, Kind, Rows};
+use trefoil_sandbox::planning::without_settings;
 use trefoil_schema::Datum;
 
 use crate::api::Api;
@@ -79,7 +80,7 @@ impl Api {
         };
         let answer = last.whole.run(&self.network.profile, report).await;
         let mut answer = answer.map_err(|error| last.problem(error))?;
-        if let Ok(Some((model, _))) = Request::take(sql) {
+        if let Ok(Some((model, _))) = Request::take(&without_settings(&last.whole.sql).unwrap_or_default()) {
             fit::add_tests(&mut answer.rows, model.family);
         }
         Ok(Some(answer))

@@ -142,7 +142,8 @@ impl Plain {
         let (query, planes) = self.open(sql, options)?;
         let mut answer = query.result.decode(&planes)?;
         if let Some(vocabulary) = self.schema.vocabulary.as_ref().and_then(|it| it.path.as_ref()) {
-            trefoil_client::vocabulary::look_up(&mut answer, &query.result, vocabulary)?;
+            let file = trefoil_vocabulary::VocabularyFile::open(vocabulary)?;
+            answer = trefoil_client::vocabulary::with_names(answer, &query.result, &file)??;
         }
         let cell = |datum: Datum| (datum != Datum::Null).then(|| datum.to_string());
         let rows = answer.rows.into_iter().map(|row| row.into_iter().map(cell).collect()).collect();

@@ -4,6 +4,7 @@ use num_bigint::BigInt;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::{Faults, Number, Sum, Table, Value};
+use trefoil_schema::Datum;
 use trefoil_sql::{ColumnId, Constant, Type};
 
 use crate::MAX_TERMS;
@@ -38,6 +39,24 @@ impl Amount {
         let units =
             Sum::default().plus(&self.units, other.unit.clone()).plus(&other.units, &self.unit * sign);
         Amount { units: units.finish(c), unit: &self.unit * &other.unit }
+    }
+
+    /// Its `logarithm`, which is the binary one times `factor`, with the digits that a fixed point loses near 1. There three
+    /// terms of the series of `ln(1 + d)` leave a relative error under `d^3 / 4`.
+    fn refine_near_one(&self, c: &mut Circuit, logarithm: Fixed, factor: f64) -> Fixed {
+        const NEAR_TOP: i32 = -9;
+        let unit_bits = self.unit.bits() as i32;
+        if unit_bits <= -NEAR_TOP {
+            return logarithm;
+        }
+        let (point, one) = (unit_bits + 28, Fixed::one());
+        let distance = self.plus(c, &Amount::flag(Wire::ONE), -1).fixed(c, point);
+        let (is_far, distance) = (distance.exceeds(c, NEAR_TOP), distance.cut(NEAR_TOP, point));
+        let coarse = distance.cut(NEAR_TOP, 32);
+        let slope = coarse.times(c, &Fixed::constant(1.0 / 3.0), 24).minus(c, &one.doubled(-1));
+        let ratio = coarse.times(c, &slope, 32).plus(c, &one);
+        let ratio = ratio.times(c, &Fixed::constant(factor / std::f64::consts::LN_2), 32);
+        distance.times(c, &ratio, point).replaced(c, is_far, &logarithm)
     }
 
     pub fn fixed(&self, c: &mut Circuit, point: i32) -> Fixed {
@@ -121,11 +140,18 @@ impl Data<'_> {
             return Err(format!("`{}` must be a number or a condition", self.name(variable)));
         }
         let (units, unit) = value.fraction(c);
+        // R counts a timestamp in seconds.
+        let (units, unit) = match (self.formula.variables[variable].is_timestamp, value.ty()) {
+            (false, _) => (units, unit),
+            (true, Type::Date) => (units.scaled(c, 86_400), unit),
+            (true, _) => (units, unit * 1_000_000),
+        };
         let &Reading::Logarithm(factor) = reading else { return Ok(Amount { units, unit }) };
         let is_bad = units.is_below(c, &1.into());
         self.forbid(c, is_bad, variable, "the logarithm of zero or less");
-        let [over, under] = [Fixed::of(c, &units), Fixed::of_units(unit, 0)].map(|it| log2(c, &it));
+        let [over, under] = [Fixed::of(c, &units), Fixed::of_units(unit.clone(), 0)].map(|it| log2(c, &it));
         let logarithm = over.minus(c, &under).times(c, &Fixed::constant(factor), 28);
+        let logarithm = Amount { units, unit }.refine_near_one(c, logarithm, factor);
         Ok(Amount { units: logarithm.number(), unit: BigInt::from(1) << logarithm.point })
     }
 
@@ -156,11 +182,18 @@ impl Data<'_> {
         })?;
         let (labels, reference) = match &self.formula.variables[variable].reading {
             Reading::Factor { labels, reference } => (labels.as_ref(), reference.as_ref()),
-            _ => (None, None),
+            Reading::Logarithm(_) => {
+                return Err(format!("`{name}` cannot name groups: leave out the logarithm, which gives the same groups"));
+            }
+            Reading::ByType => (None, None),
         };
         let label = |entry: &Constant| match (entry, labels, value.ty()) {
             (&Constant::Number(place), Some(labels), _) => labels.get(place as usize).cloned(),
             (&Constant::Number(truth), _, Type::Boolean) => Some((truth != 0).to_string().to_uppercase()),
+            (&Constant::Number(days), _, Type::Date) => Some(Datum::Date(days as i32).to_string()),
+            (&Constant::Number(micros), ..) if self.formula.variables[variable].is_timestamp => {
+                Some(Datum::Timestamp(micros as i64).to_string())
+            }
             (&Constant::Number(units), _, ty) => {
                 format!("{units}e-{}", ty.scale().unwrap_or(0)).parse().ok().map(|it: f64| it.to_string())
             }

@@ -146,7 +146,7 @@ impl Likelihood for Glm<'_> {
     fn score_products(&self, c: &mut Circuit, coefficients: &Fixed) -> Fixed {
         let size = self.distances(c, coefficients);
         let size = self.weighted(c, &size);
-        let squares = size.times(c, &size, self.point() + 28);
+        let squares = size.times(c, &size, 2 * self.point());
         self.design.rows.gram(c, &self.design.values(), &squares)
     }
 }

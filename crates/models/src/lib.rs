@@ -25,7 +25,7 @@ mod windows;
 
 use trefoil_gates::Circuit;
 use trefoil_operators::{Faults, Finished, Table};
-use trefoil_sql::{ColumnId, SqlError};
+use trefoil_sql::{ColumnId, DeclaredType, Field, SqlError};
 
 use curves::Groups;
 use data::Data;
@@ -95,6 +95,14 @@ impl Model {
             rows.trim_end().trim_end_matches(';')
         );
         Ok(Some((model, query)))
+    }
+
+    /// The same, where its query has given these `fields`.
+    pub fn typed(mut self, fields: &[Field]) -> Model {
+        for (variable, field) in self.formula.variables.iter_mut().zip(fields) {
+            variable.is_timestamp = field.declared == Some(DeclaredType::Timestamp);
+        }
+        self
     }
 
     /// For `explain`.

@@ -85,6 +85,8 @@ impl Space {
             [Circuit::spread, Circuit::tile].map(|copy| moved(&half, |bit| copy(c, bit, self.0)));
         let exponents: Number = rows.plus(c, &columns);
         let balanced = matrix.scaled(c, &exponents, 1, POINT);
+        // The sweep negates to within one unit, so that unit must be small however few bits the columns have.
+        let balanced = Fixed::signed(balanced.places(2, POINT), POINT);
         let Inverse { matrix, is_singular } = self.sweep(c, &balanced, inflation_bits + 2);
         let matrix = matrix.scaled(c, &exponents, matrix.top() + sizes.point.max(0), INVERSE_POINT);
         let is_large = matrix.exceeds(c, INVERSE_TOP);

@@ -6,9 +6,13 @@ use trefoil_circuits::scan::{Direction, Scanned, latest, sum_so_far};
 use trefoil_circuits::sort::{Rows as Keyed, sort};
 use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Route, Shape, Wire};
+use trefoil_operators::Table;
 
-use crate::data::Data;
-use crate::fixed::Fixed;
+use crate::data::{Amount, Data};
+use crate::fixed::{EXACT, Fixed};
+
+/// R's tolerance for ties is 2 to the minus this: the root of a float's precision.
+const TOLERANCE_BITS: i32 = 26;
 
 /// Shorter columns are scanned in one task.
 const LEAST_ROWS_FOR_A_TASK: usize = 1 << 13;
@@ -45,6 +49,46 @@ fn keys(
     Ok([strata, ties])
 }
 
+/// Sorts the rows, and cuts them into chunks. The top bit of the `key` is set in those that do not count.
+fn sort_by(c: &mut Circuit, data: &mut Data<'_>, key: Vec<Wire>) {
+    let (shape, payload) = (data.table.shape, data.table.payload());
+    let sorted = sort(c, &Keyed { shape, key, payload: payload.clone() });
+    data.table = data.table.rewired(shape, !sorted.key[sorted.key.len() - 1], &payload, &sorted.payload);
+    data.rechunk(c);
+}
+
+/// As R's `aeqSurv`: a run of times becomes its least, if each gap in it is within the tolerance, either by itself or as a
+/// share of the mean size of the distinct times.
+fn merge_near_ties(c: &mut Circuit, data: &mut Data<'_>, time: usize) -> Result<(), String> {
+    let Amount { units, unit } = data.amount(c, time)?;
+    if units.magnitude().max(unit.clone()).bits() <= TOLERANCE_BITS as u64 {
+        return Ok(());
+    }
+    sort_by(c, data, [&units.bits[..], &[!data.table.valid]].concat());
+    let (shape, rows, units) = (data.table.shape, data.rows(), data.amount(c, time)?.units);
+    let (times, is_top) = (Fixed::of(c, &units), c.rows_below(shape, 1));
+    let previous = times.map(|bit| c.shift_rows(shape, bit, 1));
+    let gaps = times.minus(c, &previous).doubled(TOLERANCE_BITS);
+
+    let is_same = gaps.is_zero(c);
+    let repeats = c.and(is_same, !is_top);
+    let is_distinct = c.and(data.table.valid, !repeats);
+    let sizes = times.size(c).only(c, is_distinct);
+    let [sum, count] = [sizes, Fixed::flag(is_distinct)].map(|column| {
+        let total = rows.sum(c, &column);
+        rows.broadcast(c, &total, 1)
+    });
+    let multiples = gaps.times(c, &count, EXACT);
+    let tests = [Fixed::of_units(unit, 0).is_less(c, &gaps), sum.is_less(c, &multiples)];
+    let is_apart = word::all(c, &tests);
+    let starts = word::any(c, &[is_apart, is_top]);
+
+    let own = Table { columns: [(data.ids[time], data.value(time).clone())].into(), ..data.table };
+    let least = latest(c, shape, Direction::Forward, starts, &own.payload()).through;
+    data.table.columns.extend(own.rewired(shape, own.valid, &own.payload(), &least).columns);
+    Ok(())
+}
+
 impl RiskSets {
     /// Sorts the rows, and [cuts them into chunks](Data::rechunk).
     pub fn sort(
@@ -53,11 +97,9 @@ impl RiskSets {
         time: usize,
         strata: &BTreeSet<usize>,
     ) -> Result<RiskSets, String> {
+        merge_near_ties(c, data, time)?;
         let [_, key] = keys(c, data, time, strata)?;
-        let (shape, payload) = (data.table.shape, data.table.payload());
-        let sorted = sort(c, &Keyed { shape, key, payload: payload.clone() });
-        data.table = data.table.rewired(shape, !sorted.key[sorted.key.len() - 1], &payload, &sorted.payload);
-        data.rechunk(c);
+        sort_by(c, data, key);
         let shape = data.table.shape;
         let [strata, ties] = keys(c, data, time, strata)?.map(|key| {
             let previous = Vec::from_iter(key.iter().map(|&bit| c.shift_rows(shape, bit, 1)));

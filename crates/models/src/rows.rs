@@ -8,11 +8,12 @@ use trefoil_circuits::reduce::{any_row, sum_lanes};
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::fixed::{EXACT, Fixed};
+use crate::glm::MEAN_POINT;
 
 /// The shape of a single number.
 pub const ONE_ROW: Shape = Shape::single(1);
 
-/// A weighted column keeps so many more bits than its weights.
+/// A weighted column keeps so many more bits than the finest of itself, its weights and a mean.
 const GUARD_BITS: i32 = 6;
 
 /// The rows of a table, whose chunks are a power of two long.
@@ -80,7 +81,7 @@ impl Rows {
 
     /// The matrix `X' W X`, row after row.
     pub fn gram(self, c: &mut Circuit, columns: &[Fixed], weights: &Fixed) -> Fixed {
-        let weigh = |column: &Fixed| column.times(c, weights, column.point.max(weights.point) + GUARD_BITS);
+        let weigh = |column: &Fixed| column.times(c, weights, column.point.max(weights.point).max(MEAN_POINT) + GUARD_BITS);
         let (weighted, size) = (Vec::from_iter(columns.iter().map(weigh)), columns.len());
         let pair = |(a, b): (usize, usize)| match columns[a].digits().len() < columns[b].digits().len() {
             true => [&weighted[b], &columns[a]],

@@ -9,7 +9,7 @@ pub struct Script<'s, 'a> {
     session: &'s Session,
     /// All but a last query. A rehearsal has no queries here.
     pub statements: Vec<&'a str>,
-    /// The last statement, if it is a query.
+    /// The last statement, if it is a query, with the `FIT` before it.
     pub last_query: Option<&'a str>,
     /// The definitions of the views that were there at the start.
     before: Vec<String>,
@@ -27,10 +27,20 @@ impl<'s, 'a> Script<'s, 'a> {
         Text::new(sql).is_ok_and(|text| text.statements().any(|it| Text::new(it).is_ok_and(needs_one)))
     }
 
+    /// The text without a `SET snapshot` at its start, which a client obeys and does not send.
+    pub fn without_snapshot(sql: &str) -> &str {
+        let text = Text::new(sql).ok().filter(|text| text.word(0) == "set" && text.word(1) == "snapshot");
+        text.and_then(|text| text.statement_places().nth(1)).map_or(sql, |next| &sql[next.start..])
+    }
+
     /// Nothing is run yet.
     pub fn new(session: &'s Session, sql: &'a str) -> Result<Self, Error> {
-        let mut statements = Vec::from_iter(Text::new(sql)?.statements());
-        let last_query = statements.pop_if(|last| Script::is_query(last));
+        let mut places = Vec::from_iter(Text::new(sql)?.statement_places());
+        let last_query = places.pop_if(|last| Script::is_query(&sql[last.clone()])).map(|query| {
+            let model = places.pop_if(|it| Text::new(&sql[it.clone()]).is_ok_and(|it| it.word(0) == "fit"));
+            &sql[model.map_or(query.start, |it| it.start)..query.end]
+        });
+        let mut statements = Vec::from_iter(places.into_iter().map(|place| &sql[place]));
         statements.retain(|it| !session.is_rehearsal() || !Script::is_query(it));
         let before = session.views()?.into_iter().map(|view| view.definition).collect();
         Ok(Script { session, statements, last_query, before })

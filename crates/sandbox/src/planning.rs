@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_operators::Heading;
 use trefoil_plan::{CostModel, Options, Parameter, PlanError, Query as Plan, TableOptions};
-pub use trefoil_plan::{TableColumn, ZoneUse};
+pub use trefoil_plan::{TableColumn, ZoneUse, without_settings};
 use trefoil_protocol::query::Refusal;
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;

@@ -56,6 +56,9 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let whole = WithViews::new(&profile, &arguments.profile.notes(), &text, snapshot).await;
     let whole = whole.map_err(|error| explain_failure(error, &text))?;
     if arguments.sql {
+        if let Some(snapshot) = whole.snapshot {
+            println!("SET snapshot = {snapshot};");
+        }
         println!("{}", whole.sql);
         return Ok(());
     }

@@ -38,7 +38,7 @@ pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Build { schema, out, files } => build(&schema, &out, &files),
         Command::Install { dir, file } => {
-            VocabularyFile::open(&file).or_bad_input(file.display())?;
+            VocabularyFile::open_unnamed(&file).or_bad_input(file.display())?;
             let library = dir.map_or_else(Library::of_user, Library::new);
             println!("{}", library.add(&file).or_bad_input("the folder of vocabularies")?);
             Ok(())
@@ -48,7 +48,7 @@ pub fn run(command: Command) -> Result<(), Failure> {
 
 fn build(schema: &Path, out: &Path, arguments: &[String]) -> Result<(), Failure> {
     let schema = Schema::parse(&files::read_text(schema)?, 1).or_bad_input(schema.display())?;
-    if out.exists() && VocabularyFile::open(out).is_err() {
+    if out.exists() && VocabularyFile::open_unnamed(out).is_err() {
         return Err(Failure::bad_input(format!("{} exists, and is no vocabulary", out.display())));
     }
     let mut files = Vec::new();
@@ -89,7 +89,7 @@ pub fn next_schema(
         .map_or_else(|| before.to_owned(), |ddl| inheriting(ddl, before));
     let Some(path) = vocabulary else { return Ok(ddl) };
     let schema = Schema::parse(&ddl, 1).or_bad_input("the schema")?;
-    VocabularyFile::open(path).and_then(|file| file.check(&schema)).or_bad_input(path.display())?;
+    VocabularyFile::open_unnamed(path).and_then(|file| file.check(&schema)).or_bad_input(path.display())?;
     let id = trefoil_vocabulary::id_of(path).or_bad_input(path.display())?;
     Ok(format!("{}{}", without_name(&ddl, &schema), last_line(id)))
 }

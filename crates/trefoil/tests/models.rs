@@ -46,12 +46,19 @@ fn a_study_fits_a_model_and_draws_a_curve() {
         ]
     );
 
+    let start = ask("fit --model kaplan-meier --table people --times 0 --format csv", "Surv(days, event) ~ arm");
+    assert_eq!(rounded(&start.succeeds())[1], "arm=a,1,0,0,1,1,100");
+
     let logistic =
         |table| ask(&format!("fit --model logistic --table {table} --format csv"), "event ~ arm").succeeds();
     let of_people = rounded(&logistic("people"));
     ask("query", "CREATE TABLE saved WITH (max_rows = 200) AS SELECT * FROM people").succeeds();
+    let text = ask("fit --model logistic --table saved --sql", "event ~ arm").succeeds();
     network.upload_files(1, "later", &[("people", "patient_id,arm,event,days\n999,a,true,50\n")]).succeeds();
     assert_eq!(rounded(&logistic("saved")), of_people);
+    ask("query", "DROP TABLE saved").succeeds();
+    assert!(ask("query --format csv", &text).succeeds().trim_end().ends_with(",200"), "{text}");
+    ask("explain", &text).succeeds();
 
     ask("query", "CREATE VIEW few AS SELECT * FROM people WHERE days < 4").succeeds();
     ask("fit --model linear --table few", "days ~ arm").fails(2, &["fewer than 11 patients"]);

@@ -1,6 +1,7 @@
 //! The OMOP preset and its sample, on a real network of three hospitals, against PostgreSQL.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use trefoil_client::files::build_vocabulary;
@@ -10,6 +11,12 @@ use trefoil_judge::{Data, Network, Plain, Postgres};
 use trefoil_schema::Schema;
 
 const COUNT_CONCEPTS: &str = "SELECT COUNT(*) FROM concept WHERE valid_start_date < CURRENT_DATE";
+const ON_CONCEPTS: [&str; 2] = [
+    "SELECT CAST(valid_start_date AS TIMESTAMP) FROM death JOIN concept ON concept_id = cause_concept_id WHERE person_id = 7",
+    "SELECT STRING_AGG(concept_name, ',' ORDER BY n) FROM (
+        SELECT person_id, concept_name, ROW_NUMBER() OVER (PARTITION BY person_id ORDER BY death_date) AS n
+        FROM death JOIN concept ON concept_id = cause_concept_id) s WHERE n <= 2 GROUP BY person_id ORDER BY person_id",
+];
 const HOSPITALS: usize = 3;
 const TABLES: [&str; 6] =
     ["PERSON", "OBSERVATION_PERIOD", "VISIT_OCCURRENCE", "CONDITION_OCCURRENCE", "DRUG_EXPOSURE", "DEATH"];
@@ -59,8 +66,8 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
         postgres.copy_by_header(table, &sample.join(format!("{table}.csv"))).unwrap();
     }
 
-    for file in fs::read_dir(preset.join("queries")).unwrap() {
-        let sql = fs::read_to_string(file.unwrap().path()).unwrap();
+    let files = fs::read_dir(preset.join("queries")).unwrap();
+    for sql in files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()).chain(ON_CONCEPTS.map(String::from)) {
         let wanted = postgres.run(&sql).unwrap().unwrap();
         assert!(!wanted.rows.is_empty(), "{sql}");
         // A line break keeps the opening comment from looking like an option.
@@ -71,7 +78,21 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
     let named =
         "SELECT concept_name FROM death JOIN concept ON concept_id = cause_concept_id WHERE person_id = 7";
     assert_eq!(network.run(named).unwrap(), postgres.run(named).unwrap().unwrap().rows);
-    assert_eq!(fs::read_dir(network.folder().join("vocabularies")).unwrap().count(), 1);
+    // Both also replace a copy that the disk has changed, which leaves its length and its time.
+    let name = network.run(named).unwrap().remove(0).remove(0).unwrap();
+    let by_name = format!("SELECT COUNT(*) FROM death JOIN concept ON concept_id = cause_concept_id WHERE concept_name = '{name}'");
+    for (folder, sql) in [("vocabularies", named), ("net/party-1/vocabularies", &by_name)] {
+        let id = trefoil_vocabulary::id_of(&network.folder().join("built")).unwrap();
+        let path = network.folder().join(folder).join(id.to_string());
+        let (sound, file) = (fs::read(&path).unwrap(), fs::File::options().write(true).open(&path).unwrap());
+        let time = file.metadata().unwrap().modified().unwrap();
+        for at in (0..sound.len()).filter(|&at| sound[at..].starts_with(name.as_bytes())) {
+            file.write_all_at(&[sound[at] ^ 1], at as u64).unwrap();
+        }
+        file.set_modified(time).unwrap();
+        assert_eq!(network.run(sql).unwrap(), postgres.run(sql).unwrap().unwrap().rows);
+        assert!(fs::read(&path).unwrap() == sound, "{folder}");
+    }
     let all = network.run(COUNT_CONCEPTS).unwrap();
     fs::remove_dir_all(network.folder().join("net/party-1/vocabularies")).unwrap();
     assert_eq!(network.run(COUNT_CONCEPTS).unwrap(), all);
@@ -92,6 +113,8 @@ fn read_from(file: &str, query: &str) -> Option<String> {
     fs::write(&text, file).unwrap();
     let files = vec![("term".to_owned(), text)];
     let id = build_vocabulary(&Schema::parse(ddl, 1).unwrap(), files, &built, |_, _| ()).ok()?;
+    let library = trefoil_vocabulary::Library::new(folder.path().to_owned());
+    let built = library.path(library.add(&built).unwrap());
     let schema = Schema::parse(&format!("{ddl}{}", id.declaration()), 1).unwrap().with_vocabulary_at(built);
     let plain = Plain::new(&schema, &Data { tables: vec![Vec::new()], padding: 0, chunk_len: 64 }).unwrap();
     Some(plain.run(query).unwrap().rows.concat().into_iter().flatten().collect::<Vec<_>>().join("|"))

@@ -8,7 +8,9 @@ use rusqlite::{Connection, OpenFlags, OptionalExtension, Statement, params_from_
 use trefoil_schema::vocabulary::Lookup;
 use trefoil_schema::{Datum, Schema, Table, Type};
 
-use crate::{FORMAT, kind_of, quoted, stored};
+use crate::{FORMAT, kind_of, quoted, stored, vfs};
+
+const FLAGS: OpenFlags = OpenFlags::SQLITE_OPEN_READ_ONLY.union(OpenFlags::SQLITE_OPEN_NO_MUTEX);
 
 /// An open vocabulary, with a cache of 2 MB. Its answers depend on the file alone.
 #[derive(Debug)]
@@ -83,10 +85,17 @@ fn unreadable(error: impl std::fmt::Display) -> VocabularyError {
 }
 
 impl VocabularyFile {
-    /// It does not check the file against any name. A [`crate::Library`] does that.
+    /// A file of a [`crate::Library`]. Each page is checked as it is read.
     pub fn open(path: &Path) -> Result<VocabularyFile, VocabularyError> {
-        let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
-        let database = Connection::open_with_flags(path, flags).map_err(unreadable)?;
+        VocabularyFile::new(Connection::open_with_flags_and_vfs(path, FLAGS, vfs::name()).map_err(unreadable)?)
+    }
+
+    /// A file that has no name yet, and so nothing to be checked against.
+    pub fn open_unnamed(path: &Path) -> Result<VocabularyFile, VocabularyError> {
+        VocabularyFile::new(Connection::open_with_flags(path, FLAGS).map_err(unreadable)?)
+    }
+
+    fn new(database: Connection) -> Result<VocabularyFile, VocabularyError> {
         // One transaction takes the file's lock once, and not for each key.
         database.execute_batch("PRAGMA trusted_schema = OFF; BEGIN").map_err(unreadable)?;
         match database.query_row("PRAGMA user_version", [], |row| row.get(0)).map_err(unreadable)? {

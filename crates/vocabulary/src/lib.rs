@@ -1,7 +1,7 @@
 //! Public tables in a file that is named by its hash. docs/omop.md says how a network uses one.
 //!
 //! A [`Builder`] makes the file, which is an SQLite database. A [`Library`] is a folder of such files, and gives out
-//! only those that match their names. SQLite stores the rows and finds them by key; what a query means is left to the
+//! only bytes that match their names. SQLite stores the rows and finds them by key; what a query means is left to the
 //! crate `sql`, so that it is PostgreSQL's meaning.
 //!
 //! A text is stored as it is, and any other value as its ordinal. Two further tables describe the rest:
@@ -10,8 +10,10 @@
 mod build;
 mod file;
 mod library;
+mod pages;
 #[cfg(test)]
 mod tests;
+mod vfs;
 
 pub use build::{BuildError, Builder, RowWriter};
 pub use file::{Access, RowTest, TableStatistics, VocabularyError, VocabularyFile};

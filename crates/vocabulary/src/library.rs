@@ -6,11 +6,12 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use trefoil_schema::VocabularyId;
+
+use crate::pages::{digests_path, survey};
 
 /// How much of a file is sent in one message.
 const PIECE_BYTES: u64 = 1 << 20;
@@ -32,9 +33,7 @@ pub struct Download {
 
 /// The name of a file. It reads all of it.
 pub fn id_of(path: &Path) -> io::Result<VocabularyId> {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update_reader(File::open(path)?)?;
-    Ok(VocabularyId { hash: hasher.finalize().into(), bytes: hasher.count() })
+    Ok(survey(path)?.0)
 }
 
 impl Library {
@@ -46,8 +45,8 @@ impl Library {
     /// The library of whoever runs this program: `$TREFOIL_VOCABULARIES`, or else a folder in the user's cache.
     pub fn of_user() -> Library {
         let variable = |name| std::env::var_os(name).map(PathBuf::from);
-        let cache = variable("XDG_CACHE_HOME").or_else(|| Some(variable("HOME")?.join(".cache")));
-        let usual = cache.unwrap_or_else(std::env::temp_dir).join("trefoil/vocabularies");
+        let own = || std::env::home_dir().unwrap_or_default().join(".cache");
+        let usual = variable("XDG_CACHE_HOME").unwrap_or_else(own).join("trefoil/vocabularies");
         Library::new(variable("TREFOIL_VOCABULARIES").unwrap_or(usual))
     }
 
@@ -58,20 +57,26 @@ impl Library {
 
     /// Checks the file against its name, even if that has been done before, and says where it is.
     pub fn check(&self, id: VocabularyId) -> io::Result<PathBuf> {
-        let found = id_of(&self.path(id));
-        if found.as_ref().is_ok_and(|found| *found == id) {
-            self.checked.lock().insert(id);
-            return Ok(self.path(id));
-        }
-        self.checked.lock().remove(&id);
-        Err(found.err().unwrap_or_else(|| io::Error::other("the file does not match its name")))
+        let outcome = self.record_pages(id);
+        match outcome {
+            Ok(()) => self.checked.lock().insert(id),
+            Err(_) => self.checked.lock().remove(&id),
+        };
+        outcome.map(|()| self.path(id))
     }
 
-    /// Where the file is, unless it has been written to since it was checked and taken in. That does for a client, which
-    /// would otherwise hash gigabytes at each start.
-    pub fn untouched(&self, id: VocabularyId) -> Option<PathBuf> {
-        let file = fs::metadata(self.path(id)).ok()?;
-        (file.len() == id.bytes && file.modified().ok()? == UNIX_EPOCH).then(|| self.path(id))
+    /// Leaves the right digests beside the file, if that matches its name.
+    fn record_pages(&self, id: VocabularyId) -> io::Result<()> {
+        let ((found, digests), path) = (survey(&self.path(id))?, digests_path(&self.path(id)));
+        if found != id {
+            return Err(io::Error::other("the file does not match its name"));
+        }
+        if fs::read(&path).is_ok_and(|recorded| recorded == digests) {
+            return Ok(());
+        }
+        let mut draft = self.draft()?;
+        draft.write_all(&digests)?;
+        keep(draft, &path)
     }
 
     /// Takes in a copy of the file at `path`, and returns its name.
@@ -79,7 +84,8 @@ impl Library {
         let mut copy = self.draft()?;
         io::copy(&mut File::open(path)?, copy.as_file_mut())?;
         let id = id_of(copy.path())?;
-        keep(copy, &self.path(id)).map(|()| id)
+        keep(copy, &self.path(id))?;
+        self.check(id).map(|_| id)
     }
 
     /// The bytes from `offset` on, as many as one message takes. Whoever asks checks them.
@@ -102,7 +108,8 @@ impl Library {
         keep(file, &self.path(id))
     }
 
-    fn path(&self, id: VocabularyId) -> PathBuf {
+    /// Where the file belongs. If it is missing or damaged, reading it fails.
+    pub fn path(&self, id: VocabularyId) -> PathBuf {
         self.folder.join(id.to_string())
     }
 
@@ -118,7 +125,6 @@ pub(crate) fn draft_in(folder: &Path) -> io::Result<NamedTempFile> {
 }
 
 fn keep(file: NamedTempFile, path: &Path) -> io::Result<()> {
-    file.as_file().set_modified(UNIX_EPOCH)?;
     file.as_file().sync_all()?;
     Ok(file.persist(path).map(drop)?)
 }

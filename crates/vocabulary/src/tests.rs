@@ -4,7 +4,7 @@ use std::path::Path;
 
 use trefoil_schema::{Datum, Schema, VocabularyId};
 
-use crate::{Access, BuildError, Builder, Library, RowTest, VocabularyFile};
+use crate::{pages, VocabularyError, Access, BuildError, Builder, Library, RowTest, VocabularyFile};
 
 const DDL: &str = "CREATE TABLE visit (code INTEGER);
     CREATE TABLE term (code INTEGER NOT NULL, name VARCHAR(9) NOT NULL, since DATE, dose DECIMAL(30, 20));
@@ -28,7 +28,7 @@ fn athenas_rows_are_found_by_key_and_by_scan() {
     assert_eq!(build(folder.path(), ATHENA).unwrap(), id, "a build can be repeated");
     assert_eq!(id.to_string().parse(), Ok(id));
 
-    let file = VocabularyFile::open(&folder.path().join("built")).unwrap();
+    let file = VocabularyFile::open_unnamed(&folder.path().join("built")).unwrap();
     let table = &Schema::parse(DDL, 1).unwrap().references[0].table;
     assert_eq!(file.statistics(table).unwrap().indexed, [(0, 2)]);
     let read = |access| {
@@ -77,7 +77,43 @@ fn a_library_takes_and_opens_only_what_matches_its_name() {
     assert!(ours.check(id).is_err());
     fetch(|_| ()).unwrap();
     let path = ours.check(id).unwrap();
-    assert_eq!(ours.untouched(id), Some(path.clone()));
-    fs::write(path, vec![0; id.bytes as usize]).unwrap();
-    assert!(ours.untouched(id).is_none() && ours.check(id).is_err() && ours.checked(id).is_none());
+    assert!(VocabularyFile::open(&path).is_ok());
+    fs::write(&path, vec![0; id.bytes as usize]).unwrap();
+    assert!(VocabularyFile::open(&path).is_err() && ours.check(id).is_err() && ours.checked(id).is_none());
+}
+
+#[test]
+fn damage_gives_no_other_rows_and_always_asks_for_a_repair() {
+    let folder = tempfile::tempdir().unwrap();
+    let (id, library) = (build(folder.path(), ATHENA).unwrap(), Library::new(folder.path().to_owned()));
+    let path = library.path(library.add(&folder.path().join("built")).unwrap());
+    let table = &Schema::parse(DDL, 1).unwrap().references[0].table;
+    let read = || {
+        let (file, mut rows) = (VocabularyFile::open(&path)?, Vec::new());
+        let access = Access::Keys { column: 0, keys: vec![Datum::Integer(1)] };
+        file.read(table, &[1, 2, 3], &access, &mut |row| {
+            rows.push(row);
+            ControlFlow::Continue(())
+        })?;
+        Ok((rows, file.statistics(table)?))
+    };
+    let right = read().unwrap();
+    for file in [path.clone(), pages::digests_path(&path)] {
+        let sound = fs::read(&file).unwrap();
+        for at in (0..sound.len()).step_by(8) {
+            let mut flipped = sound.clone();
+            flipped[at] ^= 1;
+            for damaged in [&flipped[..], &sound[..at]] {
+                fs::write(&file, damaged).unwrap();
+                match read() {
+                    Ok(found) => assert_eq!(found, right),
+                    Err(error) => assert!(matches!(error, VocabularyError::Unreadable(_)), "{error}"),
+                }
+            }
+        }
+        fs::write(&file, sound).unwrap();
+    }
+    fs::remove_file(pages::digests_path(&path)).unwrap();
+    library.check(id).unwrap();
+    assert_eq!(read(), Ok(right));
 }

@@ -47,6 +47,11 @@ impl Events {
             .collect()
     }
 
+    /// The columns whose values are tested, and not only whether they have one.
+    pub(super) fn compared_columns(&self) -> impl Iterator<Item = &str> {
+        self.filters.iter().filter(|it| !matches!(it.test, Test::IsMissing | Test::IsKnown)).map(|it| it.column.as_str())
+    }
+
     pub fn label(&self) -> String {
         let filters: Vec<String> = self.filters.iter().map(Filter::label).collect();
         let with = if filters.is_empty() { "" } else { " with " };
@@ -88,8 +93,9 @@ impl Filter {
     }
 
     fn label(&self) -> String {
+        let plain = |code: &String| if code.contains(',') { format!("{code:?}") } else { code.clone() };
         let named =
-            |code: &String| self.names.get(code).map_or(code.clone(), |name| format!("{name} ({code})"));
+            |code: &String| self.names.get(code).map_or(plain(code), |name| format!("{name} ({code})"));
         let (column, values) = (&self.column, Vec::from_iter(self.values.iter().map(named)).join(", "));
         match self.test {
             Test::Is => format!("{column} {values}"),

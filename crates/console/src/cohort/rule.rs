@@ -96,6 +96,29 @@ impl Criterion {
         })
     }
 
+    /// 1 or 0. It is NULL where no hospital knows a fact about the person that it tests.
+    pub fn flag(&self, schema: &Schema) -> Result<String> {
+        let condition = self.condition(schema, false)?;
+        let mut known = Vec::new();
+        match self {
+            Criterion::Age { table, column, .. } => {
+                known.push(format!("({}) IS NOT NULL", Source::of(schema, table)?.age(column)?));
+            }
+            Criterion::Events { events, .. } => {
+                let source = Source::of(schema, &events.table)?;
+                for name in events.compared_columns().filter(|_| source.table.order_column.is_none()) {
+                    // A missing date, such as that of death, says that nothing has happened.
+                    if source.column(name)?.ty != Type::Date {
+                        let rows = source.select("1", &[format!("t.{} IS NOT NULL", quoted(name))]);
+                        known.push(format!("EXISTS ({rows})"));
+                    }
+                }
+            }
+        }
+        let otherwise = if known.is_empty() { "ELSE".to_owned() } else { format!("WHEN {} THEN", known.join(" AND ")) };
+        Ok(format!("CASE WHEN {condition} THEN 1 {otherwise} 0 END"))
+    }
+
     pub fn label(&self, excludes: bool) -> String {
         match self {
             Criterion::Events { events, at_least, window } => {

@@ -58,6 +58,8 @@ impl Preset {
         let id = build_vocabulary(&Schema::parse(SCHEMA, HOSPITALS)?, files.into(), &path, |_, _| ())?;
         let schema = Schema::parse(&format!("{SCHEMA}{more}{}", id.declaration()), HOSPITALS)?;
         schema.check_declarations()?;
+        let library = trefoil_vocabulary::Library::new(folder.path().to_owned());
+        let path = library.path(library.add(&path)?);
         Ok(Preset { schema: schema.with_vocabulary_at(path), concepts, folder })
     }
 

@@ -1,6 +1,6 @@
 //! Models that have no answer, or an unusual one.
 
-use super::{assert_errors, fit, small_cohort};
+use super::{assert_errors, distance, fit, small_cohort};
 
 #[test]
 fn a_model_without_an_answer_says_why() {
@@ -25,6 +25,7 @@ fn a_model_without_an_answer_says_why() {
             ("FIT linear 'cost ~ x' WEIGHTS 'k - 1'; SELECT * FROM t", "`k - 1` is negative"),
             ("FIT linear 'cost ~ factor(k)'; SELECT * FROM t", "list them"),
             ("FIT linear 'cost ~ agee'; SELECT * FROM t", "agee"),
+            ("FIT kaplan-meier 'Surv(cost, y) ~ log2(x + 1)' TIMES 150; SELECT * FROM t", "cannot name groups"),
             ("FIT cox 'cost ~ x'; SELECT * FROM t", "Surv"),
         ],
     );
@@ -44,4 +45,50 @@ fn public_rows_can_be_fitted() {
         fit(&small_cohort(1), "FIT linear 'b ~ a'; SELECT * FROM (VALUES (0, 1), (1, 2), (2, 5)) v (a, b)")
             .unwrap();
     assert!((terms[1].1 - 2.0).abs() < 1e-4 && (terms[1].2 - 3_f64.sqrt().recip()).abs() < 1e-4, "{terms:?}");
+}
+
+#[test]
+fn models_that_are_equal_on_paper_agree() {
+    let engine = small_cohort(1);
+    let intercept = |model: &str, v: &str| {
+        fit(&engine, &format!("FIT linear {model}; SELECT *, {v} AS v FROM t")).unwrap()[..1].to_vec()
+    };
+    let (weighted, quiet) = ("'cost ~ x * age' WEIGHTS 'v'", "cost * (1 + x * 100000)");
+    for (a, b) in [
+        ((weighted, "CASE x WHEN 1 THEN 3 ELSE 100 END"), (weighted, "CASE x WHEN 1 THEN 3.00000000000 ELSE 100 END")),
+        (("'v ~ x' ROBUST", quiet), ("'v ~ x' ROBUST", "cost")),
+        (("'cost ~ log1p(v)'", "age * 0.0000000001"), ("'cost ~ v'", "age")),
+    ] {
+        distance(&intercept(a.0, a.1), &intercept(b.0, b.1)).expect(a.0);
+    }
+}
+
+#[test]
+fn a_timestamp_counts_in_seconds() {
+    let engine = small_cohort(1);
+    let by = |v: &str| fit(&engine, &format!("FIT linear 'cost ~ v'; SELECT *, {v} AS v FROM t")).unwrap();
+    for (timestamp, seconds) in [
+        ("TIMESTAMP '1970-01-01 00:00:01' + age * INTERVAL '1 hour'", "1 + age * 3600"),
+        ("CAST(DATE '1970-01-01' + age AS TIMESTAMP)", "age * 86400"),
+    ] {
+        distance(&by(timestamp), &by(seconds)).expect(timestamp);
+    }
+    let monthly = "SELECT MATCHED_PAIR(x, DATE '2020-01-01' + k, INTERVAL '1 month') OVER (ORDER BY id) FROM t";
+    assert_errors(&engine, &[(monthly, "no timestamp or interval")]);
+}
+
+#[test]
+fn times_are_tied_within_r_s_tolerance_and_no_further() {
+    let engine = small_cohort(1);
+    for model in ["log-rank 'Surv(v, y) ~ x'", "cox 'Surv(v, y) ~ cost + strata(x)'"] {
+        let by = |v: &str| fit(&engine, &format!("FIT {model}; SELECT *, {v} AS v FROM t WHERE k > 9")).unwrap();
+        for (near, exact) in [
+            ("(k + age % 5)::float / 12 - k::float / 12", "age % 5"),
+            ("age % 5 * 0.001 + k % 3 * 0.00000001", "age % 5"),
+            ("age % 5 * 100000000 + k % 3", "age % 5"),
+            ("age % 5 * 20000000 + k % 3", "age % 5 * 3 + k % 3"),
+        ] {
+            distance(&by(near), &by(exact)).expect(near);
+        }
+    }
 }

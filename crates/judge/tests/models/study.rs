@@ -127,3 +127,13 @@ fn the_number_of_a_pair_tells_nothing_of_rows_that_are_left_out() {
     let sql = "SELECT k, MATCHED_PAIR(y, age, 1) OVER (ORDER BY id) FROM t WHERE k >= 20 ORDER BY 1";
     assert_eq!(small_cohort(1).run(sql).unwrap().rows, small_cohort(30).run(sql).unwrap().rows);
 }
+
+#[test]
+fn a_filter_on_the_partition_changes_no_pair() {
+    let engine = small_cohort(1);
+    let rows = |filter: &str| {
+        let pairs = "SELECT x, id, MATCHED_PAIR(y, age, 1) OVER (PARTITION BY x ORDER BY id) FROM t";
+        engine.run(&format!("SELECT * FROM ({pairs}) m WHERE {filter} ORDER BY x, id")).unwrap().rows
+    };
+    assert_eq!([rows("x = 0"), rows("x = 1")].concat(), rows("TRUE"));
+}

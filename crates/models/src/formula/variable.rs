@@ -10,6 +10,8 @@ pub struct Variable {
     pub name: String,
     pub sql: String,
     pub reading: Reading,
+    /// Known once the SQL has been typed.
+    pub is_timestamp: bool,
 }
 
 /// What the model makes of the value of the SQL.
@@ -29,7 +31,7 @@ impl Variable {
             Expr::Call(function, arguments) => of_call(expr, function, arguments)?,
             _ => (sql(expr)?, Reading::ByType),
         };
-        Ok(Variable { name: expr.to_string(), sql, reading })
+        Ok(Variable { name: expr.to_string(), sql, reading, is_timestamp: false })
     }
 }
 

@@ -67,7 +67,7 @@ impl Rel {
     /// The columns that this node, if it is a scan, may read with spaces at their end.
     fn padded_columns(&self, schema: &schema::Schema) -> ColumnSet {
         let Rel::Scan { table, columns } = self else { return ColumnSet::new() };
-        let declared = &schema.tables[*table].columns;
+        let declared = &schema.all_tables().nth(*table).expect("a scan is of one of the tables").columns;
         columns.iter().filter(|(_, place)| needs_trimming(&declared[*place])).map(|(id, _)| *id).collect()
     }
 }

@@ -61,7 +61,7 @@ impl Converter<'_> {
                 items.reverse();
             }
         } else {
-            let place = self.places_in(&order, keys.unwrap_or_default(), rel)?;
+            let place = self.places_in(&order, &filter, keys.unwrap_or_default(), rel)?;
             for number in 1..=places {
                 let is_next = place.clone().compare(Comparison::Eq, Scalar::integer(number as i128));
                 items.push(greatest(&mut self.ids, value.clone(), is_next));
@@ -70,12 +70,16 @@ impl Converter<'_> {
         Ok(Formula { aggregates, value: joined(items, &separator).into() })
     }
 
-    /// Adds to `rel` the number of each row in its group.
-    fn places_in(&mut self, order: &[Typed], keys: &[ColumnId], rel: &mut Rel) -> Result<Scalar> {
+    /// Adds to `rel` the number of each row in its group. No key fails in a row that the `filter` drops.
+    fn places_in(&mut self, order: &[Typed], filter: &Scalar, keys: &[ColumnId], rel: &mut Rel) -> Result<Scalar> {
         let mut sort_keys = Vec::new();
         for [key, descends, nulls_first] in order.as_chunks().0 {
             let [descending, nulls_first] = [descends, nulls_first].map(|flag| flag.scalar == Scalar::TRUE);
-            let columns = self.keys(rel, &mut [key.clone()])?;
+            let mut key = key.clone();
+            if key.scalar.can_fail() {
+                key.scalar = filter.clone().choose(key.scalar.clone(), Scalar::null(key.scalar.ty()));
+            }
+            let columns = self.keys(rel, &mut [key])?;
             sort_keys.extend(columns.into_iter().map(|column| SortKey { column, descending, nulls_first }));
         }
         let number = self.ids.fresh(Type::Integer);
@@ -160,7 +164,7 @@ fn texts_in(id: ColumnId, rel: &Rel, schema: &Schema) -> Option<BTreeSet<String>
     trefoil_budget::spend(1);
     match rel {
         Rel::Scan { table, columns } => {
-            match &schema.tables[*table].columns[made(id, columns).copied()?].domain {
+            match &schema.all_tables().nth(*table)?.columns[made(id, columns).copied()?].domain {
                 trefoil_schema::Domain::Strings(texts) => Some(texts.iter().cloned().collect()),
                 _ => None,
             }

@@ -34,6 +34,7 @@ pub(super) fn push_down(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema, ids: 
             let movable = terms.extract_if(.., |term| !term.can_fail() && term.inlines_cheaply(columns));
             condition(Scalar::all(movable).inline(columns)).into_conjuncts()
         }
+        Rel::Window { functions, .. } if !functions.iter().all(|it| it.1.is_local()) => Vec::new(),
         Rel::Aggregate { keys, .. } | Rel::Window { partition: keys, .. } if !keys.is_empty() => {
             take_about(&mut terms, &keys.iter().copied().collect())
         }

@@ -170,6 +170,11 @@ impl Frame {
 }
 
 impl WindowFunction {
+    /// Whether a partition's values stay the same without the other partitions. Pairs are numbered across all of them.
+    pub fn is_local(&self) -> bool {
+        !matches!(self, WindowFunction::Adjustment(_))
+    }
+
     /// One less than NTILE, given the row's `number` among so many `rows`.
     pub fn tile_of(number: Scalar, rows: Scalar, tiles: u32) -> Scalar {
         use Arithmetic::{Add, Divide, Multiply, Remainder, Subtract};

@@ -6,10 +6,13 @@ use trefoil_protocol::totals::{has_range, query};
 use trefoil_schema::{Datum, HOSPITAL_COLUMN, Table, TablePrivacy};
 use trefoil_wire::{Endpoint, Profile, Role};
 
-use crate::failure::Failure;
+use crate::failure::{Exit, Failure};
 use crate::files::ProfileOption;
 use crate::output::{grid, print_bytes};
 use crate::progress::Line;
+
+/// How often all tables are counted, in search of one snapshot.
+const MAX_TRIES: u32 = 5;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -45,11 +48,18 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let schemas =
         SchemaClient::new(&Endpoint::client(&profile).map_err(trefoil_store::upload::Failure::from)?);
     let mut schema = schemas.newest().await?.1;
+    let mut tries = 0;
     let all = loop {
         let all = count(&profile, hospital, &schema.version.schema.tables).await;
         let counted = std::mem::replace(&mut schema, schemas.newest().await?.1);
-        if counted.version.number >= schema.version.number {
+        // An upload may also fall between two tables.
+        let is_mixed = all.as_ref().is_ok_and(|all| all.iter().any(|it| it.snapshot != all[0].snapshot));
+        if counted.version.number >= schema.version.number && !is_mixed {
             break all?;
+        }
+        tries += 1;
+        if tries == MAX_TRIES {
+            return Err(Failure::new(Exit::Unavailable, "the network kept changing while your tables were counted: try again"));
         }
     };
     let text = match arguments.json {

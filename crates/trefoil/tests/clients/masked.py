@@ -51,6 +51,21 @@ with console(sys.argv[1], timezone_id="America/New_York") as page:
         return [2000, 2001].map((count) => chartCard("Chart", { columns, rows, count }).querySelector("svg") !== null);
     }""")
     assert drawn == [True, False], drawn
+    words = page.evaluate("""async () => {
+        const columns = [...["race", "band", "sex"].map((name) => ({ name, kind: "text" })), { name: "n", kind: "number" }];
+        const rows = [["asian", "old", "F", "12"], ["black", "young", "M", "14"]];
+        return (await import("./results.js")).chartCard("Chart", { columns, rows }).querySelector("svg").textContent;
+    }""")
+    assert all(it in words for it in ["n by race and band", "young", "not shown: sex"]), words
+    values = ["Black, non-Hispanic", '5" nail', "white"]
+    read = page.evaluate(
+        """async (values) => {
+        const { listText, listValues } = await import("./format.js");
+        return listValues(listText(values));
+    }""",
+        values,
+    )
+    assert read == values, read
     strokes = page.evaluate("""async () => {
         const columns = [{ name: "month", kind: "number" }, { name: "n", kind: "number" }];
         const rows = Array.from({ length: 20 }, (_, month) => [`${month}`, month === 7 ? null : "500"]);

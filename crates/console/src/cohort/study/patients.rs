@@ -36,7 +36,7 @@ enum Measure {
     },
     /// That of the index date.
     Year,
-    /// 1 if the patient meets it, and otherwise 0.
+    /// 1 if the patient meets it, NULL if that is not known, and otherwise 0.
     Flag(Criterion),
     /// It stops at `most`, since a model is withheld if a few extreme values would decide it.
     Count {
@@ -60,7 +60,8 @@ pub struct Variable {
 }
 
 impl Occurrence {
-    /// The first day of one that is `after` the index date, which is `>` or `>=`.
+    /// The first day of one that is `after` the index date, which is `>` or `>=`. A table that is not kept by date has
+    /// facts about the person, such as death. Their least date counts whenever it is, so an earlier one leaves no day at risk.
     fn first(&self, after: &str, key: &str, schema: &Schema, views: &[View]) -> Result<String> {
         let (events, column) = match self {
             Occurrence::Events { events, column } => (events, column),
@@ -74,7 +75,9 @@ impl Occurrence {
         let source = Source::of(schema, &events.table)?;
         let date = Some(source.column(column)?).filter(|it| it.ty == Type::Date);
         let mut terms = events.conditions(&source)?;
+        if source.table.order_column.is_some() {
         terms.push(format!("t.{} {after} c.index_date", quoted(column)));
+        }
         Ok(source.least(date.ok_or_else(|| format!("{column} is no date"))?, &terms))
     }
 
@@ -98,7 +101,7 @@ impl Covariate {
             }
             Measure::Year => ("EXTRACT(YEAR FROM c.index_date)".into(), "Year of entry".into()),
             Measure::Flag(criterion) => (
-                format!("CASE WHEN {} THEN 1 ELSE 0 END", criterion.condition(schema, false)?),
+                criterion.flag(schema)?,
                 criterion.label(false),
             ),
             Measure::Count { events, window, most } => {
@@ -179,7 +182,11 @@ FROM followed WHERE end_date > index_date",
 fn arms_view(arms: &[Named; 2], key: &str, has_exit: bool) -> String {
     let if_exit = |text: String| if has_exit { text } else { String::new() };
     let select = |Named { table, patient, entry, exit, .. }: &Named, treated: u8| {
-        let exit = if_exit(format!(", {} AS exit_date", exit.as_deref().unwrap_or("CAST(NULL AS DATE)")));
+        // Only a row that gives day 0 gives the exit.
+        let exit = exit.as_ref().map_or("CAST(NULL AS DATE)".to_owned(), |exit| {
+            format!("CASE WHEN {entry} = MIN({entry}) OVER (PARTITION BY {patient}) THEN {exit} END")
+        });
+        let exit = if_exit(format!(", {exit} AS exit_date"));
         format!("SELECT {patient} AS {key}, {treated} AS treated, {entry} AS entry_date{exit} FROM {table}")
     };
     let firsts = |what: &str| {

@@ -108,3 +108,49 @@ fn the_answers_equal_postgresqls() {
         assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}\n{sql}");
     }
 }
+
+/// Each patient is one case of docs/console.md, "What the forms mean".
+#[test]
+fn the_table_follows_the_manual() {
+    let ddl = "CREATE TABLE people (patient_id BIGINT NOT NULL, race VARCHAR(9), died DATE);
+        CREATE TABLE stays (patient_id BIGINT NOT NULL, began DATE NOT NULL);
+        CREATE INDEX ON people (patient_id); CREATE INDEX ON stays (patient_id, began);";
+    let rows = "CREATE TABLE a (who BIGINT, since DATE, till DATE); CREATE TABLE b (LIKE a);
+        INSERT INTO a SELECT n, '2020-01-01', NULL FROM generate_series(1, 7) n;
+        INSERT INTO a VALUES (6, '2020-02-01', '2020-02-10'), (7, '2020-01-01', '2020-01-08');
+        INSERT INTO stays VALUES (5, '2019-06-01'), (6, '2020-03-01');
+        INSERT INTO people VALUES (1, 'white', '2019-12-31'), (2, 'white', '2020-01-01'),
+            (3, 'white', '2019-12-31'), (3, 'white', '2020-01-05'), (4, NULL, '2020-01-03'),
+            (5, NULL, NULL), (5, 'black', NULL), (6, 'white', NULL), (6, 'black', NULL);";
+    let views = ["a", "b"].map(|name| {
+        let columns = [("who", Kind::Integer), ("since", Kind::Date), ("till", Kind::Date)];
+        let columns = columns.map(|(name, kind)| Heading { name: name.into(), kind });
+        let table = json!({"snapshot": 1, "columns": [], "is_declared": false, "parts": []});
+        serde_json::from_value(json!({"name": name, "definition": "", "columns": columns, "table": table})).unwrap()
+    });
+    let events = |table, column| json!([{"kind": "events", "events": {"table": table, "filters": []}, "column": column}]);
+    let white = json!({"table": "people", "filters": [{"column": "race", "test": "is", "values": ["white"]}]});
+    let mut postgres = trefoil_judge::Postgres::start().unwrap();
+    postgres.load(&format!("{ddl}{rows}")).unwrap();
+    let mut table = |outcomes: Value, censors: Value| {
+        let study = json!({
+            "name": "analytic", "target": "a", "comparator": "b", "outcomes": outcomes, "days": 365, "last_day": "",
+            "ends_at_exit": true, "censors": censors, "adjustment": {"by": "terms"}, "points": 4, "max_rows": 1024,
+            "covariates": [{"measure": "flag", "kind": "events", "events": white, "at_least": 1, "window": {}, "label": ""}],
+        });
+        let (study, schema) = (serde_json::from_value::<Study>(study).unwrap(), Schema::parse(ddl, 2).unwrap());
+        let steps = study.protocol(&schema, &views, false).unwrap().steps;
+        let table = steps[0].sql.split_once(" AS\n").unwrap().1.strip_suffix(";\nCOMMIT").unwrap();
+        let lines = format!("SELECT made::text FROM ({table}) made ORDER BY 1");
+        Vec::from_iter(postgres.run(&lines).unwrap().unwrap().rows.concat().into_iter().flatten())
+    };
+    // The patient, the arm, the event, the days and the trait.
+    assert_eq!(
+        table(events("stays", "began"), events("people", "died")),
+        ["(4,1,0,2,)", "(5,1,0,365,0)", "(6,1,1,60,1)", "(7,1,0,7,)"]
+    );
+    assert_eq!(
+        table(events("people", "died"), json!([])),
+        ["(4,1,1,2,)", "(5,1,0,365,0)", "(6,1,0,365,1)", "(7,1,0,7,)"]
+    );
+}
