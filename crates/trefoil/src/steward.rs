@@ -97,11 +97,12 @@ fn approve(arguments: Approve) -> Result<(), Failure> {
         Role::Researcher(name.clone()).check_name().or_bad_input(name)?;
     }
     let now_s = std::time::UNIX_EPOCH.elapsed().or_bad_input("the clock")?.as_secs();
+    let query = arguments.query.as_deref().map(files::read_text).transpose()?;
     let terms = Terms {
         study,
         steward: steward_of(&profile)?.to_owned(),
         researcher,
-        template: arguments.query.as_deref().map(files::read_text).transpose()?,
+        template: query.map(|text| trefoil_proxy::Script::without_snapshot(&text).to_owned()),
         until_s: now_s + u64::from(arguments.days) * DAY_S,
         budget: Budget { query_bits, day_bits },
     };
