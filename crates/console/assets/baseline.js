@@ -9,9 +9,12 @@ import * as Plot from "./vendor/plot.js";
 /** The usual bound of a standardised difference. */
 const BALANCED = 0.1;
 
+/** The patients of whom a trait is known. */
+const known = (arm, name) => (`not_${name}` in arm ? arm[name] + arm[`not_${name}`] : arm.patients);
+
 /** A covariate's means in the two arms, and the root of the mean of their variances. */
 function moments({ name, isFlag }, arms) {
-  const means = arms.map((arm) => (isFlag ? arm[name] / arm.patients : arm[name]));
+  const means = arms.map((arm) => (isFlag ? arm[name] / known(arm, name) : arm[name]));
   const variances = arms.map((arm, at) => (isFlag ? means[at] * (1 - means[at]) : arm[`sd_${name}`] ** 2));
   return { means, spread: Math.sqrt((variances[0] + variances[1]) / 2) };
 }
@@ -26,7 +29,7 @@ export function baselineCard(title, answer, variables, names) {
     const { name, label, meaning, isFlag } = variable;
     const value = (arm) =>
       isFlag
-        ? cell([arm[name], arm.patients], (part, whole) => `${count(part)} (${percent(part, whole)})`)
+        ? cell([arm[name], known(arm, name)], (part, whole) => `${count(part)} (${percent(part, whole)})`)
         : cell([arm[name], arm[`sd_${name}`]], (mean, deviation) => `${fixed(mean, 1)} (${fixed(deviation, 1)})`);
     const text = [`${label}, ${isFlag ? "n (%)" : "mean (SD)"}`, meaning !== label && h("small", {}, meaning)];
     return [text, ...arms.map(value), differenceCell(difference(moments(variable, arms)))];

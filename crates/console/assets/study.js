@@ -11,9 +11,11 @@ import { createRunner } from "./runner.js";
 const YEAR_BEFORE = { from: -365, to: -1 };
 
 const datesIn = (table) => names(usable(table).filter((column) => column.kind === "date"));
+const soundsFinal = (name) => /^deaths?$/i.test(name);
 const eventsIn = (table) => {
   const dates = datesIn(table);
-  return { kind: "events", events: { table: table.name, filters: [] }, column: dates.includes(table.order) ? table.order : dates[0] };
+  const column = dates.includes(table.order) ? table.order : dates[0];
+  return { kind: "events", events: { table: table.name, filters: [] }, column, is_final: soundsFinal(table.name) };
 };
 const needsStudy = (app) => app.network.minCell && h(`span.tag.${app.network.mayFit ? "good" : "warning"}`, {}, app.network.mayFit ? "under your study" : "needs a study");
 
@@ -32,14 +34,15 @@ function occurrences(app, form, list, label, leadOf) {
   const tables = form.schema.tables.filter((table) => datesIn(table).length > 0);
   const sources = [...names(tables), ...app.cohorts().map(({ name }) => [name, `cohort ${name}`])];
   return list.map((it, index) => {
-    const choose = (name) => (list[index] = form.schema.table(name) ? eventsIn(form.schema.table(name)) : { kind: "cohort", name });
+    const choose = (name) => (list[index] = form.schema.table(name) ? eventsIn(form.schema.table(name)) : { kind: "cohort", name, is_final: soundsFinal(name) });
     const table = it.events && form.schema.table(it.events.table);
     const isGone = !table && !names(app.cohorts()).includes(it.name);
     const source = picker(form, "Table", isGone ? [it.name, ...sources] : sources, table?.name ?? it.name, choose);
     const date = table && [words("by"), picker(form, "Date", datesIn(table), it.column, (column) => (it.column = column))];
     const { lines, more } = table ? filterLines(form, it.events, table) : {};
     const head = line(leadOf(index), source, date, remover(form, "Remove this event", list, it));
-    return h("div.alternative", { role: "group", "aria-label": `${label} ${index + 1}` }, head, lines, more && line(null, more));
+    const final = (!table || table.order) && line(null, checkbox(form, "an earlier one leaves no day at risk, as death does", it, "is_final"));
+    return h("div.alternative", { role: "group", "aria-label": `${label} ${index + 1}` }, head, lines, final, more && line(null, more));
   });
 }
 

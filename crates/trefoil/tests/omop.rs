@@ -80,7 +80,7 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
     assert_eq!(network.run(named).unwrap(), postgres.run(named).unwrap().unwrap().rows);
     // Both also replace a copy that the disk has changed, which leaves its length and its time.
     let name = network.run(named).unwrap().remove(0).remove(0).unwrap();
-    let by_name = format!("SELECT COUNT(*) FROM death JOIN concept ON concept_id = cause_concept_id WHERE concept_name = '{name}'");
+    let by_name = format!("SELECT COUNT(*) FROM death JOIN concept ON concept_id = cause_concept_id WHERE concept_name = '{}'", name.replace('\'', "''"));
     for (folder, sql) in [("vocabularies", named), ("net/party-1/vocabularies", &by_name)] {
         let id = trefoil_vocabulary::id_of(&network.folder().join("built")).unwrap();
         let path = network.folder().join(folder).join(id.to_string());

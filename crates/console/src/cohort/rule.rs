@@ -98,7 +98,13 @@ impl Criterion {
 
     /// 1 or 0. It is NULL where no hospital knows a fact about the person that it tests.
     pub fn flag(&self, schema: &Schema) -> Result<String> {
-        let condition = self.condition(schema, false)?;
+        let (condition, known) = (self.condition(schema, false)?, self.known_if(schema)?);
+        let otherwise = if known.is_empty() { "ELSE".to_owned() } else { format!("WHEN {} THEN", known.join(" AND ")) };
+        Ok(format!("CASE WHEN {condition} THEN 1 {otherwise} 0 END"))
+    }
+
+    /// The conditions under which a patient who does not meet it is known not to.
+    pub fn known_if(&self, schema: &Schema) -> Result<Vec<String>> {
         let mut known = Vec::new();
         match self {
             Criterion::Age { table, column, .. } => {
@@ -115,8 +121,7 @@ impl Criterion {
                 }
             }
         }
-        let otherwise = if known.is_empty() { "ELSE".to_owned() } else { format!("WHEN {} THEN", known.join(" AND ")) };
-        Ok(format!("CASE WHEN {condition} THEN 1 {otherwise} 0 END"))
+        Ok(known)
     }
 
     pub fn label(&self, excludes: bool) -> String {

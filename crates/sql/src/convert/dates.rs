@@ -233,22 +233,24 @@ fn later(start: Typed, months: i32, days: Scalar) -> Result<Typed> {
 }
 
 /// `start + count * unit`, or less that, if `start` is a date, `count` a whole number that varies, and `unit` only months.
-/// A day before the year 1 is an error.
 pub(super) fn months_later(start: Typed, is_earlier: bool, count: Typed, unit: &Typed) -> Option<Typed> {
     let Kind::Interval { months: months @ (..=-1 | 1..), .. } = unit.kind else { return None };
     let is_whole = matches!(count.kind, Kind::Number(_)) && count.scalar.ty() == Type::Integer;
-    let is_date = start.kind == Kind::Plain && start.scalar.ty() == Type::Date;
+    let is_date = matches!(start.kind, Kind::Plain | Kind::Timestamp) && start.scalar.ty() == Type::Date;
     (is_date && is_whole && !count.scalar.columns().is_empty() && unit.scalar.as_number() == Some(0))
         .then_some(())?;
     let step = with(count.scalar, Multiply, if is_earlier { -i64::from(months) } else { months.into() });
     let month = with(month_number(&start.scalar), Subtract, 1).arithmetic(Add, step);
-    let month = month.clone().compare(Comparison::Lt, Scalar::integer(0)).choose(Scalar::integer(0), month);
+    // The calendar repeats after 400 years, and a date can be made in the second and third of those cycles.
+    let (cycle_months, cycle_days) = (4800, 146_097);
+    let shift = with(with(with(month.clone(), Divide, cycle_months), Subtract, 2), Multiply, cycle_days);
+    let month = with(with(month, Remainder, cycle_months), Add, 2 * cycle_months);
     let parts =
         vec![with(month.clone(), Divide, 12), with(with(month, Remainder, 12), Add, 1), Scalar::integer(1)];
     let first = Scalar::Call(Function::MakeDate, parts);
     let next = Scalar::Call(Function::AddMonths(1), vec![first.clone()]);
     let own = first.arithmetic(Add, part(DatePart::Day, start.scalar));
-    Some(timestamp(with(Scalar::Call(Function::Least, vec![own, next]), Subtract, 1)))
+    Some(timestamp(with(Scalar::Call(Function::Least, vec![own, next]).arithmetic(Add, shift), Subtract, 1)))
 }
 
 /// Two dates are an integer apart, and two timestamps an interval.

@@ -13,11 +13,11 @@ entry <- pmin(entries[, 1], entries[, 2])
 visits$day <- visits$day - entry[match(visits$patient_id, ids)]
 people$day <- as.numeric(as.Date(people$death_date, "%Y-%m-%d")) - entry[match(people$patient_id, ids)]
 outcome <- each(subset(visits, enc_type == "IP" & day > 0), "day")
-end <- pmin(365, each(subset(people, day >= 0), "day"), as.numeric(as.Date("2025-06-30")) - entry)
+end <- pmin(365, each(subset(people, !is.na(day)), "day"), as.numeric(as.Date("2025-06-30")) - entry)
 d <- data.frame(
   treated = as.integer(entries[, 1] < entries[, 2]), event = outcome <= end, days = pmin(outcome, end),
   age = as.numeric(format(as.Date(entry, origin = "1970-01-01"), "%Y")) - each(people, "birth_year", max, NA),
-  female = as.integer(ids %in% people$patient_id[people$sex == "F"]),
+  female = each(transform(people, female = as.integer(sex == "F")), "female", max, NA),
   visits = pmin(10, each(subset(visits, day >= -365 & day < 0), "day", length, 0))
 )[entries[, 1] != entries[, 2] & end > 0, ]
 
@@ -28,8 +28,8 @@ for (x in c("age", "visits")) {
   moments <- arms(function(arm) c(mean(arm[[x]], na.rm = TRUE), sd(arm[[x]], na.rm = TRUE)))
   say(x, moments, -diff(moments[1, ]) / sqrt(mean(moments[2, ]^2)))
 }
-shares <- arms(function(arm) mean(arm$female))
-say("female", rbind(shares * arms(nrow), 100 * shares), -diff(shares) / sqrt(mean(shares * (1 - shares))))
+shares <- arms(function(arm) mean(arm$female, na.rm = TRUE))
+say("female", rbind(arms(function(arm) sum(arm$female, na.rm = TRUE)), 100 * shares), -diff(shares) / sqrt(mean(shares * (1 - shares))))
 say("incidence", arms(function(arm) {
   rate <- glm(event ~ offset(log(days / 365250)), poisson, arm, epsilon = 1e-12)
   c(nrow(arm), sum(arm$event), sum(arm$days) / 365.25, exp(c(coef(rate), confint.default(rate))))

@@ -158,7 +158,8 @@ impl Study {
 
     /// There is no total of both arms, since that less one arm would be the other's masked cell.
     fn describe(&self, variables: &[Variable], steps: &mut Steps) {
-        let cells = variables.iter().map(|Variable { name, is_flag, .. }| match is_flag {
+        let cells = variables.iter().map(|Variable { name, is_flag, may_be_unknown, .. }| match is_flag {
+            true if *may_be_unknown => format!("COUNT(*) FILTER (WHERE {name} = 1) AS {name}, COUNT(*) FILTER (WHERE {name} = 0) AS not_{name}"),
             true => format!("COUNT(*) FILTER (WHERE {name} = 1) AS {name}"),
             false => format!("ROUND(AVG({name}), 4) AS {name}, ROUND(STDDEV({name}), 4) AS sd_{name}"),
         });

@@ -11,13 +11,14 @@ use crate::cohort::rule::{Criterion, Window};
 use crate::cohort::{Events, Named, Result, Source, quoted};
 
 /// Something that can happen to a patient on a day: the outcome, or what ends the follow-up.
+/// One that `is_final`, as death is, also counts before day 0, and then leaves no day at risk.
 #[derive(Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Occurrence {
     /// On the date in this column.
-    Events { events: Events, column: String },
+    Events { events: Events, column: String, #[serde(default)] is_final: bool },
     /// An entry into a named cohort.
-    Cohort { name: String },
+    Cohort { name: String, #[serde(default)] is_final: bool },
 }
 
 #[derive(Deserialize)]
@@ -55,41 +56,46 @@ pub struct Variable {
     label: String,
     meaning: String,
     pub is_flag: bool,
+    /// Whether it is a flag that can be NULL.
+    #[serde(skip)]
+    pub may_be_unknown: bool,
     #[serde(skip)]
     value: String,
 }
 
 impl Occurrence {
     /// The first day of one that is `after` the index date, which is `>` or `>=`. A table that is not kept by date has
-    /// facts about the person, such as death. Their least date counts whenever it is, so an earlier one leaves no day at risk.
+    /// facts about the person, which are always final.
     fn first(&self, after: &str, key: &str, schema: &Schema, views: &[View]) -> Result<String> {
-        let (events, column) = match self {
-            Occurrence::Events { events, column } => (events, column),
-            Occurrence::Cohort { name } => {
+        let (events, column, is_final) = match self {
+            Occurrence::Events { events, column, is_final } => (events, column, is_final),
+            Occurrence::Cohort { name, is_final } => {
                 let Named { table, patient, entry, .. } = Named::find(views, name)?;
+                let since = if *is_final { String::new() } else { format!("\n      AND t.{entry} {after} c.index_date") };
                 return Ok(format!(
-                    "(SELECT MIN(t.{entry}) FROM {table} t WHERE t.{patient} = c.{key}\n      AND t.{entry} {after} c.index_date)"
+                    "(SELECT MIN(t.{entry}) FROM {table} t WHERE t.{patient} = c.{key}{since})"
                 ));
             }
         };
         let source = Source::of(schema, &events.table)?;
         let date = Some(source.column(column)?).filter(|it| it.ty == Type::Date);
         let mut terms = events.conditions(&source)?;
-        if source.table.order_column.is_some() {
+        if !is_final && source.table.order_column.is_some() {
         terms.push(format!("t.{} {after} c.index_date", quoted(column)));
         }
         Ok(source.least(date.ok_or_else(|| format!("{column} is no date"))?, &terms))
     }
 
     pub fn label(&self) -> String {
+        let ever = |is_final| if is_final { ", also before day 0" } else { "" };
         match self {
-            Occurrence::Events { events, column } => format!("{column} in {}", events.label()),
-            Occurrence::Cohort { name } => format!("entry into {name}"),
+            Occurrence::Events { events, column, is_final } => format!("{column} in {}{}", events.label(), ever(*is_final)),
+            Occurrence::Cohort { name, is_final } => format!("entry into {name}{}", ever(*is_final)),
         }
     }
 
     pub fn cohort(&self) -> Option<&String> {
-        if let Occurrence::Cohort { name } = self { Some(name) } else { None }
+        if let Occurrence::Cohort { name, .. } = self { Some(name) } else { None }
     }
 }
 
@@ -124,7 +130,8 @@ impl Covariate {
         let words = label.split(|letter: char| !letter.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
         let words = String::from_iter(words.take(3).map(|word| format!("_{:.16}", word.to_lowercase())));
         let is_flag = matches!(self.measure, Measure::Flag(_));
-        Ok(Variable { name: format!("x{number}{words}"), label, meaning, is_flag, value })
+        let may_be_unknown = matches!(&self.measure, Measure::Flag(it) if !it.known_if(schema)?.is_empty());
+        Ok(Variable { name: format!("x{number}{words}"), label, meaning, is_flag, may_be_unknown, value })
     }
 }
 

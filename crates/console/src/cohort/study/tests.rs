@@ -136,7 +136,7 @@ fn the_table_follows_the_manual() {
         let study = json!({
             "name": "analytic", "target": "a", "comparator": "b", "outcomes": outcomes, "days": 365, "last_day": "",
             "ends_at_exit": true, "censors": censors, "adjustment": {"by": "terms"}, "points": 4, "max_rows": 1024,
-            "covariates": [{"measure": "flag", "kind": "events", "events": white, "at_least": 1, "window": {}, "label": ""}],
+            "covariates": [{"measure": "flag", "kind": "events", "events": white, "at_least": 1, "label": ""}],
         });
         let (study, schema) = (serde_json::from_value::<Study>(study).unwrap(), Schema::parse(ddl, 2).unwrap());
         let steps = study.protocol(&schema, &views, false).unwrap().steps;
@@ -153,4 +153,7 @@ fn the_table_follows_the_manual() {
         table(events("people", "died"), json!([])),
         ["(4,1,1,2,)", "(5,1,0,365,0)", "(6,1,0,365,1)", "(7,1,0,7,)"]
     );
+    let mut last = events("stays", "began");
+    last[0]["is_final"] = json!(true);
+    assert_eq!(table(last, events("people", "died")), ["(4,1,0,2,)", "(6,1,1,60,1)", "(7,1,0,7,)"]);
 }
