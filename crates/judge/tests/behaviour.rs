@@ -184,5 +184,5 @@ macro_rules! files {
 
 files!(
     corners, front_end, functions, order, types, aggregates, dates, errors, joins, misread, names, numbers,
-    public, real, rejected, rules, sets, slips, unreached, subqueries, text, windows
+    public, real, rejected, rules, sets, slips, unreached, subqueries, text, windows, everyday
 );

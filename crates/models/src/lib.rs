@@ -25,12 +25,14 @@ mod windows;
 
 use trefoil_gates::Circuit;
 use trefoil_operators::{Faults, Finished, Table};
-use trefoil_sql::{ColumnId, DeclaredType, Field, SqlError};
+use std::cell::LazyCell;
+use trefoil_schema::Schema;
+use trefoil_sql::{Type, ColumnId, DeclaredType, Field, SqlError};
 
 use curves::Groups;
 use data::Data;
 pub use disclosure::Limits;
-use formula::Formula;
+use formula::{Formula, Variable, Writer};
 pub use request::{Family, Request, USUAL_ITERATIONS};
 pub use windows::Window;
 
@@ -83,17 +85,19 @@ impl Model {
     }
 
     /// If `text` asks for a model: that, and a query with a column for each of its variables.
-    pub fn take(text: &str) -> Result<Option<(Model, String)>, SqlError> {
+    pub fn take(schema: &Schema, text: &str) -> Result<Option<(Model, String)>, SqlError> {
         let Some((request, rows)) = Request::take(text)? else { return Ok(None) };
         let model = Model::new(request)?;
-        let variables = model.formula.variables.iter().enumerate();
-        let columns =
-            Vec::from_iter(variables.map(|(at, variable)| format!("{} AS \"variable {at}\"", variable.sql)));
-        let query = format!(
-            "SELECT {} FROM ({}\n) AS data",
-            columns.join(", "),
-            rows.trim_end().trim_end_matches(';')
-        );
+        let select = |columns: &str| format!("SELECT {columns} FROM ({}\n) AS data", rows.trim_end().trim_end_matches(';'));
+        // Whatever is wrong with the rows shows again when the whole query is read.
+        let fields = LazyCell::new(|| trefoil_sql::describe(schema, &select("*")).map_or(Vec::new(), |it| it.fields));
+        let is_boolean = |name: &str| fields.iter().any(|it| it.name == name && it.column.ty() == Type::Boolean);
+        let mut columns = Vec::new();
+        for (at, variable) in model.formula.variables.iter().enumerate() {
+            let variable = Variable::written(&variable.expr, &Writer { is_boolean: &is_boolean }).map_err(refusal)?;
+            columns.push(format!("{} AS \"variable {at}\"", variable.sql));
+        }
+        let query = select(&columns.join(", "));
         Ok(Some((model, query)))
     }
 

@@ -56,13 +56,16 @@ pub fn report(
     Ok(Estimates { design, maximum, spread, response: response.as_ref() }.report(c, errors))
 }
 
+/// A score has no option for more steps, so it takes as many as a skewed covariate needs, such as a cost.
+const SCORE_STEPS: u32 = 16;
+
 /// Each row's chance of the response, by a logistic model.
 pub fn chances(
     c: &mut Circuit,
     data: &mut Data<'_>,
     limits: Option<Limits>,
 ) -> Result<(Fixed, Errors), String> {
-    let fit = generalized(c, data, &Request::new(Family::Logistic, ""))?;
+    let fit = generalized(c, data, &Request { iterations: SCORE_STEPS, ..Request::new(Family::Logistic, "") })?;
     let glm = Glm { design: &fit.design, link: Link::Logit, response: Fixed::zero(), offset: Fixed::zero() };
     Ok((glm.distances(c, &fit.maximum.coefficients), fit.errors(c, data, limits)))
 }

@@ -92,3 +92,20 @@ fn times_are_tied_within_r_s_tolerance_and_no_further() {
         }
     }
 }
+
+#[test]
+fn conditions_and_numbers_stand_for_each_other() {
+    let engine = small_cohort(1);
+    for (in_r, in_sql) in [
+        ("(age - 65) * (age > 65)", "GREATEST(age - 65, 0)"),
+        ("(x & age > 65) + !y", "x * (age > 65)::int + 1 - y"),
+        ("ifelse(x / 3, age, b) + (b == 1)", "x * age + (2 - x) * y"),
+        ("b + (age %in% 64:18)", "y + (age <= 64)::int"),
+    ] {
+        let by = |term: &str| {
+            let text = format!("FIT linear 'cost ~ {term}'; SELECT *, y = 1 AS b, {in_sql} AS v FROM t");
+            Vec::from_iter(fit(&engine, &text).unwrap().into_iter().map(|it| (String::new(), it.1, it.2)))
+        };
+        distance(&by(&format!("I({in_r})")), &by("v")).expect(in_r);
+    }
+}

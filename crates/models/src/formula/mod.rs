@@ -2,11 +2,13 @@
 
 mod syntax;
 mod variable;
+mod writer;
 
 use std::collections::BTreeSet;
 
 use syntax::Expr;
 use variable::in_order;
+pub use writer::Writer;
 pub use variable::{Reading, Variable};
 
 use crate::MAX_TERMS;

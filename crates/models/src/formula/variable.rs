@@ -1,7 +1,10 @@
 //! A formula's variables, as SQL. The text is parsed and judged like any that a researcher writes.
 
 use super::syntax::{Argument, Expr};
-use crate::MAX_TERMS;
+use super::writer::Writer;
+
+/// The most numbers in `a:b`.
+const MAX_RANGE: f64 = 1000.0;
 
 /// One value in each row.
 #[derive(Clone, Debug, PartialEq)]
@@ -9,6 +12,7 @@ pub struct Variable {
     /// As R prints it.
     pub name: String,
     pub sql: String,
+    pub expr: Expr,
     pub reading: Reading,
     /// Known once the SQL has been typed.
     pub is_timestamp: bool,
@@ -26,12 +30,17 @@ pub enum Reading {
 }
 
 impl Variable {
+    /// As if no column were a Boolean.
     pub fn of(expr: &Expr) -> Result<Variable, String> {
+        Variable::written(expr, &Writer { is_boolean: &|_| false })
+    }
+
+    pub fn written(expr: &Expr, writer: &Writer<'_>) -> Result<Variable, String> {
         let (sql, reading) = match expr {
-            Expr::Call(function, arguments) => of_call(expr, function, arguments)?,
-            _ => (sql(expr)?, Reading::ByType),
+            Expr::Call(function, arguments) => of_call(expr, function, arguments, writer)?,
+            _ => (writer.sql(expr)?, Reading::ByType),
         };
-        Ok(Variable { name: expr.to_string(), sql, reading, is_timestamp: false })
+        Ok(Variable { name: expr.to_string(), sql, expr: expr.clone(), reading, is_timestamp: false })
     }
 }
 
@@ -43,7 +52,7 @@ pub fn in_order<'a>(arguments: &'a [Argument], names: &[&str]) -> Option<Vec<&'a
     arguments.iter().enumerate().map(value).collect()
 }
 
-fn of_call(call: &Expr, function: &str, arguments: &[Argument]) -> Result<(String, Reading), String> {
+fn of_call(call: &Expr, function: &str, arguments: &[Argument], writer: &Writer<'_>) -> Result<(String, Reading), String> {
     let names: &[&str] = match function {
         "factor" => &["x", "levels"],
         "relevel" => &["x", "ref"],
@@ -52,21 +61,21 @@ fn of_call(call: &Expr, function: &str, arguments: &[Argument]) -> Result<(Strin
         _ => &[],
     };
     Ok(match (function, &in_order(arguments, names).ok_or_else(|| unsupported(call))?[..]) {
-        ("log", [of]) => (sql(of)?, Reading::Logarithm(std::f64::consts::LN_2)),
-        ("log1p", [of]) => (format!("1 + {}", sql(of)?), Reading::Logarithm(std::f64::consts::LN_2)),
-        ("log10", [of]) => (sql(of)?, Reading::Logarithm(std::f64::consts::LOG10_2)),
-        ("log2", [of]) => (sql(of)?, Reading::Logarithm(1.0)),
-        ("factor" | "as.factor", [of]) => (sql(of)?, Reading::Factor { labels: None, reference: None }),
+        ("log", [of]) => (writer.sql(of)?, Reading::Logarithm(std::f64::consts::LN_2)),
+        ("log1p", [of]) => (format!("1 + {}", writer.sql(of)?), Reading::Logarithm(std::f64::consts::LN_2)),
+        ("log10", [of]) => (writer.sql(of)?, Reading::Logarithm(std::f64::consts::LOG10_2)),
+        ("log2", [of]) => (writer.sql(of)?, Reading::Logarithm(1.0)),
+        ("factor" | "as.factor", [of]) => (writer.sql(of)?, Reading::Factor { labels: None, reference: None }),
         ("factor", [of, levels]) => {
-            let case = |level: &Expr| Ok((format!("{} = {}", sql(of)?, sql(level)?), label(level)));
+            let case = |level: &Expr| Ok((format!("{} = {}", writer.sql(of)?, writer.sql(level)?), label(level)));
             cases(list(levels)?.iter().map(case).collect::<Result<_, String>>()?)
         }
-        ("cut", [of, breaks]) => bands(&sql(of)?, &list(breaks)?, true)?,
+        ("cut", [of, breaks]) => bands(&writer.sql(of)?, &list(breaks)?, true)?,
         ("cut", [of, breaks, Expr::Name(right)]) if right == "TRUE" || right == "FALSE" => {
-            bands(&sql(of)?, &list(breaks)?, right == "TRUE")?
+            bands(&writer.sql(of)?, &list(breaks)?, right == "TRUE")?
         }
         ("relevel", [of, Expr::Text(reference)]) => {
-            let Variable { sql, reading, .. } = Variable::of(of)?;
+            let Variable { sql, reading, .. } = Variable::written(of, writer)?;
             let labels = match reading {
                 Reading::Factor { labels, .. } => labels,
                 Reading::ByType => None,
@@ -74,7 +83,7 @@ fn of_call(call: &Expr, function: &str, arguments: &[Argument]) -> Result<(Strin
             };
             (sql, Reading::Factor { labels, reference: Some(reference.clone()) })
         }
-        _ => (sql(call)?, Reading::ByType),
+        _ => (writer.sql(call)?, Reading::ByType),
     })
 }
 
@@ -111,66 +120,22 @@ fn label(level: &Expr) -> String {
 }
 
 /// The elements of `c(..)` or of `a:b`.
-fn list(expr: &Expr) -> Result<Vec<Expr>, String> {
+pub fn list(expr: &Expr) -> Result<Vec<Expr>, String> {
     match expr {
         Expr::Call(function, elements) if function == "c" && !elements.is_empty() => {
             Ok(elements.iter().map(|element| element.1.clone()).collect())
         }
         Expr::Infix(first, ":", last)
             if let (&Expr::Number(first), &Expr::Number(last)) = (&**first, &**last)
-                && (0.0..MAX_TERMS as f64).contains(&(last - first)) =>
+                && (last - first).abs() < MAX_RANGE =>
         {
-            Ok((0..=(last - first) as u32).map(|step| Expr::Number(first + f64::from(step))).collect())
+            let at = |step: u32| Expr::Number(first + f64::from(step).copysign(last - first));
+            Ok((0..=(last - first).abs() as u32).map(at).collect())
         }
         _ => Err(format!("`{expr}` is not a short list, such as `c(\"a\", \"b\")` or `1:5`")),
     }
 }
 
-fn unsupported(expr: &Expr) -> String {
+pub fn unsupported(expr: &Expr) -> String {
     format!("`{expr}` is not supported in a formula")
-}
-
-fn sql(expr: &Expr) -> Result<String, String> {
-    let joined =
-        |all: &[&Expr]| all.iter().map(|it| sql(it)).collect::<Result<Vec<_>, _>>().map(|it| it.join(", "));
-    Ok(match expr {
-        Expr::Name(name) if name == "." => return Err("`.` is not supported: name the columns".to_owned()),
-        Expr::Name(name) if name == "TRUE" || name == "FALSE" => name.clone(),
-        Expr::Name(name) => format!("\"{}\"", name.replace('"', "\"\"")),
-        Expr::Number(number) => number.to_string(),
-        Expr::Text(text) => format!("'{}'", text.replace('\'', "''")),
-        Expr::Group(inner) => sql(inner)?,
-        Expr::Prefix("!", operand) => format!("(NOT {})", sql(operand)?),
-        Expr::Prefix(_, operand) => format!("(- {})", sql(operand)?),
-        Expr::Infix(left, operator, right) => match (sql(left)?, *operator, &**right) {
-            (left, "%in%", right) => {
-                format!("COALESCE({left} IN ({}), FALSE)", joined(&Vec::from_iter(&list(right)?))?)
-            }
-            (left, "^", &Expr::Number(power @ (1.0 | 2.0 | 3.0 | 4.0))) => {
-                format!("(CAST(1 AS BIGINT){})", format!(" * {left}").repeat(power as usize))
-            }
-            (_, "^" | ":" | "~", _) => return Err(unsupported(expr)),
-            (left, "/", right) => format!("(CAST({left} AS DOUBLE PRECISION) / {})", sql(right)?),
-            (left, "&", right) => format!("({left} AND {})", sql(right)?),
-            (left, "|", right) => format!("({left} OR {})", sql(right)?),
-            (left, "==", right) => format!("({left} = {})", sql(right)?),
-            (left, operator, right) => format!("({left} {operator} {})", sql(right)?),
-        },
-        Expr::Call(function, arguments) => {
-            match (function.as_str(), &in_order(arguments, &[]).ok_or_else(|| unsupported(expr))?[..]) {
-                ("I", [inner]) => sql(inner)?,
-                ("abs" | "sqrt" | "floor", [of]) => format!("{function}({})", sql(of)?),
-                ("is.na", [of]) => format!("({} IS NULL)", sql(of)?),
-                ("ifelse", [test, yes, no]) => {
-                    format!(
-                        "CASE {} WHEN TRUE THEN {} WHEN FALSE THEN {} END",
-                        sql(test)?,
-                        sql(yes)?,
-                        sql(no)?
-                    )
-                }
-                _ => return Err(unsupported(expr)),
-            }
-        }
-    })
 }

@@ -112,7 +112,7 @@ fn the_answers_equal_postgresqls() {
 /// Each patient is one case of docs/console.md, "What the forms mean".
 #[test]
 fn the_table_follows_the_manual() {
-    let ddl = "CREATE TABLE people (patient_id BIGINT NOT NULL, race VARCHAR(9), died DATE);
+    let ddl = "CREATE TABLE people (patient_id BIGINT NOT NULL, race VARCHAR(9) CHECK (race IN ('black', 'white')), died DATE);
         CREATE TABLE stays (patient_id BIGINT NOT NULL, began DATE NOT NULL);
         CREATE INDEX ON people (patient_id); CREATE INDEX ON stays (patient_id, began);";
     let rows = "CREATE TABLE a (who BIGINT, since DATE, till DATE); CREATE TABLE b (LIKE a);

@@ -1,0 +1,75 @@
+//! R's expressions, as SQL. R takes a condition for 0 or 1 and a number for a condition, where SQL needs a cast.
+
+use super::syntax::Expr;
+use super::variable::{in_order, list, unsupported};
+
+pub struct Writer<'a> {
+    /// Of a column, by its name.
+    pub is_boolean: &'a dyn Fn(&str) -> bool,
+}
+
+impl Writer<'_> {
+    pub fn sql(&self, expr: &Expr) -> Result<String, String> {
+        Ok(match expr {
+            Expr::Name(name) if name == "." => return Err("`.` is not supported: name the columns".to_owned()),
+            Expr::Name(name) if name == "TRUE" || name == "FALSE" => name.clone(),
+            Expr::Name(name) => format!("\"{}\"", name.replace('"', "\"\"")),
+            Expr::Number(number) => number.to_string(),
+            Expr::Text(text) => format!("'{}'", text.replace('\'', "''")),
+            Expr::Group(inner) => self.sql(inner)?,
+            Expr::Prefix("!", operand) => format!("(NOT {})", self.condition(operand)?),
+            Expr::Prefix(_, operand) => format!("(- {})", self.value(operand)?),
+            Expr::Infix(left, "&", right) => format!("({} AND {})", self.condition(left)?, self.condition(right)?),
+            Expr::Infix(left, "|", right) => format!("({} OR {})", self.condition(left)?, self.condition(right)?),
+            Expr::Infix(left, operator, right) => match (self.value(left)?, *operator, &**right) {
+                (left, "%in%", right) => {
+                    let elements: Result<Vec<_>, _> = list(right)?.iter().map(|it| self.value(it)).collect();
+                    format!("COALESCE({left} IN ({}), FALSE)", elements?.join(", "))
+                }
+                (left, "^", &Expr::Number(power @ (1.0 | 2.0 | 3.0 | 4.0))) => {
+                    format!("(CAST(1 AS BIGINT){})", format!(" * {left}").repeat(power as usize))
+                }
+                (_, "^" | ":" | "~", _) => return Err(unsupported(expr)),
+                (left, "/", right) => format!("(CAST({left} AS DOUBLE PRECISION) / {})", self.value(right)?),
+                (left, "==", right) => format!("({left} = {})", self.value(right)?),
+                (left, operator, right) => format!("({left} {operator} {})", self.value(right)?),
+            },
+            Expr::Call(function, arguments) => {
+                match (function.as_str(), &in_order(arguments, &[]).ok_or_else(|| unsupported(expr))?[..]) {
+                    ("I", [inner]) => self.sql(inner)?,
+                    ("abs" | "sqrt" | "floor", [of]) => format!("{function}({})", self.value(of)?),
+                    ("is.na", [of]) => format!("({} IS NULL)", self.sql(of)?),
+                    ("ifelse", [test, yes, no]) => {
+                        let branch = if self.is_condition(expr) { Writer::sql } else { Writer::value };
+                        let (test, yes, no) = (self.condition(test)?, branch(self, yes)?, branch(self, no)?);
+                        format!("CASE {test} WHEN TRUE THEN {yes} WHEN FALSE THEN {no} END")
+                    }
+                    _ => return Err(unsupported(expr)),
+                }
+            }
+        })
+    }
+
+    /// A condition becomes 0 or 1.
+    fn value(&self, expr: &Expr) -> Result<String, String> {
+        self.sql(expr).map(|sql| if self.is_condition(expr) { format!("CAST({sql} AS INTEGER)") } else { sql })
+    }
+
+    fn condition(&self, expr: &Expr) -> Result<String, String> {
+        self.sql(expr).map(|sql| if self.is_condition(expr) { sql } else { format!("({sql} <> 0)") })
+    }
+
+    fn is_condition(&self, expr: &Expr) -> bool {
+        match expr {
+            Expr::Name(name) => name == "TRUE" || name == "FALSE" || (self.is_boolean)(name),
+            Expr::Number(_) | Expr::Text(_) => false,
+            Expr::Group(inner) => self.is_condition(inner),
+            Expr::Prefix(operator, _) => *operator == "!",
+            Expr::Infix(_, operator, _) => ["&", "|", "%in%", "==", "!=", "<", "<=", ">", ">="].contains(operator),
+            Expr::Call(function, arguments) => match (function.as_str(), &arguments[..]) {
+                ("I", values) | ("ifelse", [_, values @ ..]) => values.iter().all(|it| self.is_condition(&it.1)),
+                _ => function == "is.na",
+            },
+        }
+    }
+}
