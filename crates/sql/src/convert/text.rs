@@ -130,7 +130,10 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
         ("left" | "as text", [count]) => {
             Function::Substring { skip: 0, take: Some(count.clone().constant()?) }
         }
-        ("right", [count]) => Function::Right(count.clone().constant()?),
+        ("right", [count]) => match count.clone().constant::<i32>()? {
+            count @ 0.. => Function::Right(count.unsigned_abs()),
+            count => Function::Substring { skip: count.unsigned_abs(), take: None },
+        },
         ("substring" | "substr", [from, count @ ..]) if count.len() <= 1 => {
             // Positions before the first count toward the length, though nothing is there.
             let from: i32 = from.clone().constant()?;

@@ -45,9 +45,9 @@ pub(super) fn postpone(
     resolver: &Resolver,
     ids: &mut ColumnIds,
 ) -> Option<(Rel, Vec<Field>, Vec<Name>)> {
-    let (body, mut keys, limit) = match rel {
-        Rel::Sort { input, keys, offset: 0, limit } => (*input, keys, limit),
-        body => (body, Vec::new(), None),
+    let (body, mut keys, offset, limit) = match rel {
+        Rel::Sort { input, keys, offset, limit } => (*input, keys, offset, limit),
+        body => (body, Vec::new(), 0, None),
     };
     let (mut rel, joins) =
         without_joins(body, fields, resolver, ids).filter(|(_, joins)| !joins.is_empty())?;
@@ -55,14 +55,17 @@ pub(super) fn postpone(
     // The client can put names before the parties' order, but not choose the first rows by them.
     let by_name: Vec<SortKey> = keys.drain(..keys.iter().take_while(|key| is_name(key)).count()).collect();
     let is_shown = |column: &ColumnId| fields.iter().any(|field| field.column == *column);
+    let is_cut = limit.is_some() || offset > 0;
+    // The client would not see an unknown code among the rows that are skipped.
     if keys.iter().any(is_name)
-        || limit.is_some() && !by_name.is_empty()
+        || offset > 0 && joins.iter().any(|join| join.is_inner)
+        || is_cut && !by_name.is_empty()
         || !by_name.iter().all(|key| is_shown(&key.column))
     {
         return None;
     }
-    if !keys.is_empty() || limit.is_some() {
-        rel = Rel::Sort { input: Box::new(rel), keys, offset: 0, limit };
+    if !keys.is_empty() || is_cut {
+        rel = Rel::Sort { input: Box::new(rel), keys, offset, limit };
     }
     let (mut coded_fields, mut names) = (fields.to_vec(), Vec::new());
     for (number, field) in fields.iter().enumerate() {
