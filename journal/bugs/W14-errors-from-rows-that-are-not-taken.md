@@ -17,3 +17,6 @@ A divisor under `NULLIF(x, 0)` or `CASE WHEN x > 0` cannot fail, and is planned 
 In those that were read, a condition on one table, or a grouped subquery, meets a zero, and PostgreSQL's plan happens never to read that row: another side of the join is empty, say.
 
 **Cost.** A value that can fail takes one more scan or semi-join. A subquery with such a value under its own `GROUP BY` or `ORDER BY` may sort, and list pairs.
+
+**Still open.** Of 1,000 queries from the seed 27010800, 6 fail where PostgreSQL answers. In each, shrunk, one side of a join or an `EXCEPT` is empty, and PostgreSQL never reads the other.
+One has a condition on a single table. In five the error comes from inside a grouped subquery or a set operation, which moving a condition cannot mend. `known_issue_a_grouped_side_of_an_empty_join_raises_its_error` shows it.

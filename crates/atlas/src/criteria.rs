@@ -149,7 +149,9 @@ impl Writer<'_> {
                 Attribute::Concepts(column) => record.push(membership(column)?),
                 Attribute::Related(PERSON, column) => person.push(membership(column)?),
                 Attribute::Related(..) if value["IsExclusion"] == true && value["CodesetId"].is_null() => {
-                    return Err(DefinitionError::Unsupported(format!("{key} as an exclusion without a concept set")));
+                    return Err(DefinitionError::Unsupported(format!(
+                        "{key} as an exclusion without a concept set"
+                    )));
                 }
                 Attribute::Related(rows, column) => {
                     joined.push(format!("{rows} AND {}", membership(column)?))
@@ -258,7 +260,10 @@ mod tests {
     fn attributes_mean_what_they_do_in_java() {
         let day = json!({"Op": "lte", "Value": "2020-01-01"});
         for (criterion, expected) in [
-            (json!({"VisitOccurrence": {"DateAdjustment": {"StartOffset": 2}}}), "c.end_date >= c.start_date"),
+            (
+                json!({"VisitOccurrence": {"DateAdjustment": {"StartOffset": 2}}}),
+                "c.end_date >= c.start_date",
+            ),
             (json!({"Specimen": {"DateAdjustment": {"StartOffset": 2}}}), "specimen_date AS start_date"),
             (json!({"Death": {"DateAdjustment": {"StartWith": "END_DATE"}}}), "death_date AS start_date"),
             (json!({"Measurement": {"UnitCS": {}}}), "unit_concept_id IS NOT NULL"),

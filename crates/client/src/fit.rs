@@ -57,7 +57,8 @@ fn quantile(t: &StudentsT) -> f64 {
     if freedom <= 1000.0 {
         return t.inverse_cdf(0.975);
     }
-    z + (z.powi(3) + z) / (4.0 * freedom) + (5.0 * z.powi(5) + 16.0 * z.powi(3) + 3.0 * z) / (96.0 * freedom.powi(2))
+    z + (z.powi(3) + z) / (4.0 * freedom)
+        + (5.0 * z.powi(5) + 16.0 * z.powi(3) + 3.0 * z) / (96.0 * freedom.powi(2))
 }
 
 /// The places after the point that show so many `digits` of a number.

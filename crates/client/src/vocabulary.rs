@@ -8,8 +8,8 @@ use std::sync::Arc;
 use tokio::runtime::Handle;
 use trefoil_operators::{DataError, Kind, ResultLayout, Rows};
 use trefoil_protocol::vocabulary::obtain;
-use trefoil_schema::vocabulary::{IfMissing, Lookup, LookupOrder};
 use trefoil_schema::calendar::MICROS_PER_DAY;
+use trefoil_schema::vocabulary::{IfMissing, Lookup, LookupOrder};
 use trefoil_schema::{Datum, VocabularyId};
 use trefoil_store::upload::Failure;
 use trefoil_vocabulary::{Library, VocabularyError, VocabularyFile};
@@ -38,10 +38,15 @@ pub async fn fetched(profile: &Profile, id: VocabularyId) -> Result<OwnCopy, Fai
 
 impl OwnCopy {
     /// What `read` makes of the file, which is fetched again if a page proves to be damaged. It blocks.
-    pub fn read<T>(&self, read: impl Fn(&VocabularyFile) -> Result<T, VocabularyError>) -> Result<T, Failure> {
+    pub fn read<T>(
+        &self,
+        read: impl Fn(&VocabularyFile) -> Result<T, VocabularyError>,
+    ) -> Result<T, Failure> {
         let attempt = |path: PathBuf| read(&VocabularyFile::open(&path)?);
         match attempt(Library::of_user().path(self.id)) {
-            Err(VocabularyError::Unreadable(_)) => attempt(Handle::current().block_on(repaired(&self.profile, self.id))?),
+            Err(VocabularyError::Unreadable(_)) => {
+                attempt(Handle::current().block_on(repaired(&self.profile, self.id))?)
+            }
             outcome => outcome,
         }
         .map_err(|error| Failure::Unavailable(error.to_string()))

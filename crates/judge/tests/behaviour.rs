@@ -170,6 +170,17 @@ fn known_issue_some_constants_are_errors_where_postgresql_answers() {
     assert!(refused.is_empty(), "{} of {} are refused: {refused:#?}", refused.len(), answered.len());
 }
 
+/// See journal/bugs/B2427.
+#[test]
+#[should_panic(expected = "4 of 4 are refused")]
+fn known_issue_some_forms_of_text_functions_are_refused() {
+    let database = with_one_row();
+    let forms = ["LEFT(s, -2)", "SPLIT_PART(s, '0', -1)", "TRIM(LEADING '2' FROM s)", "TRIM(LEADING FROM s)"];
+    let refused =
+        forms.iter().filter(|form| database.query(&format!("SELECT {form} FROM t")).is_err()).count();
+    assert!(refused == 0, "{refused} of {} are refused", forms.len());
+}
+
 macro_rules! files {
     ($($name:ident),*) => {$(
         #[test]

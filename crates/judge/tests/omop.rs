@@ -164,3 +164,96 @@ fn the_presets_definitions_are_self_service() {
         compile(&preset.schema, &sizes, &sql, &options).unwrap_or_else(|error| panic!("{error}\n{json}"));
     }
 }
+
+fn plan(concepts: u64, sql: &str, disclosure: Option<Disclosure>) {
+    let preset = Preset::new(concepts, "").unwrap();
+    let sizes = Sizes::new(&preset.schema, vec![100; preset.schema.tables.len()]);
+    compile(&preset.schema, &sizes, sql, &Options { disclosure, ..Options::default() }).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "too long")]
+fn known_issue_a_definition_with_a_hundred_nested_criteria_is_refused() {
+    let window = json!({"Start": {"Days": 7, "Coeff": -1}, "End": {"Days": 7, "Coeff": 1}});
+    let any = |count: u8, criteria: Vec<serde_json::Value>| {
+        let near = |it| json!({"Criteria": it, "StartWindow": window, "Occurrence": {"Type": 2 * count, "Count": count}});
+        json!({"Type": "ANY", "CriteriaList": Vec::from_iter(criteria.into_iter().map(near))})
+    };
+    let drugs = any(1, (0..12).map(|id| json!({"DrugExposure": {"CodesetId": id}})).collect());
+    let visit = any(1, vec![json!({"VisitOccurrence": {"CodesetId": 0, "CorrelatedCriteria": drugs}})]);
+    let set = |id| json!({"id": id, "expression": {"items": [{"concept": {"CONCEPT_ID": id}, "includeDescendants": true}]}});
+    let entry = |id| json!({"ConditionOccurrence": {"CodesetId": id, "CorrelatedCriteria": visit}});
+    let rule = |id| json!({"expression": any(0, vec![json!({"ProcedureOccurrence": {"CodesetId": id}})])});
+    let definition = json!({
+        "ConceptSets": Vec::from_iter((0..12).map(set)),
+        "PrimaryCriteria": {"CriteriaList": Vec::from_iter((0..8).map(entry)), "PrimaryCriteriaLimit": {"Type": "All"}},
+        "InclusionRules": Vec::from_iter((0..5).map(rule)),
+    });
+    plan(
+        200,
+        &trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().attrition(Periods::Any).unwrap(),
+        None,
+    );
+}
+
+#[test]
+#[should_panic(expected = "does not allow the identifier")]
+fn known_issue_the_first_event_of_two_domains_needs_a_study() {
+    let definition = json!({
+        "PrimaryCriteria": {
+            "CriteriaList": [{"ConditionOccurrence": {}}, {"ProcedureOccurrence": {}}],
+            "PrimaryCriteriaLimit": {"Type": "First"},
+        },
+        "EndStrategy": {"DateOffset": {"DateField": "EndDate", "Offset": 7}},
+    });
+    let cohort =
+        trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().cohort(Periods::Any).unwrap();
+    plan(
+        200,
+        &format!("WITH c AS TABLE ({cohort}) SELECT COUNT(*) FROM c"),
+        Some(Disclosure::self_service(11)),
+    );
+}
+
+#[test]
+#[should_panic(expected = "[0, 0]")]
+fn known_issue_some_names_are_not_left_to_the_client() {
+    let preset = Preset::new(17_000, "").unwrap();
+    let sizes = Sizes::new(&preset.schema, vec![100; preset.schema.tables.len()]);
+    let lookups = [("LEFT JOIN", 0), ("JOIN", 1)].map(|(join, offset)| {
+        let sql = format!(
+            "SELECT concept_id, valid_end_date, COUNT(*) FROM drug_exposure {join} concept ON concept_id = drug_concept_id
+            GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 5 OFFSET {offset}"
+        );
+        compile(&preset.schema, &sizes, &sql, &Options::default()).unwrap().result.lookups().count()
+    });
+    assert!(!lookups.contains(&0), "{lookups:?}");
+}
+
+#[test]
+#[should_panic(expected = "another cohort")]
+fn known_issue_periods_that_are_said_to_be_disjoint_are_not_checked() {
+    let preset = Preset::new(200, "").unwrap();
+    let (table, mut records) =
+        (preset.schema.table_number("observation_period").unwrap(), preset.records(12, 150, 1));
+    let [start, end] = ["start", "end"].map(|it| {
+        preset.schema.tables[table].column_number(&format!("observation_period_{it}_date")).unwrap()
+    });
+    for mut period in records[table].clone() {
+        let [&Datum::Date(first), &Datum::Date(last)] = [&period[start], &period[end]] else {
+            panic!("no dates")
+        };
+        (period[start], period[end]) = (Datum::Date(first + 200), Datum::Date(last + 200));
+        records[table].push(period);
+    }
+    let omop = Omop::new(preset, records).unwrap();
+    let definition = r#"{"PrimaryCriteria": {"CriteriaList": [{"ConditionOccurrence": {}}], "ObservationWindow": {"PriorDays": 365, "PostDays": 365}}}"#;
+    let definition = trefoil_atlas::Definition::parse(definition).unwrap();
+    let count = |periods| {
+        omop.plain
+            .run(&format!("SELECT * FROM ({}) c ORDER BY 1, 2", definition.cohort(periods).unwrap()))
+            .map(|run| run.rows)
+    };
+    let right = count(Periods::Any).unwrap();
+    assert!(count(Periods::Disjoint).ok().is_none_or(|found| found == right), "another cohort");
+}

@@ -343,3 +343,12 @@ fn pairs_are_listed_rightly_where_they_lie_in_the_timeline() {
         assert_all_right(&mut oracle, include_str!("planner/pairs.sql"));
     }
 }
+
+/// See journal/bugs/W14.
+#[test]
+#[should_panic(expected = "Refused(\"division by zero\")")]
+fn known_issue_a_grouped_side_of_an_empty_join_raises_its_error() {
+    let sql = "SELECT MAX(n) FROM (SELECT patient_id FROM patients GROUP BY 1 HAVING COUNT(*) > 99) p
+               LEFT JOIN (SELECT patient_id, SUM(100 / length_of_stay) AS n FROM encounters GROUP BY 1) e USING (patient_id)";
+    assert_all_right(&mut with_one_zero(), sql);
+}

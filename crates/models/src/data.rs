@@ -183,7 +183,9 @@ impl Data<'_> {
         let (labels, reference) = match &self.formula.variables[variable].reading {
             Reading::Factor { labels, reference } => (labels.as_ref(), reference.as_ref()),
             Reading::Logarithm(_) => {
-                return Err(format!("`{name}` cannot name groups: leave out the logarithm, which gives the same groups"));
+                return Err(format!(
+                    "`{name}` cannot name groups: leave out the logarithm, which gives the same groups"
+                ));
             }
             Reading::ByType => (None, None),
         };

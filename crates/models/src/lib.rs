@@ -23,11 +23,11 @@ mod risk_sets;
 mod rows;
 mod windows;
 
+use std::cell::LazyCell;
 use trefoil_gates::Circuit;
 use trefoil_operators::{Faults, Finished, Table};
-use std::cell::LazyCell;
 use trefoil_schema::Schema;
-use trefoil_sql::{Type, ColumnId, DeclaredType, Field, SqlError};
+use trefoil_sql::{ColumnId, DeclaredType, Field, SqlError, Type};
 
 use curves::Groups;
 use data::Data;
@@ -88,13 +88,18 @@ impl Model {
     pub fn take(schema: &Schema, text: &str) -> Result<Option<(Model, String)>, SqlError> {
         let Some((request, rows)) = Request::take(text)? else { return Ok(None) };
         let model = Model::new(request)?;
-        let select = |columns: &str| format!("SELECT {columns} FROM ({}\n) AS data", rows.trim_end().trim_end_matches(';'));
+        let select = |columns: &str| {
+            format!("SELECT {columns} FROM ({}\n) AS data", rows.trim_end().trim_end_matches(';'))
+        };
         // Whatever is wrong with the rows shows again when the whole query is read.
-        let fields = LazyCell::new(|| trefoil_sql::describe(schema, &select("*")).map_or(Vec::new(), |it| it.fields));
-        let is_boolean = |name: &str| fields.iter().any(|it| it.name == name && it.column.ty() == Type::Boolean);
+        let fields =
+            LazyCell::new(|| trefoil_sql::describe(schema, &select("*")).map_or(Vec::new(), |it| it.fields));
+        let is_boolean =
+            |name: &str| fields.iter().any(|it| it.name == name && it.column.ty() == Type::Boolean);
         let mut columns = Vec::new();
         for (at, variable) in model.formula.variables.iter().enumerate() {
-            let variable = Variable::written(&variable.expr, &Writer { is_boolean: &is_boolean }).map_err(refusal)?;
+            let variable =
+                Variable::written(&variable.expr, &Writer { is_boolean: &is_boolean }).map_err(refusal)?;
             columns.push(format!("{} AS \"variable {at}\"", variable.sql));
         }
         let query = select(&columns.join(", "));

@@ -65,7 +65,8 @@ pub fn chances(
     data: &mut Data<'_>,
     limits: Option<Limits>,
 ) -> Result<(Fixed, Errors), String> {
-    let fit = generalized(c, data, &Request { iterations: SCORE_STEPS, ..Request::new(Family::Logistic, "") })?;
+    let fit =
+        generalized(c, data, &Request { iterations: SCORE_STEPS, ..Request::new(Family::Logistic, "") })?;
     let glm = Glm { design: &fit.design, link: Link::Logit, response: Fixed::zero(), offset: Fixed::zero() };
     Ok((glm.distances(c, &fit.maximum.coefficients), fit.errors(c, data, limits)))
 }

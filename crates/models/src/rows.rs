@@ -81,7 +81,9 @@ impl Rows {
 
     /// The matrix `X' W X`, row after row.
     pub fn gram(self, c: &mut Circuit, columns: &[Fixed], weights: &Fixed) -> Fixed {
-        let weigh = |column: &Fixed| column.times(c, weights, column.point.max(weights.point).max(MEAN_POINT) + GUARD_BITS);
+        let weigh = |column: &Fixed| {
+            column.times(c, weights, column.point.max(weights.point).max(MEAN_POINT) + GUARD_BITS)
+        };
         let (weighted, size) = (Vec::from_iter(columns.iter().map(weigh)), columns.len());
         let pair = |(a, b): (usize, usize)| match columns[a].digits().len() < columns[b].digits().len() {
             true => [&weighted[b], &columns[a]],

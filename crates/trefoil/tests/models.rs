@@ -46,7 +46,8 @@ fn a_study_fits_a_model_and_draws_a_curve() {
         ]
     );
 
-    let start = ask("fit --model kaplan-meier --table people --times 0 --format csv", "Surv(days, event) ~ arm");
+    let start =
+        ask("fit --model kaplan-meier --table people --times 0 --format csv", "Surv(days, event) ~ arm");
     assert_eq!(rounded(&start.succeeds())[1], "arm=a,1,0,0,1,1,100");
 
     let logistic =

@@ -67,7 +67,10 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
     }
 
     let files = fs::read_dir(preset.join("queries")).unwrap();
-    for sql in files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()).chain(ON_CONCEPTS.map(String::from)) {
+    for sql in files
+        .map(|file| fs::read_to_string(file.unwrap().path()).unwrap())
+        .chain(ON_CONCEPTS.map(String::from))
+    {
         let wanted = postgres.run(&sql).unwrap().unwrap();
         assert!(!wanted.rows.is_empty(), "{sql}");
         // A line break keeps the opening comment from looking like an option.
@@ -80,7 +83,10 @@ fn the_sample_loads_as_it_is_and_gives_postgresqls_answers() {
     assert_eq!(network.run(named).unwrap(), postgres.run(named).unwrap().unwrap().rows);
     // Both also replace a copy that the disk has changed, which leaves its length and its time.
     let name = network.run(named).unwrap().remove(0).remove(0).unwrap();
-    let by_name = format!("SELECT COUNT(*) FROM death JOIN concept ON concept_id = cause_concept_id WHERE concept_name = '{}'", name.replace('\'', "''"));
+    let by_name = format!(
+        "SELECT COUNT(*) FROM death JOIN concept ON concept_id = cause_concept_id WHERE concept_name = '{}'",
+        name.replace('\'', "''")
+    );
     for (folder, sql) in [("vocabularies", named), ("net/party-1/vocabularies", &by_name)] {
         let id = trefoil_vocabulary::id_of(&network.folder().join("built")).unwrap();
         let path = network.folder().join(folder).join(id.to_string());

@@ -87,7 +87,9 @@ fn unreadable(error: impl std::fmt::Display) -> VocabularyError {
 impl VocabularyFile {
     /// A file of a [`crate::Library`]. Each page is checked as it is read.
     pub fn open(path: &Path) -> Result<VocabularyFile, VocabularyError> {
-        VocabularyFile::new(Connection::open_with_flags_and_vfs(path, FLAGS, vfs::name()).map_err(unreadable)?)
+        VocabularyFile::new(
+            Connection::open_with_flags_and_vfs(path, FLAGS, vfs::name()).map_err(unreadable)?,
+        )
     }
 
     /// A file that has no name yet, and so nothing to be checked against.

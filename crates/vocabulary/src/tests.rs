@@ -4,7 +4,7 @@ use std::path::Path;
 
 use trefoil_schema::{Datum, Schema, VocabularyId};
 
-use crate::{pages, VocabularyError, Access, BuildError, Builder, Library, RowTest, VocabularyFile};
+use crate::{Access, BuildError, Builder, Library, RowTest, VocabularyError, VocabularyFile, pages};
 
 const DDL: &str = "CREATE TABLE visit (code INTEGER);
     CREATE TABLE term (code INTEGER NOT NULL, name VARCHAR(9) NOT NULL, since DATE, dose DECIMAL(30, 20));

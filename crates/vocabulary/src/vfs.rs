@@ -57,7 +57,9 @@ unsafe extern "C" fn open(
         if flags & ffi::SQLITE_OPEN_MAIN_DB == 0 {
             // A temporary file.
             let usual = ffi::sqlite3_vfs_find(ptr::null());
-            return (*usual).xOpen.map_or(ffi::SQLITE_CANTOPEN, |open| open(usual, path, file, flags, granted));
+            return (*usual)
+                .xOpen
+                .map_or(ffi::SQLITE_CANTOPEN, |open| open(usual, path, file, flags, granted));
         }
         (*file).pMethods = ptr::null();
         let Ok(pages) = Pages::open(OsStr::from_bytes(CStr::from_ptr(path).to_bytes()).as_ref()) else {

@@ -49,7 +49,10 @@ impl Events {
 
     /// The columns whose values are tested, and not only whether they have one.
     pub(super) fn compared_columns(&self) -> impl Iterator<Item = &str> {
-        self.filters.iter().filter(|it| !matches!(it.test, Test::IsMissing | Test::IsKnown)).map(|it| it.column.as_str())
+        self.filters
+            .iter()
+            .filter(|it| !matches!(it.test, Test::IsMissing | Test::IsKnown))
+            .map(|it| it.column.as_str())
     }
 
     pub fn label(&self) -> String {

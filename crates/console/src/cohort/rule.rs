@@ -99,7 +99,8 @@ impl Criterion {
     /// 1 or 0. It is NULL where no hospital knows a fact about the person that it tests.
     pub fn flag(&self, schema: &Schema) -> Result<String> {
         let (condition, known) = (self.condition(schema, false)?, self.known_if(schema)?);
-        let otherwise = if known.is_empty() { "ELSE".to_owned() } else { format!("WHEN {} THEN", known.join(" AND ")) };
+        let otherwise =
+            if known.is_empty() { "ELSE".to_owned() } else { format!("WHEN {} THEN", known.join(" AND ")) };
         Ok(format!("CASE WHEN {condition} THEN 1 {otherwise} 0 END"))
     }
 

@@ -13,9 +13,9 @@ use trefoil_ingest::{Merge, Origin};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::upload::Failure;
-use trefoil_store::{BatchKind, 
-    Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
-    Revision, SchemaId, Snapshot, shares_of,
+use trefoil_store::{
+    Batch, BatchKind, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position,
+    RecordedSchema, Revision, SchemaId, Snapshot, shares_of,
 };
 use trefoil_wire::{Party, Signature};
 

@@ -25,7 +25,10 @@ fn a_model_without_an_answer_says_why() {
             ("FIT linear 'cost ~ x' WEIGHTS 'k - 1'; SELECT * FROM t", "`k - 1` is negative"),
             ("FIT linear 'cost ~ factor(k)'; SELECT * FROM t", "list them"),
             ("FIT linear 'cost ~ agee'; SELECT * FROM t", "agee"),
-            ("FIT kaplan-meier 'Surv(cost, y) ~ log2(x + 1)' TIMES 150; SELECT * FROM t", "cannot name groups"),
+            (
+                "FIT kaplan-meier 'Surv(cost, y) ~ log2(x + 1)' TIMES 150; SELECT * FROM t",
+                "cannot name groups",
+            ),
             ("FIT cox 'cost ~ x'; SELECT * FROM t", "Surv"),
         ],
     );
@@ -55,7 +58,10 @@ fn models_that_are_equal_on_paper_agree() {
     };
     let (weighted, quiet) = ("'cost ~ x * age' WEIGHTS 'v'", "cost * (1 + x * 100000)");
     for (a, b) in [
-        ((weighted, "CASE x WHEN 1 THEN 3 ELSE 100 END"), (weighted, "CASE x WHEN 1 THEN 3.00000000000 ELSE 100 END")),
+        (
+            (weighted, "CASE x WHEN 1 THEN 3 ELSE 100 END"),
+            (weighted, "CASE x WHEN 1 THEN 3.00000000000 ELSE 100 END"),
+        ),
         (("'v ~ x' ROBUST", quiet), ("'v ~ x' ROBUST", "cost")),
         (("'cost ~ log1p(v)'", "age * 0.0000000001"), ("'cost ~ v'", "age")),
     ] {
@@ -73,7 +79,8 @@ fn a_timestamp_counts_in_seconds() {
     ] {
         distance(&by(timestamp), &by(seconds)).expect(timestamp);
     }
-    let monthly = "SELECT MATCHED_PAIR(x, DATE '2020-01-01' + k, INTERVAL '1 month') OVER (ORDER BY id) FROM t";
+    let monthly =
+        "SELECT MATCHED_PAIR(x, DATE '2020-01-01' + k, INTERVAL '1 month') OVER (ORDER BY id) FROM t";
     assert_errors(&engine, &[(monthly, "no timestamp or interval")]);
 }
 
@@ -81,7 +88,8 @@ fn a_timestamp_counts_in_seconds() {
 fn times_are_tied_within_r_s_tolerance_and_no_further() {
     let engine = small_cohort(1);
     for model in ["log-rank 'Surv(v, y) ~ x'", "cox 'Surv(v, y) ~ cost + strata(x)'"] {
-        let by = |v: &str| fit(&engine, &format!("FIT {model}; SELECT *, {v} AS v FROM t WHERE k > 9")).unwrap();
+        let by =
+            |v: &str| fit(&engine, &format!("FIT {model}; SELECT *, {v} AS v FROM t WHERE k > 9")).unwrap();
         for (near, exact) in [
             ("(k + age % 5)::float / 12 - k::float / 12", "age % 5"),
             ("age % 5 * 0.001 + k % 3 * 0.00000001", "age % 5"),

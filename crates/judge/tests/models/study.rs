@@ -142,7 +142,8 @@ fn a_filter_on_the_partition_changes_no_pair() {
 fn a_score_takes_a_skewed_covariate() {
     let (engine, rows) = (small_cohort(1), "SELECT y = 1 OR k < 60 AS a, 100000 / (k + 1) AS v FROM t");
     assert!(fit(&engine, &format!("FIT logistic 'a ~ v'; {rows}")).unwrap_err().contains("converge"));
-    let sql = format!("SELECT SUM(ps - a::int) FROM (SELECT a, PROPENSITY(a, v) OVER () AS ps FROM ({rows}) r) s");
+    let sql =
+        format!("SELECT SUM(ps - a::int) FROM (SELECT a, PROPENSITY(a, v) OVER () AS ps FROM ({rows}) r) s");
     let excess: f64 = engine.run(&sql).unwrap().rows[0][0].as_ref().unwrap().parse().unwrap();
     assert!(excess.abs() < 1e-3, "the scores add up to the number of the treated, less {excess}");
 }

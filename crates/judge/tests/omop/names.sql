@@ -29,3 +29,6 @@ SELECT concept_class_id, COUNT(*) FROM drug_exposure JOIN concept ON concept_id 
 
 -- by the parties
 SELECT concept_class_id, SUM(COUNT(*)) OVER () FROM drug_exposure JOIN concept ON concept_id = drug_concept_id GROUP BY concept_id, 1;
+
+SELECT drug_concept_id, concept_name, COUNT(*) FROM drug_exposure LEFT JOIN concept ON concept_id = drug_concept_id
+GROUP BY 1, 2 ORDER BY 3 DESC, 1 LIMIT 4 OFFSET 2;

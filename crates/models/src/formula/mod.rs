@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use syntax::Expr;
 use variable::in_order;
-pub use writer::Writer;
 pub use variable::{Reading, Variable};
+pub use writer::Writer;
 
 use crate::MAX_TERMS;
 

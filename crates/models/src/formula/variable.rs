@@ -52,7 +52,12 @@ pub fn in_order<'a>(arguments: &'a [Argument], names: &[&str]) -> Option<Vec<&'a
     arguments.iter().enumerate().map(value).collect()
 }
 
-fn of_call(call: &Expr, function: &str, arguments: &[Argument], writer: &Writer<'_>) -> Result<(String, Reading), String> {
+fn of_call(
+    call: &Expr,
+    function: &str,
+    arguments: &[Argument],
+    writer: &Writer<'_>,
+) -> Result<(String, Reading), String> {
     let names: &[&str] = match function {
         "factor" => &["x", "levels"],
         "relevel" => &["x", "ref"],
@@ -65,9 +70,12 @@ fn of_call(call: &Expr, function: &str, arguments: &[Argument], writer: &Writer<
         ("log1p", [of]) => (format!("1 + {}", writer.sql(of)?), Reading::Logarithm(std::f64::consts::LN_2)),
         ("log10", [of]) => (writer.sql(of)?, Reading::Logarithm(std::f64::consts::LOG10_2)),
         ("log2", [of]) => (writer.sql(of)?, Reading::Logarithm(1.0)),
-        ("factor" | "as.factor", [of]) => (writer.sql(of)?, Reading::Factor { labels: None, reference: None }),
+        ("factor" | "as.factor", [of]) => {
+            (writer.sql(of)?, Reading::Factor { labels: None, reference: None })
+        }
         ("factor", [of, levels]) => {
-            let case = |level: &Expr| Ok((format!("{} = {}", writer.sql(of)?, writer.sql(level)?), label(level)));
+            let case =
+                |level: &Expr| Ok((format!("{} = {}", writer.sql(of)?, writer.sql(level)?), label(level)));
             cases(list(levels)?.iter().map(case).collect::<Result<_, String>>()?)
         }
         ("cut", [of, breaks]) => bands(&writer.sql(of)?, &list(breaks)?, true)?,

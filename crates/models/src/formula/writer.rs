@@ -11,7 +11,9 @@ pub struct Writer<'a> {
 impl Writer<'_> {
     pub fn sql(&self, expr: &Expr) -> Result<String, String> {
         Ok(match expr {
-            Expr::Name(name) if name == "." => return Err("`.` is not supported: name the columns".to_owned()),
+            Expr::Name(name) if name == "." => {
+                return Err("`.` is not supported: name the columns".to_owned());
+            }
             Expr::Name(name) if name == "TRUE" || name == "FALSE" => name.clone(),
             Expr::Name(name) => format!("\"{}\"", name.replace('"', "\"\"")),
             Expr::Number(number) => number.to_string(),
@@ -19,8 +21,12 @@ impl Writer<'_> {
             Expr::Group(inner) => self.sql(inner)?,
             Expr::Prefix("!", operand) => format!("(NOT {})", self.condition(operand)?),
             Expr::Prefix(_, operand) => format!("(- {})", self.value(operand)?),
-            Expr::Infix(left, "&", right) => format!("({} AND {})", self.condition(left)?, self.condition(right)?),
-            Expr::Infix(left, "|", right) => format!("({} OR {})", self.condition(left)?, self.condition(right)?),
+            Expr::Infix(left, "&", right) => {
+                format!("({} AND {})", self.condition(left)?, self.condition(right)?)
+            }
+            Expr::Infix(left, "|", right) => {
+                format!("({} OR {})", self.condition(left)?, self.condition(right)?)
+            }
             Expr::Infix(left, operator, right) => match (self.value(left)?, *operator, &**right) {
                 (left, "%in%", right) => {
                     let elements: Result<Vec<_>, _> = list(right)?.iter().map(|it| self.value(it)).collect();
@@ -52,7 +58,8 @@ impl Writer<'_> {
 
     /// A condition becomes 0 or 1.
     fn value(&self, expr: &Expr) -> Result<String, String> {
-        self.sql(expr).map(|sql| if self.is_condition(expr) { format!("CAST({sql} AS INTEGER)") } else { sql })
+        self.sql(expr)
+            .map(|sql| if self.is_condition(expr) { format!("CAST({sql} AS INTEGER)") } else { sql })
     }
 
     fn condition(&self, expr: &Expr) -> Result<String, String> {
@@ -65,9 +72,13 @@ impl Writer<'_> {
             Expr::Number(_) | Expr::Text(_) => false,
             Expr::Group(inner) => self.is_condition(inner),
             Expr::Prefix(operator, _) => *operator == "!",
-            Expr::Infix(_, operator, _) => ["&", "|", "%in%", "==", "!=", "<", "<=", ">", ">="].contains(operator),
+            Expr::Infix(_, operator, _) => {
+                ["&", "|", "%in%", "==", "!=", "<", "<=", ">", ">="].contains(operator)
+            }
             Expr::Call(function, arguments) => match (function.as_str(), &arguments[..]) {
-                ("I", values) | ("ifelse", [_, values @ ..]) => values.iter().all(|it| self.is_condition(&it.1)),
+                ("I", values) | ("ifelse", [_, values @ ..]) => {
+                    values.iter().all(|it| self.is_condition(&it.1))
+                }
                 _ => function == "is.na",
             },
         }

@@ -35,7 +35,8 @@ impl Converter<'_> {
                     name @ ("like" | "ilike" | "regexp" | "similar" | "starts_with" | "ends_with"),
                     arguments @ [_, _, ..],
                 ) => self.exprs(arguments, input).and_then(|arguments| self.pattern_match(name, arguments)),
-                (name @ ("+" | "-"), [start, Expr::ScalarFunction(product)]) | (name @ "+", [Expr::ScalarFunction(product), start])
+                (name @ ("+" | "-"), [start, Expr::ScalarFunction(product)])
+                | (name @ "+", [Expr::ScalarFunction(product), start])
                     if product.name() == "*"
                         && !has_subquery(expr)
                         && let Some(later) = self.months_later(name, start, &product.args, input) =>

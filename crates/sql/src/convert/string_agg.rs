@@ -71,7 +71,13 @@ impl Converter<'_> {
     }
 
     /// Adds to `rel` the number of each row in its group. No key fails in a row that the `filter` drops.
-    fn places_in(&mut self, order: &[Typed], filter: &Scalar, keys: &[ColumnId], rel: &mut Rel) -> Result<Scalar> {
+    fn places_in(
+        &mut self,
+        order: &[Typed],
+        filter: &Scalar,
+        keys: &[ColumnId],
+        rel: &mut Rel,
+    ) -> Result<Scalar> {
         let mut sort_keys = Vec::new();
         for [key, descends, nulls_first] in order.as_chunks().0 {
             let [descending, nulls_first] = [descends, nulls_first].map(|flag| flag.scalar == Scalar::TRUE);

@@ -192,7 +192,8 @@ fn shift(direction: i64, arguments: Vec<Typed>) -> Result<(WindowFunction, Kind)
 }
 
 fn adjustment(name: &str, arguments: Vec<Typed>, over: &Over) -> Result<Adjustment> {
-    let has_no_unit = |it: &Typed| matches!(it.kind, Kind::Timestamp | Kind::Instant | Kind::Interval { .. } | Kind::Age);
+    let has_no_unit =
+        |it: &Typed| matches!(it.kind, Kind::Timestamp | Kind::Instant | Kind::Interval { .. } | Kind::Age);
     if name == "matched_pair" && arguments.iter().any(has_no_unit) {
         return Err(SqlError::new("MATCHED_PAIR takes no timestamp or interval")
             .help("match by a date, with a caliper in days, or by a number"));

@@ -59,7 +59,10 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         }
         tries += 1;
         if tries == MAX_TRIES {
-            return Err(Failure::new(Exit::Unavailable, "the network kept changing while your tables were counted: try again"));
+            return Err(Failure::new(
+                Exit::Unavailable,
+                "the network kept changing while your tables were counted: try again",
+            ));
         }
     };
     let text = match arguments.json {

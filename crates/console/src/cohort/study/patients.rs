@@ -16,9 +16,18 @@ use crate::cohort::{Events, Named, Result, Source, quoted};
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Occurrence {
     /// On the date in this column.
-    Events { events: Events, column: String, #[serde(default)] is_final: bool },
+    Events {
+        events: Events,
+        column: String,
+        #[serde(default)]
+        is_final: bool,
+    },
     /// An entry into a named cohort.
-    Cohort { name: String, #[serde(default)] is_final: bool },
+    Cohort {
+        name: String,
+        #[serde(default)]
+        is_final: bool,
+    },
 }
 
 #[derive(Deserialize)]
@@ -71,7 +80,11 @@ impl Occurrence {
             Occurrence::Events { events, column, is_final } => (events, column, is_final),
             Occurrence::Cohort { name, is_final } => {
                 let Named { table, patient, entry, .. } = Named::find(views, name)?;
-                let since = if *is_final { String::new() } else { format!("\n      AND t.{entry} {after} c.index_date") };
+                let since = if *is_final {
+                    String::new()
+                } else {
+                    format!("\n      AND t.{entry} {after} c.index_date")
+                };
                 return Ok(format!(
                     "(SELECT MIN(t.{entry}) FROM {table} t WHERE t.{patient} = c.{key}{since})"
                 ));
@@ -81,7 +94,7 @@ impl Occurrence {
         let date = Some(source.column(column)?).filter(|it| it.ty == Type::Date);
         let mut terms = events.conditions(&source)?;
         if !is_final && source.table.order_column.is_some() {
-        terms.push(format!("t.{} {after} c.index_date", quoted(column)));
+            terms.push(format!("t.{} {after} c.index_date", quoted(column)));
         }
         Ok(source.least(date.ok_or_else(|| format!("{column} is no date"))?, &terms))
     }
@@ -89,7 +102,9 @@ impl Occurrence {
     pub fn label(&self) -> String {
         let ever = |is_final| if is_final { ", also before day 0" } else { "" };
         match self {
-            Occurrence::Events { events, column, is_final } => format!("{column} in {}{}", events.label(), ever(*is_final)),
+            Occurrence::Events { events, column, is_final } => {
+                format!("{column} in {}{}", events.label(), ever(*is_final))
+            }
             Occurrence::Cohort { name, is_final } => format!("entry into {name}{}", ever(*is_final)),
         }
     }
@@ -106,10 +121,7 @@ impl Covariate {
                 (Source::of(schema, table)?.age(column)?, "Age at entry".into())
             }
             Measure::Year => ("EXTRACT(YEAR FROM c.index_date)".into(), "Year of entry".into()),
-            Measure::Flag(criterion) => (
-                criterion.flag(schema)?,
-                criterion.label(false),
-            ),
+            Measure::Flag(criterion) => (criterion.flag(schema)?, criterion.label(false)),
             Measure::Count { events, window, most } => {
                 let source = Source::of(schema, &events.table)?;
                 let mut terms = events.conditions(&source)?;
@@ -172,7 +184,7 @@ impl Study {
 )
 SELECT {key}, treated, CASE WHEN outcome_date <= end_date THEN 1 ELSE 0 END AS event,
   LEAST(outcome_date, end_date) - index_date AS days{names}
-FROM followed WHERE end_date > index_date",
+FROM followed WHERE LEAST(outcome_date, end_date) > index_date",
             arms_view(&arms, key, has_exit),
             least(&ends)
         ))

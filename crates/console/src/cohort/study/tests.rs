@@ -126,10 +126,12 @@ fn the_table_follows_the_manual() {
         let columns = [("who", Kind::Integer), ("since", Kind::Date), ("till", Kind::Date)];
         let columns = columns.map(|(name, kind)| Heading { name: name.into(), kind });
         let table = json!({"snapshot": 1, "columns": [], "is_declared": false, "parts": []});
-        serde_json::from_value(json!({"name": name, "definition": "", "columns": columns, "table": table})).unwrap()
+        serde_json::from_value(json!({"name": name, "definition": "", "columns": columns, "table": table}))
+            .unwrap()
     });
     let events = |table, column| json!([{"kind": "events", "events": {"table": table, "filters": []}, "column": column}]);
-    let white = json!({"table": "people", "filters": [{"column": "race", "test": "is", "values": ["white"]}]});
+    let white =
+        json!({"table": "people", "filters": [{"column": "race", "test": "is", "values": ["white"]}]});
     let mut postgres = trefoil_judge::Postgres::start().unwrap();
     postgres.load(&format!("{ddl}{rows}")).unwrap();
     let mut table = |outcomes: Value, censors: Value| {
@@ -138,7 +140,8 @@ fn the_table_follows_the_manual() {
             "ends_at_exit": true, "censors": censors, "adjustment": {"by": "terms"}, "points": 4, "max_rows": 1024,
             "covariates": [{"measure": "flag", "kind": "events", "events": white, "at_least": 1, "label": ""}],
         });
-        let (study, schema) = (serde_json::from_value::<Study>(study).unwrap(), Schema::parse(ddl, 2).unwrap());
+        let (study, schema) =
+            (serde_json::from_value::<Study>(study).unwrap(), Schema::parse(ddl, 2).unwrap());
         let steps = study.protocol(&schema, &views, false).unwrap().steps;
         let table = steps[0].sql.split_once(" AS\n").unwrap().1.strip_suffix(";\nCOMMIT").unwrap();
         let lines = format!("SELECT made::text FROM ({table}) made ORDER BY 1");

@@ -202,6 +202,21 @@ async fn known_issue_a_result_is_lost_with_one_disk_after_a_withdrawal_from_its_
     scene.fetch(ticket).await.unwrap();
 }
 
+/// See journal/bugs/W2417.
+#[tokio::test]
+#[should_panic(expected = "another answer")]
+async fn known_issue_a_ticket_gives_another_answer_under_another_policy() {
+    let mut scene = Scene::new().await;
+    let ticket = detach(&scene.ada, &format!("SET small_cells = 'suppress'; {SQL}"), None).await.unwrap();
+    let first = RetentionClient::new(&scene.ada).unwrap().fetch(ticket, drop).await.unwrap();
+    let Policy::Guarded(rules) = &mut scene.cluster.network.policy else { unreachable!() };
+    rules.min_cell = 4;
+    (1..PARTIES).for_each(|party| scene.offline(party, "true"));
+    scene.offline(0, "rm -r store/results");
+    let second = RetentionClient::new(&scene.ada).unwrap().fetch(ticket, drop).await;
+    assert!(second.ok().is_none_or(|it| it.rows.rows == first.rows.rows), "another answer");
+}
+
 /// As K1682.
 #[tokio::test]
 async fn a_result_is_computed_again_by_the_plan_that_is_now_in_force() {

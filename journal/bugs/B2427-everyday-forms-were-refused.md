@@ -1,0 +1,13 @@
+# B2427. Formulas and functions refused everyday forms (open in part)
+
+**Found by** a model's reviews of studies and of the planner.
+
+**How it showed.** `I((age - 65) * (age > 65))`, `I(!treated)`, `RIGHT(s, -1)` and others exited 2.
+
+**Cause.** A formula's SQL had no casts between conditions and numbers. The other forms were never written.
+
+**Fix.** A formula casts each operand as its operator needs, and takes longer and falling ranges. `RIGHT` takes a negative count. A column's months may come first in a sum, or be added to a truncated date.
+
+**Still open.** A negative number in `LEFT` or `SPLIT_PART`, and `TRIM` of other characters, need new circuits. The parser rejects `TRIM(LEADING FROM s)`.
+
+**Test.** `conditions_and_numbers_stand_for_each_other`, `everyday.slt`, and `known_issue_some_forms_of_text_functions_are_refused`.
