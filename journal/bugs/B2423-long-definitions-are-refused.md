@@ -1,11 +1,13 @@
-# B2423. Long ATLAS definitions and scripts are refused (open)
+# B2423. Long ATLAS definitions and scripts are refused (open in part)
 
 **Found by** a model's review of OMOP.
 
-**How it showed.** A hundred nested criteria with five rules, or a script with twelve exclusions, is "too long".
+**How it showed.** A hundred nested criteria with five rules, or a script with twelve exclusions, was "too long".
 
-**Cause.** The definition passes the binder's bound in `add_weight`, which counts each copy of a CTE. Which bound the script passes is not known.
+**Cause.** The definition passed the binder's bound, which was the weight of 500 tables. Which bound the script passes is not known.
 
-**Fix.** None yet.
+**Fix.** That bound is now 750 tables, and the definition is answered.
 
-**Test.** `known_issue_a_definition_with_a_hundred_nested_criteria_is_refused`.
+**Still open.** The script. `trefoil cohort --save` takes its definition.
+
+**Test.** `a_definition_with_a_hundred_nested_criteria_can_be_planned`, and `known_issue_a_script_with_twelve_exclusions_is_too_long`.

@@ -172,8 +172,7 @@ fn plan(concepts: u64, sql: &str, disclosure: Option<Disclosure>) {
 }
 
 #[test]
-#[should_panic(expected = "too long")]
-fn known_issue_a_definition_with_a_hundred_nested_criteria_is_refused() {
+fn a_definition_with_a_hundred_nested_criteria_can_be_planned() {
     let window = json!({"Start": {"Days": 7, "Coeff": -1}, "End": {"Days": 7, "Coeff": 1}});
     let any = |count: u8, criteria: Vec<serde_json::Value>| {
         let near = |it| json!({"Criteria": it, "StartWindow": window, "Occurrence": {"Type": 2 * count, "Count": count}});
@@ -247,7 +246,11 @@ fn known_issue_periods_that_are_said_to_be_disjoint_are_not_checked() {
         records[table].push(period);
     }
     let omop = Omop::new(preset, records).unwrap();
-    let definition = r#"{"PrimaryCriteria": {"CriteriaList": [{"ConditionOccurrence": {}}], "ObservationWindow": {"PriorDays": 365, "PostDays": 365}}}"#;
+    let definition = r#"{"PrimaryCriteria": {"CriteriaList": [{"ConditionOccurrence": {"CorrelatedCriteria": {
+        "Type": "ALL", "CriteriaList": [{
+            "Criteria": {"ConditionOccurrence": {}}, "Occurrence": {"Type": 2, "Count": 1},
+            "StartWindow": {"Start": {"Days": 7, "Coeff": -1}, "End": {"Days": 7, "Coeff": 1}}
+        }]}}}]}}"#;
     let definition = trefoil_atlas::Definition::parse(definition).unwrap();
     let count = |periods| {
         omop.plain

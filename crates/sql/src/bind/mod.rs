@@ -43,15 +43,15 @@ use scope::{Scope, fold, quoted};
 type Result<T> = std::result::Result<T, SqlError>;
 
 /// The most nodes that a query may have once its small CTEs and its aliases are copied to where they are used.
-const MAX_WEIGHT: usize = 200_000;
+const MAX_WEIGHT: usize = 750 * TABLE_WEIGHT;
 /// What a table counts as.
-const TABLE_WEIGHT: usize = MAX_WEIGHT / 500;
+const TABLE_WEIGHT: usize = 400;
 /// A list that is read from the vocabulary is gone before the planners run, so it counts for so many times less.
 const LIST_DISCOUNT: usize = 8;
 /// A CTE of more nodes is not copied.
 const MAX_COPIED_WEIGHT: usize = 16 * TABLE_WEIGHT;
 /// Nor is any, once the query has so many. Its copies would use up the rest.
-const LONG_WEIGHT: usize = MAX_WEIGHT / 4;
+const LONG_WEIGHT: usize = 125 * TABLE_WEIGHT;
 
 /// PostgreSQL's own bound on a select list.
 const MAX_COLUMNS: usize = 1664;
