@@ -203,3 +203,42 @@ fn a_definition_from_atlas_is_counted_on_synthetic_hospitals() {
     let saved = call("query --profile net/profiles/researcher.toml --format csv --file totals.sql");
     assert_eq!(saved.lines().nth(1), Some(&*wanted.join(",")));
 }
+
+/// See journal/bugs/B2423.
+#[test]
+#[should_panic(expected = "too long")]
+fn known_issue_a_script_with_twelve_exclusions_is_too_long() {
+    use serde_json::json;
+    let year = json!({"Start": {"Days": 365, "Coeff": -1}, "End": {"Days": 0, "Coeff": 1}});
+    let never = json!({"Type": 0, "Count": 0});
+    let none = |id| json!({"Criteria": {"ConditionOccurrence": {"CodesetId": id}}, "StartWindow": year, "Occurrence": never});
+    let six =
+        |first: u32| json!({"Type": "ALL", "CriteriaList": Vec::from_iter((first..first + 6).map(none))});
+    let item = |id| json!({"concept": {"CONCEPT_ID": id}, "includeDescendants": true});
+    let set = |id| json!({"id": id, "name": "set", "expression": {"items": [item(id)]}});
+    let definition = json!({
+        "ConceptSets": Vec::from_iter((1..14).map(set)),
+        "PrimaryCriteria": {
+            "CriteriaList": [{"DrugExposure": {"CodesetId": 1, "First": true}}],
+            "ObservationWindow": {"PriorDays": 0, "PostDays": 0}, "PrimaryCriteriaLimit": {"Type": "All"},
+        },
+        "QualifiedLimit": {"Type": "All"}, "ExpressionLimit": {"Type": "All"},
+        "AdditionalCriteria": six(2), "InclusionRules": [{"name": "rule", "expression": six(8)}],
+    });
+    let network =
+        Network::empty(Path::new(env!("CARGO_BIN_EXE_trefoil")), SCHEMA, "--hospitals 3 --workers 1")
+            .unwrap();
+    let (root, file) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."), network.folder().join("definition"));
+    upload_part(&network, &root.join("presets/omop/sample"), 1);
+    use_vocabulary(&network, &root.join("presets/omop/sample/CONCEPT.csv"));
+    fs::write(&file, definition.to_string()).unwrap();
+    let mut circe = std::process::Command::new("python3");
+    circe
+        .arg("-P")
+        .arg(root.join("crates/judge/src/omop/cohorts/circe.py"))
+        .stdin(fs::File::open(file).unwrap());
+    let script: String = serde_json::from_slice(&circe.output().unwrap().stdout).unwrap();
+    let columns = "cohort_definition_id INT, subject_id BIGINT, cohort_start_date DATE, cohort_end_date DATE";
+    network.run(&format!("CREATE TABLE cohort ({columns}); {script}; SELECT 1")).unwrap();
+}
