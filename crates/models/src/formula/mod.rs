@@ -2,12 +2,14 @@
 
 mod syntax;
 mod variable;
+mod writer;
 
 use std::collections::BTreeSet;
 
 use syntax::Expr;
 use variable::in_order;
 pub use variable::{Reading, Variable};
+pub use writer::Writer;
 
 use crate::MAX_TERMS;
 

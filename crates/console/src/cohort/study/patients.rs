@@ -11,13 +11,23 @@ use crate::cohort::rule::{Criterion, Window};
 use crate::cohort::{Events, Named, Result, Source, quoted};
 
 /// Something that can happen to a patient on a day: the outcome, or what ends the follow-up.
+/// One that `is_final`, as death is, also counts before day 0, and then leaves no day at risk.
 #[derive(Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Occurrence {
     /// On the date in this column.
-    Events { events: Events, column: String },
+    Events {
+        events: Events,
+        column: String,
+        #[serde(default)]
+        is_final: bool,
+    },
     /// An entry into a named cohort.
-    Cohort { name: String },
+    Cohort {
+        name: String,
+        #[serde(default)]
+        is_final: bool,
+    },
 }
 
 #[derive(Deserialize)]
@@ -36,7 +46,7 @@ enum Measure {
     },
     /// That of the index date.
     Year,
-    /// 1 if the patient meets it, and otherwise 0.
+    /// 1 if the patient meets it, NULL if that is not known, and otherwise 0.
     Flag(Criterion),
     /// It stops at `most`, since a model is withheld if a few extreme values would decide it.
     Count {
@@ -55,38 +65,52 @@ pub struct Variable {
     label: String,
     meaning: String,
     pub is_flag: bool,
+    /// Whether it is a flag that can be NULL.
+    #[serde(skip)]
+    pub may_be_unknown: bool,
     #[serde(skip)]
     value: String,
 }
 
 impl Occurrence {
-    /// The first day of one that is `after` the index date, which is `>` or `>=`.
+    /// The first day of one that is `after` the index date, which is `>` or `>=`. A table that is not kept by date has
+    /// facts about the person, which are always final.
     fn first(&self, after: &str, key: &str, schema: &Schema, views: &[View]) -> Result<String> {
-        let (events, column) = match self {
-            Occurrence::Events { events, column } => (events, column),
-            Occurrence::Cohort { name } => {
+        let (events, column, is_final) = match self {
+            Occurrence::Events { events, column, is_final } => (events, column, is_final),
+            Occurrence::Cohort { name, is_final } => {
                 let Named { table, patient, entry, .. } = Named::find(views, name)?;
+                let since = if *is_final {
+                    String::new()
+                } else {
+                    format!("\n      AND t.{entry} {after} c.index_date")
+                };
                 return Ok(format!(
-                    "(SELECT MIN(t.{entry}) FROM {table} t WHERE t.{patient} = c.{key}\n      AND t.{entry} {after} c.index_date)"
+                    "(SELECT MIN(t.{entry}) FROM {table} t WHERE t.{patient} = c.{key}{since})"
                 ));
             }
         };
         let source = Source::of(schema, &events.table)?;
         let date = Some(source.column(column)?).filter(|it| it.ty == Type::Date);
         let mut terms = events.conditions(&source)?;
-        terms.push(format!("t.{} {after} c.index_date", quoted(column)));
+        if !is_final && source.table.order_column.is_some() {
+            terms.push(format!("t.{} {after} c.index_date", quoted(column)));
+        }
         Ok(source.least(date.ok_or_else(|| format!("{column} is no date"))?, &terms))
     }
 
     pub fn label(&self) -> String {
+        let ever = |is_final| if is_final { ", also before day 0" } else { "" };
         match self {
-            Occurrence::Events { events, column } => format!("{column} in {}", events.label()),
-            Occurrence::Cohort { name } => format!("entry into {name}"),
+            Occurrence::Events { events, column, is_final } => {
+                format!("{column} in {}{}", events.label(), ever(*is_final))
+            }
+            Occurrence::Cohort { name, is_final } => format!("entry into {name}{}", ever(*is_final)),
         }
     }
 
     pub fn cohort(&self) -> Option<&String> {
-        if let Occurrence::Cohort { name } = self { Some(name) } else { None }
+        if let Occurrence::Cohort { name, .. } = self { Some(name) } else { None }
     }
 }
 
@@ -97,10 +121,7 @@ impl Covariate {
                 (Source::of(schema, table)?.age(column)?, "Age at entry".into())
             }
             Measure::Year => ("EXTRACT(YEAR FROM c.index_date)".into(), "Year of entry".into()),
-            Measure::Flag(criterion) => (
-                format!("CASE WHEN {} THEN 1 ELSE 0 END", criterion.condition(schema, false)?),
-                criterion.label(false),
-            ),
+            Measure::Flag(criterion) => (criterion.flag(schema)?, criterion.label(false)),
             Measure::Count { events, window, most } => {
                 let source = Source::of(schema, &events.table)?;
                 let mut terms = events.conditions(&source)?;
@@ -121,7 +142,8 @@ impl Covariate {
         let words = label.split(|letter: char| !letter.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
         let words = String::from_iter(words.take(3).map(|word| format!("_{:.16}", word.to_lowercase())));
         let is_flag = matches!(self.measure, Measure::Flag(_));
-        Ok(Variable { name: format!("x{number}{words}"), label, meaning, is_flag, value })
+        let may_be_unknown = matches!(&self.measure, Measure::Flag(it) if !it.known_if(schema)?.is_empty());
+        Ok(Variable { name: format!("x{number}{words}"), label, meaning, is_flag, may_be_unknown, value })
     }
 }
 
@@ -162,7 +184,7 @@ impl Study {
 )
 SELECT {key}, treated, CASE WHEN outcome_date <= end_date THEN 1 ELSE 0 END AS event,
   LEAST(outcome_date, end_date) - index_date AS days{names}
-FROM followed WHERE end_date > index_date",
+FROM followed WHERE LEAST(outcome_date, end_date) > index_date",
             arms_view(&arms, key, has_exit),
             least(&ends)
         ))
@@ -179,7 +201,11 @@ FROM followed WHERE end_date > index_date",
 fn arms_view(arms: &[Named; 2], key: &str, has_exit: bool) -> String {
     let if_exit = |text: String| if has_exit { text } else { String::new() };
     let select = |Named { table, patient, entry, exit, .. }: &Named, treated: u8| {
-        let exit = if_exit(format!(", {} AS exit_date", exit.as_deref().unwrap_or("CAST(NULL AS DATE)")));
+        // Only a row that gives day 0 gives the exit.
+        let exit = exit.as_ref().map_or("CAST(NULL AS DATE)".to_owned(), |exit| {
+            format!("CASE WHEN {entry} = MIN({entry}) OVER (PARTITION BY {patient}) THEN {exit} END")
+        });
+        let exit = if_exit(format!(", {exit} AS exit_date"));
         format!("SELECT {patient} AS {key}, {treated} AS treated, {entry} AS entry_date{exit} FROM {table}")
     };
     let firsts = |what: &str| {
