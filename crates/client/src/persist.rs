@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
+use trefoil_wire::{Endpoint, Party};
 
 /// How long a party may be out of reach before the client gives up. It covers a restart.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -23,4 +25,14 @@ where
             Err(failure) => return Err(failure),
         }
     }
+}
+
+/// A party's status, from whichever coordinator is in charge after a handover.
+pub(crate) async fn status_of(
+    endpoint: &Endpoint,
+    party: Party,
+    timeout: Duration,
+) -> Result<Status, Failure> {
+    let ask = || async move { Ok(Some(Status::ask(endpoint, party, timeout).await?)) };
+    persist(ask).await.map_err(|failure| failure.at(party))
 }

@@ -397,7 +397,7 @@ impl History {
             self.first_snapshots.entry(hospital).or_insert(position.number);
             if batch.kind == BatchKind::Patients {
                 self.patient_lists.insert((hospital, turn), batch.name.clone());
-                self.standing.extend(snapshot.change.is_of_format_3.then(|| batch.name.clone()));
+                self.standing.extend(snapshot.change.makes_stand(batch).then(|| batch.name.clone()));
             }
             // A new sharing of the same rows changes nothing that a receipt says.
             let fate = self.end_sharing(&batch.name, position.number);

@@ -224,7 +224,7 @@ impl<'a> Reader<'a> {
         let mut added = Vec::new();
         for (place, batch) in change.added.iter().enumerate() {
             self.ledger.schema_of_batch(batch).await?;
-            let stands = change.is_of_format_3 && batch.kind == BatchKind::Patients;
+            let stands = change.makes_stand(batch);
             let stamp = stamp_of(&self.ledger.log.history(), batch, place, stands);
             added.push(self.read(batch.manifest.clone(), Some(stamp)).await?);
         }
