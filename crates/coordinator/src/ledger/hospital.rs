@@ -147,10 +147,9 @@ impl UploadSession {
         let tables = schema.version.schema.tables.len();
         let has_lists = batch.manifest.sizes.table_rows.iter().skip(tables).any(|&rows| rows > 0);
         let corrects = has_lists || withdraws_list(&ledger.log.history(), &pending);
+        let would_stand = schema.format() >= STANDING_LISTS_FORMAT && !batch.spares_later_batches;
         let reach = match batch.kind {
-            BatchKind::Patients if batch.replaces.is_none() && !batch.spares_later_batches && schema.format() >= STANDING_LISTS_FORMAT => {
-                Reach::Stands
-            }
+            BatchKind::Patients if batch.replaces.is_none() && would_stand => Reach::Stands,
             _ if corrects => Reach::Corrects,
             _ => Reach::Adds,
         };
