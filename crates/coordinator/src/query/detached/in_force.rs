@@ -44,9 +44,11 @@ impl Queries {
         }
 
         let (question, newest) = (&record.question, self.ledger.pin_newest().await?);
-        let snapshot = self.ledger.pin_again(question.snapshot);
-        let snapshot =
-            snapshot.ok_or_else(|| Failure::Unavailable("its snapshot is not in the log".into()))?;
+        // A result can outlast its snapshot's entry. Its query must then be allowed on the newest.
+        let (snapshot, checked) = match self.ledger.pin_again(question.snapshot) {
+            Some(own) => (own, checked),
+            None => (newest.clone(), Checked::Unknown),
+        };
         let own = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
         let mut later = vec![self.ledger.schema_of(&newest.manifest).await?];
         later.extend(self.ledger.pending_schema(&newest.manifest).await?);
