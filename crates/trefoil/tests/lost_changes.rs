@@ -120,9 +120,10 @@ fn a_repeated_list_stands_just_if_it_did_at_first() {
     await_status(&site, Some(0), "");
     offline(&mut site, &format!("mkdir old; cp -a {DISKS} old"));
     let finalize = |site: &Site| {
-        for step in ["activate", "finalize"] {
+        let finalized = format!("In force: {}, storing format {}", Release::own(), Release::own().stored);
+        for (step, sign) in [("activate", "In force"), ("finalize", &finalized)] {
             let vote = |p| site.run(&format!("upgrade {step} {} --config coordinator-{p}", Release::own())).1;
-            eventually(|| [0, 1, 2].map(vote).iter().all(|said| said.contains("In force")));
+            eventually(|| [0, 1, 2].map(vote).iter().all(|said| said.contains(sign)));
         }
     };
     let send = |site: &Site, person: u32| {
