@@ -118,6 +118,9 @@ fn a_repeated_list_stands_just_if_it_did_at_first() {
     site.ok("upgrade install");
     start_all(&mut site);
     await_status(&site, Some(0), "");
+    // A repeat is compared under its batch's record of the schema, so the image must have that.
+    site.write("early.csv", "person,day,ward,cost,code\n300,2024-03-01,icu,1,530\n");
+    site.ok(&filled_in("upload --batch early visits=FILE"));
     offline(&mut site, &format!("mkdir old; cp -a {DISKS} old"));
     let finalize = |site: &Site| {
         let finalized = format!("In force: {}, storing format {}", Release::own(), Release::own().stored);
