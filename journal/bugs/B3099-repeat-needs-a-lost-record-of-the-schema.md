@@ -1,0 +1,11 @@
+# B3099. A lost batch cannot be repeated if its record of the schema is lost too (open)
+
+**Found by** a model, while it wrote the test of L3080.
+
+**How it shows.** The parties go back to before an upgraded network's first upload, and finalize. The repeat of that upload then exits 3 each time, since no party has the record that its receipt names. The message offers `batches --give-up`, after which the rows are not compared.
+
+**Cause.** `check_same_rows` encodes the rows under the receipt's schema, which it can get only from the parties.
+
+**Fix.** None was tried. The hospital could save each record beside its receipts.
+
+**Test.** None. `a_repeated_list_stands_just_if_it_did_at_first` shows it without the batch `early`.
