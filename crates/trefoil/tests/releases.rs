@@ -103,7 +103,8 @@ fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased()
     commands.iter().for_each(|it| drop(site.expect(it, 2, "may have missed")));
 
     let finalize = |p| site.run(&format!("upgrade finalize {} --config coordinator-{p}", Release::own())).1;
-    eventually(|| [0, 1, 2].map(finalize).iter().all(|said| said.contains("In force")));
+    let finalized = format!("In force: {}, storing format {}", Release::own(), Release::own().stored);
+    eventually(|| [0, 1, 2].map(finalize).iter().all(|said| said.contains(&finalized)));
     commands.iter().for_each(|it| drop(site.ok(it)));
     site.ok("remerge --profile eve");
     assert_eq!(visits(&site), 2);
