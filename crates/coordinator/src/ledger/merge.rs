@@ -269,8 +269,8 @@ impl Commit {
             None => self.ledger.marked(change, &parent.manifest, &schema).await?,
             Some(_) => change,
         };
-        // A later job goes on only from a part that this party has made.
-        if order.after.is_none() {
+        // A later job goes on only from a part that this party has made, and a revision adds no keys.
+        if order.after.is_none() && revised.is_none() {
             self.verify_keys((&order, round), &parent.manifest, &change, &schema).await?;
         }
         let unknown =
