@@ -119,7 +119,7 @@ fn a_retired_key_completes_no_certificate_and_its_party_signs_a_true_one_again()
     network.parties[0].signing_key = new_key.public();
     network.parties[0]
         .earlier_signing_keys
-        .push(trefoil_wire::SigningKey { key: keys[0].public(), last_snapshot: None });
+        .push(trefoil_wire::SigningKey { key: keys[0].public(), last_snapshot: Some(0) });
     let mut wiped = Tally::default();
     wiped.take(tally.clone(), &network);
     assert_eq!(wiped.certified(), None);

@@ -104,7 +104,12 @@ impl Samples {
     }
 
     /// Of the answers that each layout finds in noise, and then in noise without faults.
-    fn results(&self) -> Digest {
+    fn results(&self, version: u32) -> Digest {
+        // Clients before 29 give both columns of one name the same mark. See journal/bugs/W2516.
+        let marked_as_then = |cell: &mut Datum| match cell {
+            Datum::Text(marks) if version < 29 => *marks = marks.replace("count_2", "count"),
+            _ => {}
+        };
         let mut answers = Vec::new();
         for layout in &self.layouts {
             let layout: ResultLayout = decode(layout).unwrap();
@@ -117,7 +122,10 @@ impl Samples {
                 planes[usize::from(seed == 0) * faults..faults].fill(Plane::zeros(rows));
                 // With few real rows, all codes are often in their dictionaries.
                 planes[faults] = Plane::from_fn(rows, |row| row < 3);
-                answers.push(layout.decode(&planes).ok().map(|rows| encode(&rows)));
+                answers.push(layout.decode(&planes).ok().map(|mut rows| {
+                    rows.rows.iter_mut().flatten().for_each(marked_as_then);
+                    encode(&rows)
+                }));
             }
             assert!(answers[before..].iter().flatten().count() > 1);
         }
@@ -130,7 +138,7 @@ fn batches_and_results_mean_the_same_to_every_client_that_is_served() {
     let write = || {
         let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(Samples::new);
         let samples = thread.unwrap().join().unwrap();
-        serde_json::to_string(&(samples.batch(), samples.results(), samples)).unwrap()
+        serde_json::to_string(&(samples.batch(), samples.results(CLIENT), samples)).unwrap()
     };
     for version in OLDEST_CLIENT..=CLIENT {
         let (batch, results, samples): (Digest, Digest, Samples) = serde_json::from_str(&recorded(
@@ -140,6 +148,6 @@ fn batches_and_results_mean_the_same_to_every_client_that_is_served() {
         ))
         .unwrap();
         assert_eq!(samples.batch(), batch, "clients of version {version} encode batches otherwise");
-        assert_eq!(samples.results(), results, "clients of version {version} read results otherwise");
+        assert_eq!(samples.results(version), results, "clients of version {version} read results otherwise");
     }
 }
