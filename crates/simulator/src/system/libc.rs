@@ -14,6 +14,7 @@ use libc::{
 };
 use rand::Rng;
 
+use super::file_locks;
 use super::kernel::{Kernel, Wait, kernel};
 use super::network::Socket;
 use super::objects::{Errno, FIRST_DESCRIPTOR, Kind, ObjectId};
@@ -160,9 +161,20 @@ replace! {
         };
         finish(outcome) as c_int
     }
-    fn close(fd: c_int) -> c_int, if is_ours(fd) => {
+    fn close(fd: c_int) -> c_int, if true => {
+        if !is_ours(fd) {
+            file_locks::note_closed(fd);
+            return real::close(fd);
+        }
         close_object(fd);
         0
+    }
+    fn flock(fd: c_int, operation: c_int) -> c_int, if true => {
+        let outcome = real::flock(fd, operation);
+        if outcome == 0 {
+            file_locks::note_locked(fd, kernel().running_process());
+        }
+        outcome
     }
 
     fn read(fd: c_int, buffer: *mut u8, length: usize) -> isize, if is_ours(fd) => {
@@ -187,6 +199,12 @@ replace! {
     }
     // Only clients have real files, and their machines lose no power.
     fn fsync(fd: c_int) -> c_int, if true => { 0 }
+}
+
+/// Frees the lock on a real file.
+pub fn unlock(fd: c_int) {
+    // SAFETY: it takes no pointer.
+    assert_eq!(unsafe { real::flock(fd, libc::LOCK_UN) }, 0, "the file is open");
 }
 
 fn is_ours(fd: c_int) -> bool {

@@ -4,6 +4,7 @@
 //! real, but only one runs at a time, until it would block (`threads.rs`). The seed chooses which runs next. When none
 //! can, the clock jumps to the next timer, so computing takes no simulated time and waiting takes no real time.
 
+mod file_locks;
 mod kernel;
 #[allow(unsafe_code)]
 mod libc;
@@ -49,7 +50,7 @@ impl<T: Send + 'static> Process<T> {
         self.ending.recv_timeout(limit).ok()
     }
 
-    /// As by SIGKILL: its threads never run again, and its host closes its connections.
+    /// As by SIGKILL: its threads never run again, and its host closes its connections and frees its locks.
     pub fn kill(self) {
         let mut kernel = kernel();
         kernel.set_paused(self.id, true);

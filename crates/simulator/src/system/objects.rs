@@ -122,6 +122,7 @@ impl Kernel {
             self.hang_up(id);
         }
         self.processes[process].output = None;
+        super::file_locks::free_all_of(process);
     }
 
     pub fn watch(&mut self, poller: ObjectId, id: ObjectId, token: u64) {
