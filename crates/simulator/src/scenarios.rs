@@ -1,5 +1,6 @@
 //! Faults whose tests would take minutes of real time, or would have to hit a moment.
 
+use std::fs::File;
 use std::path::Path;
 use std::thread::{self, sleep};
 use std::time::Duration;
@@ -10,9 +11,9 @@ use trefoil_chaos::questions::Question;
 use trefoil_node::Duty;
 use trefoil_wire::Party;
 
-use crate::cluster::{Disks, Kind, Node, Shape};
-use crate::session::Session;
-use crate::system::{self, Link};
+use crate::cluster::{CLIENTS, Disks, Kind, Node, Shape};
+use crate::session::{Session, upload_arguments};
+use crate::system::{self, Link, Process};
 
 const SMALL: Shape = Shape { hospitals: 1, coordinators: 1, workers: 1, delay: Duration::from_millis(5) };
 const COUNT: &str = "SELECT COUNT(*) FROM visits WHERE code = 3";
@@ -35,6 +36,8 @@ pub enum Scenario {
     AuditUnderSlowClocks,
     /// A second table is stored while two parties' clocks are two days behind
     TableUnderSlowClocks,
+    /// An upload is killed while it has its work folder locked, and is repeated
+    UploadKilledInItsTurn,
 }
 
 impl Scenario {
@@ -46,6 +49,7 @@ impl Scenario {
             Self::ChargedOnce => charged_once(folder),
             Self::AuditUnderSlowClocks => audit_under_slow_clocks(folder),
             Self::TableUnderSlowClocks => table_under_slow_clocks(folder),
+            Self::UploadKilledInItsTurn => upload_killed_in_its_turn(folder),
         }
     }
 }
@@ -205,4 +209,23 @@ fn table_under_slow_clocks(folder: &Path) -> Result<()> {
     slow.for_each(|node| system::set_clock_error(node.host, -2 * 24 * 3600));
     sleep(Duration::from_secs(30));
     store(2).map(drop)
+}
+
+fn upload_killed_in_its_turn(folder: &Path) -> Result<()> {
+    let (session, work) = (loaded(SMALL, folder, |_| ())?, tempfile::tempdir()?);
+    let arguments = upload_arguments(work.path(), 1, 2, 16)?;
+    let command_line =
+        [vec!["trefoil".into()], arguments.clone(), vec![session.profile_option("hospital-1")]].concat();
+    let upload = Process::spawn(CLIENTS, None, || {
+        trefoil::run(command_line.into_iter().map(std::ffi::OsString::from))
+    });
+    let is_locked = || File::open(work.path()).map(|folder| folder.try_lock().is_err());
+    while !is_locked()? {
+        ensure!(upload.wait(Duration::from_millis(1)).is_none(), "the upload took no turn");
+    }
+    upload.set_paused(true);
+    session.query(COUNT)?.succeeds()?;
+    ensure!(is_locked()?, "a pause, or another process's end, has freed the lock");
+    upload.kill();
+    session.run("hospital-1", &Vec::from_iter(arguments.iter().map(String::as_str)))?.succeeds().map(drop)
 }

@@ -53,9 +53,13 @@ impl Session {
         Ok(session)
     }
 
+    pub fn profile_option(&self, client: &str) -> String {
+        format!("--profile={}/{client}.toml", self.cluster.profiles.display())
+    }
+
     /// Runs `trefoil` with the profile of `client`.
     pub fn run(&self, client: &str, arguments: &[&str]) -> Result<Ended> {
-        let profile = format!("--profile={}/{client}.toml", self.cluster.profiles.display());
+        let profile = self.profile_option(client);
         let arguments = arguments.iter().chain([&profile.as_str()]).map(Into::into).collect();
         let (files, began) = ([tempfile::tempfile()?, tempfile::tempfile()?], Instant::now());
         let invocation =
@@ -76,19 +80,7 @@ impl Session {
     /// Uploads a batch that is named by `number`, and whose rows follow from it.
     pub fn upload(&self, hospital: u32, number: u64, rows: usize) -> Result<Ended> {
         let folder = tempfile::tempdir()?;
-        let mut arguments = vec![
-            "upload".into(),
-            format!("--batch={number}"),
-            format!("--work-dir={}", folder.path().display()),
-        ];
-        for (table, rows) in TABLES
-            .iter()
-            .zip(Content { seed: number, rows, people: PEOPLE, kind: Default::default() }.tables(hospital))
-        {
-            let path = folder.path().join(format!("{table}.csv"));
-            fs::write(&path, csv(&rows))?;
-            arguments.push(format!("{table}={}", path.display()));
-        }
+        let arguments = upload_arguments(folder.path(), hospital, number, rows)?;
         self.run(&format!("hospital-{hospital}"), &arguments.iter().map(String::as_str).collect::<Vec<_>>())
     }
 
@@ -111,4 +103,19 @@ impl Session {
             std::thread::sleep(Duration::from_millis(500));
         }
     }
+}
+
+/// Writes a batch's files to `folder`, which is also the upload's work folder.
+pub fn upload_arguments(folder: &Path, hospital: u32, number: u64, rows: usize) -> Result<Vec<String>> {
+    let mut arguments =
+        vec!["upload".into(), format!("--batch={number}"), format!("--work-dir={}", folder.display())];
+    for (table, rows) in TABLES
+        .iter()
+        .zip(Content { seed: number, rows, people: PEOPLE, kind: Default::default() }.tables(hospital))
+    {
+        let path = folder.join(format!("{table}.csv"));
+        fs::write(&path, csv(&rows))?;
+        arguments.push(format!("{table}={}", path.display()));
+    }
+    Ok(arguments)
 }
