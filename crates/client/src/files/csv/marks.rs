@@ -28,7 +28,9 @@ struct Uses {
 impl Marks {
     /// Notes a field, before any of its row is read.
     pub(super) fn note(&mut self, dialect: &Dialect, text: &str, is_quoted: bool, is_text: bool) {
-        self.has_bare |= !is_quoted && (is_text || text.is_empty() || may_mark_null(text));
+        self.has_bare = self.has_bare
+            || !is_quoted
+                && (is_text && !is_number_or_boolean(text) || text.is_empty() || may_mark_null(text));
         // Whether -999 or 1900-01-01 has quotes follows from its column's type.
         if is_mark(dialect, text) && (is_text || !text.contains(|it: char| it.is_ascii_digit())) {
             let uses = self.uses.entry(text.trim().to_owned()).or_default();
@@ -68,6 +70,11 @@ impl Marks {
             Some((row, column, why))
         })
     }
+}
+
+/// An exporter that quotes all texts leaves these bare, whatever their column is in the schema.
+fn is_number_or_boolean(text: &str) -> bool {
+    text.replace(',', ".").parse::<f64>().is_ok() || text.to_ascii_lowercase().parse::<bool>().is_ok()
 }
 
 fn is_mark(dialect: &Dialect, text: &str) -> bool {

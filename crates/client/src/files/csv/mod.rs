@@ -188,11 +188,11 @@ impl Rows<'_> {
     ) -> Result<(), Problem> {
         let (dialect, ty, is_text) =
             (self.dialect, sink.table.columns[column].ty, sink.columns[column].is_text());
-        let is_text_format = || dialect.escapes == Some(Escapes::Anywhere) && is_among(&dialect.nulls, "\\N");
+        let is_text_format = dialect.escapes == Some(Escapes::Anywhere);
         let is_trimmed_away = is_quoted && dialect.keeps_spaces == Some(false) && text.trim().is_empty();
         match if is_trimmed_away && !is_among(&dialect.nulls, text) { "" } else { text } {
-            "" if !is_quoted && is_text && is_text_format() => sink.set_text(column, "", true),
-            "" if !is_quoted => {
+            "" if !is_quoted && is_text && is_text_format => sink.set_text(column, "", true),
+            text if !is_quoted && (text.is_empty() || is_text_format && text == "\\N") => {
                 sink.set(column, Datum::Null);
                 Ok(())
             }

@@ -68,6 +68,8 @@ pub(super) struct Records<R> {
     /// Unknown until the header shows it.
     delimiter: Option<u8>,
     has_quoting: bool,
+    /// PostgreSQL's text format has no quoting, and MySQL's may. Only quotes in the header show that it does.
+    doubts_quotes: bool,
     escapes: Option<Escapes>,
     has_mixed_line_ends: bool,
     line: u64,
@@ -86,6 +88,7 @@ impl<R: BufRead> Records<R> {
             input,
             delimiter,
             has_quoting,
+            doubts_quotes: false,
             escapes,
             has_mixed_line_ends,
             line: 1,
@@ -108,6 +111,8 @@ impl<R: BufRead> Records<R> {
             // With such a line, a file tells Excel its delimiter.
             let is_hint = record.bytes == b"sep=" && record.ends == [(4, false); 2];
             if !record.is_empty() && !is_hint {
+                let has_quotes = record.fields().any(|(_, is_quoted)| is_quoted);
+                self.doubts_quotes = self.escapes == Some(Escapes::Anywhere) && !has_quotes;
                 self.delimiter = Some(self.delimiter());
                 return Ok(Some(&self.record));
             }
@@ -149,6 +154,12 @@ impl<R: BufRead> Records<R> {
                     quoting = quoting.after(byte);
                 }
                 b'"' if !self.has_quoting => self.record.bytes.push(byte),
+                b'"' if self.doubts_quotes && quoting == Quoting::Unknown => {
+                    self.record.bad_quotes = Some(
+                        "a field starts with a quote; if quotes are plain characters, as in PostgreSQL's text format, \
+                         give --no-quoting, and if they enclose fields, put the header's names in quotes too",
+                    );
+                }
                 b'"' if matches!(quoting, Quoting::Unknown | Quoting::Open) => quoting = quoting.after(byte),
                 _ => {
                     self.line += u64::from(byte == b'\n' || byte == b'\r' && self.peek()? != Some(b'\n'));

@@ -295,3 +295,26 @@ fn no_column_that_is_tied_to_the_patient_goes_unhashed_unasked() {
         }
     }
 }
+
+#[test]
+fn a_bare_number_among_texts_does_not_make_a_quoted_mark_a_value() {
+    let read = |zip: &str| {
+        read("code VARCHAR(4), zip VARCHAR(5)", &format!("\"code\",\"zip\"\n\"NULL\",{zip}\n")[..], NONE)
+    };
+    for zip in ["12345", "1.5", "True"] {
+        assert_refused(read(zip), "--quoted-marks");
+    }
+    assert_eq!(read("a").unwrap(), ["NULL,a"]);
+}
+
+#[test]
+fn the_text_format_keeps_empty_texts_and_loses_no_quotes() {
+    const ESCAPE: Options = |it| it.escapes = Some(Escapes::Anywhere);
+    assert_eq!(read("n INT, code VARCHAR(2)", "n\tcode\n\\N\t\n", ESCAPE).unwrap(), ["~,"]);
+    assert_eq!(read(CODES, "id\tcode\n1\t\\N\n2\t\\\\N\n", ESCAPE).unwrap(), ["1,~", "2,\\N"]);
+    let file = "id\tcode\n1\t\"a\"\n";
+    assert_refused(read(CODES, file, ESCAPE), "--no-quoting");
+    let plain = read(CODES, file, |it| (it.escapes, it.has_no_quoting) = (Some(Escapes::Anywhere), true));
+    assert_eq!(plain.unwrap(), ["1,\"a\""]);
+    assert_eq!(read(CODES, "\"id\",\"code\"\n1,\"a\"\n", ESCAPE).unwrap(), ["1,a"]);
+}

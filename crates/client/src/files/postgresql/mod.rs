@@ -23,8 +23,9 @@ use super::{Action, Dialect, Escapes, Problem, Reading, Sink, csv};
 /// Values are spelled as the CSV reader expects.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL datestyle = 'ISO';
     SET LOCAL extra_float_digits = 1";
-/// The locked tables whose file or name is not the snapshot's, or that have lost a partition. The catalog's tables are
-/// read as of the snapshot, and its functions give the present.
+/// The locked tables and views whose file, name or definition is not the snapshot's, or that have lost or become a
+/// partition. The catalog's tables are read as of the snapshot, and its functions give the present. A row of the snapshot
+/// is outdated if its `xmax` has committed. That has only the low 32 bits of a transaction's number.
 const REPLACED_TABLES: &str = "SELECT l.relation::regclass::text
     FROM pg_locks l LEFT JOIN pg_class c ON c.oid = l.relation LEFT JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE l.pid = pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384
@@ -32,8 +33,12 @@ const REPLACED_TABLES: &str = "SELECT l.relation::regclass::text
     AND (NULLIF(c.relfilenode, 0) IS DISTINCT FROM pg_relation_filenode(l.relation)
         OR quote_ident(n.nspname) || '.' || quote_ident(c.relname)
             IS DISTINCT FROM (pg_identify_object('pg_class'::regclass, l.relation, 0)).identity
-        OR EXISTS (SELECT FROM pg_inherits i JOIN pg_class p ON p.oid = i.inhrelid
-            WHERE i.inhparent = l.relation AND p.relfilenode <> 0 AND pg_relation_filenode(p.oid) IS NULL))";
+        OR NOT c.relispartition AND pg_partition_root(l.relation)::oid <> l.relation
+        OR EXISTS (SELECT FROM (SELECT xmax::text::bigint FROM pg_inherits WHERE inhparent = l.relation
+                UNION ALL SELECT xmax::text::bigint FROM pg_rewrite WHERE ev_class = l.relation) r (ended),
+                txid_snapshot_xmin(txid_current_snapshot()) oldest
+            WHERE CASE WHEN ended <> 0 AND ((ended - oldest) & 4294967295) < 2147483648
+                THEN txid_status(oldest + ((ended - oldest) & 4294967295)) = 'committed' END))";
 /// A reload that is under way at the start ends before the locks are granted, and after the snapshot.
 const MAX_BEGINNINGS: u32 = 3;
 

@@ -21,7 +21,7 @@ use super::link::explain;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The variable that stands in for each setting. The driver refuses those that neither it nor this module knows.
-const VARIABLES: [(&str, &str); 21] = [
+const VARIABLES: [(&str, &str); 22] = [
     ("host", "PGHOST"),
     ("hostaddr", "PGHOSTADDR"),
     ("port", "PGPORT"),
@@ -42,8 +42,11 @@ const VARIABLES: [(&str, &str); 21] = [
     ("sslcrldir", "PGSSLCRLDIR"),
     ("gssencmode", "PGGSSENCMODE"),
     ("require_auth", "PGREQUIREAUTH"),
+    ("requirepeer", "PGREQUIREPEER"),
     ("service", "PGSERVICE"),
 ];
+/// The variable for each of these settings of the server. It prevails over `options`.
+const SESSION_VARIABLES: [(&str, &str); 2] = [("timezone", "PGTZ"), ("datestyle", "PGDATESTYLE")];
 /// The file in `~/.postgresql` that stands in for each setting.
 const FILES: [(&str, &str); 4] = [
     ("sslrootcert", "root.crt"),
@@ -166,6 +169,12 @@ fn completed(given: Settings, variable: impl Fn(&str) -> Option<String>) -> Sett
     let mut settings = Settings::new();
     // Of two values the later counts.
     settings.extend(defaults.filter_map(|(key, value)| Some((key.to_owned(), value?))).chain(given));
+    for (key, name) in SESSION_VARIABLES {
+        if let Some(value) = variable(name).filter(|it| !it.eq_ignore_ascii_case("default")) {
+            let option = format!(" -c {key}={}", value.replace('\\', r"\\").replace(' ', r"\ "));
+            settings.entry("options".to_owned()).or_default().push_str(&option);
+        }
+    }
     settings
 }
 

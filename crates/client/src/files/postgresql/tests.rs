@@ -147,3 +147,37 @@ fn settings_are_read_as_libpq_reads_them() {
         );
     }
 }
+
+#[test]
+fn the_zone_and_the_order_of_dates_are_those_of_psql() {
+    let server = Postgres::start().unwrap();
+    let variables =
+        [("PGTZ", "America/New_York"), ("PGDATESTYLE", "SQL, DMY"), ("PGOPTIONS", "-c timezone=UTC")];
+    let variable = |name: &str| variables.iter().find(|it| it.0 == name).map(|it| it.1.to_owned());
+    let queries = [
+        "SELECT 1 AS n WHERE timestamptz '2027-01-06 02:00Z'::date = '2027-01-05'",
+        "SELECT 1 AS n WHERE date '01/02/2027' = '2027-02-01'",
+    ];
+    assert_eq!(read(Database::new(server.address(), variable, HOUR).unwrap(), queries), Ok(vec![1, 1]));
+    assert!(Database::new("host=h", |it| (it == "PGREQUIREPEER").then(|| "u".into()), HOUR).is_err());
+}
+
+#[test]
+fn a_swap_of_a_view_or_a_partition_is_awaited() {
+    let view = ("TABLE v", "CREATE OR REPLACE VIEW v AS TABLE b");
+    let partition = ("TABLE p", "ALTER TABLE p DETACH PARTITION a; ALTER TABLE p ATTACH PARTITION b DEFAULT");
+    for (query, swap) in [view, partition] {
+        for (end, rows) in [("COMMIT", 2), ("ROLLBACK", 1)] {
+            let mut server = Postgres::start().unwrap();
+            let others = "INSERT INTO a VALUES (1); CREATE VIEW v AS TABLE a;
+                CREATE TABLE p (n INT) PARTITION BY LIST (n); ALTER TABLE p ATTACH PARTITION a DEFAULT";
+            server.load(&format!("{TABLES} {others}")).unwrap();
+            server.execute(&format!("BEGIN; INSERT INTO b VALUES (1), (2); {swap}")).unwrap();
+            let database = at(server.address());
+            let upload = thread::spawn(move || read(database, [query; 2]));
+            while waiting(&mut server) < 1 && !upload.is_finished() {}
+            server.execute(end).unwrap();
+            assert_eq!(upload.join().unwrap(), Ok(vec![rows; 2]), "{swap}; {end}");
+        }
+    }
+}
