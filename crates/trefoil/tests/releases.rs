@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::time::UNIX_EPOCH;
 
+use crate::restores::offline;
 use crate::support::aged::{await_status, shell, start_all};
 use crate::support::site::{Site, stop};
 use crate::support::{Ended, eventually};
@@ -124,7 +125,9 @@ fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased()
     assert_eq!(visits(&site), 2);
     let commands = ["--work-dir work-1 --name out --patients out.csv --wait", "--batch out"];
     let commands = commands.map(|it| format!("withdraw --profile 1 {it}"));
-    commands.iter().for_each(|it| drop(site.expect(it, 2, "may have missed")));
+    let waited = Ended::of(&mut site.command(&commands[0]));
+    assert!(waited.code == Some(3) && waited.stderr.contains("may have missed"), "{}", waited.stderr);
+    site.expect(&commands[1], 2, "may have missed");
 
     let finalize = |p| site.run(&format!("upgrade finalize {} --config coordinator-{p}", Release::own())).1;
     let finalized = format!("In force: {}, storing format {}", Release::own(), Release::own().stored);
@@ -132,6 +135,26 @@ fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased()
     commands.iter().for_each(|it| drop(site.ok(it)));
     site.ok("remerge --profile eve");
     assert_eq!(visits(&site), 2);
+}
+
+#[test]
+fn a_lost_batch_that_is_refused_for_a_key_is_told_the_way_out() {
+    let mut site = unpack("6f922d06-padded");
+    start_all(&mut site);
+    await_status(&site, Some(0), "");
+    site.write("x.csv", "person,hospital_id,id\nx,1,zz\n");
+    site.write("y.csv", "person,hospital_id,id\ny,1,zz\n");
+    site.write("free.csv", "id\nzz\n");
+    let upload = |rest| format!("upload --profile 1 --work-dir work-1 --batch {rest}");
+    site.ok(&upload("x visits=x.csv"));
+    offline(&mut site, "mkdir old; cp -a store-? catalog-? old");
+    site.ok(&upload("free --delete visits=free.csv"));
+    site.ok(&upload("y visits=y.csv"));
+    offline(&mut site, "rm -r store-? catalog-?; cp -a old/* .");
+    site.ok("batches --profile 1 --give-up free");
+    assert!(site.expect(&upload("y visits=y.csv"), 2, "PRIMARY").contains("--give-up"));
+    site.ok("batches --profile 1 --give-up y");
+    site.ok(&upload("y --update visits=y.csv"));
 }
 
 fn opens_whole(release: &str) -> Site {

@@ -2,7 +2,7 @@
 
 use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
 use crate::lists::alter;
-use crate::support::{Ended, Network};
+use crate::support::{Ended, Network, eventually};
 
 const TWO: &[&str] = &["--hospitals", "2"];
 
@@ -206,4 +206,59 @@ fn a_lost_list_holds_up_only_the_merges_that_read_it() {
 #[should_panic(expected = "stays pending")]
 fn known_issue_a_lost_list_holds_up_a_withdrawal_that_merges_all_batches_anew() {
     withdraw_beside_a_lost_list("notes", "person,id 4,1").1.succeeds();
+}
+
+#[test]
+fn a_batch_that_is_refused_for_a_key_leaves_no_shares() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let send =
+        |name, rows| upload(&network, 1, name, &[("", "people", &format!("person,hospital_id {rows}"))]);
+    let filled_folders = |party| {
+        let folders = network.path().join(format!("party-{party}/store/uploads")).read_dir().unwrap();
+        folders.filter_map(|it| it.unwrap().path().read_dir().ok()?.next()).count()
+    };
+    send("a", "1,1").succeeds();
+    send("b", "1,1 2,1").fails(2, &["PRIMARY KEY"]);
+    eventually(|| [0, 1, 2].map(filled_folders) == [1; 3]);
+}
+
+#[test]
+fn an_update_may_repeat_a_part_of_the_table_s_last_batch() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let send = |name, [old, new]: [&str; 2]| {
+        upload(
+            &network,
+            1,
+            name,
+            &[("--update", "visits", &visits(old)), ("--update", "visits", &visits(new))],
+        )
+    };
+    send("a", ["1,1,10,1", "2,1,11,1"]).succeeds();
+    send("b", ["1,1,10,1", "2,1,11,2"]).succeeds();
+    send("c", ["1,1,10,3", "2,1,11,2"]).succeeds();
+    send("d", ["1,1,10,1", "2,1,11,4"]).fails(2, &["looks stale"]);
+    assert_eq!(rows(&network, "visits"), "1,1,10,3 2,1,11,2");
+}
+
+#[test]
+#[should_panic(expected = "those of batch")]
+fn known_issue_an_unchanged_deletion_may_come_beside_a_fresh_update() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    for (name, row) in [("a", "1,1,10,1"), ("b", "1,1,11,1")] {
+        upload(&network, 1, name, &[("--update", "visits", &visits(row)), ("--delete", "visits", "id 12")])
+            .succeeds();
+    }
+}
+
+#[test]
+fn batches_that_are_refused_for_a_key_leave_room_for_others() {
+    let network = Network::with_schema(
+        "CREATE TABLE t (person BIGINT NOT NULL, id INT PRIMARY KEY); CREATE INDEX ON t (person);",
+        TWO,
+    );
+    let send =
+        |n: u32, id: u32| upload(&network, 1, &format!("b{n}"), &[("", "t", &format!("person,id {n},{id}"))]);
+    send(0, 0).succeeds();
+    (1..=130).for_each(|n| send(n, 0).fails(2, &["PRIMARY"]));
+    send(200, 1).succeeds();
 }

@@ -63,7 +63,7 @@ pub enum Progress {
     /// So many of the hospital's lists of patients apply to the batch. `None` if the network's lists do not yet apply to
     /// later batches.
     StandingLists(Option<usize>),
-    /// None of the hospital's batches says which token key it was sent under.
+    /// One of the hospital's batches does not say which token key it was sent under.
     UnknownTokenKey,
     /// Shares are on their way.
     Sending {
@@ -272,6 +272,12 @@ async fn try_upload(
     if !matches!(receipts, Err(Failure::Unavailable(_))) {
         shared.resume_token.spend();
     }
+    let receipts = receipts.map_err(|failure| match failure {
+        Failure::Refused(why) if again.and_then(|lost| lost.awaited_rows()).is_some() => Failure::Refused(format!(
+            "{why}. This batch was lost: to send it in any other form, first run `trefoil batches --give-up` with its name"
+        )),
+        other => other,
+    });
     let acknowledgment = agree_on(&name, receipts?)?;
     ResumeToken::spend_for(&workspace.folder, acknowledgment.receipt.content);
     if acknowledgment.receipt.fate.withdrawn.is_some() {

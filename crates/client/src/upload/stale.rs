@@ -110,6 +110,9 @@ pub(super) fn check_fresh(input: &Input, shared: &SharedBatch, earlier: &Earlier
         Action::Update(_) if earlier.two_say(|it| it.batches_before_lists.contains(name)) => {
             "if it has none of the patients who have withdrawn since, and is to undo any later changes to those rows"
         }
+        Action::Delete(_) => {
+            "to undo any later changes to those rows. A --delete with no new key can be left out"
+        }
         _ => "to undo any later changes to those rows",
     };
     let waits = match earlier.two_say(|it| it.waiting.iter().flatten().any(|it| it == name)) {
@@ -138,7 +141,9 @@ fn repeated<'a>(
     };
     let alike = batches.iter().filter(|it| it.macs.have_portion(it.stored, portion));
     let (forerunners, others): (Vec<_>, Vec<_>) = alike.partition(gives_way);
-    // The last batch to change the table did just the same to it, and no list has come since.
+    // All rows of a table's last batch are there. But a key that it deleted may be that of one of those rows.
+    let only_puts_rows = input.export.actions_on(table).all(|it| !matches!(it, Action::Delete(_)));
+    // The last batch to change the table had these rows, or did just the same to it, and no list has come since.
     let is_in_effect = |it: &&Known| {
         let tallies = input.schema.tables.iter().map(|it| &it.name).zip(&shared.tallies);
         let mut own = tallies.filter(|(name, _)| **name == table.name || **name == table.deletions_name());
@@ -146,7 +151,7 @@ fn repeated<'a>(
             && table.patient_column().is_some()
             && earlier.two_say(|word| word.batches_before_lists.contains(it.name));
         earlier.two_say(|word| word.last_changes.iter().any(|last| last.get(&table.name) == Some(it.name)))
-            && own.all(|(name, tally)| it.macs.have_table(it.stored, name, tally))
+            && (only_puts_rows || own.all(|(name, tally)| it.macs.have_table(it.stored, name, tally)))
             && !passes_list
     };
     let is_harmless = match portion.action {

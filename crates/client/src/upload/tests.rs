@@ -5,12 +5,13 @@ use tempfile::TempDir;
 use trefoil_bits::Plane;
 use trefoil_ingest::BatchBuilder;
 use trefoil_node::dev::DevNetwork;
-use trefoil_store::{BatchName, Object, Shares};
+use trefoil_store::{BatchName, Digest, Object, Shares};
 use trefoil_wire::{Policy, Profile, Role};
 
-use super::Workspace;
 use super::sharing::{Input, SharedBatch};
-use crate::files::{Keys, read_export};
+use super::stale::Earlier;
+use super::{Workspace, token_key};
+use crate::files::{Action, Dialect, Export, Keys, Sources, read_export};
 use crate::synth::{Format, Population, SCHEMA};
 
 struct Hospital {
@@ -118,4 +119,41 @@ fn a_try_that_was_interrupted_lends_no_mask_to_another_network() {
     let first = hospital.prepare(1 << 30);
     hospital.profile.network.parties.rotate_left(1);
     assert!(randomness(&hospital.prepare(1 << 30)).is_disjoint(&randomness(&first)));
+}
+
+#[test]
+fn a_list_after_unmarked_batches_does_not_settle_the_token_key() {
+    let (folder, ddl) =
+        (TempDir::new().unwrap(), "CREATE TABLE t (id BIGINT NOT NULL); CREATE INDEX ON t (id);");
+    let profile =
+        DevNetwork::generate(ddl.into(), 1, Policy::Open, 1).unwrap().profile(Role::Hospital(1)).unwrap();
+    let file = folder.path().join("rows.csv");
+    std::fs::write(&file, "id\n7\n").unwrap();
+    let prepare = |action: Action, is_keyed: bool| {
+        let dialect =
+            Dialect { token_key: "a".repeat(64).parse().ok().filter(|_| is_keyed), ..Dialect::default() };
+        let export =
+            Export { sources: Sources::Files(vec![(action, file.clone())]), dialect, replaces: None };
+        let input = Input {
+            profile: profile.clone(),
+            name: BatchName { hospital: 1, name: "new".into() },
+            workspace: Workspace::new(folder.path()),
+            schema_id: Default::default(),
+            schema: export.batch_schema(&crate::schema::of_profile(&profile).unwrap().into()),
+            export,
+        };
+        (SharedBatch::prepare(&input, &drop).unwrap(), input)
+    };
+    let (right, input) = prepare(Action::Withdraw, true);
+    let [list, rows] =
+        [Action::Withdraw, Action::Insert("t".into())].map(|it| prepare(it, false).0.batch.nonce);
+    let unmarked = Digest([1; 32]);
+    for (nonces, warns, passes) in
+        [(vec![unmarked, list], true, true), (vec![unmarked, rows], true, false), (vec![list], false, false)]
+    {
+        let macs = nonces.into_iter().map(|it| (it.to_string(), (it, Vec::new()))).collect();
+        let earlier = Earlier { macs: vec![macs; 3], at_stake: Vec::new() };
+        assert_eq!(token_key::is_unknown(&input, &earlier), warns);
+        assert_eq!(token_key::check(&input, &right.tallies, &earlier).is_ok(), passes);
+    }
 }

@@ -2,7 +2,7 @@
 //! none, or in another column. It would match none of their rows.
 //!
 //! The hospital keeps no state for this. A batch's nonce is a random salt and two short MACs, under a secret of the
-//! hospital. The first says that the batch names patients, and the second how. Both cover the salt, so to the parties the
+//! hospital. The first says where the batch names patients, and the second how. Both cover the salt, so to the parties the
 //! whole nonce is random. The argument is in `journal/token-keys.md`.
 
 use trefoil_ingest::TableTally;
@@ -12,6 +12,7 @@ use trefoil_store::{BatchKind, Digest, encode};
 
 use super::sharing::Input;
 use super::stale::Earlier;
+use crate::files::Action;
 use crate::token::TokenKey;
 
 const KEY_PURPOSE: &str = "trefoil token key";
@@ -21,38 +22,72 @@ const MAC_BYTES: usize = 8;
 /// The token key's fingerprint, with the name of a column that it has hashed. `None` if there is no key.
 type Naming<'a> = Option<(&'a [u8], &'a str)>;
 
-/// The nonce for a batch with these `tallies`, from `random` bytes.
-pub(super) fn nonce(input: &Input, tallies: &[TableTally], random: [u8; 32]) -> Digest {
-    let Some(column) = first_filled_column(input, tallies) else { return Digest(random) };
-    let (secret, fingerprint) = (input.profile.key.secret(KEY_PURPOSE), fingerprint(input));
-    let naming = fingerprint.as_deref().map(|key| (key, column));
-    // Two tries with the same rows have the same `random` bytes.
-    marked(&secret, &Digest(blake3::keyed_hash(&random, &encode(&naming)).into()), naming)
+/// Where a batch names patients.
+#[derive(Clone, Copy, PartialEq)]
+enum Patients {
+    InRows,
+    /// It only withdraws or deletes.
+    InLists,
+    Nowhere,
 }
 
-/// Whether the hospital has batches, of which none says how it names patients.
+/// An earlier batch whose nonce has the MACs.
+struct Mark<'a> {
+    name: &'a String,
+    nonce: Digest,
+    secret: [u8; 32],
+    patients: Patients,
+}
+
+impl Mark<'_> {
+    fn has(&self, naming: Naming<'_>) -> bool {
+        marked(&self.secret, &self.nonce, self.patients, naming) == self.nonce
+    }
+}
+
+/// The nonce for a batch with these `tallies`, from `random` bytes.
+pub(super) fn nonce(input: &Input, tallies: &[TableTally], random: [u8; 32]) -> Digest {
+    let adds_to =
+        |table| input.export.actions_on(table).any(|it| matches!(it, Action::Insert(_) | Action::Update(_)));
+    let column = filled_tables(input, tallies).flat_map(patient_columns).next();
+    let patients = match column {
+        Some(_) if filled_tables(input, tallies).any(adds_to) => Patients::InRows,
+        Some(_) => Patients::InLists,
+        None => Patients::Nowhere,
+    };
+    let (secret, fingerprint) = (input.profile.key.secret(KEY_PURPOSE), fingerprint(input));
+    let naming = fingerprint.as_deref().zip(column);
+    // Two tries with the same rows have the same `random` bytes.
+    marked(&secret, &Digest(blake3::keyed_hash(&random, &encode(&naming)).into()), patients, naming)
+}
+
+/// Whether the hospital has a batch that does not say how it names patients.
 pub(super) fn is_unknown(input: &Input, earlier: &Earlier) -> bool {
-    nonces(earlier).next().is_some() && marked_batches(input, earlier).is_empty()
+    let marks = marks(input, earlier);
+    nonces(earlier).any(|(name, _)| marks.iter().all(|it| it.name != name))
 }
 
 /// Rows must name patients as some earlier batch does. A list must do so as all do, since it is said to apply to all.
 pub(super) fn check(input: &Input, tallies: &[TableTally], earlier: &Earlier) -> Result<(), Failure> {
-    if input.export.dialect.allows_other_token_key || first_filled_column(input, tallies).is_none() {
+    if input.export.dialect.allows_other_token_key || filled_tables(input, tallies).next().is_none() {
         return Ok(());
     }
     let fingerprint = fingerprint(input);
     let columns = input.schema.tables.iter().flat_map(patient_columns);
     let namings = Vec::from_iter(columns.map(|column| fingerprint.as_deref().map(|key| (key, column))));
-    let (alike, others): (Vec<_>, Vec<_>) = marked_batches(input, earlier)
+    // A list that could not be compared with the rows before it shows nothing of their key.
+    let lists_count = !is_unknown(input, earlier);
+    let (alike, others): (Vec<_>, Vec<_>) = marks(input, earlier)
         .into_iter()
-        .partition(|(_, nonce, secret)| namings.iter().any(|&it| marked(secret, nonce, it) == *nonce));
+        .filter(|mark| mark.patients == Patients::InRows || mark.patients == Patients::InLists && lists_count)
+        .partition(|mark| namings.iter().any(|&it| mark.has(it)));
     let is_list = input.export.kind() == BatchKind::Patients;
-    let Some((name, nonce, secret)) = others.last().filter(|_| is_list || alike.is_empty()) else {
+    let Some(mark @ Mark { name, .. }) = others.last().filter(|_| is_list || alike.is_empty()) else {
         return Ok(());
     };
     let (how, remedy) = match fingerprint {
         None => ("with --token-key", "give that key"),
-        Some(_) if marked(secret, nonce, None) == *nonce => {
+        Some(_) if mark.has(None) => {
             ("without --token-key", "if these are tokens already, leave that option out")
         }
         Some(_) => (
@@ -68,22 +103,31 @@ pub(super) fn check(input: &Input, tallies: &[TableTally], earlier: &Earlier) ->
 }
 
 /// The salt of `nonce`, and its two MACs.
-fn marked(secret: &[u8; 32], nonce: &Digest, naming: Naming<'_>) -> Digest {
+fn marked(secret: &[u8; 32], nonce: &Digest, patients: Patients, naming: Naming<'_>) -> Digest {
     let mut bytes = nonce.0;
     let (salt, macs) = bytes.split_at_mut(SALT_BYTES);
     for (mac, subject) in macs.chunks_mut(MAC_BYTES).zip([None, Some(naming)]) {
-        mac.copy_from_slice(&blake3::keyed_hash(secret, &encode(&(&*salt, subject))).as_bytes()[..MAC_BYTES]);
+        mac.copy_from_slice(
+            &blake3::keyed_hash(secret, &encode(&(&*salt, patients as u8, subject))).as_bytes()[..MAC_BYTES],
+        );
     }
     Digest(bytes)
 }
 
-/// The name and the nonce of each batch that names patients, and the secret under which it says so.
-fn marked_batches<'a>(input: &Input, earlier: &'a Earlier) -> Vec<(&'a String, Digest, [u8; 32])> {
+fn marks<'a>(input: &Input, earlier: &'a Earlier) -> Vec<Mark<'a>> {
     let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
     keys.map(|key| key.secret(KEY_PURPOSE))
         .flat_map(|secret| nonces(earlier).map(move |(name, nonce)| (name, nonce, secret)))
-        .filter(|(_, nonce, secret)| {
-            nonce.0.starts_with(&marked(secret, nonce, None).0[..SALT_BYTES + MAC_BYTES])
+        .flat_map(|(name, nonce, secret)| {
+            [Patients::InRows, Patients::InLists, Patients::Nowhere].map(|patients| Mark {
+                name,
+                nonce,
+                secret,
+                patients,
+            })
+        })
+        .filter(|Mark { nonce, secret, patients, .. }| {
+            nonce.0.starts_with(&marked(secret, nonce, *patients, None).0[..SALT_BYTES + MAC_BYTES])
         })
         .collect()
 }
@@ -101,9 +145,10 @@ fn fingerprint(input: &Input) -> Option<Vec<u8>> {
     input.export.dialect.token_key.as_ref().map(TokenKey::fingerprint)
 }
 
-fn first_filled_column<'a>(input: &'a Input, tallies: &[TableTally]) -> Option<&'a str> {
+/// Those that name patients.
+fn filled_tables<'a>(input: &'a Input, tallies: &[TableTally]) -> impl Iterator<Item = &'a Table> {
     let filled = input.schema.tables.iter().zip(tallies).filter(|(_, tally)| tally.rows > 0);
-    filled.flat_map(|(table, _)| patient_columns(table)).next()
+    filled.map(|(table, _)| table).filter(|table| patient_columns(table).next().is_some())
 }
 
 fn patient_columns(table: &Table) -> impl Iterator<Item = &str> {

@@ -324,6 +324,8 @@ impl UploadSession {
     async fn await_erasure(&self, list: BatchName) -> Result<Reply, Failure> {
         self.ledger.await_caught_up().await?;
         if let Err(doubt) = self.ledger.check_matched(&list).await {
+            // The list is in, and a refusal would say that nothing has changed.
+            let doubt = if let Failure::Refused(why) = doubt { Failure::Unavailable(why) } else { doubt };
             return if self.ledger.await_first_remerge().await? { Err(doubt) } else { Ok(Reply::Noted) };
         }
         if self.uploads.commit.has_erased(&list).await? {

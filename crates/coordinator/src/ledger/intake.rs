@@ -24,6 +24,8 @@ const LAST_PLACES_PREFIX: &str = "last-places/";
 const PATIENCE: Duration = Duration::from_secs(20);
 /// Withdrawals do not count: each names a batch in the log, and those of lost batches must all wait together.
 const BATCHES_PER_HOSPITAL: usize = 64;
+/// Of more ended tries the oldest is forgotten, as all are at a restart.
+const ENDED_PER_HOSPITAL: usize = 2 * BATCHES_PER_HOSPITAL;
 /// How long a try that came to nothing stands. It outlasts the patience of the client that waited.
 const FAILURE_STANDS: Duration = Duration::from_secs(20);
 
@@ -261,7 +263,8 @@ impl Intake {
                 }
                 rank = known.rank;
             }
-            let batches = pending_changes.waiting.values().filter_map(|other| other.pending.batch());
+            let under_way = pending_changes.waiting.values().filter(|other| !other.is_ended);
+            let batches = under_way.filter_map(|other| other.pending.batch());
             let theirs = batches.filter(|batch| batch.name.hospital == hospital);
             let is_new = match pending_changes.waiting.get(&digest) {
                 Some(known) if known.is_ended && rank.stamp != Stamp::default() => {
@@ -374,6 +377,17 @@ impl Intake {
             waiting.recorded = None;
             if waiting.rank.stamp == stamp {
                 (waiting.stage, waiting.is_ended) = (Stage::Failed(why), true);
+            }
+            let hospital = waiting.pending.name().hospital;
+            let ended = pending_changes
+                .waiting
+                .iter()
+                .filter(|(_, it)| it.is_ended && it.pending.name().hospital == hospital);
+            if ended.clone().count() > ENDED_PER_HOSPITAL
+                && let Some((&oldest, _)) =
+                    ended.filter(|(it, _)| *it != digest).min_by_key(|(_, it)| it.touched)
+            {
+                pending_changes.waiting.remove(&oldest);
             }
         });
         Ok(())

@@ -185,7 +185,7 @@ pub(super) type Merges = Running<Arc<Draft>, JobName>;
 pub(crate) struct Commit {
     pub(super) ledger: Arc<Ledger>,
     pub(super) repair: Arc<Repair>,
-    collector: Arc<Collector>,
+    pub(super) collector: Arc<Collector>,
     pub(super) merges: Arc<Merges>,
     pub(super) key_checks: Running<Vec<BitShares>>,
     pub(super) key_verdicts: Running<()>,

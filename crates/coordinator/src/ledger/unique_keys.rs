@@ -154,6 +154,7 @@ impl Commit {
             for tried in tries.iter().filter(|it| it.pending.batch().is_some_and(|it| **it == *batch)) {
                 self.ledger.intake.end(&tried.digest, tried.rank.stamp, failure.clone()).await?;
             }
+            self.collector.discard(batch.folder()).await?;
             verdict = Err(Failure::Unavailable("a batch of the merge has failed its check".into()));
         }
         verdict

@@ -146,7 +146,7 @@ impl Sending {
         let show = |progress| match progress {
             Progress::StandingLists(count) => _ = standing_lists.set(count),
             Progress::UnknownTokenKey if kind == BatchKind::Patients => warn(
-                "Your batches do not say which token key they were sent under. This list takes out their rows only \
+                "Some batches do not say which token key they were sent under. This list takes out their rows only \
                  if it has the same --token-key as they had, or the same tokens.",
             ),
             Progress::UnknownTokenKey => {}
