@@ -15,7 +15,7 @@ const soundsFinal = (name) => /^deaths?$/i.test(name);
 const eventsIn = (table) => {
   const dates = datesIn(table);
   const column = dates.includes(table.order) ? table.order : dates[0];
-  return { kind: "events", events: { table: table.name, filters: [] }, column, is_final: soundsFinal(table.name) };
+  return { kind: "events", events: { table: table.name, filters: [] }, column, is_final: !table.order || soundsFinal(table.name) };
 };
 const needsStudy = (app) => app.network.minCell && h(`span.tag.${app.network.mayFit ? "good" : "warning"}`, {}, app.network.mayFit ? "under your study" : "needs a study");
 
@@ -41,7 +41,8 @@ function occurrences(app, form, list, label, leadOf) {
     const date = table && [words("by"), picker(form, "Date", datesIn(table), it.column, (column) => (it.column = column))];
     const { lines, more } = table ? filterLines(form, it.events, table) : {};
     const head = line(leadOf(index), source, date, remover(form, "Remove this event", list, it));
-    const final = (!table || table.order) && line(null, checkbox(form, "an earlier one leaves no day at risk, as death does", it, "is_final"));
+    it.is_final ??= Boolean(table && !table.order);
+    const final = line(null, checkbox(form, "an earlier one leaves no day at risk, as death does", it, "is_final"));
     return h("div.alternative", { role: "group", "aria-label": `${label} ${index + 1}` }, head, lines, final, more && line(null, more));
   });
 }

@@ -96,7 +96,7 @@ impl Criterion {
         })
     }
 
-    /// 1 or 0. It is NULL where no hospital knows a fact about the person that it tests.
+    /// 1 or 0. It is NULL if the age is unknown, or if a fact that it tests is missing from each of the person's rows.
     pub fn flag(&self, schema: &Schema) -> Result<String> {
         let (condition, known) = (self.condition(schema, false)?, self.known_if(schema)?);
         let otherwise =
@@ -115,9 +115,12 @@ impl Criterion {
                 let source = Source::of(schema, &events.table)?;
                 for name in events.compared_columns().filter(|_| source.table.order_column.is_none()) {
                     // A missing date, such as that of death, says that nothing has happened.
-                    if source.column(name)?.ty != Type::Date {
+                    let column = source.column(name)?;
+                    if column.nullable && column.ty != Type::Date {
                         let rows = source.select("1", &[format!("t.{} IS NOT NULL", quoted(name))]);
-                        known.push(format!("EXISTS ({rows})"));
+                        // A list of problems or allergies has no row for one who has none.
+                        let any = source.select("1", &[]);
+                        known.push(format!("(NOT EXISTS ({any}) OR EXISTS ({rows}))"));
                     }
                 }
             }

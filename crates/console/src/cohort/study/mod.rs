@@ -107,14 +107,14 @@ impl Study {
         let mut ends = vec![format!("day {}", self.days)];
         ends.extend(Some(self.last_day.clone()).filter(|day| !day.is_empty()));
         ends.extend(self.has_exit(views).then(|| "exit from the cohort".to_owned()));
-        ends.extend(self.censors.iter().map(Occurrence::label));
+        ends.extend(self.censors.iter().map(|it| it.label(schema)));
         Ok(Protocol {
             snapshot: read[0].snapshot(),
             cohorts: read
                 .iter()
                 .map(|view| Ok((view.name.clone(), Saving::again(view).script()?)))
                 .collect::<Result<_>>()?,
-            outcome: Vec::from_iter(self.outcomes.iter().map(Occurrence::label)).join("; or "),
+            outcome: Vec::from_iter(self.outcomes.iter().map(|it| it.label(schema))).join("; or "),
             ends,
             variables,
             steps: steps.list,

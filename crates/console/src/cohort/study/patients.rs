@@ -19,8 +19,8 @@ pub enum Occurrence {
     Events {
         events: Events,
         column: String,
-        #[serde(default)]
-        is_final: bool,
+        /// By default, whether the table is not kept by date.
+        is_final: Option<bool>,
     },
     /// An entry into a named cohort.
     Cohort {
@@ -73,11 +73,19 @@ pub struct Variable {
 }
 
 impl Occurrence {
-    /// The first day of one that is `after` the index date, which is `>` or `>=`. A table that is not kept by date has
-    /// facts about the person, which are always final.
+    fn is_final(&self, schema: &Schema) -> bool {
+        match self {
+            Occurrence::Events { events, is_final, .. } => is_final.unwrap_or_else(|| {
+                Source::of(schema, &events.table).is_ok_and(|it| it.table.order_column.is_none())
+            }),
+            Occurrence::Cohort { is_final, .. } => *is_final,
+        }
+    }
+
+    /// The first day of one that is `after` the index date, which is `>` or `>=`.
     fn first(&self, after: &str, key: &str, schema: &Schema, views: &[View]) -> Result<String> {
-        let (events, column, is_final) = match self {
-            Occurrence::Events { events, column, is_final } => (events, column, is_final),
+        let (events, column) = match self {
+            Occurrence::Events { events, column, .. } => (events, column),
             Occurrence::Cohort { name, is_final } => {
                 let Named { table, patient, entry, .. } = Named::find(views, name)?;
                 let since = if *is_final {
@@ -93,19 +101,17 @@ impl Occurrence {
         let source = Source::of(schema, &events.table)?;
         let date = Some(source.column(column)?).filter(|it| it.ty == Type::Date);
         let mut terms = events.conditions(&source)?;
-        if !is_final && source.table.order_column.is_some() {
+        if !self.is_final(schema) {
             terms.push(format!("t.{} {after} c.index_date", quoted(column)));
         }
         Ok(source.least(date.ok_or_else(|| format!("{column} is no date"))?, &terms))
     }
 
-    pub fn label(&self) -> String {
-        let ever = |is_final| if is_final { ", also before day 0" } else { "" };
+    pub fn label(&self, schema: &Schema) -> String {
+        let ever = if self.is_final(schema) { ", also before day 0" } else { "" };
         match self {
-            Occurrence::Events { events, column, is_final } => {
-                format!("{column} in {}{}", events.label(), ever(*is_final))
-            }
-            Occurrence::Cohort { name, is_final } => format!("entry into {name}{}", ever(*is_final)),
+            Occurrence::Events { events, column, .. } => format!("{column} in {}{ever}", events.label()),
+            Occurrence::Cohort { name, .. } => format!("entry into {name}{ever}"),
         }
     }
 

@@ -150,13 +150,16 @@ fn the_table_follows_the_manual() {
     // The patient, the arm, the event, the days and the trait.
     assert_eq!(
         table(events("stays", "began"), events("people", "died")),
-        ["(4,1,0,2,)", "(5,1,0,365,0)", "(6,1,1,60,1)", "(7,1,0,7,)"]
+        ["(4,1,0,2,)", "(5,1,0,365,0)", "(6,1,1,60,1)", "(7,1,0,7,0)"]
     );
     assert_eq!(
         table(events("people", "died"), json!([])),
-        ["(4,1,1,2,)", "(5,1,0,365,0)", "(6,1,0,365,1)", "(7,1,0,7,)"]
+        ["(4,1,1,2,)", "(5,1,0,365,0)", "(6,1,0,365,1)", "(7,1,0,7,0)"]
     );
+    let mut recurring = events("people", "died");
+    recurring[0]["is_final"] = json!(false);
+    assert_eq!(table(recurring, json!([]))[..3], ["(1,1,0,365,1)", "(2,1,0,365,1)", "(3,1,1,4,1)"]);
     let mut last = events("stays", "began");
     last[0]["is_final"] = json!(true);
-    assert_eq!(table(last, events("people", "died")), ["(4,1,0,2,)", "(6,1,1,60,1)", "(7,1,0,7,)"]);
+    assert_eq!(table(last, events("people", "died")), ["(4,1,0,2,)", "(6,1,1,60,1)", "(7,1,0,7,0)"]);
 }
