@@ -19,7 +19,7 @@ pub struct Sources {
     column_types: BTreeMap<String, Vec<String>>,
 }
 
-/// Types that differ only in their room have one name, since no expression means something else under them.
+/// Types that differ only in their room or scale have one name.
 pub fn type_of(kind: Kind) -> &'static str {
     match kind {
         Kind::Boolean => "boolean",
@@ -32,12 +32,21 @@ pub fn type_of(kind: Kind) -> &'static str {
     }
 }
 
-fn declared_type(column: &Column) -> &'static str {
-    type_of(match column.ty {
-        _ if column.is_padded => return "char",
+/// A scale shows in a number's text.
+fn scaled_type(kind: Kind) -> String {
+    match kind {
+        Kind::Decimal { scale } => format!("numeric of scale {scale}"),
+        _ => type_of(kind).to_owned(),
+    }
+}
+
+fn declared_type(column: &Column) -> String {
+    scaled_type(match column.ty {
+        // `LIKE` sees the padding.
+        Type::Text { bytes } if column.is_padded => return format!("char({bytes})"),
         Type::Boolean => Kind::Boolean,
         Type::SmallInt | Type::Integer | Type::BigInt => Kind::Integer,
-        Type::Decimal { .. } => Kind::Numeric,
+        Type::Decimal { scale, .. } => Kind::Decimal { scale },
         Type::Date => Kind::Date,
         Type::Timestamp => Kind::Timestamp,
         Type::Text { .. } => Kind::Text,
@@ -48,16 +57,14 @@ impl Sources {
     /// For the view `name`.
     pub fn of(name: &str, definition: &Text<'_>, schema: &Schema, views: &[View]) -> Sources {
         let (mut sources, words) = (Sources::default(), definition.words());
-        let views = views.iter().map(|view| {
-            (&view.name, Vec::from_iter(view.columns.iter().map(|it| (&it.name, type_of(it.kind)))))
+        let views = views.iter().filter(|view| view.name != name).map(|view| {
+            (&view.name, Vec::from_iter(view.columns.iter().map(|it| (&it.name, scaled_type(it.kind)))))
         });
         let tables = schema.all_tables().map(|table| {
             (&table.name, Vec::from_iter(table.columns.iter().map(|it| (&it.name, declared_type(it)))))
         });
-        for (other, columns) in
-            views.chain(tables).filter(|(other, _)| *other != name && words.contains(other))
-        {
-            let (names, types) = columns.into_iter().map(|(name, ty)| (name.clone(), ty.to_owned())).unzip();
+        for (other, columns) in views.chain(tables).filter(|(other, _)| words.contains(other)) {
+            let (names, types) = columns.into_iter().map(|(name, ty)| (name.clone(), ty)).unzip();
             sources.table_columns.insert(other.clone(), names);
             sources.column_types.insert(other.clone(), types);
         }
@@ -135,6 +142,34 @@ pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Er
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Whether `name` is refused once the type of `s.x` has changed.
+    fn is_refused(name: &str, definition: &str, types: [&str; 2]) -> bool {
+        let definition = Text::new(definition).unwrap();
+        let [old, new] = types.map(|ty| {
+            let schema = Schema::parse(&format!("CREATE TABLE s (id INT, x {ty})"), 1).unwrap();
+            Sources::of(name, &definition, &schema, &[])
+        });
+        old.change(&new, &definition).is_some()
+    }
+
+    #[test]
+    fn a_table_notes_the_source_whose_name_it_has() {
+        assert!(is_refused(
+            "s",
+            "s(id) AS TABLE (SELECT id FROM s WHERE x / 10 = 6)",
+            ["INT", "DECIMAL(12,1)"]
+        ));
+    }
+
+    #[test]
+    fn a_scale_and_a_padded_width_are_part_of_a_type() {
+        let is_refused = |types| is_refused("v", "v AS (SELECT x FROM s)", types);
+        assert!(is_refused(["DECIMAL(8,1)", "DECIMAL(9,2)"]));
+        assert!(is_refused(["CHAR(2)", "CHAR(4)"]));
+        assert!(!is_refused(["DECIMAL(8,1)", "DECIMAL(9,1)"]));
+        assert!(!is_refused(["VARCHAR(2)", "VARCHAR(4)"]));
+    }
 
     #[test]
     fn a_new_column_does_not_take_over_a_name_in_a_view() {

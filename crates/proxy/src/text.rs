@@ -139,8 +139,14 @@ impl<'a> Text<'a> {
                 && !self.is_any_of(alias, &AFTER_TABLE)
                 && self.token(alias + 1) == Some(&Token::LParen)
         };
+        // A saved table's definition has `AS TABLE (` or `AS TABLE WITH`.
+        let is_table_query = |at: usize| {
+            self.is_any_of(at, &[Keyword::TABLE])
+                && self.token(at + 1) != Some(&Token::LParen)
+                && !self.is_any_of(at + 1, &[Keyword::WITH])
+        };
         (0..self.tokens.len()).any(|at| {
-            is_wildcard(at) || renames(at) || self.is_any_of(at, &[Keyword::NATURAL, Keyword::TABLE])
+            is_wildcard(at) || renames(at) || is_table_query(at) || self.is_any_of(at, &[Keyword::NATURAL])
         })
     }
 

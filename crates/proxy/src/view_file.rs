@@ -15,7 +15,9 @@ const NAME: &str = "views.json";
 #[derive(Default, Serialize, Deserialize)]
 enum Format {
     #[default]
-    #[serde(rename = "format 2: a trefoil that cannot read this file must be upgraded")]
+    #[serde(
+        rename = "format 2: a trefoil that cannot read this file must be upgraded. To go back, replace it by the output of jq .[1] views.json"
+    )]
     Second,
 }
 

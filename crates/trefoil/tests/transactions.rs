@@ -184,6 +184,27 @@ fn no_view_and_no_refresh_reads_a_column_as_another_type() {
 }
 
 #[test]
+fn a_name_that_a_drop_repeats_does_not_take_the_hidden_table() {
+    let script =
+        "CREATE TABLE t (n INT); INSERT INTO t VALUES (1); CREATE TEMP TABLE t (n INT); DROP TABLE t, t;
+        CREATE TEMP TABLE t (n INT); DROP TABLE IF EXISTS t, other, t; SELECT n FROM t";
+    assert_eq!(run(&Network::loaded(&[]), script).succeeds(), "n\n1\n");
+}
+
+#[test]
+fn a_refresh_minds_only_the_columns_that_it_reads() {
+    let ddl = |ty| format!("CREATE TABLE s (id BIGINT NOT NULL, dose {ty});");
+    let network = Network::with_schema(&ddl("INT"), &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("s", "id,dose\n1,5\n")]).succeeds();
+    let script = "CREATE TABLE a AS SELECT id FROM s; CREATE TABLE b WITH (max_rows = 9) AS SELECT id FROM s;
+        CREATE TABLE c AS SELECT * FROM s";
+    run(&network, script).succeeds();
+    alter(&network, &ddl("DECIMAL(12, 1)"));
+    run(&network, "REFRESH TABLE a; REFRESH TABLE b").succeeds();
+    run(&network, "REFRESH TABLE c").fails(2, &["s.dose"]);
+}
+
+#[test]
 fn a_refresh_repeats_a_deletion_that_the_earlier_schema_ruled_out() {
     let ddl = |rule, codes| {
         format!(
@@ -239,6 +260,7 @@ fn an_earlier_release_s_notes_are_read_and_then_closed_to_it() {
     assert_eq!(counted.succeeds(), "n\n4\n");
     // Those releases take each item for a view.
     assert!(read()[0].as_str().unwrap().contains("upgraded"));
+    assert!(read()[0].as_str().unwrap().contains("jq .[1] views.json"));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Makes, fills and drops saved tables.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use postgres_types::Type;
@@ -64,12 +65,17 @@ impl Tables<'_> {
                 Ok("TRUNCATE TABLE")
             }
             Statement::Drop { names, is_optional } => {
-                for name in names {
-                    match self.own(&name) {
+                // A repeated name would find the table that the dropped one hid.
+                let mut seen = BTreeSet::new();
+                for name in &names {
+                    if !seen.insert(name) {
+                        continue;
+                    }
+                    match self.own(name) {
                         Err(error) if is_optional && error.code == UNDEFINED_TABLE => {}
                         own => {
                             let (old, _) = own?;
-                            block_in_place(|| self.views.remove(&name, &self.schema))?;
+                            block_in_place(|| self.views.remove(name, &self.schema))?;
                             self.shares.doubt(&old);
                         }
                     }
