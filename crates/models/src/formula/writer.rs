@@ -27,17 +27,20 @@ impl Writer<'_> {
             Expr::Infix(left, "|", right) => {
                 format!("({} OR {})", self.condition(left)?, self.condition(right)?)
             }
+            Expr::Infix(left, "%in%", right) => {
+                let operands = self.compared(&[vec![(**left).clone()], list(right)?].concat())?;
+                format!("COALESCE({} IN ({}), FALSE)", operands[0], operands[1..].join(", "))
+            }
+            Expr::Infix(left, operator @ ("==" | "!=" | "<" | "<=" | ">" | ">="), right) => {
+                let operands = self.compared(&[(**left).clone(), (**right).clone()])?;
+                format!("({} {} {})", operands[0], operator.replace("==", "="), operands[1])
+            }
             Expr::Infix(left, operator, right) => match (self.value(left)?, *operator, &**right) {
-                (left, "%in%", right) => {
-                    let elements: Result<Vec<_>, _> = list(right)?.iter().map(|it| self.value(it)).collect();
-                    format!("COALESCE({left} IN ({}), FALSE)", elements?.join(", "))
-                }
                 (left, "^", &Expr::Number(power @ (1.0 | 2.0 | 3.0 | 4.0))) => {
                     format!("(CAST(1 AS BIGINT){})", format!(" * {left}").repeat(power as usize))
                 }
                 (_, "^" | ":" | "~", _) => return Err(unsupported(expr)),
                 (left, "/", right) => format!("(CAST({left} AS DOUBLE PRECISION) / {})", self.value(right)?),
-                (left, "==", right) => format!("({left} = {})", self.value(right)?),
                 (left, operator, right) => format!("({left} {operator} {})", self.value(right)?),
             },
             Expr::Call(function, arguments) => {
@@ -54,6 +57,12 @@ impl Writer<'_> {
                 }
             }
         })
+    }
+
+    /// Beside a text a condition stays one, so that it can equal `"TRUE"`.
+    fn compared(&self, operands: &[Expr]) -> Result<Vec<String>, String> {
+        let has_text = operands.iter().any(|it| matches!(it, Expr::Text(_)));
+        operands.iter().map(|it| if has_text { self.sql(it) } else { self.value(it) }).collect()
     }
 
     /// A condition becomes 0 or 1.
@@ -82,5 +91,16 @@ impl Writer<'_> {
                 _ => function == "is.na",
             },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_condition_is_no_number_beside_a_text() {
+        let expr = Expr::Infix(Expr::Name("b".into()).into(), "==", Expr::Text("TRUE".into()).into());
+        assert_eq!(Writer { is_boolean: &|_| true }.sql(&expr).unwrap(), r#"("b" = 'TRUE')"#);
     }
 }
