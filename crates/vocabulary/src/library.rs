@@ -114,8 +114,13 @@ impl Library {
     }
 
     fn draft(&self) -> io::Result<NamedTempFile> {
-        fs::create_dir_all(&self.folder)?;
-        draft_in(&self.folder)
+        fs::create_dir_all(&self.folder).and_then(|()| draft_in(&self.folder)).map_err(|error| {
+            let advice = "its owner must run `trefoil vocabulary install` again";
+            io::Error::new(
+                error.kind(),
+                format!("cannot write to {}: {error}; {advice}", self.folder.display()),
+            )
+        })
     }
 }
 

@@ -117,3 +117,23 @@ fn damage_gives_no_other_rows_and_always_asks_for_a_repair() {
     library.check(id).unwrap();
     assert_eq!(read(), Ok(right));
 }
+
+#[test]
+fn a_folder_that_cannot_be_written_is_named_with_the_way_out() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let error = Library::new(file.path().join("shelf")).add(file.path()).unwrap_err().to_string();
+    assert!(error.contains("shelf") && error.contains("trefoil vocabulary install"), "{error}");
+}
+
+#[test]
+#[should_panic(expected = "a sound file opens")]
+fn known_issue_a_sound_file_does_not_open_if_its_digests_cannot_be_written() {
+    let (folder, file) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let library = Library::new(folder.path().to_owned());
+    let id = library.add(file.path()).unwrap();
+    // A folder in their place stops root too.
+    let digests = pages::digests_path(&library.path(id));
+    fs::remove_file(&digests).unwrap();
+    fs::create_dir(&digests).unwrap();
+    library.check(id).expect("a sound file opens");
+}
