@@ -288,16 +288,17 @@ pub(crate) fn complete(tables: &mut [Table], words: &BTreeSet<Declared>) -> Resu
     patients.extend(presumed.clone().filter(|_| patients.is_empty()));
     extend_patients(tables, presumed.clone())?;
 
-    for Declared { table, column, word } in words {
+    let mut sensitive = names(tables, |it| it.is_sensitive);
+    for Declared { table, column, word, spreads } in words {
         let columns = tables.iter_mut().filter(|it| it.name == *table).flat_map(|it| &mut it.columns);
         for column in columns.filter(|it| it.name == *column) {
             column.is_sensitive |= word == SENSITIVE;
+            sensitive.extend((word == SENSITIVE && *spreads).then(|| column.name.clone()));
             if word == Privacy::Identifier.name() && column.privacy != Privacy::Patient {
                 column.privacy = Privacy::Identifier;
             }
         }
     }
-    let mut sensitive = names(tables, |it| it.is_sensitive);
     // A patient who is presumed although a pattern names another needs a study.
     sensitive.extend(presumed.clone().filter(|it| !patients.contains(it)));
     let mut identifiers = &names(tables, |it| it.privacy == Privacy::Identifier) | &patients;

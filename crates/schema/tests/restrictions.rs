@@ -23,6 +23,11 @@ fn needs_study(table: &Table) -> bool {
     table.patient_column().is_none_or(|it| table.columns[it].is_sensitive)
 }
 
+fn keeps_patients(new: &Schema, old: &Schema) -> bool {
+    let mut tables = new.tables.iter().zip(&old.tables);
+    tables.all(|(new, old)| old.patient_column().is_none_or(|it| new.patient_column() == Some(it)))
+}
+
 fn is_as_strict(new: &Schema, old: &Schema) -> bool {
     new.tables.iter().zip(&old.tables).all(|(new, old)| {
         old.counted_column().is_none_or(|it| new.counted_column() == Some(it))
@@ -46,6 +51,13 @@ fn a_stricter_declaration_never_shows_more() {
                 for all in [format!("{more}{first}{second}"), format!("{first}{second}{more}")] {
                     let Some(new) = parse(&all) else { continue };
                     assert!(is_as_strict(&new, &old), "{more} loosens {all}");
+                    let mut patients =
+                        old.tables.iter().filter_map(|it| Some(&it.columns[it.counted_column()?].name));
+                    let is_on_patient = more.contains(r#"."*""#) || patients.any(|it| it == column);
+                    assert!(
+                        is_on_patient || keeps_patients(&new, &old),
+                        "{more} takes a patient column from {all}"
+                    );
                     compared += 1;
                 }
             }
@@ -88,5 +100,33 @@ fn restrictions_do_not_move_the_patient_columns_of_stored_batches() {
         let tables = parse(&String::from_iter(comments)).unwrap().tables;
         assert_eq!(Vec::from_iter(tables.iter().map(Table::patient_column)), wanted, "{declared:?}");
         assert!(tables.iter().all(|table| table.counted_column().is_some()), "{declared:?}");
+    }
+}
+
+#[test]
+fn the_patient_of_one_table_leaves_another_table_sensitive() {
+    let [ours, theirs] = ["a", "b"].map(|it| format!("COMMENT ON COLUMN {it}.who IS 'trefoil: patient';"));
+    let pattern = r#"COMMENT ON COLUMN b."*" IS 'trefoil: sensitive';"#;
+    for (comments, is_sensitive) in [
+        (format!("{ours}{pattern}"), true),
+        (format!("{pattern}{ours}"), true),
+        (format!("{pattern}{ours}{theirs}"), false),
+    ] {
+        let tables = parse(&comments).unwrap().tables;
+        assert_eq!(
+            Vec::from_iter(tables.iter().map(needs_study)),
+            [false, is_sensitive, false],
+            "{comments}"
+        );
+        assert!(tables.iter().all(|table| table.patient_column() == Some(0)), "{comments}");
+    }
+}
+
+/// See journal/bugs/S3168.
+#[test]
+#[should_panic(expected = "takes a patient column")]
+fn known_issue_a_restriction_on_the_patient_s_column_takes_its_role() {
+    for more in comments("who", &["identifier", "sensitive"]) {
+        assert!(keeps_patients(&parse(&more).unwrap(), &parse("").unwrap()), "{more} takes a patient column");
     }
 }

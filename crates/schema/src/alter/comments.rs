@@ -26,12 +26,14 @@ pub(crate) struct Declared {
     pub table: String,
     pub column: String,
     pub word: String,
+    /// Whether it also holds for the columns of that name in other tables.
+    pub spreads: bool,
 }
 
 impl Declared {
     fn by(statement: &Statement) -> Option<Declared> {
         let (table, column, comment) = parts(statement)?;
-        Some(Declared { table, column, word: declared_word(comment.as_deref()?).ok()? })
+        Some(Declared { table, column, word: declared_word(comment.as_deref()?).ok()?, spreads: true })
     }
 
     fn is_on(&self, table: &str, column: &str) -> bool {
@@ -73,7 +75,8 @@ impl Patterns {
         let mut fits = false;
         for table in tables_named(&tables, earlier, vocabulary) {
             for column in table.columns.iter().map(|it| name(&it.name)).filter(|it| matches(&columns, it)) {
-                let new = Declared { table: last_name(&table.name), column, word: word.clone() };
+                let new =
+                    Declared { table: last_name(&table.name), column, word: word.clone(), spreads: true };
                 self.fitted.retain(|old| !(old.is_on(&new.table, &new.column) && new.overrides(old)));
                 self.last
                     .insert((new.table.clone(), new.column.clone(), word == partition::WORD), word.clone());
@@ -120,9 +123,12 @@ impl Patterns {
             self.last.retain(|it, _| {
                 it.1 != plain.column || it.2 != is_partition || it.0 != plain.table && !restricts
             });
-            all.retain(|it| {
-                !(it.column == plain.column && (restricts || it.table == plain.table) && plain.overrides(it))
-            });
+            let overridden = Vec::from_iter(all.extract_if(.., |it| {
+                it.column == plain.column && (restricts || it.table == plain.table) && plain.overrides(it)
+            }));
+            // Only a comment on its own table takes `sensitive` from a column.
+            let kept = overridden.into_iter().filter(|it| it.word == SENSITIVE && it.table != plain.table);
+            all.extend(kept.map(|it| Declared { spreads: false, ..it }));
         }
         statements.extend(self.last.into_iter().map(|((table, column, _), word)| Statement::Comment {
             object_type: CommentObject::Column,
