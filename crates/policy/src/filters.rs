@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use trefoil_sql::{Aggregate, ColumnIds, ColumnSet, Function, JoinKind, Rel, Scalar, Type};
+use trefoil_sql::{
+    Aggregate, ColumnIds, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type, WindowFunction,
+};
 
 use crate::complements::is_not_true;
 use crate::counting::{count_of, least};
@@ -16,9 +18,12 @@ impl Guard<'_> {
     /// `NOT IN` a few leaves out a few.
     pub(crate) fn outside_filters(&mut self, rows: &Rel) -> Set {
         let (mut checked, mut supports) = (Vec::new(), BTreeSet::new());
-        for_each_node(rows, Role::Kept, &ColumnSet::new(), &mut |node, role| {
+        for_each_node(rows, Role::Kept, &ColumnSet::new(), &mut |node, role, excludes| {
             let picked = picked_by(node).filter(|_| role == Role::Excluding).map(|it| (it, true));
-            for (rows, is_picked) in self.dropped_by(node).into_iter().map(|it| (it, false)).chain(picked) {
+            let matched = self.matched_by(node).filter(|_| excludes);
+            for (rows, is_picked) in
+                self.dropped_by(node).into_iter().chain(matched).map(|it| (it, false)).chain(picked)
+            {
                 let alike = rows.duplicate(&mut ColumnIds::default()).0;
                 if !checked.contains(&alike) {
                     checked.push(alike);
@@ -33,19 +38,13 @@ impl Guard<'_> {
     fn dropped_by(&mut self, node: &Rel) -> Vec<Rel> {
         let (kind, left, right, on) = match node {
             _ if self.numbers_pairs(node) => return Vec::new(),
-            Rel::Filter { input, predicate } => {
-                return vec![input.clone().filter(is_not_true(predicate.clone()))];
-            }
+            Rel::Filter { input, predicate } => return vec![self.failing(input, predicate)],
             Rel::Join { kind: kind @ (JoinKind::Inner | JoinKind::Semi), left, right, on } => {
                 (kind, &**left, &**right, on)
             }
             _ => return Vec::new(),
         };
-        let is_link = |term: &Scalar| {
-            term.as_equality_with(&right.columns()).is_some() && term.reads_only(&self.known.patients)
-        };
-        let (links, others): (Vec<_>, Vec<_>) = on.conjuncts().iter().cloned().partition(is_link);
-        let link = Scalar::all(links);
+        let (link, others) = self.link_and_others(on, right);
         // A side that events only look up loses no patient whom they do not.
         let sides = match [left, right].map(|side| self.has_events(side, &link)) {
             _ if others.is_empty() => Vec::new(),
@@ -62,6 +61,55 @@ impl Guard<'_> {
             linked.join(JoinKind::Anti, theirs.clone(), on.clone())
         };
         sides.into_iter().map(unmatched).collect()
+    }
+
+    /// Rows of just the patients who have one among the `rows` that fails a `predicate`. Above a join, the plain negation
+    /// can make the planner list pairs, which self-service refuses.
+    fn failing(&mut self, rows: &Rel, predicate: &Scalar) -> Rel {
+        let names = &rows.columns() & &self.known.patients;
+        let names = &names & &rows.not_null(self.schema);
+        match rows {
+            _ if !has_inner_join(rows) => {}
+            // Keeping the first row drops one wherever there are two.
+            Rel::Window { input, partition, functions, .. }
+                if let [(number, WindowFunction::RowNumber)] = functions[..]
+                    && *predicate == Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1))
+                    && partition.iter().any(|id| names.contains(id)) =>
+            {
+                let count = self.ids.fresh(Type::Integer);
+                let counted =
+                    input.clone().aggregate(partition.clone(), vec![(count, Aggregate::count_rows())]);
+                return counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(1)));
+            }
+            // A patient's only row is dropped unless it is kept.
+            Rel::Aggregate { input, keys, aggregates }
+                if let [patient] = keys[..]
+                    && names.contains(&patient)
+                    && aggregates.iter().any(|(_, of)| of.distinct) =>
+            {
+                let (kept, copied) = self.copy(&rows.clone().filter(predicate.clone()));
+                let same = Scalar::from(patient).compare(Comparison::Eq, copied[&patient].into());
+                return input.clone().aggregate(keys.clone(), Vec::new()).join(JoinKind::Anti, kept, same);
+            }
+            _ => {}
+        }
+        rows.clone().filter(is_not_true(predicate.clone()))
+    }
+
+    /// The left rows of a join that have a match, if its own condition picks them.
+    fn matched_by(&self, node: &Rel) -> Option<Rel> {
+        let Rel::Join { left, right, on, .. } = node else { return None };
+        let picks = !self.link_and_others(on, right).1.is_empty() && !self.numbers_pairs(node);
+        picks.then(|| left.clone().join(JoinKind::Semi, (**right).clone(), on.clone()))
+    }
+
+    /// The patients' equality in a join's condition, and its other terms.
+    fn link_and_others(&self, on: &Scalar, right: &Rel) -> (Scalar, Vec<Scalar>) {
+        let is_link = |term: &Scalar| {
+            term.as_equality_with(&right.columns()).is_some() && term.reads_only(&self.known.patients)
+        };
+        let (links, others): (Vec<_>, Vec<_>) = on.conjuncts().iter().cloned().partition(is_link);
+        (Scalar::all(links), others)
     }
 
     /// Whether a window in `rel` reads pairs of events. The planner can find each first pair unlisted, but not the others.
@@ -138,11 +186,11 @@ enum Role {
 }
 
 /// Later filters may keep a row because one of the `later` columns is false, zero or NULL: for want of a match.
-fn for_each_node(rel: &Rel, role: Role, later: &ColumnSet, check: &mut dyn FnMut(&Rel, Role)) {
-    check(rel, role);
+/// The `check` is also told whether the node is a join whose matches can exclude rows.
+fn for_each_node(rel: &Rel, role: Role, later: &ColumnSet, check: &mut dyn FnMut(&Rel, Role, bool)) {
     let negated = later | &negated_by(rel, later);
-    for (side, input) in rel.inputs().into_iter().enumerate() {
-        let role = match (rel, side, role) {
+    let roles = Vec::from_iter(rel.inputs().into_iter().enumerate().map(|(side, input)| {
+        match (rel, side, role) {
             (.., Role::Optional) => Role::Optional,
             (Rel::Join { kind: JoinKind::Mark(_) | JoinKind::Group(_), .. }, 1, _)
                 if rel.columns_made().iter().any(|id| negated.contains(id)) =>
@@ -172,7 +220,12 @@ fn for_each_node(rel: &Rel, role: Role, later: &ColumnSet, check: &mut dyn FnMut
                 Role::Kept,
             ) if on.conjuncts().len() > 1 => Role::Filtered,
             _ => role,
-        };
+        }
+    }));
+    let can_lack_a_match =
+        matches!(rel, Rel::Join { kind, .. } if !matches!(kind, JoinKind::Inner | JoinKind::Semi));
+    check(rel, role, can_lack_a_match && roles[1] == Role::Excluding);
+    for (input, role) in rel.inputs().into_iter().zip(roles) {
         for_each_node(input, role, &negated, check);
     }
 }

@@ -66,10 +66,19 @@ impl Guard<'_> {
 
     /// Makes each cell of some `groups` rest on the rarest course along each list among their keys.
     pub(crate) fn with_steps(&mut self, node: &mut Rel, groups: &mut Supports, asked: &Asked<'_>) {
+        let mut lines = Vec::new();
         for &key in asked.keys {
             let Some(&is_pure) = self.known.listed.get(&key) else { continue };
             let is_other = |id: &ColumnId| self.known.listed.get(id).is_none_or(|&pure| is_pure && !pure);
             let others = Vec::from_iter(asked.keys.iter().copied().filter(is_other));
+            // A patient who moves between the values of a second list seems to stay, unless those are kept apart.
+            let all_others = Vec::from_iter(asked.keys.iter().copied().filter(|&id| id != key));
+            if is_pure && all_others != others {
+                lines.push((key, is_pure, all_others));
+            }
+            lines.push((key, is_pure, others));
+        }
+        for (key, is_pure, others) in lines {
             let mut checked = std::collections::BTreeMap::<Scalar, Set>::new();
             for (id, of) in asked.aggregates {
                 // The allow-list has any other aggregate grouped by the list's own column.
@@ -77,15 +86,20 @@ impl Guard<'_> {
                 if self.known.flags.contains(id) || of.is_scale() || !is_pure && !ignores_repeats {
                     continue;
                 }
-                let contributes = trefoil_sql::simplify(Scalar::all(self.contributions(of).conditions()));
-                let supports = checked.entry(contributes).or_insert_with_key(|contributes| {
-                    let courses = self.courses(asked, &others, key, contributes);
-                    Set::from(courses.ends.map(|end| {
-                        let (counted, fewest) = self.rarest(&courses, &others, end);
-                        Support::exactly(self.look_up(node, &others, &counted, fewest))
-                    }))
-                });
-                groups.columns.entry(*id).or_default().extend(&*supports);
+                let contributes = Scalar::all(self.contributions(of).conditions());
+                let terms =
+                    self.terms(&of.argument).into_iter().filter(|_| of.function != AggregateFunction::Count);
+                for term in [Scalar::TRUE].into_iter().chain(terms) {
+                    let contributes = trefoil_sql::simplify(Scalar::all([contributes.clone(), term]));
+                    let supports = checked.entry(contributes).or_insert_with_key(|contributes| {
+                        let courses = self.courses(asked, &others, key, contributes);
+                        Set::from(courses.ends.map(|end| {
+                            let (counted, fewest) = self.rarest(&courses, &others, end);
+                            Support::exactly(self.look_up(node, &others, &counted, fewest))
+                        }))
+                    });
+                    groups.columns.entry(*id).or_default().extend(&*supports);
+                }
             }
         }
     }

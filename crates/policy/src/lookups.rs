@@ -17,9 +17,11 @@ impl Guard<'_> {
         {
             return None;
         }
-        let owners = Vec::from_iter((0..2).filter(|&at| is_looked_up(&sides[1 - at].0, on)));
+        // Keys can be unique without being seen to be, as labels are. If neither side is seen to be looked up, either may be.
+        let is_unique = sides.each_ref().map(|side| is_looked_up(&side.0, on));
+        let owners = (0..2).filter(|&at| is_unique[1 - at] || !is_unique[at]);
         if self.disclosure.shows_zeros {
-            return (!owners.is_empty()).then(|| owners.iter().map(|&at| sides[at].1.own.clone()).collect());
+            return Some(owners.map(|at| sides[at].1.own.clone()).collect());
         }
         let reads_keys = |term: &&Scalar| sides.iter().all(|it| it.1.of_value(term).is_empty());
         let on_keys = Scalar::all(on.conjuncts().iter().filter(reads_keys).cloned());
@@ -62,7 +64,7 @@ fn is_looked_up(cells: &Rel, on: &Scalar) -> bool {
 }
 
 /// Some groups with those that a `HAVING` has dropped. A large group may decide on a row by its cells.
-fn unfiltered(cells: Rel) -> Rel {
+pub(crate) fn unfiltered(cells: Rel) -> Rel {
     match cells {
         Rel::Filter { input, .. } => unfiltered(*input),
         Rel::Project { input, columns } if columns.iter().all(|(_, value)| !value.can_fail()) => {

@@ -8,6 +8,7 @@ use trefoil_sql::{
 use crate::Guard;
 use crate::constants::constant_or;
 use crate::counting::{least, window};
+use crate::lookups::unfiltered;
 use crate::support::{Support, Supports, nobody};
 
 impl Guard<'_> {
@@ -32,12 +33,18 @@ impl Guard<'_> {
                 }
                 set
             }));
-        let parts = Vec::from_iter(
-            sets.iter().map(|total| Vec::from_iter((0..sets.len()).filter(|&at| total.sums_up(&sets[at])))),
-        );
+        let rels = union.inputs();
+        let parts = Vec::from_iter(sets.iter().zip(&rels).map(|(total, rel)| {
+            Vec::from_iter(
+                (0..sets.len()).filter(|&at| total.sums_up(&sets[at]) && !has_other_rows(rel, rels[at])),
+            )
+        }));
         if parts.iter().all(Vec::is_empty) {
             return;
         }
+        let before_having = Vec::from_iter(
+            rels.into_iter().map(|rel| Some(unfiltered(rel.clone())).filter(|all| all != rel)),
+        );
         let number = |at: usize| Scalar::integer(at as i128);
         let input = self.add_to_union(union, (0..sets.len()).map(number).collect());
         let is_from = |at: usize| Scalar::from(input).compare(Comparison::Eq, number(at));
@@ -56,13 +63,50 @@ impl Guard<'_> {
                 };
                 let smallest = WindowFunction::Aggregate(smallest, Frame::WHOLE);
                 let smallest = self.find_or_add(&mut functions, smallest, Type::Integer);
-                let support = self.capped(is_from(at).choose(smallest.into(), nobody()));
+                let mut smallest = vec![Scalar::from(smallest)];
+                let keys = Vec::from_iter(total.keys.iter().copied());
+                for &part in &parts[at] {
+                    let Some(groups) = &before_having[part] else { continue };
+                    let source =
+                        |id| columns.iter().find(|it| it.0 == id).expect("it is the union's").1[part];
+                    let read = &inputs[part].presence() | &inputs[part].of(&[source(cell)].into());
+                    let counts = read.iter().filter(|it| !it.is_total()).map(|it| it.low());
+                    let [count, fewest] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
+                    let mut wanted = Vec::from_iter(keys.iter().map(|&id| (id, Scalar::from(source(id)))));
+                    wanted.push((count, least(counts.chain([self.least_cell()]))));
+                    let counted = (groups.clone().project(wanted)).aggregate(
+                        keys.clone(),
+                        vec![(fewest, Aggregate::new(AggregateFunction::Min, count.into()))],
+                    );
+                    smallest.push(self.look_up(union, &keys, &counted, fewest).into());
+                }
+                let support = self.capped(is_from(at).choose(least(smallest), nobody()));
                 let support = self.find_or_add(&mut supports, support, Type::Integer);
                 rows.columns.entry(cell).or_default().insert(Support::exactly(support));
             }
             *union = window(union.take(), total.keys.iter().copied().collect(), functions).extend(supports);
         }
     }
+}
+
+/// Whether a `total` is seen not to be a grouping set beside the `finer` one, which does not even read its first table, or
+/// a column by which that is filtered.
+fn has_other_rows(total: &Rel, finer: &Rel) -> bool {
+    let (rows, tested) = match total {
+        Rel::Filter { input, predicate } => (&**input, predicate.columns()),
+        _ => (total, ColumnSet::new()),
+    };
+    let Rel::Scan { table, columns } = rows else {
+        return total.inputs().first().is_some_and(|input| has_other_rows(input, finer));
+    };
+    let mut is_read = false;
+    finer.walk(&mut |node| {
+        if let Rel::Scan { table: other, columns: read } = node {
+            let mut tested = columns.iter().filter(|(id, _)| tested.contains(id));
+            is_read |= other == table && tested.all(|(_, place)| read.iter().any(|it| it.1 == *place));
+        }
+    });
+    !is_read
 }
 
 /// What the columns of a union are in one of its inputs.

@@ -21,13 +21,21 @@ fn queries_in(folder: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { queries_in(&path) } else { vec![path] }).collect()
 }
 
+const SMALL: [usize; 3] = [400, 3_000, 900];
+const FULL: [usize; 3] = [6_000_000, 60_000_000, 9_000_000];
+
 /// Gates for each row, at full size.
 fn gates(path: &Path, disclosure: Option<Disclosure>) -> Result<f64, String> {
+    gates_at(FULL, path, disclosure)
+}
+
+fn gates_at(rows: [usize; 3], path: &Path, disclosure: Option<Disclosure>) -> Result<f64, String> {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
-    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let sizes = Sizes::new(&schema, rows.to_vec());
     let sql = format!("{SUPPRESS} {}", std::fs::read_to_string(path).unwrap());
     let plan = trefoil_plan::compile(&schema, &sizes, &sql, &Options { disclosure, ..Options::default() });
-    plan.map(|plan| plan.graph.cost().gates as f64 / 75e6).map_err(|error| error.message)
+    plan.map(|plan| plan.graph.cost().gates as f64 / rows.iter().sum::<usize>() as f64)
+        .map_err(|error| error.message)
 }
 
 fn workload() -> PathBuf {
@@ -93,4 +101,35 @@ fn counting_dropped_rows_makes_no_plan_list_its_pairs() {
             queries_in(&workload()).into_iter().find(|path| path.file_stem().unwrap() == name).unwrap();
         gates(&path, Some(Disclosure::self_service(11))).unwrap_or_else(|error| panic!("{name}: {error}"));
     }
+}
+
+fn assert_self_service_takes(name: &str) {
+    for rows in [[60; 3], SMALL, FULL] {
+        gates_at(rows, &workload().join(format!("{name}.sql")), Some(Disclosure::self_service(11)))
+            .unwrap_or_else(|error| panic!("{name} at {rows:?}: {error}"));
+    }
+}
+
+#[test]
+fn counting_dropped_rows_refuses_no_first_row_or_distinct_count_at_any_size() {
+    assert_self_service_takes("survey/last_setting_before_death");
+    assert_self_service_takes("survey/men_with_breast_cancer");
+    assert_self_service_takes("survey/fracture_in_women_circe_demographics");
+}
+
+/// See journal/bugs/B3166.
+#[test]
+#[should_panic(expected = "pairs of rows")]
+fn known_issue_a_filter_over_two_left_joins_is_refused() {
+    assert_self_service_takes("survey/long_stay_then_death_or_return");
+}
+
+/// See journal/bugs/B3167.
+#[test]
+#[should_panic(expected = "the courses are dear")]
+fn known_issue_a_list_costs_many_times_more_in_self_service() {
+    let path = workload().join("more/active_by_year.sql");
+    let [own, approved] = [Disclosure::self_service(11), Disclosure::approved(11)]
+        .map(|it| gates_at(SMALL, &path, Some(it)).unwrap());
+    assert!(own <= 10.0 * approved, "the courses are dear: {own:.0} for {approved:.0}");
 }

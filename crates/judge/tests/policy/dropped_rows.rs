@@ -127,3 +127,64 @@ fn the_merged_key_of_a_full_join_is_the_patient() {
             FULL JOIN (SELECT DISTINCT patient_id FROM medications) AS m USING (patient_id) GROUP BY patient_id) AS t"]);
     }
 }
+
+#[test]
+fn a_count_of_other_rows_is_no_subtotal() {
+    let beside = |rows| {
+        format!(
+            "SELECT birth_year, COUNT(*) FROM patients GROUP BY 1 UNION ALL SELECT NULL, COUNT(*) FROM {rows} ORDER BY 1"
+        )
+    };
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (&beside("medications"), "1950 19; 1951 20; ? 40"),
+        (&beside("patients WHERE sex = 'F'"), "1950 19; 1951 20; ? 29"),
+        (&beside("patients"), "1950 19; 1951 20; ? ?"),
+    ]);
+}
+
+fn assert_subtotal_is_masked(having: &str) {
+    Network::new(Disclosure::self_service(11)).shows(&[(
+        &format!("SELECT sex, birth_year, COUNT(*) FROM patients GROUP BY sex, ROLLUP (birth_year) HAVING {having} ORDER BY 1, 2"),
+        "F 1950 14; F 1951 15; F ? 29; M ? ?",
+    )]);
+}
+
+#[test]
+fn a_subtotal_rests_on_the_rows_that_having_drops_by_their_cells() {
+    assert_subtotal_is_masked("COUNT(DISTINCT patient_id) >= 11");
+}
+
+/// See journal/bugs/S3161.
+#[test]
+#[should_panic(expected = "M ? 11")]
+fn known_issue_having_on_a_key_unmasks_a_subtotal() {
+    Network::new(Disclosure::self_service(11)).shows(&[(
+        "SELECT sex, birth_year, COUNT(*) FROM patients GROUP BY sex, ROLLUP (birth_year)
+         HAVING sex = 'F' OR birth_year IS NULL ORDER BY 1, 2",
+        "F 1950 14; F 1951 15; F ? 29; M ? ?",
+    )]);
+}
+
+#[test]
+fn a_few_are_not_excluded_by_the_condition_of_a_join() {
+    let mut network = Network::new(Disclosure::self_service(11));
+    let on = "e.patient_id = p.patient_id AND charge < zip3 - ?";
+    for excluding in [
+        format!("WHERE NOT EXISTS (SELECT 1 FROM encounters e WHERE {on})"),
+        format!("LEFT JOIN encounters e ON {on} WHERE e.patient_id IS NULL"),
+        format!("WHERE (SELECT COUNT(*) FROM encounters e WHERE {on}) = 0"),
+    ] {
+        let sql = format!("SELECT COUNT(*) FROM patients p {excluding} AND sex = 'F'");
+        network.hides(&[&sql.replace('?', "208")]);
+        network.answers(&[&sql.replace('?', "197")]);
+    }
+}
+
+/// See journal/bugs/S3165.
+#[test]
+#[should_panic(expected = "Ok(")]
+fn known_issue_a_default_in_the_first_branch_pads_a_sum() {
+    Network::new(Disclosure::approved(11)).hides(&[
+        "SELECT SUM(CASE WHEN dx_group <= 30 THEN -(dx_group < 50)::integer ELSE charge END) FROM encounters",
+    ]);
+}

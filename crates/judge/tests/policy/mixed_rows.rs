@@ -153,3 +153,35 @@ fn others_who_come_and_go_along_a_list_do_not_cover_for_one_patient() {
         "SELECT COUNT(*) FILTER (WHERE charge > h) FROM encounters, (VALUES (25), (30)) AS v (h) GROUP BY h",
     ]);
 }
+
+#[test]
+fn a_join_on_a_label_or_of_rollups_drops_no_large_row() {
+    for (key, groups) in [("'sex ' || sex", "sex"), ("sex", "ROLLUP (sex)")] {
+        let join = |who: &str| {
+            format!(
+                "SELECT k, n FROM (SELECT {key} AS k, COUNT(*) AS n FROM patients GROUP BY {groups}) AS a
+                 JOIN (SELECT {key} AS k, COUNT(*) FROM patients WHERE {who} GROUP BY {groups}) AS b USING (k)"
+            )
+        };
+        for mut network in both_researchers() {
+            network.loses_no_row(&[&join("birth_year = 1951")]);
+            network.answers(&[&join("TRUE")]);
+            // A grand total has no match, which fails the query where zeros are hidden.
+            if groups == "sex" || network.disclosure.shows_zeros {
+                assert_eq!(network.ask(&format!("{SUPPRESS} {}", join("TRUE"))).unwrap().len(), 2);
+            }
+        }
+    }
+}
+
+#[test]
+fn neither_a_further_term_nor_a_second_list_covers_a_step() {
+    let from = "FROM patients, generate_series(229, 233) AS s (k)";
+    Network::new(Disclosure::self_service(11)).hides(&[
+        &format!("SELECT SUM((birth_year = 1951 OR VICTIM AND zip3 > k)::integer + (sex = 'M')::integer) {from} GROUP BY k"),
+        &format!(
+            "SELECT COUNT(*) FILTER (WHERE sex = 'F' AND (birth_year = 1951 OR j = 0) OR VICTIM AND (zip3 > k) = (j = 1))
+             {from}, generate_series(0, 1) AS u (j) GROUP BY k, j"
+        ),
+    ]);
+}

@@ -100,6 +100,11 @@ fn rows_may_be_joined_to_a_short_list() {
          JOIN generate_series(2018, 2024) AS s (y) ON y BETWEEN EXTRACT(YEAR FROM first) AND EXTRACT(YEAR FROM last) GROUP BY 1",
         "SELECT h, COUNT(*) FILTER (WHERE charge > h) FROM encounters, (VALUES (25), (36)) AS v (h) GROUP BY 1",
     ]);
+    // Five patients lie between these two.
+    network().shows(&[(
+        "SELECT h, COUNT(*) FILTER (WHERE charge > h) FROM encounters, (VALUES (25), (30)) AS v (h) GROUP BY 1 ORDER BY 1",
+        "25 ?; 30 ?",
+    )]);
     network().hides(&[
         "SELECT g, COUNT(*) FROM patients JOIN generate_series(1, 250) AS s (g) ON g <= zip3 WHERE VICTIM GROUP BY 1",
         "SELECT SUM(COALESCE(CASE WHEN VICTIM THEN zip3 END, g)) FROM patients, (VALUES (1), (1)) AS v (g)",

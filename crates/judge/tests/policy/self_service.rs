@@ -167,6 +167,12 @@ fn a_division_that_is_seen_not_to_fail_fails_in_no_row() {
         &format!("SELECT COUNT(*) FROM patients p WHERE EXISTS (SELECT 1 FROM {daily} WHERE t.patient_id = p.patient_id AND daily < zip3)"),
         &format!("SELECT COUNT(*) FROM (SELECT LAG(daily) OVER (PARTITION BY patient_id ORDER BY admit_date, daily) AS x FROM {daily}) AS u WHERE x IS NULL OR x > 0"),
     ]);
+    // Only the victim has a second such row. It is withheld for that, and not refused for its division.
+    let first = format!(
+        "SELECT COUNT(*) FROM (SELECT LAG(daily) OVER (PARTITION BY patient_id ORDER BY admit_date, daily) AS x FROM {daily}) AS u WHERE x IS NULL"
+    );
+    network().hides(&[&first]);
+    network().shows(&[(&first, "?")]);
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# B3166. Counting dropped rows refuses ordinary queries
+
+**Found by** a model's test of the policy's fixes, on running nodes.
+
+**How it showed.** Self-service refused four queries of `workload/survey` that 6f922d06 answers, since their plans listed pairs.
+
+**Cause.** The fix of S2507 negates each filter above a join. The planner can keep a first pair, or a patient with two distinct visits, without listing pairs, but not the others.
+
+**Fix.** `failing` in `policy/src/filters.rs` finds the same patients in another way: those with two rows in a partition, or those who are not kept.
+
+**Test.** `counting_dropped_rows_refuses_no_first_row_or_distinct_count_at_any_size` in `judge/tests/policy/costs.rs`.
+
+**Still open.** `long_stay_then_death_or_return` has an `OR` over two left joins, and is still refused. Not counting its dropped rows would reopen S2507. `known_issue_a_filter_over_two_left_joins_is_refused` shows it.
