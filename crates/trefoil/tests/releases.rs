@@ -43,7 +43,9 @@ fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     shell(&site, "rm -r store-? catalog-?");
     (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
     start_all(&mut site);
-    (0..3).for_each(|p| drop(site.ok(&format!("reopen --config coordinator-{p} --accept-loss"))));
+    (0..3).for_each(|p| {
+        drop(site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets")))
+    });
     await_status(&site, Some(0), "");
     has_its_audit_log(&site);
     has_its_batches(&site);
