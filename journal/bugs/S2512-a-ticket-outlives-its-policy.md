@@ -10,3 +10,5 @@
 An earlier release's file names no checks. Its query must compile under today's policy, but a `--min-cell` that was raised since cannot be seen.
 
 **Test.** `a_stored_result_leaves_only_while_the_policy_is_no_stricter_than_its_own` in the coordinator, and `a_column_that_becomes_sensitive_is_so_in_retained_snapshots_too` in `trefoil/tests/stewards.rs`.
+
+**Limit.** If the log no longer has a result's snapshot, its terms and its permit are checked, but not the schema's declarations. Refusing it would lose results that earlier releases gave out.

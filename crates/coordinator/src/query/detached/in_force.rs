@@ -44,11 +44,10 @@ impl Queries {
         }
 
         let (question, newest) = (&record.question, self.ledger.pin_newest().await?);
-        // A result can outlast its snapshot's entry. Its query must then be allowed on the newest.
-        let (snapshot, checked) = match self.ledger.pin_again(question.snapshot) {
-            Some(own) => (own, checked),
-            None => (newest.clone(), Checked::Unknown),
-        };
+        let permit =
+            Permit::of_admitted(&record.basis, &self.policy, &question.researcher, &question.request.sql)?;
+        // A result can outlast its snapshot's entry, and then there are no declarations to compare.
+        let Some(snapshot) = self.ledger.pin_again(question.snapshot) else { return Ok(()) };
         let own = self.ledger.schema_of(&snapshot.manifest).await?.version.schema.clone();
         let mut later = vec![self.ledger.schema_of(&newest.manifest).await?];
         later.extend(self.ledger.pending_schema(&newest.manifest).await?);
@@ -57,8 +56,6 @@ impl Queries {
         {
             return Ok(());
         }
-        let permit =
-            Permit::of_admitted(&record.basis, &self.policy, &question.researcher, &question.request.sql)?;
         match self.compile(&record.query(), &snapshot, permit, MAX_WAIT).await {
             // The declarations are checked before any table is looked for.
             Ok(_) | Err(Refusal::TableMissing(_)) => Ok(()),
