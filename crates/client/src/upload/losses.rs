@@ -105,11 +105,17 @@ impl Comparison<'_> {
         } else {
             Step::Send { replaces: self.taken_out_by(change) }
         };
-        // Withdrawals, replacements and standing lists have one effect, whenever they come.
-        let has_a_turn = step == Step::Send { replaces: None } && !change.stands();
+        // Withdrawals, replacements and lists that stand for good have one effect, whenever they come.
+        let has_a_turn = step == Step::Send { replaces: None } && !self.stands_for_good(change);
         let later = self.logged.values().find(|it| has_a_turn && self.overtakes(it, change));
         let overtaken_by = later.map(|it| it.name.name.clone());
-        Some(Missing { step, place: change.place(self.schema), saved: change.clone(), overtaken_by })
+        let place = self.turn_of(change).place(self.schema);
+        Some(Missing { step, place, saved: change.clone(), overtaken_by })
+    }
+
+    fn stands_for_good(&self, list: &Saved) -> bool {
+        let ends_it = |it: &&Saved| !it.is_given_up && it.place(self.schema) > list.place(self.schema);
+        list.stands() && !self.changes.get(&(list.name(), true)).is_some_and(ends_it)
     }
 
     fn is_upheld(&self, change: &Saved) -> bool {
@@ -120,31 +126,48 @@ impl Comparison<'_> {
         self.saved.iter().copied().filter(move |it| it.name() == name && !it.is_withdrawal())
     }
 
-    /// The batch that `change` has yet to withdraw or replace. A name means the batch that had it then. In the place of
-    /// one that is given up stands the one that it had replaced, if any.
+    /// The batch that had `name` when `change` was made, if it is given up.
+    fn given_up_before(&self, name: &str, change: &Saved) -> Option<&Saved> {
+        let is_back = |it: &Saved| self.is_upheld(it) && self.changes[&(name, false)].is_given_up;
+        self.uploads_of(name)
+            .filter(|it| it.place(self.schema) < change.place(self.schema))
+            .max_by_key(|it| (it.place(self.schema), it.receipt().content == change.receipt().content))
+            .filter(|it| it.is_given_up && !is_back(it))
+    }
+
+    /// The batch that `change` has yet to withdraw or replace. In the place of one that is given up stands the one that
+    /// it had replaced, if any.
     fn taken_out_by(&self, change: &Saved) -> Option<String> {
         let name = if change.is_withdrawal() { change.name() } else { change.replaces()? };
-        let meant = self
-            .uploads_of(name)
-            .filter(|it| it.place(self.schema) < change.place(self.schema))
-            .max_by_key(|it| (it.place(self.schema), it.receipt().content == change.receipt().content));
-        let is_back = |it: &Saved| self.is_upheld(it) && self.changes[&(name, false)].is_given_up;
-        match meant {
-            Some(void) if void.is_given_up && !is_back(void) => self.taken_out_by(void),
-            _ => {
+        match self.given_up_before(name, change) {
+            Some(void) => self.taken_out_by(void),
+            None => {
                 self.logged.get(name).is_none_or(|now| now.fate.withdrawn.is_none()).then(|| name.to_owned())
             }
         }
     }
 
-    /// Whether the `logged` batch was first sent after the `lost` one, and their order may matter.
+    /// The change at whose place `change` is repeated. A replacement has the turn of the first batch that it succeeds.
+    /// The parties see to that, unless all those batches are given up.
+    fn turn_of<'a>(&'a self, change: &'a Saved) -> &'a Saved {
+        let mut first = change;
+        while let Some(name) = first.replaces() {
+            let Some(void) = self.given_up_before(name, first) else { return change };
+            first = void;
+        }
+        first
+    }
+
+    /// Whether the `logged` batch had its turn after the `lost` one, and their order may matter.
     fn overtakes(&self, logged: &Receipt, lost: &Saved) -> bool {
-        let (first, own) = (lost.receipt(), || self.uploads_of(&logged.name.name));
+        let (turn, mut own) = (self.turn_of(lost), self.uploads_of(&logged.name.name));
+        let first = turn.receipt();
         let is_later = logged.time_s > first.time_s || logged.fate.added.number >= first.fate.added.number;
-        let came_first = |it: &Saved| it.place(self.schema) <= lost.place(self.schema);
+        let came_first = |it: &Saved| self.turn_of(it).place(self.schema) <= turn.place(self.schema);
+        let still_stands = |it: &Saved| it.stands() && logged.fate.withdrawn.is_none();
         is_later
-            && !own().any(|it| if it.is_in(self.logged) { it.stands() } else { came_first(it) })
-            && !(self.only_adds(logged) && self.only_adds(first))
+            && !own.any(|it| if it.is_in(self.logged) { still_stands(it) } else { came_first(it) })
+            && !(self.only_adds(logged) && self.only_adds(lost.receipt()))
     }
 
     /// Without saved options, only the sizes tell, and only under the schema that is at hand.
@@ -181,7 +204,7 @@ impl Losses {
         let changes = BTreeMap::from_iter(saved.iter().map(|&it| ((it.name(), it.is_withdrawal()), it)));
         let comparison = Comparison { saved, changes, logged: &logged, id, schema };
         let mut all = Vec::from_iter(comparison.changes.values().filter_map(|it| comparison.missing(it)));
-        all.sort_by_key(|it| it.place);
+        all.sort_by_key(|it| (it.place, it.saved.place(schema)));
         Self { all, era, logged }
     }
 
@@ -307,6 +330,63 @@ mod tests {
         )
     }
 
+    fn withdrawal(losses: &Losses, of: &Saved, number: u64) -> Saved {
+        let mut acknowledgment = of.acknowledgment.clone();
+        acknowledgment.receipt.fate.withdrawn = Some(Position { number, digest: Digest([9; 32]) });
+        losses.file_for(acknowledgment, None, None)
+    }
+
+    fn standing_list(name: &str, number: u64) -> Saved {
+        let effect = Some(Effect { stands: true, ..Effect::default() });
+        Saved { effect, ..acknowledgment(name, number, 1, &[0, 16]).into() }
+    }
+
+    #[test]
+    fn the_replacement_of_batches_that_are_given_up_is_repeated_in_their_turn() {
+        let batch = |name, number, replaced: Option<&str>| Saved {
+            effect: Some(Effect { replaced: replaced.map(Into::into), ..Effect::default() }),
+            is_given_up: name != "right",
+            ..file(&Losses::default(), acknowledgment(name, number, 1, &[16]), 0)
+        };
+        let mut saved = vec![
+            batch("wrong", 5, None),
+            acknowledgment("deletion", 6, 2, &[0, 16]).into(),
+            batch("worse", 7, Some("wrong")),
+            batch("right", 8, Some("worse")),
+        ];
+        let admits = |losses: Losses, name| losses.admit_batch(name, &Options::default(), true).is_ok();
+        assert_eq!(Vec::from_iter(losses(&saved, &[]).missing().map(Missing::name)), ["right", "deletion"]);
+        assert!(admits(losses(&saved, &[]), "wrong"), "it can still take its place");
+        let too_early = acknowledgment("deletion", 5, 2, &[0, 16]).into();
+        assert!(!admits(losses(&saved, &[&too_early]), "right"));
+
+        let again = file(&losses(&saved, &[]), acknowledgment("right", 9, 1, &[16]), 0);
+        saved.push(again.clone());
+        assert!(admits(losses(&saved, &[&again]), "deletion"));
+        assert!(losses(&saved, &[]).missing().map(Missing::name).eq(["right", "deletion"]));
+    }
+
+    #[test]
+    fn a_standing_list_that_was_withdrawn_is_not_repeated_after_a_later_batch() {
+        let (list, night) = (standing_list("out", 5), acknowledgment("night", 5, 2, &[16]).into());
+        for is_given_up in [false, true] {
+            let saved = [list.clone(), Saved { is_given_up, ..withdrawal(&Losses::default(), &list, 6) }];
+            let now = losses(&saved, &[&night]);
+            assert_eq!(now.admit_batch("out", &Options::default(), true).is_ok(), is_given_up);
+        }
+    }
+
+    #[test]
+    fn a_lost_batch_is_repeated_after_a_later_list_only_while_that_stands() {
+        let list = standing_list("out", 5);
+        let saved = [acknowledgment("night", 5, 2, &[16]).into(), list.clone()];
+        let admits =
+            |logged| losses(&saved, &[logged]).admit_batch("night", &Options::default(), true).is_ok();
+        let withdrawn = withdrawal(&Losses::default(), &list, 6);
+        assert!(admits(&list));
+        assert!(!admits(&withdrawn));
+    }
+
     #[test]
     fn changes_of_one_snapshot_are_named_as_its_entry_had_them() {
         let saved = [("fix", 1), ("night", 0)]
@@ -335,11 +415,6 @@ mod tests {
 
     #[test]
     fn the_withdrawal_of_a_batch_that_is_given_up_spares_a_new_one_of_its_name() {
-        let withdrawal = |losses: &Losses, of: &Saved, number| {
-            let mut acknowledgment = of.acknowledgment.clone();
-            acknowledgment.receipt.fate.withdrawn = Some(Position { number, digest: Digest([9; 32]) });
-            losses.file_for(acknowledgment, None, None)
-        };
         for (content, is_last) in [(1, true), (2, true), (2, false)] {
             let first = file(&Losses::default(), acknowledgment("march", 5, 1, &[16]), 0);
             let mut saved =
