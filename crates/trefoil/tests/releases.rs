@@ -131,12 +131,28 @@ fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased()
     assert!(waited.code == Some(3) && waited.stderr.contains("may have missed"), "{}", waited.stderr);
     site.expect(&commands[1], 2, "may have missed");
 
-    let finalize = |p| site.run(&format!("upgrade finalize {} --config coordinator-{p}", Release::own())).1;
-    let finalized = format!("In force: {}, storing format {}", Release::own(), Release::own().stored);
-    eventually(|| [0, 1, 2].map(finalize).iter().all(|said| said.contains(&finalized)));
+    finalize(&site);
     commands.iter().for_each(|it| drop(site.ok(it)));
     site.ok("remerge --profile eve");
     assert_eq!(visits(&site), 2);
+}
+
+#[test]
+#[should_panic(expected = "stays pending")]
+fn known_issue_a_lost_batch_holds_up_other_hospitals_while_padded_keys_are_matched_anew() {
+    let mut site = unpack("6f922d06-padded");
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
+    start_all(&mut site);
+    eventually(|| json(&site.ok("totals --profile 1 --json"))[0]["rows"] == 2);
+    site.write("x.csv", "person,hospital_id,id\nx,2,x\n");
+    site.write("y.csv", "person,hospital_id,id\ny,1,y\n");
+    shell(&site, "ls store-0/uploads >before");
+    site.ok("upload --profile 2 --work-dir work-2 --batch x visits=x.csv");
+    offline(&mut site, "rm -r $(ls -d store-?/uploads/* | grep -vFf before)");
+    assert_eq!(Ended::of(&mut site.command("batches --profile 2")).code, Some(3));
+    finalize(&site);
+    Ended::of(&mut site.command("upload --profile 1 --work-dir work-1 --batch y visits=y.csv")).succeeds();
 }
 
 #[test]
@@ -157,6 +173,12 @@ fn a_lost_batch_that_is_refused_for_a_key_is_told_the_way_out() {
     assert!(site.expect(&upload("y visits=y.csv"), 2, "PRIMARY").contains("--give-up"));
     site.ok("batches --profile 1 --give-up y");
     site.ok(&upload("y --update visits=y.csv"));
+}
+
+fn finalize(site: &Site) {
+    let finalize = |p| site.run(&format!("upgrade finalize {} --config coordinator-{p}", Release::own())).1;
+    let finalized = format!("In force: {}, storing format {}", Release::own(), Release::own().stored);
+    eventually(|| [0, 1, 2].map(finalize).iter().all(|said| said.contains(&finalized)));
 }
 
 fn opens_whole(release: &str) -> Site {

@@ -184,6 +184,36 @@ fn no_view_and_no_refresh_reads_a_column_as_another_type() {
 }
 
 #[test]
+#[should_panic(expected = r#"(Some(0), "n\n0\n")"#)]
+fn known_issue_an_earlier_release_s_view_reads_a_column_as_another_type() {
+    let ddl = |ty| format!("CREATE TABLE people (id BIGINT NOT NULL, age {ty});");
+    let network = Network::with_schema(&ddl("INT"), &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("people", "id,age\n1,64\n")]).succeeds();
+    run(&network, "CREATE VIEW v AS SELECT id FROM people WHERE age / 10 = 6").succeeds();
+    // An earlier release noted no types.
+    let forget = "sed -i s/column_types/unread/ $(grep -rl --include='*.json' column_types .)";
+    Ended::of(Command::new("sh").args(["-c", forget]).current_dir(network.path())).succeeds();
+    let count = || run(&network, "SELECT COUNT(*) AS n FROM v");
+    assert_eq!(count().succeeds(), "n\n1\n");
+    alter(&network, &ddl("DECIMAL(12, 1)"));
+    count().fails(2, &[".age"]);
+}
+
+#[test]
+#[should_panic(expected = "left: (Some(0)")]
+fn known_issue_an_integer_column_takes_a_boolean() {
+    run(&Network::loaded(&[]), "CREATE TABLE t (n INT); INSERT INTO t VALUES (true)").fails(2, &[]);
+}
+
+#[test]
+#[should_panic(expected = "scratch")]
+fn known_issue_a_drop_in_public_takes_a_temporary_table() {
+    let script =
+        "CREATE TEMP TABLE scratch (n INT); DROP TABLE IF EXISTS public.scratch; SELECT n FROM scratch";
+    run(&Network::loaded(&[]), script).succeeds();
+}
+
+#[test]
 fn a_name_that_a_drop_repeats_does_not_take_the_hidden_table() {
     let script =
         "CREATE TABLE t (n INT); INSERT INTO t VALUES (1); CREATE TEMP TABLE t (n INT); DROP TABLE t, t;

@@ -69,6 +69,19 @@ fn models_that_are_equal_on_paper_agree() {
     }
 }
 
+/// Over so short a range a logarithm is a straight line, which changes no ratio of a slope to its error.
+#[test]
+#[should_panic(expected = "standard errors apart")]
+fn known_issue_the_logarithm_of_a_narrow_column_is_off() {
+    let engine = small_cohort(1);
+    let [found, expected] = ["log(v)", "cost"].map(|outcome| {
+        let text = format!("FIT linear '{outcome} ~ x'; SELECT *, 1000 + cost * 0.000001 AS v FROM t");
+        let (_, slope, error) = fit(&engine, &text).unwrap()[1];
+        slope / error
+    });
+    assert!((found - expected).abs() <= 1e-3, "{} standard errors apart", found - expected);
+}
+
 #[test]
 fn a_timestamp_counts_in_seconds() {
     let engine = small_cohort(1);
