@@ -5,6 +5,9 @@ use crate::lists::alter;
 use crate::support::{Ended, Network, eventually};
 
 const TWO: &[&str] = &["--hospitals", "2"];
+const UNIQUE_VISITS: &str = "
+    CREATE TABLE visits (person BIGINT NOT NULL, hospital_id INT NOT NULL, id INT PRIMARY KEY, cost INT);
+    CREATE INDEX ON visits (person);";
 
 #[test]
 fn a_stale_update_or_deletion_undoes_no_later_change() {
@@ -176,6 +179,23 @@ fn a_repeat_under_another_schema_spends_the_first_try_s_token() {
     assert_eq!(work.read_dir().unwrap().count(), 0);
 }
 
+#[test]
+#[should_panic(expected = "a token stays")]
+fn known_issue_a_refused_try_s_token_stays_after_a_change_of_schema() {
+    let network = Network::with_schema(UNIQUE_VISITS, TWO);
+    upload(&network, 1, "a", &[("", "visits", &visits("1,1,10,1"))]).succeeds();
+    let work = network.path().join("tokens");
+    let name = format!("b --work-dir {}", work.display());
+    let send = |option| upload(&network, 1, &name, &[(option, "visits", &visits("1,1,10,2 2,1,11,1"))]);
+    network.kill(|node| node["party"] == 1 && node["role"] == "worker");
+    send("").fails(3, &[]);
+    Ended::of(&mut network.dev("up")).succeeds();
+    alter(&network, &UNIQUE_VISITS.replace("cost INT", "cost BIGINT")).succeeds();
+    send("").fails(2, &["PRIMARY KEY"]);
+    send("--update").succeeds();
+    assert_eq!(work.read_dir().unwrap().count(), 0, "a token stays");
+}
+
 /// Two parties lose hospital 1's list, and hospital 2 withdraws a batch of this table.
 fn withdraw_beside_a_lost_list(table: &str, lines: &str) -> (Network, Ended) {
     let network = Network::with_schema(SCHEMA, TWO);
@@ -224,7 +244,7 @@ fn a_batch_that_is_refused_for_a_key_leaves_no_shares() {
 
 #[test]
 fn an_update_may_repeat_a_part_of_the_table_s_last_batch() {
-    let network = Network::with_schema(SCHEMA, TWO);
+    let network = Network::with_schema(UNIQUE_VISITS, TWO);
     let send = |name, [old, new]: [&str; 2]| {
         upload(
             &network,
@@ -261,4 +281,17 @@ fn batches_that_are_refused_for_a_key_leave_room_for_others() {
     send(0, 0).succeeds();
     (1..=130).for_each(|n| send(n, 0).fails(2, &["PRIMARY"]));
     send(200, 1).succeeds();
+}
+
+#[test]
+fn a_stale_update_takes_no_other_row_of_a_shared_key() {
+    let network = Network::with_schema(
+        "CREATE TABLE t (person BIGINT NOT NULL, id INT NOT NULL, n INT); CREATE INDEX ON t (person);
+        COMMENT ON TABLE t IS 'trefoil: key (id)';",
+        TWO,
+    );
+    let send =
+        |name, new| upload(&network, 1, name, &[("--update", "t", "person,id,n 1,5,1"), ("", "t", new)]);
+    send("monday", "person,id,n 1,5,2").succeeds();
+    send("tuesday", "person,id,n 1,6,3").fails(2, &["looks stale"]);
 }

@@ -141,8 +141,12 @@ fn repeated<'a>(
     };
     let alike = batches.iter().filter(|it| it.macs.have_portion(it.stored, portion));
     let (forerunners, others): (Vec<_>, Vec<_>) = alike.partition(gives_way);
-    // All rows of a table's last batch are there. But a key that it deleted may be that of one of those rows.
-    let only_puts_rows = input.export.actions_on(table).all(|it| !matches!(it, Action::Delete(_)));
+    // All rows of a table's last batch are there. But a key that it deleted may be that of one of those rows, and an
+    // update takes out all rows that share its key.
+    let key_is_unique =
+        table.unique_keys.iter().any(|key| key.columns.iter().all(|it| table.row_key.contains(it)));
+    let only_puts_rows =
+        key_is_unique && input.export.actions_on(table).all(|it| !matches!(it, Action::Delete(_)));
     // The last batch to change the table had these rows, or did just the same to it, and no list has come since.
     let is_in_effect = |it: &&Known| {
         let tallies = input.schema.tables.iter().map(|it| &it.name).zip(&shared.tallies);
