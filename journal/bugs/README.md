@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-194 are fixed, 22 are open in part, and 46 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+197 are fixed, 22 are open in part, and 47 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -19,6 +19,7 @@
 | 31502781 | the fixes of hangs | K1870 with a slow `fsync`, and large results under faults; the other fixes only read | B3200 to X3202 |
 | 31502781 | the later fixes of tables and the shell | 48 known scripts, and cases against PostgreSQL; no JDBC | B3220 to W3226 |
 | 31502781 | the later fixes of receipts and backups | 9 disasters with 90 repeats, 30 killed restores, 251 backups under load; no S3, etcd or drains | B3240 to L3242 |
+| db03dc35 and before | the fixes of those finds; the simulator's locks | 29 queries against PostgreSQL, 624 planned; no token keys, console or faults | L3260, W3261 |
 
 ## Changed tests
 
@@ -37,6 +38,8 @@
 | the outline of clients' messages | one field shares another's bytes | the tester of keys | sound |
 | the test of a retired key; older clients' samples | B3040, W2516 | the tester of backups | looser, with reason |
 | `a_repeated_list_stands_just_if_it_did_at_first`, which is new | its setup was changed to avoid B3099 | nobody | |
+| the simulator frees a killed process's locks; `the_table_follows_the_manual`; exit 3 for padded keys | X3300, W3140, B3184 | the last tester | as strict |
+| B3125's test, which is new | L3260: its key is now unique | nobody | |
 
 With load averages of 300 to 490 on 32 cores, five tests failed or timed out that pass on a quiet machine: the faults that never let up (X1842), the upgrade under load, the traffic of models, and two of the judge's.
 
@@ -346,3 +349,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B3240 | open | Backups keep failing after a party has gone back to a disk image and is repaired |
 | X3300 | fixed | A process that the simulator had killed kept its locks on files |
 | X3601 | fixed | On busy cores a long result was encoded again and again |
+| S3241 | fixed | The replacement of a given-up batch brings back deleted rows and withdrawn patients |
+| L3242 | fixed | Repeating a withdrawn list erases a later batch's rows |
+| L3260 | fixed | A stale `--update` takes a row of a shared key |
+| W3261 | open | `--backslashes escape` stores pandas' missing texts as empty texts |
