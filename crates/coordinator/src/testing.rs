@@ -45,6 +45,12 @@ pub async fn eventually(condition: impl AsyncFn() -> bool) {
     tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it never came about");
 }
 
+/// Takes a folder from a running node in one step. Deleting it file by file fails if the node writes there.
+pub fn take_away(folder: impl AsRef<std::path::Path>) {
+    let bin = tempfile::tempdir().unwrap();
+    std::fs::rename(folder, bin.path().join("lost")).unwrap();
+}
+
 /// A researcher's key whose certificates ran out yesterday. Nobody has had reason to revoke it.
 pub(crate) fn expired(keys: &trefoil_node::dev::DevNetwork, researcher: &str) -> trefoil_wire::Profile {
     let mut profile = keys.profile(trefoil_wire::Role::Researcher(researcher.into())).unwrap();

@@ -475,7 +475,7 @@ async fn a_raw_batch_that_vanishes_from_a_running_party_is_fetched_again() {
     let cluster = Cluster::start();
     cluster.upload(1, "first", &[1]).await.unwrap();
     let raw = cluster.newest(0).await.change.added[0].clone();
-    fs::remove_dir_all(cluster.path(1, "store/uploads")).unwrap();
+    crate::testing::take_away(cluster.path(1, "store/uploads"));
     cluster.upload(2, "second", &[2]).await.unwrap();
     for (_, id) in raw.manifest.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
         eventually(async || cluster.shares(1).get(&id).await.is_ok()).await;

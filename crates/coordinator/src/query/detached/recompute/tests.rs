@@ -13,7 +13,7 @@ use super::super::restore::Finished;
 use super::*;
 use crate::audit::DAY_S;
 use crate::ledger::tests::cluster::{Cluster, SCHEMA};
-use crate::testing::eventually;
+use crate::testing::{eventually, take_away};
 
 const SQL: &str = "SELECT COUNT(*) FROM visits";
 
@@ -51,7 +51,8 @@ impl Scene {
         let results = self.cluster.path(party, "store/results");
         let shares =
             fs::read(fs::read_dir(&results).unwrap().next().unwrap().unwrap().path().join("content"));
-        fs::remove_dir_all(results).and(shares).unwrap()
+        take_away(results);
+        shares.unwrap()
     }
 
     /// Runs `script` in the party's folder, while its coordinator is down.
@@ -166,7 +167,7 @@ async fn a_kept_snapshot_that_is_yet_to_be_repaired_is_not_gone() {
     RetentionClient::new(&scene.ada).unwrap().keep(1, 1).await.unwrap();
     scene.cluster.upload(1, "second", &[4]).await.unwrap();
     scene.lose_shares(1);
-    fs::remove_dir_all(scene.cluster.path(1, "store/timelines")).unwrap();
+    take_away(scene.cluster.path(1, "store/timelines"));
     scene.fetch(ticket).await.unwrap();
 }
 
