@@ -7,17 +7,21 @@ use trefoil_operators::{Faults, Number, Sum, Table, Value};
 use trefoil_schema::Datum;
 use trefoil_sql::{ColumnId, Constant, Type};
 
-use crate::MAX_TERMS;
 use crate::fixed::Fixed;
-use crate::float::{Float, log2};
+use crate::float::Float;
 use crate::formula::{Formula, Reading};
 use crate::rows::Rows;
+use crate::{MAX_TERMS, logarithm};
 
 /// A table is cut into so many chunks, so that every core has one, unless they would be shorter than the least.
 const USUAL_CHUNKS: usize = 32;
 const LEAST_CHUNK_LEN: usize = 512;
 /// A chunk's rows times the square of the bits in a row. A task's memory grows with that.
 const MAX_CHUNK_WORK: usize = 1 << 28;
+/// The least difference between two logarithms is known to so many bits.
+const DIFFERENCE_BITS: i32 = 24;
+/// R's logarithms have no more bits after the point.
+const DOUBLE_BITS: i32 = 56;
 
 /// The exact number `units / unit`.
 #[derive(Clone)]
@@ -39,24 +43,6 @@ impl Amount {
         let units =
             Sum::default().plus(&self.units, other.unit.clone()).plus(&other.units, &self.unit * sign);
         Amount { units: units.finish(c), unit: &self.unit * &other.unit }
-    }
-
-    /// Its `logarithm`, which is the binary one times `factor`, with the digits that a fixed point loses near 1. There three
-    /// terms of the series of `ln(1 + d)` leave a relative error under `d^3 / 4`.
-    fn refine_near_one(&self, c: &mut Circuit, logarithm: Fixed, factor: f64) -> Fixed {
-        const NEAR_TOP: i32 = -9;
-        let unit_bits = self.unit.bits() as i32;
-        if unit_bits <= -NEAR_TOP {
-            return logarithm;
-        }
-        let (point, one) = (unit_bits + 28, Fixed::one());
-        let distance = self.plus(c, &Amount::flag(Wire::ONE), -1).fixed(c, point);
-        let (is_far, distance) = (distance.exceeds(c, NEAR_TOP), distance.cut(NEAR_TOP, point));
-        let coarse = distance.cut(NEAR_TOP, 32);
-        let slope = coarse.times(c, &Fixed::constant(1.0 / 3.0), 24).minus(c, &one.doubled(-1));
-        let ratio = coarse.times(c, &slope, 32).plus(c, &one);
-        let ratio = ratio.times(c, &Fixed::constant(factor / std::f64::consts::LN_2), 32);
-        distance.times(c, &ratio, point).replaced(c, is_far, &logarithm)
     }
 
     pub fn fixed(&self, c: &mut Circuit, point: i32) -> Fixed {
@@ -149,9 +135,12 @@ impl Data<'_> {
         let &Reading::Logarithm(factor) = reading else { return Ok(Amount { units, unit }) };
         let is_bad = units.is_below(c, &1.into());
         self.forbid(c, is_bad, variable, "the logarithm of zero or less");
-        let [over, under] = [Fixed::of(c, &units), Fixed::of_units(unit.clone(), 0)].map(|it| log2(c, &it));
-        let logarithm = over.minus(c, &under).times(c, &Fixed::constant(factor), 28);
-        let logarithm = Amount { units, unit }.refine_near_one(c, logarithm, factor);
+        // Two values differ by a unit at least, and so their logarithms by one over the larger one's units.
+        let units = Fixed::of(c, &units);
+        let point = (units.top() + DIFFERENCE_BITS).min(DOUBLE_BITS);
+        let [over, under] = [units, Fixed::of_units(unit, 0)].map(|it| logarithm::natural(c, &it, point));
+        let factor = Fixed::constant(factor / std::f64::consts::LN_2);
+        let logarithm = over.minus(c, &under).times(c, &factor, point);
         Ok(Amount { units: logarithm.number(), unit: BigInt::from(1) << logarithm.point })
     }
 

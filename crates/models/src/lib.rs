@@ -13,6 +13,7 @@ mod fixed;
 mod float;
 mod formula;
 mod glm;
+mod logarithm;
 mod matching;
 mod matrix;
 mod newton;

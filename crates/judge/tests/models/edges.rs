@@ -71,8 +71,7 @@ fn models_that_are_equal_on_paper_agree() {
 
 /// Over so short a range a logarithm is a straight line, which changes no ratio of a slope to its error.
 #[test]
-#[should_panic(expected = "standard errors apart")]
-fn known_issue_the_logarithm_of_a_narrow_column_is_off() {
+fn the_logarithm_of_a_narrow_column_keeps_its_differences() {
     let engine = small_cohort(1);
     let [found, expected] = ["log(v)", "cost"].map(|outcome| {
         let text = format!("FIT linear '{outcome} ~ x'; SELECT *, 1000 + cost * 0.000001 AS v FROM t");
