@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tempfile::NamedTempFile;
 use trefoil_schema::VocabularyId;
 
-use crate::pages::{digests_path, survey};
+use crate::pages::{record, survey};
 
 /// How much of a file is sent in one message.
 const PIECE_BYTES: u64 = 1 << 20;
@@ -57,26 +57,12 @@ impl Library {
 
     /// Checks the file against its name, even if that has been done before, and says where it is.
     pub fn check(&self, id: VocabularyId) -> io::Result<PathBuf> {
-        let outcome = self.record_pages(id);
+        let outcome = record(&self.path(id)).map(drop);
         match outcome {
             Ok(()) => self.checked.lock().insert(id),
             Err(_) => self.checked.lock().remove(&id),
         };
         outcome.map(|()| self.path(id))
-    }
-
-    /// Leaves the right digests beside the file, if that matches its name.
-    fn record_pages(&self, id: VocabularyId) -> io::Result<()> {
-        let ((found, digests), path) = (survey(&self.path(id))?, digests_path(&self.path(id)));
-        if found != id {
-            return Err(io::Error::other("the file does not match its name"));
-        }
-        if fs::read(&path).is_ok_and(|recorded| recorded == digests) {
-            return Ok(());
-        }
-        let mut draft = self.draft()?;
-        draft.write_all(&digests)?;
-        keep(draft, &path)
     }
 
     /// Takes in a copy of the file at `path`, and returns its name.
@@ -129,7 +115,7 @@ pub(crate) fn draft_in(folder: &Path) -> io::Result<NamedTempFile> {
     tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o644)).tempfile_in(folder)
 }
 
-fn keep(file: NamedTempFile, path: &Path) -> io::Result<()> {
+pub(crate) fn keep(file: NamedTempFile, path: &Path) -> io::Result<()> {
     file.as_file().sync_all()?;
     Ok(file.persist(path).map(drop)?)
 }

@@ -126,14 +126,18 @@ fn a_folder_that_cannot_be_written_is_named_with_the_way_out() {
 }
 
 #[test]
-#[should_panic(expected = "a sound file opens")]
-fn known_issue_a_sound_file_does_not_open_if_its_digests_cannot_be_written() {
-    let (folder, file) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
-    let library = Library::new(folder.path().to_owned());
-    let id = library.add(file.path()).unwrap();
-    // A folder in their place stops root too.
-    let digests = pages::digests_path(&library.path(id));
+fn a_sound_file_opens_even_if_its_digests_cannot_be_written() {
+    let folder = tempfile::tempdir().unwrap();
+    let (id, library) = (build(folder.path(), ATHENA).unwrap(), Library::new(folder.path().to_owned()));
+    let path = library.path(library.add(&folder.path().join("built")).unwrap());
+    let digests = pages::digests_path(&path);
     fs::remove_file(&digests).unwrap();
-    fs::create_dir(&digests).unwrap();
-    library.check(id).expect("a sound file opens");
+    assert!(VocabularyFile::open(&path).is_ok());
+    // A folder in their place stops root too.
+    fs::remove_file(&digests).and_then(|()| fs::create_dir(&digests)).unwrap();
+    assert!(library.check(id).is_ok() && VocabularyFile::open(&path).is_ok());
+    let mut damaged = fs::read(&path).unwrap();
+    *damaged.last_mut().unwrap() ^= 1;
+    fs::write(&path, damaged).unwrap();
+    assert!(library.check(id).is_err() && VocabularyFile::open(&path).is_err());
 }
