@@ -1,6 +1,7 @@
 //! Notices a file whose backslashes may be escapes, as in PostgreSQL's text format, MySQL's exports and Spark's CSV.
 
-use crate::files::RowPlace;
+use crate::files::column::null_or_text;
+use crate::files::{Dialect, Escapes, RowPlace};
 
 pub(super) const SAY_WHAT_THEY_ARE: &str = "give --backslashes escape for the text format of PostgreSQL or MySQL, \
      --backslashes escape-in-quotes for Spark's CSV, or --backslashes keep for plain CSV";
@@ -50,16 +51,33 @@ impl Backslashes {
     }
 
     /// A field that has two readings, with its row and column.
-    pub(super) fn doubt(&self, delimiter: u8) -> Option<(RowPlace, usize, String)> {
+    pub(super) fn doubt(&self, dialect: &Dialect, delimiter: u8) -> Option<(RowPlace, usize, String)> {
+        let ((row, column), why) = match dialect.escapes {
+            None => self.doubt_of_escapes(delimiter)?,
+            Some(Escapes::Anywhere) => (self.doubt_of_empty_text(dialect)?, null_or_text("")),
+            Some(_) => return None,
+        };
+        Some((row, column, why))
+    }
+
+    /// An exporter with escapes writes NULL as `\N`, like PostgreSQL, or as an empty field, like pandas.
+    fn doubt_of_empty_text(&self, dialect: &Dialect) -> Option<Place> {
+        let is_settled = self.has_escaped_null
+            || dialect.nulls.iter().any(|mark| matches!(&**mark, "" | "\\N"))
+            || dialect.not_nulls.iter().any(String::is_empty);
+        self.empty_text.filter(|_| !is_settled)
+    }
+
+    fn doubt_of_escapes(&self, delimiter: u8) -> Option<(Place, String)> {
         let may_be_text_format = self.has_escaped_null || !b",;".contains(&delimiter);
         let escape = self.escaped_sign.or(self.escaped_letter.filter(|_| may_be_text_format));
         let escape = escape
             .filter(|_| !self.has_plain_one)
             .or(self.quoted_sign.filter(|_| !self.has_quoted_plain_one));
         let empty = self.empty_text.filter(|_| self.has_escaped_null && !self.has_plain_one);
-        let ((row, column), why) = (escape.zip(Some("its backslash may begin an escape")))
+        let (place, why) = (escape.zip(Some("its backslash may begin an escape")))
             .or(empty.zip(Some("beside \\N, an empty field may be the empty text")))?;
-        Some((row, column, format!("{why}; {SAY_WHAT_THEY_ARE}")))
+        Some((place, format!("{why}; {SAY_WHAT_THEY_ARE}")))
     }
 }
 

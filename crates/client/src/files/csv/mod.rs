@@ -43,7 +43,7 @@ pub(super) fn read(
     while let Some(record) = records.next().map_err(|error| sink.unreadable(error))? {
         rows.take(record, sink)?;
     }
-    let backslashes = rows.backslashes.and_then(|seen| seen.doubt(records.delimiter()));
+    let backslashes = rows.backslashes.doubt(dialect, records.delimiter());
     backslashes.into_iter().chain(rows.marks.doubt(dialect)).try_for_each(|(row, column, why)| {
         sink.row = row;
         sink.report(Some(column), why)
@@ -102,7 +102,7 @@ fn read_header<'d>(
         empty_quotes,
         has_row_names: dialect.has_row_names,
         marks: Marks::default(),
-        backslashes: dialect.escapes.is_none().then(Backslashes::default),
+        backslashes: Backslashes::default(),
     })
 }
 
@@ -121,8 +121,7 @@ struct Rows<'d> {
     /// Whether each row begins with a field that the header lacks. The first row may show that.
     has_row_names: bool,
     marks: Marks,
-    /// Unless the hospital has said what they are.
-    backslashes: Option<Backslashes>,
+    backslashes: Backslashes,
     /// Unless the hospital has said what `""` is.
     empty_quotes: Option<EmptyQuotes>,
 }
@@ -145,7 +144,7 @@ impl Rows<'_> {
         self.has_row_names |= sink.row.number == 1 && self.shows_row_numbers(record);
         if let Some(why) = self.fault(record, sink.row.number, is_wide && record.is_empty()) {
             let may_be_escape =
-                self.backslashes.is_some() && record.has_backslash() && !record.is_bare("\\.");
+                self.dialect.escapes.is_none() && record.has_backslash() && !record.is_bare("\\.");
             return sink
                 .report(None, if may_be_escape { format!("{why}; {SAY_WHAT_THEY_ARE}") } else { why });
         }
@@ -168,9 +167,7 @@ impl Rows<'_> {
             };
             let is_text = sink.columns[column].is_text();
             self.marks.note(self.dialect, text, is_quoted, is_text);
-            if let Some(seen) = &mut self.backslashes {
-                seen.note(text, is_quoted, is_text, (sink.row, column));
-            }
+            self.backslashes.note(text, is_quoted, is_text, (sink.row, column));
             fields.push((column, text, is_quoted));
         }
         fields

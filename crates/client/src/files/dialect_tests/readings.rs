@@ -318,3 +318,20 @@ fn the_text_format_keeps_empty_texts_and_loses_no_quotes() {
     assert_eq!(plain.unwrap(), ["1,\"a\""]);
     assert_eq!(read(CODES, "\"id\",\"code\"\n1,\"a\"\n", ESCAPE).unwrap(), ["1,a"]);
 }
+
+/// See journal/bugs/W3261.
+#[test]
+fn an_empty_text_among_escapes_needs_a_sign_of_what_null_is() {
+    let file = "id,code\n1,a\\,b\n2,\n";
+    let read = |file: &str, nulls: &[&str], not_nulls: &[&str]| {
+        let owned = |marks: &[&str]| marks.iter().map(|it| it.to_string()).collect();
+        read(CODES, file, |it| {
+            (it.escapes, it.nulls, it.not_nulls) = (Some(Escapes::Anywhere), owned(nulls), owned(not_nulls))
+        })
+    };
+    assert_refused(read(file, &[], &[]), "--null ''");
+    assert_eq!(read(file, &[""], &[]).unwrap(), ["1,a,b", "2,~"]);
+    assert_eq!(read(file, &[], &[""]).unwrap(), ["1,a,b", "2,"]);
+    assert_eq!(read(file, &["\\N"], &[]).unwrap(), ["1,a,b", "2,"]);
+    assert_eq!(read(&format!("{file}3,\\N\n"), &[], &[]).unwrap(), ["1,a,b", "2,", "3,~"]);
+}
