@@ -2,8 +2,10 @@
 
 **Found by** a model's test of the fixes of models.
 
-**How it shows.** With values from 1000.0000 to 1000.0004, an estimate is 0.3 standard errors from R's.
+**How it showed.** With values from 1000.0000 to 1000.0004, an estimate is 0.3 standard errors from R's.
 
-**Cause.** `models/src/data.rs` keeps 28 bits after the point, and refines only near 1.
+**Cause.** A logarithm had 28 bits after the point, and more only near 1.
 
-**Open.** No fix was tried. A flag could compare the rounding with the spread.
+**Fix.** `models/src/logarithm.rs` takes it to 24 bits beyond the column's own width, up to the 56 that R has. The special case near 1 is gone. A flag for a small spread would have failed such models, and not fitted them.
+
+**Tests.** `the_logarithm_of_a_narrow_column_keeps_its_differences` and `a_logarithm_is_right_to_its_last_bit`.

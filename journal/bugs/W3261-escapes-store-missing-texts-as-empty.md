@@ -2,8 +2,10 @@
 
 **Found by** a model's test of the fixes of hospitals' files.
 
-**How it shows.** pandas writes escapes, and an empty field for NULL. With that option the upload exits 0, and stores `''`.
+**How it showed.** pandas writes escapes, and an empty field for NULL. With that option the upload exits 0, and stores `''`.
 
 **Cause.** W3122's fix reads such a file as `COPY` does.
 
-**Open.** The manual names `--null ''`, which gives the right rows. A file with empty texts and no `\N` should be refused until an option says which is meant.
+**Fix.** A file with an empty text and no `\N` is refused until an option says what NULL is.
+
+**Test.** `an_empty_text_among_escapes_needs_a_sign_of_what_null_is`.
