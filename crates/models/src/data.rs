@@ -195,7 +195,9 @@ impl Data<'_> {
         let levels = listing.entries.iter().zip(rows).filter_map(|(entry, rows)| Some((label(entry)?, rows)));
         let mut levels = Vec::from_iter(levels);
         if let Some(reference) = reference {
-            let at = levels.iter().position(|level| level.0 == *reference);
+            // The labels of a `CHAR(n)` are padded.
+            let padded = || levels.iter().position(|level| level.0.trim_end_matches(' ') == reference);
+            let at = levels.iter().position(|level| level.0 == *reference).or_else(padded);
             levels[..=at.ok_or_else(|| format!("`{name}` has no level {reference}"))?].rotate_right(1);
         }
         Ok(levels)

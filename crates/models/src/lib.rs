@@ -28,7 +28,7 @@ use std::cell::LazyCell;
 use trefoil_gates::Circuit;
 use trefoil_operators::{Faults, Finished, Table};
 use trefoil_schema::Schema;
-use trefoil_sql::{ColumnId, DeclaredType, Field, SqlError, Type};
+use trefoil_sql::{ColumnId, DeclaredType, Field, SqlError};
 
 use curves::Groups;
 use data::Data;
@@ -95,12 +95,11 @@ impl Model {
         // Whatever is wrong with the rows shows again when the whole query is read.
         let fields =
             LazyCell::new(|| trefoil_sql::describe(schema, &select("*")).map_or(Vec::new(), |it| it.fields));
-        let is_boolean =
-            |name: &str| fields.iter().any(|it| it.name == name && it.column.ty() == Type::Boolean);
+        let type_of = |name: &str| fields.iter().find(|it| it.name == name).map(|it| it.column.ty());
         let mut columns = Vec::new();
         for (at, variable) in model.formula.variables.iter().enumerate() {
             let variable =
-                Variable::written(&variable.expr, &Writer { is_boolean: &is_boolean }).map_err(refusal)?;
+                Variable::written(&variable.expr, &Writer { type_of: &type_of }).map_err(refusal)?;
             columns.push(format!("{} AS \"variable {at}\"", variable.sql));
         }
         let query = select(&columns.join(", "));

@@ -30,9 +30,9 @@ pub enum Reading {
 }
 
 impl Variable {
-    /// As if no column were a Boolean.
+    /// Before the types of columns are known.
     pub fn of(expr: &Expr) -> Result<Variable, String> {
-        Variable::written(expr, &Writer { is_boolean: &|_| false })
+        Variable::written(expr, &Writer { type_of: &|_| None })
     }
 
     pub fn written(expr: &Expr, writer: &Writer<'_>) -> Result<Variable, String> {
