@@ -138,13 +138,13 @@ fn no_pattern_hides_a_zone() {
 fn an_int96_time_stays_if_its_writer_says_that_it_has_no_zone() {
     use ::parquet::data_type::{Int96, Int96Type};
     use arrow_schema::{DataType, Field, TimeUnit};
-    let hint = |zone: Option<&str>| {
-        let field = Field::new("at", DataType::Timestamp(TimeUnit::Microsecond, zone.map(Into::into)), false);
-        encode_arrow_schema(&arrow_schema::Schema::new(vec![field]))
-    };
+    let time = |zone: Option<&str>| DataType::Timestamp(TimeUnit::Microsecond, zone.map(Into::into));
+    let category = DataType::Dictionary(DataType::Int8.into(), time(None).into());
+    let hint = |ty| encode_arrow_schema(&arrow_schema::Schema::new(vec![Field::new("at", ty, false)]));
     for (key, note, right) in [
-        ("ARROW:schema", hint(None), "1970-01-01 00:00:00"),
-        ("ARROW:schema", hint(Some("UTC")), "1969-12-31 19:00:00"),
+        ("ARROW:schema", hint(time(None)), "1970-01-01 00:00:00"),
+        ("ARROW:schema", hint(category), "1970-01-01 00:00:00"),
+        ("ARROW:schema", hint(time(Some("UTC"))), "1969-12-31 19:00:00"),
         (
             "pandas",
             r#"{"columns": [{"field_name": "at", "pandas_type": "datetime"}]}"#.into(),

@@ -17,14 +17,17 @@ use super::pandas::Frame;
 use crate::files::Dialect;
 use crate::files::times::NAME_THE_ZONE;
 
+/// A category of pandas is a dictionary of its values.
+fn of_values(ty: &DataType) -> &DataType {
+    if let DataType::Dictionary(_, values) = ty { values } else { ty }
+}
+
 /// Refuses durations and periods in these `fields`.
 pub(super) fn check_units(metadata: &FileMetaData, fields: &[usize]) -> Result<(), String> {
     // Only the writer's Arrow hints tell a duration or a period of pandas from a number.
     let hinted = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
     let has_unit = |field: &&FieldRef| {
-        // A category of pandas is a dictionary.
-        let ty =
-            if let DataType::Dictionary(_, values) = field.data_type() { values } else { field.data_type() };
+        let ty = of_values(field.data_type());
         matches!(ty, DataType::Duration(_)) || ty.is_integer() && field.extension_type_name().is_some()
     };
     match hinted
@@ -57,7 +60,7 @@ pub(super) fn with_int96_in_micros(
         let name = field.name();
         // Spark and others move these to UTC, and nothing in the column says so. Arrow and pandas say if they do not.
         let has_no_zone = match hinted.as_ref().and_then(|schema| schema.field_with_name(name).ok()) {
-            Some(hint) => matches!(hint.data_type(), DataType::Timestamp(_, None)),
+            Some(hint) => matches!(of_values(hint.data_type()), DataType::Timestamp(_, None)),
             None => frame.has_no_zone(name),
         };
         if !has_no_zone && dialect.time_zone.is_none() {

@@ -8,6 +8,7 @@ mod link;
 mod settings;
 #[cfg(test)]
 mod tests;
+mod verifier;
 
 use std::io::{self, Read};
 use std::pin::Pin;

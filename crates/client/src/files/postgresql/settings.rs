@@ -184,8 +184,7 @@ fn take_tls(settings: &mut Settings) -> Outcome<ClientConfig> {
         let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
         all.map_err(|error| format!("{path}: {error}"))
     };
-    let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(match settings.remove("sslrootcert").as_deref() {
+    let verifier = super::verifier::Verifier::new(match settings.remove("sslrootcert").as_deref() {
         None | Some("system") => rustls_native_certs::load_native_certs().certs,
         Some(path) => certificates(path)?,
     });
@@ -194,8 +193,11 @@ fn take_tls(settings: &mut Settings) -> Outcome<ClientConfig> {
         _ => rustls::DEFAULT_VERSIONS.to_vec(),
     };
     let tls = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-        .with_protocol_versions(&versions)?
-        .with_root_certificates(roots);
+        .with_protocol_versions(&versions)?;
+    let tls = match verifier {
+        Some(verifier) => tls.dangerous().with_custom_certificate_verifier(std::sync::Arc::new(verifier)),
+        None => tls.with_root_certificates(RootCertStore::empty()),
+    };
     Ok(match (settings.remove("sslcert"), settings.remove("sslkey")) {
         (Some(chain), Some(key)) => {
             let key = PrivateKeyDer::from_pem_file(&key).map_err(|error| format!("{key}: {error}"))?;
