@@ -13,6 +13,15 @@ pub enum Periods {
     Disjoint,
 }
 
+impl Periods {
+    /// Counts the people of whom [`Periods::Disjoint`] is untrue.
+    pub const OVERLAPPING: &str = "SELECT COUNT(DISTINCT person_id) AS people FROM (
+  SELECT person_id, observation_period_start_date AS first_day,
+    LAG(observation_period_end_date) OVER (PARTITION BY person_id ORDER BY observation_period_start_date) AS reached
+  FROM observation_period
+) o WHERE reached >= first_day";
+}
+
 /// The furthest `last_day` of the `spans` that the person of `e` has begun by `day`.
 pub(crate) fn reach(spans: &str, day: &str) -> String {
     format!(

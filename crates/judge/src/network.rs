@@ -21,7 +21,8 @@ impl Network {
     pub fn empty(trefoil: &Path, schema: &str, flags: &str) -> Result<Network> {
         let network = Network { trefoil: trefoil.canonicalize()?, folder: tempfile::tempdir()? };
         std::fs::write(network.folder().join("schema.sql"), schema)?;
-        let up = format!("dev up --dir net --schema schema.sql --policy open {flags}");
+        let policy = if flags.contains("--policy") { "" } else { "--policy open " };
+        let up = format!("dev up --dir net --schema schema.sql {policy}{flags}");
         network.call(&up.split(' ').collect::<Vec<_>>())?;
         Ok(network)
     }

@@ -31,7 +31,7 @@ pub struct Arguments {
     /// Keep that table in shares, with room for so many rows. It needs a study
     #[arg(long, value_name = "N", requires = "save")]
     max_rows: Option<u64>,
-    /// Take no person's observation periods to overlap. If some do, the counts may differ from Circe's
+    /// Take no person's observation periods to overlap. A query checks that first, as far as the policy shows it
     #[arg(long)]
     disjoint_periods: bool,
     /// Read this retained snapshot, and not the newest
@@ -50,6 +50,12 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     if sql {
         return output::print_bytes(format!("{cohort};\n\n{attrition};\n").as_bytes());
     }
+    let is_assumed = |sql: &str, without: Result<String, _>| !without.is_ok_and(|it| it == sql);
+    if is_assumed(&attrition, definition.attrition(Periods::Any))
+        || save.is_some() && is_assumed(&cohort, definition.cohort(Periods::Any))
+    {
+        check_disjoint(&profile, snapshot).await?;
+    }
     let snapshot = match save {
         Some(name) => saved(&profile, &name, max_rows, &cohort, snapshot).await?,
         None => snapshot,
@@ -58,6 +64,18 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, sql) = (profile.load()?, format!("{SUPPRESS}{attrition}"));
     let counts = ask(&profile, &sql, snapshot, |error| failure(error, is_dearer));
     destination.write(async { Ok(by_step(counts.await?, definition.steps())) }).await
+}
+
+/// Fails if people's periods overlap, unless they are so few that the policy hides them.
+async fn check_disjoint(profile: &ProfileOption, snapshot: Option<u64>) -> Result<(), Failure> {
+    let sql = format!("{SUPPRESS}{}", Periods::OVERLAPPING);
+    let answer = ask(&profile.load()?, &sql, snapshot, |error| failure(error, false)).await?;
+    match answer.rows.rows.concat()[..] {
+        [Datum::Integer(people @ 1..)] => Err(Failure::bad_input(format!(
+            "the observation periods of {people} people overlap; leave out --disjoint-periods"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 /// Returns the table's snapshot, so that the counts are of the same one.

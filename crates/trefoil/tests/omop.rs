@@ -204,6 +204,30 @@ fn a_definition_from_atlas_is_counted_on_synthetic_hospitals() {
     assert_eq!(saved.lines().nth(1), Some(&*wanted.join(",")));
 }
 
+/// See journal/bugs/W2418.
+#[test]
+fn periods_that_are_said_to_be_disjoint_are_counted_first() {
+    let options = "--hospitals 2 --workers 1 --policy guarded";
+    let network = Network::empty(Path::new(env!("CARGO_BIN_EXE_trefoil")), SCHEMA, options).unwrap();
+    let call = |command: &str| network.call(&command.split(' ').collect::<Vec<_>>());
+    call("synth --dir data --omop 60 --concepts 500 --hospitals 1 --csv").unwrap();
+    use_vocabulary(&network, Path::new("data/vocabulary"));
+    let definition = r#"{"PrimaryCriteria": {"CriteriaList": [{"ConditionOccurrence": {"CorrelatedCriteria": {
+        "Type": "ALL", "CriteriaList": [{
+            "Criteria": {"ConditionOccurrence": {}}, "Occurrence": {"Type": 2, "Count": 1},
+            "StartWindow": {"Start": {"Days": 7, "Coeff": -1}, "End": {"Days": 7, "Coeff": 1}}
+        }]}}}]}}"#;
+    fs::write(network.folder().join("nested.json"), definition).unwrap();
+    let after_upload = |batch: &str| {
+        let file = "observation_period=data/hospital-1/night-0/observation_period.csv";
+        call(&format!("upload --profile net/profiles/hospital-1.toml --allow-duplicates --batch {batch} {file}")).unwrap();
+        call("cohort --profile net/profiles/researcher.toml --disjoint-periods nested.json")
+    };
+    after_upload("once").unwrap();
+    let error = format!("{:?}", after_upload("twice").unwrap_err());
+    assert!(error.contains("people overlap"), "{error}");
+}
+
 /// See journal/bugs/B2423.
 #[test]
 #[should_panic(expected = "too long")]
