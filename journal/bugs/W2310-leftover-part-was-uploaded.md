@@ -6,6 +6,6 @@
 
 **Cause.** The folder's own list of parts was skipped unread.
 
-**Fix.** The parts must be those of the list. A folder without a list cannot show a leftover.
+**Fix.** The parts must be those of the list. Without a list, the check for stale exports refuses a part that an earlier batch had. One that was never sent looks like any other part.
 
 **Test.** `a_folder_has_just_the_parts_that_it_lists` in `client/src/files/dialect_tests/readings.rs`.

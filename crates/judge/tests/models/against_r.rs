@@ -17,6 +17,7 @@ pub const TABLE: &str = "CREATE TABLE t (
 
 /// These seeds give hard tables, for which an error is right too.
 const STRAINED: RangeInclusive<usize> = 9000..=9119;
+const ODD: RangeInclusive<usize> = 10_000..=10_999;
 
 fn compare(seeds: RangeInclusive<usize>, most_rows: usize) {
     let folder = tempfile::tempdir().unwrap();
@@ -32,8 +33,8 @@ fn compare(seeds: RangeInclusive<usize>, most_rows: usize) {
             Err(error) if error.contains("collinear") && expected.iter().any(|term| term.1.is_nan()) => {
                 Ok(0.0)
             }
-            Err(error) if STRAINED.contains(seed) => {
-                println!("{error}");
+            Err(error) if STRAINED.contains(seed) || ODD.contains(seed) => {
+                println!("{seed} fails: {error}");
                 Ok(0.0)
             }
             found => found.and_then(|found| distance(&found, &expected)),
@@ -65,4 +66,10 @@ fn models_of_half_a_million_rows_equal_r() {
 #[ignore = "takes minutes"]
 fn a_strained_model_equals_r_or_fails() {
     compare(STRAINED, 2000);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_thousand_models_of_odd_tables_equal_r_or_fail() {
+    compare(ODD, 1500);
 }

@@ -49,6 +49,25 @@ strained <- function(d) {
   )
 }
 
+# Seeds from 10000 on have two of these: narrow, tiny or huge values, unequal spreads, weights near 1 or 0, and near ties.
+# Cents on more than ten million would be beyond the doubles of R itself.
+odd <- function(d) {
+  n <- nrow(d)
+  switch(sample(8, 1),
+    transform(d, charge = 10^sample(0:9, 1) + sample(one_of(3, 100), n, TRUE) / 100),
+    transform(d, lab = round(one_of(0, 90000) + sample(0:3, n, TRUE) / 10000, 4)),
+    transform(d, visits = visits + one_of(1e6, 1e9)),
+    transform(d, cost = round(one_of(0, 1e7) + scale(cost)[, 1] * one_of(0.02, 1e7), 2)),
+    transform(d, cost = round(rnorm(n, 0, ifelse(treated == 1, 0.1, one_of(10, 1e4))), 2)),
+    transform(d, w = 1 + sample(-1:1, n, TRUE) / 1000),
+    transform(d, w = sample(3, n, TRUE) / 1000),
+    transform(d, days = one_of(0, 1e6) + ceiling(days / max(days) * one_of(2, 20)))
+  )
+}
+odd_terms <- function() {
+  paste(sample(c("treated", "lab", one_of("visits", "log1p(visits)"), one_of("charge", "log(charge)")), sample(3, 1)), collapse = " + ")
+}
+
 for (seed in as.integer(arguments[2]):as.integer(arguments[3])) {
   set.seed(seed)
   d <- random_table(round(as.integer(arguments[4]) / one_of(1, 2, 5)))
@@ -60,8 +79,8 @@ for (seed in as.integer(arguments[2]):as.integer(arguments[3])) {
     logistic = one_of("event ~", "event ~", "event ~ offset(log(span)) +"),
     poisson = "stays ~ offset(log(span)) +",
     cox = one_of("Surv(days, died) ~", "Surv(days, died) ~ strata(span > 300) +")
-  ), if (seed < 9000) random_terms() else "age + lab + visits")
-  if (seed >= 9000) d <- strained(d)
+  ), if (seed < 9000) random_terms() else if (seed < 10000) "age + lab + visits" else odd_terms())
+  if (seed >= 9000) d <- if (seed < 10000) strained(d) else odd(odd(d))
   if (!"white" %in% d$race) formula <- sub("white", d$race[1], formula)
   rows <- if (has_weights) d[d$w > 0, ] else transform(d, w = 1)
   if (family == "cox") {
