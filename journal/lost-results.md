@@ -1,4 +1,4 @@
-# A lost result is computed again
+# A lost result is borrowed, or computed again
 
 ## The problem
 
@@ -21,6 +21,14 @@ can break ties differently, and it has another name.
 
 A first draft ended the ticket when a try failed. That would have deleted shares on a store that was only mounted late. A failed try now leaves the ticket as it was.
 
+## Borrowing comes first
+
+A new run needs a snapshot and a permission, and a withdrawal takes the snapshot away (L2215). It may also have another plan (W2417).
+So the first option was built after all, with what it lacked: each holder of a share stores the other's signature on it. [The coordinator's README](../crates/coordinator/README.md) has the argument.
+Salted commitments in a certified record would do too, but an earlier release does not start on a new kind of record. It does skip the end of a result's file.
+
+Each detached query now ends with one more exchange, three more reads of its result's file and a second write. That was not timed.
+
 ## What is not covered
 
-A loss is noticed at a fetch, or at the start of a party whose ticket says that the query runs. The snapshot is gone after the next merge, unless somebody keeps it. A ticket that two parties have lost stays lost.
+A damaged file is noticed only at a fetch or a start. A party that loses its disks before it has given its receipts, or retires its key at the same time, depends on a new run. A ticket that two parties have lost stays lost.

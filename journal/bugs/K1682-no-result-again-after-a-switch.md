@@ -12,4 +12,6 @@ A plan changes only when all three operators change it, so neither a researcher 
 
 **Not chosen.** To leave the engine out of the comparison would have passed the test, whose later release has the same circuits, and failed on a real one. To allow another engine but no other network file needs a new stored field, which no older ticket has.
 
-**Tests.** `a_result_that_is_lost_after_a_switch_is_computed_again`; `a_result_is_computed_again_by_the_plan_that_is_now_in_force` and the one after it, which replace the test that demanded the refusal.
+[W2417](W2417-one-ticket-two-answers.md) has since narrowed this to results that nobody has fetched.
+
+**Tests.** `a_result_that_is_lost_after_a_switch_is_computed_again`; `a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now_in_force` and the one after it, which replace the test that demanded the refusal.

@@ -1,4 +1,4 @@
-# W2417. One ticket can give two answers, and `totals` mixed snapshots (open in part)
+# W2417. One ticket could give two answers, and `totals` mixed snapshots
 
 **Found by** a model's reading of the documents.
 
@@ -7,7 +7,7 @@
 **Cause.** A ticket stands for a text and a snapshot, and not for a plan ([K1682](K1682-no-result-again-after-a-switch.md)). `totals` asks one query for each table.
 
 **Fix.** `totals` counts again until all tables are of one snapshot, and exits 3 after five tries.
+One party's loss is repaired from the other two, with no new run ([L2215](L2215-result-is-lost-with-one-disk.md)). After a larger loss, a result that has been fetched is computed again only by the same job.
+One that nobody has seen may still take a new plan, so K1682 stays fixed.
 
-**Still open.** The ticket. Refusing to compute it again would bring back the loss of K1682, so no fix was tried.
-
-**Test.** `known_issue_a_ticket_gives_another_answer_under_another_policy`. No test puts an upload between two tables of `totals`.
+**Test.** `a_ticket_gives_no_other_answer_under_another_policy`. No test puts an upload between two tables of `totals`.

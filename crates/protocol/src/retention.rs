@@ -132,6 +132,12 @@ pub enum RetentionRequest {
     /// Gives the [`Prerequisites`] for computing my result again, if that could be done.
     #[n(24)]
     Prerequisites(#[n(0)] Ticket),
+    /// For another party: gives a signature on the share that both hold of the result with this name and lineage.
+    #[n(25)]
+    Receipt(#[n(0)] String, #[n(1)] Digest),
+    /// For another party: gives the share that both have held of the result with this name.
+    #[n(26)]
+    Lend(#[n(0)] String),
     /// Gives a time and the [`crate::tables::TableTerms`] for the table that my attached query has made.
     #[n(40)]
     TableTerms(#[n(0)] Ticket),
@@ -268,6 +274,9 @@ pub struct Prerequisites {
     /// The place in the text of a table whose shares this party lacks.
     #[n(2)]
     pub missing_table: Option<usize>,
+    /// Whether it has its shares of the result, and so needs no table for its own sake.
+    #[n(3)]
+    pub has_result: bool,
 }
 
 /// What a party tells the others of a detached query. The default is that of one which it does not have.

@@ -50,6 +50,9 @@ impl RetentionClient {
         let mut stored = BTreeSet::new();
         while stored.len() < MAX_TABLES_STORED {
             let said = self.all::<Option<Prerequisites>>(&RetentionRequest::Prerequisites(ticket)).await?;
+            if said.iter().flatten().all(|it| it.has_result) {
+                break;
+            }
             // The researcher signs the text, so one party's word for it will not do.
             let is_seconded = |one: &&Prerequisites| {
                 said.iter().flatten().filter(|it| (&it.sql, it.snapshot) == (&one.sql, one.snapshot)).count()

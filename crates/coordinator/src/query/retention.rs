@@ -25,7 +25,7 @@ impl Queries {
         {
             let is_large = matches!(
                 request,
-                RetentionRequest::Fetch(_) | RetentionRequest::Ballots(_) | RetentionRequest::Record(_)
+                RetentionRequest::Fetch(_) | RetentionRequest::Ballots(_) | RetentionRequest::Record(_) | RetentionRequest::Receipt(..) | RetentionRequest::Lend(_)
             );
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
@@ -49,6 +49,14 @@ impl Queries {
                     }
                     RetentionRequest::Record(name) => {
                         Ok(encode_for_party(&self.detached.finished(&name)).into())
+                    }
+                    RetentionRequest::Receipt(name, lineage) => {
+                        let receipt = self.receipt(peer.party, &name, lineage).await;
+                        receipt.map(|it| encode_for_party(&it).into()).map_err(Failure::from)
+                    }
+                    RetentionRequest::Lend(name) => {
+                        let loan = self.lend(peer.party, &name).await;
+                        loan.map(|it| encode_for_party(&it).into()).map_err(Failure::from)
                     }
                     RetentionRequest::TicketNames => Ok(encode_for_party(&self.detached.live_names()).into()),
                     RetentionRequest::Lineage => {
@@ -138,6 +146,7 @@ impl Queries {
             RetentionRequest::StoredResult => encode(&detached.list(researcher)),
             RetentionRequest::Look(ticket) => {
                 detached.check_progress(researcher, ticket)?;
+                detached.check_stored(researcher, ticket).await?;
                 encode(&detached.look(researcher, ticket)?)
             }
             RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
@@ -155,6 +164,8 @@ impl Queries {
             | RetentionRequest::Withdrawals
             | RetentionRequest::Recompute(_)
             | RetentionRequest::Record(_)
+            | RetentionRequest::Receipt(..)
+            | RetentionRequest::Lend(_)
             | RetentionRequest::Lineage
             | RetentionRequest::TicketNames
             | RetentionRequest::HasRoom(_)

@@ -3,6 +3,7 @@
 //! The catalog and the store both have a record of each, before its ticket is given. `run` sees them through.
 
 mod in_force;
+mod lending;
 mod recompute;
 mod restore;
 mod run;
@@ -30,6 +31,7 @@ use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};
 use trefoil_wire::{PublicKey, Signature};
 
 use self::in_force::Checked;
+use self::lending::Receipt;
 use self::recompute::Recomputation;
 pub(super) use self::run::Peers;
 use self::run::Running;
@@ -118,6 +120,11 @@ impl Slot {
         self.record.as_deref().filter(|record| !matches!(record.ending, Some(Err(_))))
     }
 
+    /// Its record, if the query has ended with a result.
+    fn finished(&self) -> Option<&Record> {
+        self.live().filter(|record| record.ending.is_some())
+    }
+
     fn edit(&mut self, change: impl FnOnce(&mut Record)) {
         self.record.as_mut().map(Arc::make_mut).map(change);
     }
@@ -131,6 +138,14 @@ pub(crate) struct Detached {
     /// Held from the reading of a slot to the end of its writing.
     changing: tokio::sync::Mutex<()>,
     running: Mutex<BTreeMap<String, Running>>,
+    /// Held while a finished result is repaired.
+    repairing: tokio::sync::Mutex<()>,
+    /// The files that are known to have both receipts.
+    with_receipts: Mutex<BTreeSet<String>>,
+}
+
+fn shares_lost() -> Failure {
+    Failure::Refused("its shares of the result are lost; ask the query again".into())
 }
 
 /// A ticket opens nothing for another researcher, since the name covers both.
@@ -150,9 +165,24 @@ fn is_claimed(file: &str, slots: &BTreeMap<String, Slot>) -> bool {
     })
 }
 
-/// A file of a result: the query's label, this party's shares, and the checks that they have passed.
-#[derive(Deserialize)]
-struct ResultFile(Digest, (Admission, Outcome), #[serde(deserialize_with = "empty_if_absent")] Checked);
+/// This party's shares of one outcome of the query with this label.
+#[derive(Serialize, Deserialize)]
+struct ResultFile {
+    label: Digest,
+    admission: Admission,
+    outcome: Outcome,
+    #[serde(deserialize_with = "empty_if_absent")]
+    checked: Checked,
+    /// From the other holder of each of the two shares.
+    #[serde(deserialize_with = "empty_if_absent")]
+    receipts: [Option<Receipt>; 2],
+}
+
+impl ResultFile {
+    fn new(label: Digest, admission: Admission, outcome: Outcome, checked: Checked) -> Self {
+        Self { label, admission, outcome, checked, receipts: Default::default() }
+    }
+}
 
 /// One that has no lineage is an earlier release's.
 fn decode_result(bytes: &[u8], lineage: Option<&Digest>) -> Option<ResultFile> {
@@ -160,7 +190,7 @@ fn decode_result(bytes: &[u8], lineage: Option<&Digest>) -> Option<ResultFile> {
         return decode(bytes);
     }
     let (label, snapshot, job, layout, outcome): (_, _, _, ResultLayout<u8>, _) = decode(bytes)?;
-    Some(ResultFile(label, (Admission { snapshot, job, layout: layout.into() }, outcome), Checked::Unknown))
+    Some(ResultFile::new(label, Admission { snapshot, job, layout: layout.into() }, outcome, Checked::Unknown))
 }
 
 impl Detached {
@@ -175,8 +205,8 @@ impl Detached {
                 term.write(&[(&key, None)]).await?;
             }
         }
-        let (changing, running) = Default::default();
-        Ok(Self { result_store: Files::results(store)?, limits, slots: slots.into(), changing, running })
+        let (changing, running, repairing, with_receipts) = Default::default();
+        Ok(Self { result_store: Files::results(store)?, limits, slots: slots.into(), changing, running, repairing, with_receipts })
     }
 
     pub async fn mend(&self) -> Result<(), StoreError> {
@@ -192,7 +222,7 @@ impl Detached {
         let lineage = slot.lineages.first();
         let file = self.result_store.get(&file_of(name, lineage)).await?;
         let is_its =
-            |ResultFile(label, ..): &ResultFile| slot.record.iter().any(|record| record.label == *label);
+            |file: &ResultFile| slot.record.iter().any(|record| record.label == file.label);
         Ok(file.and_then(|bytes| decode_result(&bytes, lineage)).filter(is_its))
     }
 
@@ -294,6 +324,14 @@ impl Detached {
     /// Fails while one of them is stuck, so that nobody waits for it.
     pub fn check_progress(&self, researcher: &str, ticket: Ticket) -> Result<(), Failure> {
         self.running.lock().get(&name_of(researcher, ticket)).and_then(Running::obstacle).map_or(Ok(()), Err)
+    }
+
+    /// Fails if its result's file is lost, so that no other party's shares leave before that is repaired.
+    pub async fn check_stored(&self, researcher: &str, ticket: Ticket) -> Result<(), Failure> {
+        let name = name_of(researcher, ticket);
+        let Some(slot) = self.slots.get(&name).filter(|slot| slot.finished().is_some()) else { return Ok(()) };
+        let files = self.result_store.list().await?;
+        if files.contains(&file_of(&name, slot.lineages.first())) { Ok(()) } else { Err(shares_lost()) }
     }
 
     /// What the other parties may know of the query with this label.
@@ -433,9 +471,8 @@ impl Queries {
             return Err(Failure::Refused(format!("you have no released result with the ticket {ticket}")));
         };
         self.check_still_allowed(&record.basis, record.released_by.as_deref())?;
-        let Some(ResultFile(_, shares, checked)) = detached.shares(&name, &slot).await? else {
-            return Err(Failure::Refused("its shares of the result are lost; ask the query again".into()));
-        };
+        let ResultFile { admission, outcome, checked, .. } =
+            detached.shares(&name, &slot).await?.ok_or_else(shares_lost)?;
         self.check_policy_in_force(&record, checked).await?;
         if !slot.is_fetched {
             if !request.holds(researcher, self.ledger.endpoint()) {
@@ -443,9 +480,10 @@ impl Queries {
                 return Err(Failure::Refused(why.into()));
             }
             self.audit.record(Event::Fetched { identity: record.question.identity(), request }).await?;
-            detached.update(&name, record.label, |slot| slot.is_fetched = true).await?;
+            let note = |slot: &mut Slot| (slot.is_fetched, slot.recomputation.job) = (true, Some(admission.job));
+            detached.update(&name, record.label, note).await?;
         }
-        Ok(shares)
+        Ok((admission, outcome))
     }
 
     /// Lets a result be fetched.

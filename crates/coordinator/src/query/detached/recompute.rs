@@ -1,4 +1,4 @@
-//! A result that a party has lost is computed again by all three. `crates/coordinator/README.md` argues that this discloses nothing.
+//! A lost result that cannot be borrowed is computed again by all three. `crates/coordinator/README.md` argues that this discloses nothing.
 //!
 //! The party that lacks it takes the query up again, and `run` then asks the other two to do so. Each decides for itself.
 
@@ -28,8 +28,8 @@ pub(super) const NO_LINEAGE: Digest = Digest([0; 32]);
 /// What a ticket keeps for the sake of this module.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Recomputation {
-    /// An earlier release's note of the job that was admitted. It only keeps its place in the encoding.
-    job: Option<JobId>,
+    /// If shares have been fetched: the job that they were of.
+    pub job: Option<JobId>,
     tries: u8,
     /// During a try: the lineage whose shares could not be read. They may turn up again.
     pub lost: Option<Digest>,
@@ -56,22 +56,35 @@ impl Recomputation {
     }
 }
 
+impl Slot {
+    /// One job always gives one answer. Another plan may break ties or mask cells in another way.
+    pub(super) fn check_same_answer(&self, job: JobId) -> Result<(), Failure> {
+        if self.is_fetched && self.recomputation.job.is_some_and(|fetched| fetched != job) {
+            let why = "its result was fetched and then lost, and under the present release and policy the answer could differ; ask it again";
+            return Err(Failure::Refused(why.into()));
+        }
+        Ok(())
+    }
+}
+
 impl Queries {
     /// For a researcher whose fetch has failed. Returns whether another fetch may fare better.
     pub async fn recover(self: &Arc<Self>, researcher: &str, ticket: Ticket) -> Result<bool, Failure> {
         let (name, peers) = (name_of(researcher, ticket), Peers::new(self.ledger.endpoint()));
         let was_unknown = self.detached.slots.get(&name).is_none();
         self.detached.restore_ticket(&name, &peers).await?;
+        let was_lost = self.detached.check_stored(researcher, ticket).await.is_err();
+        let has_result = self.repair_result(&name).await?;
         let slot = self.detached.slots.get(&name).unwrap_or_default();
-        let Some(record) = slot.record.as_ref().filter(|record| matches!(record.ending, Some(Ok(())))) else {
+        let Some(record) = slot.finished() else {
             return Ok(slot.record.is_some_and(|record| record.ending.is_none()));
         };
         let has_another =
             |it: &Standing| !it.is_running && !it.lineages.is_empty() && it.lineages != slot.lineages;
-        if self.detached.shares(&name, &slot).await?.is_some()
+        if has_result
             && !peers.ask(record.label).await.iter().flatten().any(has_another)
         {
-            return Ok(was_unknown);
+            return Ok(was_unknown || was_lost);
         }
         self.recompute(&name).await.map(|_| true)
     }
@@ -84,6 +97,7 @@ impl Queries {
     ) -> Result<Option<Prerequisites>, Failure> {
         let name = name_of(researcher, ticket);
         self.detached.restore_ticket(&name, &Peers::new(self.ledger.endpoint())).await?;
+        let has_result = self.repair_result(&name).await?;
         let slot = self.detached.slots.get(&name).unwrap_or_default();
         let Some(record) = slot.live() else { return Ok(None) };
         let missing_table = match self.check_recomputing(&slot, record).await {
@@ -91,7 +105,7 @@ impl Queries {
             _ => None,
         };
         let (sql, snapshot) = (record.question.request.sql.clone(), record.question.snapshot.number);
-        Ok(Some(Prerequisites { sql, snapshot, missing_table }))
+        Ok(Some(Prerequisites { sql, snapshot, missing_table, has_result }))
     }
 
     /// Pins a snapshot that no lease keeps, if the query only stores a table that its researcher's ticket on it reads.
@@ -137,8 +151,10 @@ impl Queries {
         };
 
         let mut slot = before.clone();
-        if detached.shares(name, &slot).await?.is_none() {
-            slot.recomputation.lost = slot.lineages.pop();
+        match detached.shares(name, &slot).await? {
+            // An earlier release did not note it at the fetch.
+            Some(file) => slot.recomputation.job = Some(file.admission.job),
+            None => slot.recomputation.lost = slot.lineages.pop(),
         }
         slot.recomputation.tries += 1;
         let record = Arc::new(Record { ending: None, ..Record::clone(record) });

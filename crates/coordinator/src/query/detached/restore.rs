@@ -1,4 +1,4 @@
-//! A party that has lost tickets takes them from the other two, with their snapshots, before another can lose its disks.
+//! A party that has lost tickets takes them from the other two, with their results and snapshots, before another can lose its disks.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -80,7 +80,7 @@ impl Detached {
 impl Queries {
     /// At a start, and from then on now and again, since a store can go back under a running coordinator.
     pub(super) async fn keep_restoring_tickets(&self) -> Infallible {
-        let peers = Peers::new(self.ledger.endpoint());
+        let (peers, mut repair_pause) = (Peers::new(self.ledger.endpoint()), LONGEST_PAUSE);
         loop {
             let mut pause = FIRST_PAUSE;
             while let Err(failure) = self.restore_tickets(&peers).await {
@@ -89,6 +89,12 @@ impl Queries {
                 pause = LONGEST_PAUSE.min(2 * pause);
             }
             pause = SWEEP_PERIOD;
+            let repaired = self.repair_results().await;
+            if repaired.inspect_err(|error| tracing::warn!(%error, "cannot repair the stored results")).unwrap_or(false) {
+                repair_pause = LONGEST_PAUSE;
+            } else {
+                (pause, repair_pause) = (repair_pause, SWEEP_PERIOD.min(2 * repair_pause));
+            }
             for number in self.ledger.ticketed_numbers() {
                 if let Err(failure) = self.leases.repair_for_ticket(number).await {
                     tracing::debug!(%failure, number, "cannot repair the snapshot of a ticket");

@@ -23,7 +23,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, decode_untrusted, rpc};
 
-use super::{Detached, Record, Slot, file_of};
+use super::{Detached, Record, ResultFile, Slot, file_of};
 use crate::audit::{Audit, now_s};
 use crate::jobs::View;
 use crate::ledger::Pinned;
@@ -147,8 +147,11 @@ impl Peers {
     }
 
     pub async fn call<T: DeserializeOwned>(&self, request: RetentionRequest) -> [Option<T>; 2] {
-        let (one, other) =
-            join(self.0[0].call(&request, ASK_TIMEOUT), self.0[1].call(&request, ASK_TIMEOUT)).await;
+        self.call_within(request, ASK_TIMEOUT).await
+    }
+
+    pub async fn call_within<T: DeserializeOwned>(&self, request: RetentionRequest, timeout: Duration) -> [Option<T>; 2] {
+        let (one, other) = join(self.0[0].call(&request, timeout), self.0[1].call(&request, timeout)).await;
         [one, other].map(|reply| decode_untrusted(&reply.ok()?.ok()?).ok())
     }
 }
@@ -202,12 +205,27 @@ impl Queries {
             (Err(refusal), Some(&first)) if !matches!(refusal, Refusal::Failed(Failure::Tampered(_))) => {
                 Ok(first)
             }
+            // An old disk may have a query running that has long ended.
+            (Err(refusal), None) if !matches!(refusal, Refusal::Failed(Failure::Tampered(_))) => {
+                self.borrow_for(&run).await.ok_or(refusal)
+            }
             (ending, _) => ending,
         };
+        if let Ok(lineage) = ending {
+            let slot = Slot { lineages: vec![lineage], record: Some(run.record.clone()), ..Slot::default() };
+            // `repair_results` tries again.
+            _ = self.collect_receipts(&run.name, &slot).await;
+        }
         drop((snapshot, run.job.lock().take_if(|_| ending.is_err())));
         _ = run.keep_writing(Duration::MAX, || self.end(&run, &ending, refusal.as_ref())).await;
         // It may have been taken up again already.
         self.detached.running.lock().retain(|_, running| !Arc::ptr_eq(&running.run, &run));
+    }
+
+    async fn borrow_for(&self, run: &Run) -> Option<Digest> {
+        let lineage = self.borrow(&run.name, run.record.label).await.ok()??;
+        let record = || self.audit.end_detached(run.record.question.identity(), Ending::Stored);
+        run.keep_writing(Duration::MAX, record).await.ok().map(|()| lineage)
     }
 
     async fn end(
@@ -250,6 +268,12 @@ impl Queries {
                 let knows_of_it = it.is_current || Instant::now() >= all_know_by;
                 knows_of_it && !it.is_running && !own.iter().any(|own| it.lineages.contains(own))
             };
+            if standings.iter().all(|it| it.iter().any(has_left))
+                && own == self.lineages(run)
+                && let Some(lineage) = self.borrow_for(run).await
+            {
+                return Ok(lineage);
+            }
             // One that has ended on what was stored here just now has not left.
             for which in
                 (0..2).filter(|&which| standings[which].iter().any(has_left) && own == self.lineages(run))
@@ -327,6 +351,7 @@ impl Queries {
         // Nobody is there to ask it again, so it waits its turn for as long as that takes.
         let planned = self.plan(&query, pinned, permit, Duration::MAX).await?;
         self.check_charge(run, &planned).await?;
+        self.detached.slots.get(&run.name).unwrap_or_default().check_same_answer(planned.job.id)?;
         let view = self.jobs.reopen(&planned.job).await.map_err(Failure::from)?;
         Ok(run
             .job
@@ -379,7 +404,7 @@ impl Queries {
 
     async fn store(&self, run: &Run, admission: &Admission, outcome: &Outcome) -> Result<(), Failure> {
         let (Run { name, record, .. }, lineage) = (run, outcome.lineage);
-        let shares = encode(&(record.label, (admission, outcome), self.checks_of(record)));
+        let shares = encode(&ResultFile::new(record.label, admission.clone(), outcome.clone(), self.checks_of(record)));
         self.detached.result_store.put(&file_of(name, Some(&lineage)), shares).await?;
         self.audit.end_detached(record.question.identity(), Ending::Stored).await?;
         Ok(self.detached.update(name, record.label, |slot| slot.lineages.push(lineage)).await?)

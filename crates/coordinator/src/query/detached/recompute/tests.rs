@@ -2,13 +2,15 @@ use std::fs;
 use std::process::Command;
 
 use trefoil_client::audit::{Account, Seen, audit};
-use trefoil_client::query::{QueryError, detach};
-use trefoil_client::retention::RetentionClient;
+use trefoil_client::query::detach;
+use trefoil_client::retention::{RetentionClient, Stage};
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::Ending;
 use trefoil_schema::Datum;
+use trefoil_store::{Files, decode, encode};
 use trefoil_wire::{PARTIES, Party, Policy, Profile, Role};
 
+use super::super::ResultFile;
 use super::super::restore::Finished;
 use super::*;
 use crate::audit::DAY_S;
@@ -54,6 +56,26 @@ impl Scene {
         fs::remove_dir_all(results).and(shares).unwrap()
     }
 
+    /// Runs `script` at two parties, so that neither can borrow what it removes.
+    fn offline_at_two(&self, script: &str) {
+        self.cluster.kill_node(1, "coordinator");
+        self.cluster.kill_node(0, "coordinator");
+        for party in [0, 1] {
+            let mut shell = Command::new("sh");
+            assert!(shell.args(["-ec", script]).current_dir(self.cluster.path(party, "")).status().unwrap().success());
+            self.cluster.start_node(party, "coordinator");
+        }
+        self.cluster.await_first_coordinators();
+    }
+
+    /// Restarts every coordinator under that policy, and has `script` run at two.
+    fn set_min_cell(&mut self, min_cell: u32, script: &str) {
+        let Policy::Guarded(rules) = &mut self.cluster.network.policy else { unreachable!() };
+        rules.min_cell = min_cell;
+        self.offline(2, "true");
+        self.offline_at_two(script);
+    }
+
     /// Runs `script` in the party's folder, while its coordinator is down.
     fn offline(&self, party: Party, script: &str) {
         self.cluster.kill_node(party, "coordinator");
@@ -62,6 +84,26 @@ impl Scene {
         assert!(ended.unwrap().success());
         self.cluster.start_node(party, "coordinator");
         self.cluster.await_first_coordinators();
+    }
+
+    fn results(&self, party: Party) -> Files {
+        Files::results(self.cluster.path(party, "store").to_str().unwrap()).unwrap()
+    }
+
+    async fn files(&self, party: Party) -> Vec<(String, ResultFile)> {
+        let (results, mut files) = (self.results(party), Vec::new());
+        for name in results.list().await.unwrap() {
+            let bytes = results.get(&name).await.unwrap();
+            files.extend(bytes.map(|bytes| (name, decode(&bytes).unwrap())));
+        }
+        files
+    }
+
+    async fn await_receipts(&self) {
+        let has_both = |(_, file): &(String, ResultFile)| file.receipts.iter().all(Option::is_some);
+        for party in 0..PARTIES {
+            eventually(async || self.files(party).await.iter().any(has_both)).await;
+        }
     }
 
     /// A query that has ended, and that ran when parties 1 and 2 were backed up.
@@ -83,6 +125,7 @@ impl Scene {
     }
 }
 
+const LOSE_RESULTS: &str = "rm -rf store/results";
 const BACK_UP: &str = "mkdir backup; cp -r store catalog backup";
 const RESTORE: &str = "rm -r store catalog; mv backup/* .";
 
@@ -92,10 +135,12 @@ async fn lost_shares_are_computed_again_with_fresh_masks_but_only_so_often() {
     let (ticket, mut seen) = (scene.finished().await, std::collections::BTreeSet::new());
     for _ in 0..MAX_TRIES {
         assert!(seen.insert(scene.lose_shares(1)));
+        scene.offline_at_two(LOSE_RESULTS);
         scene.fetch(ticket).await.unwrap();
     }
     assert_eq!(scene.endings().await, [Account::Ended(Ending::Answered)]);
     // The others have counted too.
+    scene.offline_at_two(LOSE_RESULTS);
     scene.offline(1, "rm -r store/* catalog");
     scene.assert_refused(ticket, "has been done 3 times").await;
 }
@@ -109,6 +154,8 @@ async fn a_party_with_an_empty_or_an_old_disk_gets_the_result_back() {
 
     scene.offline(0, BACK_UP);
     scene.offline(2, "rm -r store/* catalog");
+    scene.fetch(ticket).await.unwrap();
+    scene.offline_at_two(LOSE_RESULTS);
     scene.fetch(ticket).await.unwrap();
     // Party 0 then has sound shares of an earlier run.
     scene.offline(0, RESTORE);
@@ -126,6 +173,7 @@ async fn a_result_whose_snapshot_is_gone_is_not_waited_for() {
     for party in 0..PARTIES {
         scene.cluster.shares(party).retain(old, &Default::default()).await.unwrap();
     }
+    scene.offline_at_two(LOSE_RESULTS);
     scene.offline(1, RESTORE);
     scene.assert_refused(ticket, "is gone").await;
 }
@@ -143,6 +191,8 @@ async fn a_ticket_and_its_snapshot_outlast_a_merge_and_each_party_s_disks_in_tur
         let needed = [old.clone(), newest].concat();
         eventually(async || cluster.ledger(party).missing(&needed).await.unwrap().is_empty()).await;
     }
+    scene.fetch(ticket).await.unwrap();
+    scene.offline_at_two(LOSE_RESULTS);
     scene.fetch(ticket).await.unwrap();
     RetentionClient::new(&scene.ada).unwrap().discard(ticket).await.unwrap();
     eventually(async || !cluster.shares(0).folders().await.unwrap().contains(&old[0].folder)).await;
@@ -179,6 +229,8 @@ async fn an_approval_that_has_expired_has_nothing_computed_again() {
     eventually(async || now_s() > terms.until_s).await;
     scene.fetch(ticket).await.unwrap();
     scene.lose_shares(2);
+    scene.fetch(ticket).await.unwrap();
+    scene.offline_at_two(LOSE_RESULTS);
     scene.assert_refused(ticket, "has expired").await;
 }
 
@@ -186,19 +238,42 @@ async fn an_approval_that_has_expired_has_nothing_computed_again() {
 async fn nor_has_a_snapshot_with_a_withdrawn_batch() {
     let scene = Scene::new().await;
     let ticket = scene.finished().await;
+    scene.offline_at_two(LOSE_RESULTS);
     let _still_read = scene.cluster.ledger(0).pin(1).await.unwrap();
     trefoil_client::upload::withdraw(&scene.cluster.hospitals[&1], "first").await.unwrap();
-    scene.lose_shares(0);
     scene.assert_refused(ticket, "has been withdrawn").await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "cannot be computed again")]
-async fn known_issue_a_result_is_lost_with_one_disk_after_a_withdrawal_from_its_snapshot() {
+async fn a_result_outlasts_each_party_s_disks_after_a_withdrawal_from_its_snapshot() {
+    let scene = Scene::new().await;
+    let ticket = scene.finished_after_backups().await;
+    trefoil_client::upload::withdraw(&scene.cluster.hospitals[&1], "first").await.unwrap();
+    let losses = [(1, RESTORE), (0, LOSE_RESULTS), (1, LOSE_RESULTS), (2, "rm -r store/* catalog"), (0, LOSE_RESULTS)];
+    for (party, loss) in losses {
+        scene.offline(party, loss);
+        scene.fetch(ticket).await.unwrap();
+        scene.await_receipts().await;
+    }
+    assert_eq!(scene.endings().await, [Account::Ended(Ending::Answered)]);
+}
+
+#[tokio::test]
+async fn an_earlier_release_s_result_gets_receipts_and_is_then_repaired_without_a_fetch() {
     let scene = Scene::new().await;
     let ticket = scene.finished().await;
     trefoil_client::upload::withdraw(&scene.cluster.hospitals[&1], "first").await.unwrap();
-    scene.lose_shares(0);
+    for party in 0..PARTIES {
+        scene.cluster.kill_node(party, "coordinator");
+        for (name, ResultFile { label, admission, outcome, .. }) in scene.files(party).await {
+            scene.results(party).put(&name, encode(&(label, (admission, outcome)))).await.unwrap();
+        }
+        scene.cluster.start_node(party, "coordinator");
+    }
+    for party in 0..PARTIES {
+        scene.await_receipts().await;
+        scene.offline(party, LOSE_RESULTS);
+    }
     scene.fetch(ticket).await.unwrap();
 }
 
@@ -227,33 +302,30 @@ async fn a_stored_result_leaves_only_while_the_policy_is_no_stricter_than_its_ow
 
 /// See journal/bugs/W2417.
 #[tokio::test]
-#[should_panic(expected = "another answer")]
-async fn known_issue_a_ticket_gives_another_answer_under_another_policy() {
+async fn a_ticket_gives_no_other_answer_under_another_policy() {
     let mut scene = Scene::new().await;
     let ticket = detach(&scene.ada, &format!("SET small_cells = 'suppress'; {SQL}"), None).await.unwrap();
-    let first = RetentionClient::new(&scene.ada).unwrap().fetch(ticket, drop).await.unwrap();
-    let Policy::Guarded(rules) = &mut scene.cluster.network.policy else { unreachable!() };
-    rules.min_cell = 4;
-    (1..PARTIES).for_each(|party| scene.offline(party, "true"));
-    scene.offline(0, "rm -r store/results");
-    let second = RetentionClient::new(&scene.ada).unwrap().fetch(ticket, drop).await;
-    assert!(second.ok().is_none_or(|it| it.rows.rows == first.rows.rows), "another answer");
+    RetentionClient::new(&scene.ada).unwrap().fetch(ticket, drop).await.unwrap();
+    scene.set_min_cell(4, "true");
+    scene.offline(0, LOSE_RESULTS);
+    scene.assert_refused(ticket, "has become stricter").await;
+    scene.offline_at_two(LOSE_RESULTS);
+    scene.assert_refused(ticket, "the answer could differ").await;
 }
 
 /// As K1682.
 #[tokio::test]
-async fn a_result_is_computed_again_by_the_plan_that_is_now_in_force() {
+async fn a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now_in_force() {
     let mut scene = Scene::new().await;
-    let ticket = scene.finished().await;
-    for min_cell in [3, 4] {
-        let Policy::Guarded(rules) = &mut scene.cluster.network.policy else { unreachable!() };
-        rules.min_cell = min_cell;
-        (1..PARTIES).for_each(|party| scene.offline(party, "true"));
-        scene.offline(0, "rm -r store/results");
-        let answer = RetentionClient::new(&scene.ada).unwrap().fetch(ticket, drop).await;
-        assert!(!matches!(answer, Err(QueryError::Failed(_))));
-        assert_eq!(answer.is_ok_and(|it| it.rows.rows == [[Datum::Integer(3)]]), min_cell == 3);
-    }
+    let ticket = detach(&scene.ada, SQL, None).await.unwrap();
+    let client = RetentionClient::new(&scene.ada).unwrap();
+    eventually(async || matches!(client.parked().await.unwrap()[0].stage, Stage::Ready)).await;
+    scene.set_min_cell(3, LOSE_RESULTS);
+    scene.fetch(ticket).await.unwrap();
+    // One party's loss needs no plan.
+    scene.set_min_cell(2, "true");
+    scene.offline(0, LOSE_RESULTS);
+    scene.fetch(ticket).await.unwrap();
     assert_eq!(scene.endings().await, [Account::Ended(Ending::Answered)]);
 }
 
@@ -269,9 +341,9 @@ async fn but_not_if_that_gives_out_more_than_was_charged_and_shares_that_turn_up
         detached.update(&name, record.label, |slot| slot.edit(|it| it.output_bits -= 1)).await.unwrap();
         scene.cluster.start_node(party, "coordinator");
     }
-    scene.offline(0, "mv store/results aside");
+    scene.offline_at_two("mv store/results aside");
     scene.assert_refused(ticket, "larger than what was charged").await;
-    scene.offline(0, "mv -T aside store/results");
+    scene.offline_at_two("mv -T aside store/results");
     scene.fetch(ticket).await.unwrap();
 }
 
