@@ -24,6 +24,11 @@ The client does not track which statement drops what. It compares its noted leas
 
 A dropped table leaves two days, since `DROP TABLE t; SET snapshot = N; CREATE TABLE t ...` would otherwise lose snapshot N. Such a lease gives way to a new table at the limit, or a nightly `REFRESH TABLE` would be refused on its third night.
 
+## Leases that must stand, but are on their way out
+
+A transaction that replaces a table needs both snapshots until it ends (B3102). The ordinary lease that 6f922d06 took for a table may serve another machine (B3101). To end either could lose rows, and to count it refuses plain work.
+So a `Keep` may name other leases that are not to count against `snapshots_each`. The parties cannot check the reason, so they allow at most twice the limit. `snapshots` and `snapshots_mib` count every snapshot.
+
 ## Tickets
 
 A ticket saves its snapshot at each party that has the ticket. No record is needed, since tickets are stored already, and 6f922d06's tickets get the same claim.

@@ -12,7 +12,7 @@
 **Invariant.** A session changes the file only in `Views::commit`. Under the folder's lock it checks that each changed name still is what the transaction first found, and that no view breaks. Otherwise it gives 40001.
 Shares and leases are given up only between transactions, by what is committed. That deletes nothing new, and does so later than before.
 
-**Cost.** Two transactions that insert into one table conflict, where PostgreSQL takes both. A transaction that replaces a table needs room for both leases.
+**Cost.** Two transactions that insert into one table conflict, where PostgreSQL takes both.
 
 ## Readable tables
 

@@ -6,4 +6,8 @@
 
 **Cause.** Their notes have neither the types nor the first text.
 
-**Open.** The changelog says to make them again. The client could note the types at their first use.
+**Fix.** The client's first query notes the present types for each old view. A change before that query is not noticed.
+
+**Still open.** An old table's text does not tell its `CURRENT_DATE` from a date that was written out, so such a table must be made again.
+
+**Test.** `transactions::an_earlier_release_s_view_reads_no_column_as_another_type`.

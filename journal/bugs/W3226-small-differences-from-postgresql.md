@@ -6,4 +6,7 @@
 
 **Cause.** In that order: `with_typed_cells`, `connection.rs`, `session.rs`, `typed_values` and `text.rs`, all in `proxy/src`.
 
-**Open.** No fix was tried.
+**Fix.** A cell's own type is checked before its cast, and a parameter that is a whole column takes the table's type (`tables/assignment.rs`). Held cursors are counted in the state that a rollback restores.
+`DROP TABLE public.u` finds no temporary table. `TIME ZONE` is a part of a type only after `WITH` or `WITHOUT`.
+
+**Test.** `statements` and `drivers` in `transactions.py`, `an_integer_column_takes_no_boolean` and `a_drop_in_public_takes_no_temporary_table`.

@@ -57,11 +57,19 @@ impl Notes {
     where
         T: DeserializeOwned + Serialize + Default,
     {
+        self.try_change(name, |value| Ok(change(value)))
+    }
+
+    /// The same, but a `change` that fails leaves the file as it was.
+    pub fn try_change<T, R>(&self, name: &str, change: impl FnOnce(&mut T) -> io::Result<R>) -> io::Result<R>
+    where
+        T: DeserializeOwned + Serialize + Default,
+    {
         let (path, draft) = (self.path(name)?, self.path("draft")?);
         let folder = File::open(&self.0)?;
         folder.lock()?;
         let mut value = self.read(name)?;
-        let result = change(&mut value);
+        let result = change(&mut value)?;
         let write = || {
             let mut file = File::create(&draft)?;
             file.write_all(&serde_json::to_vec_pretty(&value)?)?;

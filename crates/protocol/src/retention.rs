@@ -244,6 +244,9 @@ pub struct Identity {
     /// The number of its latest revision, or else its own.
     #[n(1)]
     pub present_number: u64,
+    /// Whether the researcher who asks has ever had a lease on this very snapshot.
+    #[n(2)]
+    pub was_leased: bool,
 }
 
 /// A lease for saved tables, as its researcher is told of it.

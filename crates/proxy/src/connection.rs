@@ -54,15 +54,8 @@ pub struct Portal {
     pub formats: Vec<FieldFormat>,
     /// Once it has run, the rows that are left.
     rows: Option<VecDeque<Vec<Datum>>>,
-    lifetime: Lifetime,
-}
-
-#[derive(PartialEq)]
-enum Lifetime {
-    Transaction,
-    /// `WITH HOLD`, in the transaction that has declared it.
-    HeldIfCommitted,
-    Held,
+    /// Its number, if it is a cursor `WITH HOLD`.
+    held_as: Option<u64>,
 }
 
 /// What a statement gives.
@@ -84,20 +77,15 @@ impl Connection {
     /// Ends what the client sent together.
     pub async fn sync(&mut self) -> Status {
         let status = self.session.sync().await;
-        if status == Status::Implicit {
-            self.end_transaction(true);
-        }
+        self.close_portals(status == Status::Implicit);
         self.statements.values_mut().for_each(|statement| statement.is_fresh = false);
         status
     }
 
-    fn end_transaction(&mut self, is_committed: bool) {
-        self.portals.retain(|_, portal| {
-            if is_committed && portal.lifetime == Lifetime::HeldIfCommitted {
-                portal.lifetime = Lifetime::Held;
-            }
-            portal.lifetime == Lifetime::Held
-        });
+    /// Closes the held cursors that have been rolled back, and if the transaction `has_ended` all other portals.
+    fn close_portals(&mut self, has_ended: bool) {
+        let held = self.session.held_cursors();
+        self.portals.retain(|_, portal| portal.held_as.map_or(!has_ended, |number| number <= held));
     }
 
     pub async fn prepare(
@@ -196,7 +184,7 @@ impl Connection {
             columns,
             formats,
             rows: None,
-            lifetime: Lifetime::Transaction,
+            held_as: None,
         };
         self.portals.insert(name.to_owned(), portal);
         Ok(())
@@ -288,7 +276,7 @@ impl Connection {
                     let name = Text::new(&target).map(|target| target.word(target.after_schema(0)))?;
                     self.session.check_insertion(&name).await?;
                     let columns = self.session.describe(&query).await.map_err(Error::without_place)?;
-                    let load = copy::Load::new(target, columns.map_or(0, |it| it.types.len()), options)?;
+                    let load = copy::Load::new(name, target, columns.map_or(0, |it| it.types.len()), options)?;
                     return Ok(Reply::Load(self.load.insert(load).columns));
                 }
                 return Ok(Reply::Copy(
@@ -302,9 +290,12 @@ impl Connection {
                     *self = Connection::new(self.session.clone());
                     tag
                 }
-                Outcome::Done(tag) => tag,
+                Outcome::Done(tag) => {
+self.close_portals(false);
+tag
+}
                 Outcome::Ended(tag) => {
-                    self.end_transaction(tag == "COMMIT");
+                    self.close_portals(true);
                     tag
                 }
             },
@@ -315,9 +306,10 @@ impl Connection {
     /// Inserts the rows that the client has sent.
     pub async fn end_load(&mut self, report: Report<'_>) -> Result<Reply, Error> {
         let load = self.load.take().ok_or_else(|| Error::new(PROTOCOL_VIOLATION, "no COPY has begun"))?;
-        let (insertion, rows) = load.insertion()?;
+        let with_way_back = |error: Error| self.session.with_way_back(&load.table, error.without_place());
+        let (insertion, rows) = load.insertion().map_err(with_way_back)?;
         if rows > 0 {
-            self.session.run(&insertion, report).await.map_err(Error::without_place)?;
+            self.session.run(&insertion, report).await.map_err(with_way_back)?;
         }
         Ok(Reply::Done(format!("COPY {rows}")))
     }
@@ -375,6 +367,12 @@ impl Connection {
     async fn argument(&self, value: &str, parameter: &Parameter) -> Result<Literal, Error> {
         let (text, zone) = (Text::new(value)?, self.session.zone());
         let cast = Literal { constant: value.to_owned(), ..parameter.null() };
+        if let Some(own) = self.session.describe(&format!("SELECT {value}")).await.ok().flatten()
+            && crate::tables::needs_cast(&own.types[0], &parameter.ty)
+        {
+            let why = format!("a parameter of type {} cannot be coerced to the expected type {}", own.types[0], parameter.ty);
+            return Err(Error::new(BAD_QUERY, why));
+        }
         if !parameter.has_zone() || value.eq_ignore_ascii_case("null") {
             return Ok(cast);
         } else if let Some(string) = text.list_from(0).filter(|_| value.starts_with('\'')) {
@@ -406,7 +404,7 @@ impl Connection {
             columns: None,
             formats,
             rows: None,
-            lifetime: if has("with") { Lifetime::HeldIfCommitted } else { Lifetime::Transaction },
+            held_as: has("with").then(|| self.session.hold_cursor()),
         };
         self.portals.insert(name, portal.holding(answer));
         Ok(())

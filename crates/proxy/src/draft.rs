@@ -12,6 +12,10 @@ use crate::views::{self, View};
 #[derive(Clone, Default)]
 pub struct Draft {
     pub temporary: Vec<View>,
+    /// The table that was last dropped, unless another statement on tables has followed.
+    pub dropped: Option<View>,
+    /// How many cursors have been declared `WITH HOLD`, and not rolled back.
+    pub held_cursors: u64,
     /// At most one for each name.
     changes: Vec<Change>,
 }
@@ -40,7 +44,7 @@ impl Draft {
 
     /// What is left of it after a commit.
     pub fn committed(&self) -> Draft {
-        Draft { temporary: self.temporary.clone(), changes: Vec::new() }
+        Draft { temporary: self.temporary.clone(), dropped: self.dropped.clone(), changes: Vec::new(), ..*self }
     }
 
     /// Notes a statement's change of the lasting view `name`.

@@ -245,7 +245,8 @@ impl SimpleQueryHandler for Queries {
 #[async_trait]
 impl CopyHandler for Queries {
     async fn on_copy_data<C: Client>(&self, _: &mut C, message: CopyData) -> PgWireResult<()> {
-        Ok(self.connection.lock().await.load.as_mut().map_or(Ok(()), |load| load.push(&message.data))?)
+        self.connection.lock().await.load.iter_mut().for_each(|load| load.push(&message.data));
+        Ok(())
     }
 
     async fn on_copy_done<C: Client>(&self, client: &mut C, _: CopyDone) -> PgWireResult<()> {

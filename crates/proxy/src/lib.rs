@@ -13,6 +13,7 @@ mod copy;
 mod draft;
 mod error;
 mod handlers;
+mod hidden;
 mod login;
 mod parameter;
 mod prepared;

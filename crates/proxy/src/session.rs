@@ -36,7 +36,7 @@ use crate::views::{self, View, Views};
 use crate::with_views::WithViews;
 use crate::words::Words;
 use crate::zone::Zone;
-use crate::{sources, types};
+use crate::{hidden, sources, types};
 
 /// How long the parties are waited for, where the schema from the proxy's start would do.
 const SCHEMA_TIMEOUT: Duration = Duration::from_secs(3);
@@ -228,14 +228,15 @@ impl Session {
         Ok((ahead, last))
     }
 
-    /// The `VALUES` of an `INSERT`, with its table's types. Its parameters take those.
+    /// The query of an `INSERT`, with its table's types. Its parameters take those.
     pub(crate) fn typed_values(&self, statement: &str) -> Result<Option<String>, Error> {
         let text = Text::new(statement)?;
         if text.word(0) == "insert"
             && let Statement::Insert { name, columns, query } = Statement::parse(&text)?
             && let Some(View { table: Some(table), .. }) = views::named(&self.views()?, &name)
         {
-            return tables::with_typed_cells(table, &columns, query);
+            let list = tables::with_typed_cells(table, &columns, query)?;
+            return Ok(list.or_else(|| tables::with_typed_parameters(table, &columns, query)));
         }
         Ok(None)
     }
@@ -364,10 +365,11 @@ impl Session {
                 Outcome::Done("DROP VIEW")
             }
             Command::Table => {
-                let change = Statement::parse(&text)?;
+                let mut change = Statement::parse(&text)?;
                 if change.qualified_targets(&text).any(|name| self.views.hides(&name)) {
                     return Err(Error::new(READ_ONLY, "a table is read-only while a temporary one hides it"));
                 }
+                change.spare_temporary(&text, |name| self.views.is_temporary(name))?;
                 self.check_writable(match &change {
                     Statement::Insert { name, .. } | Statement::Delete { name, .. } => Some(name),
                     _ => None,
@@ -427,6 +429,26 @@ impl Session {
             return Err(Error::new(FAILED_TRANSACTION, why));
         }
         Ok(())
+    }
+
+    /// Gives a new cursor `WITH HOLD` its number.
+    pub(crate) fn hold_cursor(&self) -> u64 {
+        self.views.in_draft(|draft| draft.held_cursors += 1);
+        self.held_cursors()
+    }
+
+    /// A cursor with a higher number has been rolled back.
+    pub(crate) fn held_cursors(&self) -> u64 {
+        self.views.draft().held_cursors
+    }
+
+    /// Says how to get the earlier rows back, if a driver has dropped the table that it has now failed to fill.
+    pub(crate) fn with_way_back(&self, name: &str, error: Error) -> Error {
+        let views = self.views().unwrap_or_default();
+        if !views::named(&views, name).is_some_and(|view| view.table.iter().any(|it| it.dropped.is_some())) {
+            return error;
+        }
+        error.with_hint(format!("REVERT TABLE {} brings back the table that was dropped for these rows", tables::quoted(name)))
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -577,6 +599,7 @@ impl Session {
         }
         let (schema, mut views) = (self.likely_schema().await, self.views()?);
         // The catalog has one schema, in which that name is taken.
+        views = views.iter().filter(|view| !hidden::is_hidden(view, &views)).cloned().collect();
         views.retain(|view| !view.is_hiding() || schema.all_tables().all(|table| table.name != view.name));
         Ok(Some(Question {
             sql: text.text.to_owned(),

@@ -10,13 +10,18 @@ use crate::error::{DUPLICATE_TABLE, Error, NOT_SUPPORTED};
 use crate::text::Text;
 use crate::views::{View, used_by};
 
+/// A text for each column of some tables.
+pub type ByTable = BTreeMap<String, Vec<String>>;
+
 /// The columns of each table and each other view that a definition may read.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Sources {
-    table_columns: BTreeMap<String, Vec<String>>,
+    table_columns: ByTable,
     /// In the same order. An earlier release noted none.
-    column_types: BTreeMap<String, Vec<String>>,
+    column_types: ByTable,
+    /// The type of each `table.column` of text that it may read, through views too. A view's own columns show no padding.
+    text_types: BTreeMap<String, String>,
 }
 
 /// Types that differ only in their room or scale have one name.
@@ -57,6 +62,15 @@ impl Sources {
     /// For the view `name`.
     pub fn of(name: &str, definition: &Text<'_>, schema: &Schema, views: &[View]) -> Sources {
         let (mut sources, words) = (Sources::default(), definition.words());
+        for view in views.iter().filter(|view| view.name != name && view.table.is_none() && words.contains(&view.name)) {
+            sources.text_types.extend(view.sources.text_types.clone());
+        }
+        for table in schema.all_tables().filter(|table| words.contains(&table.name)) {
+            let takes_all = definition.takes_all_columns(&table.name);
+            let is_read = |it: &&Column| matches!(it.ty, Type::Text { .. }) && (takes_all || words.contains(&it.name));
+            let typed = |column: &Column| (format!("{}.{}", table.name, column.name), declared_type(column));
+            sources.text_types.extend(table.columns.iter().filter(is_read).map(typed));
+        }
         let views = views.iter().filter(|view| view.name != name).map(|view| {
             (&view.name, Vec::from_iter(view.columns.iter().map(|it| (&it.name, scaled_type(it.kind)))))
         });
@@ -75,6 +89,26 @@ impl Sources {
         self.table_columns.contains_key(table)
     }
 
+    pub fn names(&self) -> &ByTable {
+        &self.table_columns
+    }
+
+    pub fn rename(&mut self, table: &str, alias: &str) {
+        for by_table in [&mut self.table_columns, &mut self.column_types] {
+            let texts = by_table.remove(table);
+            by_table.extend(texts.map(|texts| (alias.to_owned(), texts)));
+        }
+    }
+
+    /// For an earlier release's view, which from now on means what it does with the `present` sources.
+    fn adopt_types(&mut self, present: Sources) {
+        for (table, columns) in &self.table_columns {
+            let ty = |column: &String| present.type_of(table, column).map_or("none".into(), String::clone);
+            self.column_types.insert(table.clone(), columns.iter().map(ty).collect());
+        }
+        self.text_types = present.text_types;
+    }
+
     pub fn lacks_types(&self) -> bool {
         self.column_types.len() < self.table_columns.len()
     }
@@ -86,7 +120,10 @@ impl Sources {
     /// Why the `definition` could mean something else with the `later` sources, if it could.
     pub fn change(&self, later: &Sources, definition: &Text<'_>) -> Option<String> {
         let words = definition.words();
-        self.table_columns.iter().find_map(|(table, then)| {
+        let retyped = |column: &str, old: &String, new: &String| {
+            (old != new).then(|| format!("may read {column}, whose type has changed from {old} to {new}"))
+        };
+        let direct = self.table_columns.iter().find_map(|(table, then)| {
             let (now, takes_all) = (later.table_columns.get(table)?, definition.takes_all_columns(table));
             if now != then && takes_all {
                 return Some(format!("takes all columns of {table}, and those have changed"));
@@ -99,10 +136,26 @@ impl Sources {
                     ));
                 }
                 let (old, new) = self.type_of(table, column).zip(later.type_of(table, column))?;
-                (old != new)
-                    .then(|| format!("may read {table}.{column}, whose type has changed from {old} to {new}"))
+                retyped(&format!("{table}.{column}"), old, new)
             })
-        })
+        });
+        direct.or_else(|| self.text_types.iter().find_map(|(column, old)| retyped(column, old, later.text_types.get(column)?)))
+    }
+}
+
+/// Whether it is an earlier release's view. A table's types are those of its snapshot.
+pub fn is_untyped(view: &View) -> bool {
+    view.table.is_none() && view.sources.lacks_types()
+}
+
+/// Gives each such view the types of this `schema`.
+pub fn note_types(views: &mut [View], schema: &Schema) {
+    for place in 0..views.len() {
+        let view = &views[place];
+        if is_untyped(view) && let Ok(definition) = Text::new(&view.definition) {
+            let present = Sources::of(&view.name, &definition, schema, views);
+            views[place].sources.adopt_types(present);
+        }
     }
 }
 

@@ -239,13 +239,14 @@ impl<'a> Text<'a> {
     /// Token number `at`, with the parentheses and casts around it.
     fn with_casts(&self, at: usize) -> Range<usize> {
         let after_type = |at: usize| {
-            use Keyword::{TIME, VARYING, WITH, WITHOUT, ZONE};
+            use Keyword::{TIME, VARYING, WITH, WITHOUT};
             let mut end = at + 1;
             loop {
                 end = match self.list(end) {
                     Some((_, end)) => end,
                     None if self.token(end) == Some(&Token::Period) => end + 2,
-                    None if self.is_any_of(end, &[TIME, VARYING, WITH, WITHOUT, ZONE]) => end + 1,
+                    None if self.is_any_of(end, &[VARYING]) => end + 1,
+                    None if self.is_any_of(end, &[WITH, WITHOUT]) && self.is_any_of(end + 1, &[TIME]) => end + 3,
                     None => return end.min(self.tokens.len()),
                 };
             }
@@ -360,7 +361,7 @@ impl<'a> Text<'a> {
         self.tokens.get(at).map(|(token, _)| token)
     }
 
-    fn is_any_of(&self, at: usize, keywords: &[Keyword]) -> bool {
+    pub(crate) fn is_any_of(&self, at: usize, keywords: &[Keyword]) -> bool {
         matches!(self.tokens.get(at), Some((Token::Word(word), _)) if keywords.contains(&word.keyword))
     }
 

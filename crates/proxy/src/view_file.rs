@@ -1,51 +1,95 @@
 //! The file of the lasting views and tables.
 //!
-//! It begins with a sentence that names its format. Earlier releases drop the fields that they do not know when they
-//! write the file. They cannot read this one, and quote the sentence in their error.
+//! After a rollback, the last release's client must read it. That client drops the fields that it does not know when it
+//! writes, so a second file keeps them. Still earlier clients would take a table for a view, and must not read it at all.
 
 use std::io;
 
 use serde::{Deserialize, Serialize};
 use trefoil_client::notes::Notes;
+use trefoil_operators::Heading;
 
+use crate::sources::{ByTable, Sources};
+use crate::tables::Table;
 use crate::views::View;
 
 const NAME: &str = "views.json";
+const COPY: &str = "views-in-full.json";
 
-#[derive(Default, Serialize, Deserialize)]
-enum Format {
-    #[default]
-    #[serde(
-        rename = "format 2: a trefoil that cannot read this file must be upgraded. To go back, replace it by the output of jq .[1] views.json"
-    )]
-    Second,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-#[serde(from = "AnyFormat")]
-struct File(Format, Vec<View>);
-
-#[derive(Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(untagged, expecting = "it is damaged, or a later version of trefoil has written it")]
-enum AnyFormat {
-    Named(Format, Vec<View>),
-    First(Vec<View>),
+enum Entry {
+    /// The fields of the last release's views, by place. A client that knows no tables fails on the fifth.
+    Table(String, String, Vec<Heading>, ByTable, WithSources),
+    View(View),
 }
 
-impl From<AnyFormat> for File {
-    fn from(file: AnyFormat) -> File {
-        match file {
-            AnyFormat::Named(format, views) => File(format, views),
-            AnyFormat::First(views) => File(Format::Second, views),
+#[derive(Serialize, Deserialize)]
+struct WithSources {
+    #[serde(flatten)]
+    table: Table,
+    sources: Sources,
+}
+
+impl From<View> for Entry {
+    fn from(view: View) -> Entry {
+        match view {
+            View { name, definition, columns, sources, table: Some(table) } => {
+                Entry::Table(name, definition, columns, sources.names().clone(), WithSources { table, sources })
+            }
+            view => Entry::View(view),
+        }
+    }
+}
+
+impl From<Entry> for View {
+    fn from(entry: Entry) -> View {
+        match entry {
+            Entry::Table(name, definition, columns, _, WithSources { table, sources }) => {
+                View { name, definition, columns, sources, table: Some(table) }
+            }
+            Entry::View(view) => view,
         }
     }
 }
 
 pub fn read(notes: &Notes) -> io::Result<Vec<View>> {
-    notes.read(NAME).map(|File(_, views)| views)
+    in_full(notes, notes.read(NAME)?)
+}
+
+/// Those that an earlier client has written back unchanged get their fields again.
+fn in_full(notes: &Notes, entries: Vec<Entry>) -> io::Result<Vec<View>> {
+    let mut views = Vec::from_iter(entries.into_iter().map(View::from));
+    let is_earlier = |view: &View| view.sources.lacks_types() || view.table.iter().any(Table::lacks_digest);
+    if views.iter().any(is_earlier) {
+        for copy in notes.read::<Vec<View>>(COPY)? {
+            let is_its = |it: &&mut View| it.is_same(&copy) && it.sources.names() == copy.sources.names();
+            if let Some(view) = views.iter_mut().filter(|view| is_earlier(view)).find(is_its) {
+                *view = copy;
+            }
+        }
+    }
+    Ok(views)
 }
 
 /// As [`Notes::change`].
 pub fn change<R>(notes: &Notes, change: impl FnOnce(&mut Vec<View>) -> R) -> io::Result<R> {
-    notes.change(NAME, |File(_, views)| change(views))
+    let (result, is_copy_stale) = notes.try_change(NAME, |entries: &mut Vec<Entry>| {
+        let mut views = in_full(notes, std::mem::take(entries))?;
+        let (before, result) = (to_copy(&views), change(&mut views));
+        let fields = |view: View| (view.definition, view.sources, view.table);
+        let is_copy_stale = before.into_iter().map(fields).ne(to_copy(&views).into_iter().map(fields));
+        *entries = views.into_iter().map(Entry::from).collect();
+        Ok((result, is_copy_stale))
+    })?;
+    if is_copy_stale {
+        // The change is committed. A view that the copy lacks is later taken for an earlier release's.
+        _ = notes.try_change(COPY, |copy| read(notes).map(|views| *copy = to_copy(&views)));
+    }
+    Ok(result)
+}
+
+/// A table of constants has nothing to lose, and may be filled row by row.
+fn to_copy(views: &[View]) -> Vec<View> {
+    views.iter().filter(|view| !view.sources.names().is_empty()).cloned().collect()
 }

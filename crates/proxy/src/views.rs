@@ -17,7 +17,7 @@ use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUP
 use crate::sources::{self, Sources};
 use crate::tables::{Table, quoted};
 use crate::text::Text;
-use crate::view_file;
+use crate::{hidden, view_file};
 
 pub const MAX_NAME_BYTES: usize = 63;
 /// A query may end in a comment.
@@ -111,7 +111,12 @@ impl Views {
     }
 
     pub fn discard_temporary(&self) {
-        Arc::make_mut(&mut self.draft.lock()).temporary.clear();
+        self.in_draft(|draft| draft.temporary.clear());
+    }
+
+    /// Changes what a rollback takes back beside the views.
+    pub fn in_draft<R>(&self, change: impl FnOnce(&mut Draft) -> R) -> R {
+        change(Arc::make_mut(&mut self.draft.lock()))
     }
 
     pub fn draft(&self) -> Arc<Draft> {
@@ -136,13 +141,19 @@ impl Views {
         Ok(())
     }
 
+    /// The lasting views, as they would be after a commit.
+    pub fn lasting(&self) -> Result<Vec<View>, Error> {
+        Ok(self.draft().over(View::lasting(&self.notes)?))
+    }
+
     /// The lasting views and then the temporary ones. Each may use those before it.
     pub fn all(&self) -> Result<Vec<View>, Error> {
-        let draft = self.draft();
-        let mut views = draft.over(View::lasting(&self.notes)?);
+        let (draft, mut views) = (self.draft(), self.lasting()?);
         // Another connection may have taken a name since. As in PostgreSQL, the temporary view is the one meant.
-        views.retain(|lasting| named(&draft.temporary, &lasting.name).is_none());
-        views.extend_from_slice(&draft.temporary);
+        for temporary in &draft.temporary {
+            hidden::hide(&mut views, &temporary.name)?;
+            views.push(temporary.clone());
+        }
         Ok(views)
     }
 
@@ -347,6 +358,7 @@ fn names(columns: &[Heading]) -> Vec<String> {
 /// Those of the `views` that a query may use, in their order.
 pub fn used_by<'a>(views: &'a [View], query: &Text<'_>) -> Vec<&'a View> {
     let (mut words, mut used) = (query.words(), Vec::new());
+    words.extend(hidden::aliases_in(query));
     for view in views.iter().rev() {
         if words.contains(&view.name) {
             // A saved table has all that it is made from written out.
@@ -367,12 +379,19 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
     } else {
         (format!("WITH {} (", used.join(", ")), AFTER_QUERY)
     };
-    (format!("{settings}{open}{}{close}", unqualified(views, query)), settings.len() + open.len())
+    (format!("{settings}{open}{}{close}", with_own_names(views, query)), settings.len() + open.len())
 }
 
 /// A view becomes a common table expression, which has no schema. With one, a name means the table that is hidden.
 fn unqualified(views: &[View], query: &Text<'_>) -> String {
-    query.without_schema(|name| named(views, name).is_some_and(|view| !view.is_hiding()))
+    query.without_schema(|name| {
+        named(views, name).is_some_and(|view| !view.is_hiding()) && named(views, &hidden::alias(name)).is_none()
+    })
+}
+
+/// The query, with the names that its views have as common table expressions.
+fn with_own_names(views: &[View], query: &Text<'_>) -> String {
+    hidden::with_aliases(views, unqualified(views, query))
 }
 
 /// The columns that a query would return, and what a time zone could change in it.

@@ -21,6 +21,11 @@ impl RecordId {
     /// No record has this id. A `Keep` that names it is a lease for saved tables, and only a record that names it ends such a lease.
     /// It is no field of its own, since a release that is rolled back to must read every record.
     pub const FOR_TABLES: Self = Self(*b"trefoil: a lease of saved tables");
+
+    /// A `Keep` that names this asks that the lease with this id not count against their author's limit. It is its own inverse.
+    pub fn uncounted(self) -> Self {
+        Self(self.0.map(|byte| !byte))
+    }
 }
 
 impl fmt::Display for RecordId {

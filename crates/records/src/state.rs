@@ -9,6 +9,8 @@ use crate::{Author, Body, Record, RecordId, RecordSet, SnapshotName};
 pub struct State {
     /// The leases that no record has ended. Some may have expired, which is for the caller's clock to say.
     pub leases: Vec<Lease>,
+    /// Each researcher and snapshot that have ever had a lease, ended or not.
+    pub ever_leased: BTreeSet<(String, SnapshotName)>,
     /// By name.
     pub withdrawn_studies: BTreeSet<String>,
     /// Each with its researcher, and the time in one of its records.
@@ -49,6 +51,8 @@ pub struct Lease {
     pub until_s: u64,
     /// If not, the researcher has asked for it by `snapshots keep`.
     pub is_for_tables: bool,
+    /// The ids in its record. See [`RecordId::uncounted`].
+    pub named: Vec<RecordId>,
     /// How far it has come.
     pub status: LeaseStatus,
 }
@@ -89,6 +93,7 @@ impl State {
                     &Body::Keep { snapshot, until_s, ref replaces },
                 ) => {
                     let is_for_tables = replaces.contains(&RecordId::FOR_TABLES);
+                    state.ever_leased.insert((researcher.clone(), snapshot));
                     if ended.contains(&((author, snapshot.number, is_for_tables), name)) {
                         continue;
                     }
@@ -103,6 +108,7 @@ impl State {
                         snapshot,
                         until_s,
                         is_for_tables,
+                        named: replaces.clone(),
                         status,
                     });
                 }

@@ -11,7 +11,7 @@ use crate::support::{Ended, Network, eventually};
 
 const DESK: &str = "researcher";
 const LAPTOP: &str = "laptop";
-const AS_EARLIER: &str = "cd profiles/researcher.notes; rm claims.json; sed -i s/digest/unknown/ views.json";
+const AS_EARLIER: &str = "cd profiles/researcher.notes; rm claims.json views-in-full.json; sed -i s/digest/unknown/ views.json";
 
 fn sql(network: &Network, machine: &str, text: &str) -> Ended {
     Ended::of(network.client("query --format csv", machine).arg(text))
@@ -207,6 +207,8 @@ fn a_table_is_not_read_from_another_snapshot_that_has_got_its_number() {
     ] {
         sql(&network, DESK, text).fails(2, &["is lost"]);
     }
+    shell(&network, AS_EARLIER);
+    count(&network, DESK, "cohort").fails(2, &["restore"]);
     sql(&network, DESK, "REFRESH TABLE cohort").succeeds();
     assert_eq!(count(&network, DESK, "cohort").succeeds(), "n\n6\n");
 }
@@ -237,17 +239,22 @@ fn any_query_gives_an_earlier_release_s_table_its_lease() {
 }
 
 #[test]
-#[should_panic(expected = "`snapshots keep`")]
-fn known_issue_an_earlier_release_s_lease_takes_room_until_it_is_released() {
+fn an_earlier_release_s_lease_stays_but_takes_no_room() {
     let network = with_an_earlier_table();
-    sql(&network, DESK, "REFRESH TABLE cohort").succeeds();
-    night(&network, 4);
-    sql(&network, DESK, "REFRESH TABLE cohort").succeeds();
+    let profile = trefoil_wire::Profile::load(&network.path().join("profiles/researcher.toml")).unwrap();
+    let leases = async { trefoil_client::retention::RetentionClient::new(&profile)?.leases().await };
+    let until_s = tokio::runtime::Runtime::new().unwrap().block_on(leases).unwrap()[0].until_s;
+    network.write("profiles/researcher.notes/leases-of-tables.json", &format!("{{\"2\": {until_s}}}"));
+    for number in 4..7 {
+        night(&network, number);
+        sql(&network, DESK, "REFRESH TABLE cohort").succeeds();
+    }
+    snapshots(&network, LAPTOP, "keep 6 --days 9").succeeds();
+    assert_eq!(days_left(&network), [((2, false), 365), ((5, true), 2), ((6, true), 365), ((6, false), 9)].into());
 }
 
 #[test]
-#[should_panic(expected = "was released")]
-fn known_issue_an_earlier_release_s_table_without_a_lease_must_be_refreshed() {
+fn an_earlier_release_s_table_is_read_though_its_lease_was_released() {
     let network = start();
     create(&network, DESK, "cohort").succeeds();
     snapshots(&network, LAPTOP, "release 2 --tables").succeeds();
@@ -256,8 +263,7 @@ fn known_issue_an_earlier_release_s_table_without_a_lease_must_be_refreshed() {
 }
 
 #[test]
-#[should_panic(expected = "cannot be kept")]
-fn known_issue_a_transaction_that_replaces_a_table_needs_room_for_both_snapshots() {
+fn a_transaction_replaces_a_table_at_the_limit_of_snapshots() {
     let network = start();
     snapshots(&network, DESK, "keep").succeeds();
     night(&network, 3);
@@ -265,6 +271,9 @@ fn known_issue_a_transaction_that_replaces_a_table_needs_room_for_both_snapshots
     night(&network, 4);
     sql(&network, DESK, "BEGIN; DROP TABLE cohort; CREATE TABLE cohort AS SELECT * FROM visits; COMMIT")
         .succeeds();
+    assert_eq!(days_left(&network), [((2, false), 365), ((4, true), 365)].into());
+    night(&network, 5);
+    create(&network, DESK, "other").fails(2, &["cannot be kept"]);
 }
 
 #[test]
@@ -281,7 +290,8 @@ fn a_rollback_leaves_the_old_table_its_year_and_the_new_one_no_room() {
     snapshots(&network, DESK, "keep").succeeds();
     night(&network, 5);
     sql(&network, DESK, "BEGIN; DROP TABLE cohort; CREATE TABLE other AS SELECT * FROM visits; ROLLBACK")
-        .fails(2, &["committed"]);
+        .succeeds();
+    assert_eq!(days_left(&network), [((2, true), 365), ((4, false), 365)].into());
     assert_eq!(count(&network, DESK, "cohort").succeeds(), "n\n4\n");
 }
 

@@ -129,6 +129,28 @@ fn known_issue_r_drops_a_table_before_its_new_rows_are_refused() {
     assert_eq!(proxy.psql("SELECT COUNT(*) FROM doses").succeeds(), "3\n", "the earlier rows are gone");
 }
 
+#[test]
+fn a_table_that_r_has_dropped_for_rows_that_were_refused_can_be_brought_back() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    proxy.psql("CREATE TABLE doses AS SELECT person FROM visits").succeeds();
+    network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
+    let overwrite = |rows: usize| {
+        let script = format!(
+            "db <- DBI::dbConnect(RPostgreSQL::PostgreSQL(), host = Sys.getenv('PGHOST'), port = Sys.getenv('PGPORT')); \
+             DBI::dbWriteTable(db, 'doses', data.frame(n = 1:{rows}), overwrite = TRUE)"
+        );
+        Ended::of(proxy.client("Rscript").args(["-e", &script]))
+    };
+    for rows in [30_000, 200_000] {
+        overwrite(rows).fails(1, &["REVERT TABLE"]);
+    }
+    proxy.psql("REVERT TABLE doses").succeeds();
+    assert_eq!(proxy.psql("SELECT COUNT(person) FROM doses").succeeds(), "4\n");
+    overwrite(3).succeeds();
+    proxy.psql("REVERT TABLE doses").fails(1, &["taken back"]);
+}
+
 /// Under the default policy. Half of ward a's 40 patients cost much, and 3 of the 40 in ward b,c. The ICU has 5.
 fn small_cells() -> Network {
     let network = Network::guarded();
@@ -295,6 +317,19 @@ fn a_constant_keeps_its_type_in_a_query_of_the_catalog() {
 #[test]
 fn random_transactions_of_three_connections_leave_only_what_was_committed() {
     beside_postgresql("transactions.py", "interleaved", false);
+}
+
+/// `STUDY_SEEDS=50` runs the long form.
+#[test]
+fn tables_leases_and_tickets_outlast_random_kills_uploads_and_withdrawals() {
+    for seed in 0..std::env::var("STUDY_SEEDS").map_or(1, |seeds| seeds.parse().unwrap()) {
+        let network = Network::with_schema("CREATE TABLE t (id BIGINT NOT NULL);", &["--hospitals", "1"]);
+        let (judge, mut python) = (trefoil_judge::Postgres::start().unwrap(), Command::new("python3"));
+        python.arg(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/long_study.py"));
+        python.args([judge.address(), env!("CARGO_BIN_EXE_trefoil")]).arg(network.path());
+        println!("seed {seed}");
+        println!("{}", Ended::of(python.arg(u32::to_string(&seed))).succeeds().lines().last().unwrap());
+    }
 }
 
 #[test]

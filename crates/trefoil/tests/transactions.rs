@@ -4,6 +4,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
 
 use crate::support::{Ended, Network};
 
@@ -80,10 +81,37 @@ fn a_scripts_last_query_has_its_snapshot_and_its_time_zone() {
 }
 
 #[test]
-#[should_panic(expected = "no table t")]
-fn known_issue_a_lasting_table_cannot_be_read_while_it_is_hidden() {
-    run(&Network::loaded(&[]), "CREATE TABLE t (n INT); CREATE TEMP TABLE t (n INT); SELECT * FROM public.t")
-        .succeeds();
+fn a_lasting_table_is_read_while_it_is_hidden() {
+    let network = Network::loaded(&[]);
+    run(&network, "CREATE TABLE t AS SELECT person FROM visits; CREATE VIEW v AS WITH w AS (SELECT * FROM public.t) SELECT * FROM w").succeeds();
+    network.upload(1, "second", "4,1,2022-01-01,a,1\n").succeeds();
+    let hide = "CREATE TEMP VIEW early AS SELECT * FROM t; CREATE TEMP TABLE t AS SELECT 2 AS n";
+    for (rows, count) in [
+        ("t", 1),
+        ("v", 4),
+        ("early", 4),
+        ("public.t", 4),
+        ("public.t WHERE t.person = 1 AND public.t.person > 0", 2),
+        ("public.t old JOIN t ON old.person = t.n", 1),
+    ] {
+        let query = format!("SELECT COUNT(*) AS n FROM {rows}");
+        for last in [query.clone(), format!("CREATE TEMP TABLE u AS {query}; SELECT * FROM u")] {
+            assert_eq!(run(&network, &format!("{hide}; {last}")).succeeds(), format!("n\n{count}\n"), "{last}");
+        }
+    }
+}
+
+#[test]
+fn a_view_over_a_replaced_view_notices_new_padding() {
+    let ddl = |width| format!("CREATE TABLE s (id BIGINT NOT NULL, code CHAR({width}));");
+    let network = Network::with_schema(&ddl(2), &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("s", "id,code\n1,ab\n")]).succeeds();
+    let inner = "CREATE OR REPLACE VIEW a AS SELECT code AS c FROM s";
+    let outer = "CREATE OR REPLACE VIEW b AS SELECT 1 AS n FROM a WHERE c LIKE '%b'";
+    run(&network, &format!("{inner}; {outer}; {inner}; SELECT * FROM b")).succeeds();
+    alter(&network, &ddl(4));
+    run(&network, &format!("{inner}; SELECT * FROM b")).fails(2, &["s.code"]);
+    run(&network, &format!("{outer}; SELECT * FROM b")).succeeds();
 }
 
 #[test]
@@ -184,8 +212,7 @@ fn no_view_and_no_refresh_reads_a_column_as_another_type() {
 }
 
 #[test]
-#[should_panic(expected = r#"(Some(0), "n\n0\n")"#)]
-fn known_issue_an_earlier_release_s_view_reads_a_column_as_another_type() {
+fn an_earlier_release_s_view_reads_no_column_as_another_type() {
     let ddl = |ty| format!("CREATE TABLE people (id BIGINT NOT NULL, age {ty});");
     let network = Network::with_schema(&ddl("INT"), &["--hospitals", "1"]);
     network.upload_files(1, "first", &[("people", "id,age\n1,64\n")]).succeeds();
@@ -200,14 +227,12 @@ fn known_issue_an_earlier_release_s_view_reads_a_column_as_another_type() {
 }
 
 #[test]
-#[should_panic(expected = "left: (Some(0)")]
-fn known_issue_an_integer_column_takes_a_boolean() {
+fn an_integer_column_takes_no_boolean() {
     run(&Network::loaded(&[]), "CREATE TABLE t (n INT); INSERT INTO t VALUES (true)").fails(2, &[]);
 }
 
 #[test]
-#[should_panic(expected = "scratch")]
-fn known_issue_a_drop_in_public_takes_a_temporary_table() {
+fn a_drop_in_public_takes_no_temporary_table() {
     let script =
         "CREATE TEMP TABLE scratch (n INT); DROP TABLE IF EXISTS public.scratch; SELECT n FROM scratch";
     run(&Network::loaded(&[]), script).succeeds();
@@ -270,7 +295,7 @@ fn a_refresh_takes_the_new_date_unless_it_names_the_table_s_snapshot() {
 }
 
 #[test]
-fn an_earlier_release_s_notes_are_read_and_then_closed_to_it() {
+fn an_earlier_release_s_notes_are_read_and_stay_open_to_the_last_release() {
     let network = Network::loaded(&[]);
     run(
         &network,
@@ -278,19 +303,37 @@ fn an_earlier_release_s_notes_are_read_and_then_closed_to_it() {
     )
     .succeeds();
     let file = network.path().join("profiles/researcher.notes/views.json");
-    let read = || serde_json::from_slice::<Vec<serde_json::Value>>(&std::fs::read(&file).unwrap()).unwrap();
-    let mut views = read().pop().unwrap();
-    views[0].as_object_mut().unwrap().remove("table");
-    views[1].as_object_mut().unwrap().remove("column_types");
-    std::fs::write(&file, views.to_string()).unwrap();
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct LastView {
+        name: String,
+        definition: String,
+        columns: Value,
+        table_columns: Value,
+        table: Option<serde_json::Map<String, Value>>,
+    }
+    let as_last_release = || {
+        let mut views: Vec<LastView> = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
+        let known = ["snapshot", "max_rows", "join_rows", "columns", "is_declared", "parts"];
+        views.iter_mut().flat_map(|it| &mut it.table).for_each(|it| it.retain(|key, _| known.contains(&&**key)));
+        views
+    };
+    let write = |views: Vec<LastView>| std::fs::write(&file, serde_json::to_vec(&views).unwrap()).unwrap();
+    let whole = std::fs::read_to_string(&file).unwrap();
+    write(as_last_release());
+    run(&network, "CREATE VIEW v AS SELECT 1; DROP VIEW v").succeeds();
+    assert_eq!(std::fs::read_to_string(&file).unwrap(), whole);
+
+    std::fs::remove_file(file.with_file_name("views-in-full.json")).unwrap();
+    let mut views = as_last_release();
+    views[0].table = None;
+    write(views);
     for sql in ["SELECT COUNT(*) FROM stripped", "INSERT INTO whole SELECT * FROM stripped"] {
         run(&network, sql).fails(2, &["was a saved table"]);
     }
     let counted = run(&network, "DROP VIEW stripped; REFRESH TABLE whole; SELECT COUNT(*) AS n FROM whole");
     assert_eq!(counted.succeeds(), "n\n4\n");
-    // Those releases take each item for a view.
-    assert!(read()[0].as_str().unwrap().contains("upgraded"));
-    assert!(read()[0].as_str().unwrap().contains("jq .[1] views.json"));
+    // A release that knows no tables takes at most four fields by their places.
+    serde_json::from_slice::<Vec<[Value; 5]>>(&std::fs::read(&file).unwrap()).unwrap();
 }
 
 #[test]
@@ -331,6 +374,12 @@ fn views_that_a_new_column_has_broken_block_no_other_statement() {
 #[test]
 #[should_panic(expected = "Some(0)")]
 fn known_issue_a_smallint_column_takes_a_larger_number_from_a_query() {
+    let script = "CREATE TABLE t (n SMALLINT); INSERT INTO t SELECT person + 50000 FROM visits; SELECT n FROM t";
+    run(&Network::loaded(&[]), script).fails(2, &["range"]);
+}
+
+#[test]
+fn a_smallint_column_takes_no_larger_constant() {
     run(&Network::loaded(&[]), "CREATE TABLE t (n SMALLINT); INSERT INTO t SELECT 50000")
         .fails(2, &["range"]);
 }

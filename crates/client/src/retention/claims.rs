@@ -3,7 +3,7 @@
 //! Each is noted by its record's id before any party hears of it, and no other is ever renewed or ended here. A lease
 //! ends only while no committed table is of its snapshot and no session has that [`InUse`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::MetadataExt;
@@ -20,6 +20,8 @@ use super::{POLL, RetentionClient};
 use crate::notes::Notes;
 
 const FILE: &str = "claims.json";
+/// The end of each lease that an earlier release took for a table, by its snapshot.
+const EARLIER_FILE: &str = "leases-of-tables.json";
 /// A lease is so much longer than its term, and so serves the tables that are made in that time too. An author's
 /// records are bounded, and a script may make thousands of tables.
 const SLACK_S: u64 = DAY_S / 4;
@@ -96,33 +98,42 @@ impl Claims {
     }
 
     /// Has a snapshot kept for a table that is being made. If it has just been replaced, one that `may_be_later` will do.
+    /// `staying` are the snapshots of the lasting tables that the session would be left with if it committed now.
     pub async fn take(
         &self,
         number: u64,
         may_be_later: bool,
         term: Term,
+        staying: &BTreeSet<TableSnapshot>,
     ) -> Result<(TableSnapshot, InUse), Failure> {
         match may_be_later {
-            true => self.parties.on_this_or_later(number, |number| self.take_on(number, term)).await,
-            false => self.take_on(number, term).await,
+            true => self.parties.on_this_or_later(number, |number| self.take_on(number, term, staying)).await,
+            false => self.take_on(number, term, staying).await,
         }
     }
 
-    /// At a limit, the leases of tables that no longer exist make way, the oldest first.
-    async fn take_on(&self, number: u64, term: Term) -> Result<(TableSnapshot, InUse), Failure> {
+    /// At a limit, the leases of tables that no longer exist make way, the oldest first. Then those of the tables that the
+    /// session has dropped are left out of the count. They must stand until it commits.
+    async fn take_on(&self, number: u64, term: Term, staying: &BTreeSet<TableSnapshot>) -> Result<(TableSnapshot, InUse), Failure> {
         let mut terms = self.parties.lease_terms(number).await?;
-        let in_use = self.use_leases(number, term).await?;
+        let (in_use, mut leaving) = (self.use_leases(number, term).await?, Vec::new());
         loop {
             let snapshot = TableSnapshot { number, digest: terms.snapshot.digest.unwrap_or_default() };
-            let refusal = match self.secure(snapshot, term, terms).await {
+            let refusal = match self.secure(snapshot, term, terms, &leaving).await {
                 Err(refusal @ Failure::Refused(_)) => refusal,
                 secured => return secured.map(|()| (snapshot, in_use)),
             };
             // This fails if the snapshot was refused for anything but room.
             terms = self.parties.lease_terms(number).await?;
-            if !self.end_one_unused(|other| other != number).await? {
+            if self.end_one_unused(|other| other != number).await? {
+                continue;
+            }
+            let (dropped, mut claims) = (&(self.needed)(&self.notes).map_err(unusable)? - staying, self.own()?);
+            claims.retain(|it| it.term == Term::Year && dropped.contains(&it.snapshot));
+            if claims.is_empty() || !leaving.is_empty() {
                 return Err(refusal);
             }
+            leaving.extend(claims.iter().map(|it| it.id));
         }
     }
 
@@ -186,14 +197,14 @@ impl Claims {
         let Some(identity) = identity.filter(|it| it.digest.0 == snapshot.digest) else { return Ok(()) };
         let _in_use = self.use_leases(snapshot.number, term).await?;
         let secured = match self.parties.lease_terms(identity.present_number).await {
-            Ok(terms) => self.secure(snapshot, term, terms).await,
+            Ok(terms) => self.secure(snapshot, term, terms, &[]).await,
             Err(failure) => Err(failure),
         };
         if matches!(secured, Err(Failure::Refused(_))) { Ok(()) } else { secured }
     }
 
     /// After `Ok`, a lease of these notes stands for the whole term. The caller has the snapshot [`InUse`].
-    async fn secure(&self, snapshot: TableSnapshot, term: Term, terms: LeaseTerms) -> Result<(), Failure> {
+    async fn secure(&self, snapshot: TableSnapshot, term: Term, terms: LeaseTerms, leaving: &[RecordId]) -> Result<(), Failure> {
         let days = terms.most_days.map_or(term.days(), |most| most.clamp(1, term.days()));
         let (signed_number, least_s) =
             (terms.snapshot.number, terms.time_s.saturating_add(u64::from(days) * DAY_S));
@@ -204,8 +215,9 @@ impl Claims {
         }
         let until_s = least_s.saturating_add(SLACK_S);
         earlier.retain(|it| it.signed_number == signed_number && it.until_s <= until_s);
-        earlier.truncate(MAX_NAMED - 1);
-        let replaces = earlier.iter().map(|it| it.id).chain([RecordId::FOR_TABLES]).collect();
+        earlier.truncate(MAX_NAMED / 2);
+        let uncounted = [leaving, &self.left_by_earlier_tables().await?].concat().into_iter().map(RecordId::uncounted);
+        let replaces = earlier.iter().map(|it| it.id).chain([RecordId::FOR_TABLES]).chain(uncounted).take(MAX_NAMED).collect();
         let proposal = self.parties.propose(Body::Keep { snapshot: terms.snapshot, until_s, replaces })?;
         let (id, folder) = (proposal.id(), self.folder()?);
         self.change(|claims| {
@@ -214,6 +226,20 @@ impl Claims {
         self.parties.certify(&proposal, ALL_THERE).await?;
         self.confirm(id)?;
         self.forget(&earlier)
+    }
+
+    /// The ordinary leases that an earlier release took for these notes' tables. Only the researcher ends one, since a
+    /// table on another machine may count on it.
+    async fn left_by_earlier_tables(&self) -> Result<Vec<RecordId>, Failure> {
+        let ends_s: BTreeMap<u64, u64> = self.notes.read(EARLIER_FILE).map_err(unusable)?;
+        let (mut ids, leases) = (Vec::new(), if ends_s.is_empty() { Vec::new() } else { self.parties.leases().await? });
+        for (number, until_s) in ends_s {
+            // One that the researcher has renewed ends at another time.
+            if leases.iter().any(|lease| lease.until_s == until_s) {
+                ids.extend(seconded(&self.parties.all::<Vec<RecordId>>(&RetentionRequest::OwnLeases(number)).await?));
+            }
+        }
+        Ok(ids)
     }
 
     /// Ends the leases of the first snapshot and term that nothing needs. Returns whether there were any.

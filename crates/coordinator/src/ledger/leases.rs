@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use trefoil_protocol::retention::{self, Identity, LeaseTerms, TableLease};
-use trefoil_records::{Lease, LeaseStatus, RecordId, SignedVote, SnapshotName, State};
+use trefoil_records::{Body, Lease, LeaseStatus, RecordId, SignedVote, SnapshotName, State};
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, History};
@@ -162,14 +162,17 @@ impl Leases {
         Ok(own.map(listed).collect())
     }
 
-    pub(crate) async fn identify(&self, number: u64) -> Result<Option<Identity>, Failure> {
+    pub(crate) async fn identify(&self, researcher: &str, number: u64) -> Result<Option<Identity>, Failure> {
         self.ledger.await_caught_up().await?;
         if self.ledger.snapshot_name(number).is_none() {
             self.ledger.level_with_peers().await?;
         }
-        let history = self.ledger.log.history();
+        let (state, history) = (self.ledger.records().state(), self.ledger.log.history());
+        let was_leased = state.ever_leased.iter().any(|(author, name)| {
+            author == researcher && is_in(&history, *name) && history.origin_of(name.number) == history.origin_of(number)
+        });
         let present_number = history.form_of(number).unwrap_or(number);
-        Ok(history.position(number).map(|position| Identity { digest: position.digest, present_number }))
+        Ok(history.position(number).map(|position| Identity { digest: position.digest, present_number, was_leased }))
     }
 
     /// What a researcher has to name to end their leases on a number, the granted ones first.
@@ -212,7 +215,14 @@ impl Leases {
             return Err(Failure::Refused(format!("a snapshot is kept for at most {most} days at a time")));
         }
         let free_bytes = self.ledger.parts.jobs.scratch().free_bytes().await;
-        let check = |state: &State| self.check_room_for_lease(state, researcher, snapshot.number, free_bytes);
+        let named = match &proposal.record().body {
+            Body::Keep { replaces, .. } => replaces.clone(),
+            _ => Vec::new(),
+        };
+        let check = |state: &State| {
+            self.check_own_limit(state, researcher, snapshot.number, &named)?;
+            self.check_room_for_lease(state, snapshot.number, free_bytes)
+        };
         self.ledger.records().vote(proposal, check).await
     }
 
@@ -220,12 +230,10 @@ impl Leases {
     fn check_room_for_lease(
         &self,
         state: &State,
-        researcher: &str,
         number: u64,
         free_bytes: Option<u64>,
     ) -> Result<(), Failure> {
         let limits = &self.ledger.parts.retention;
-        self.check_own_limit(state, researcher, number)?;
         let others = self.ledger.saved_numbers(state).into_iter().filter(|&it| it != number).count();
         if limits.snapshots.is_some_and(|most| others >= most) {
             return Err(Failure::Refused(format!(
@@ -274,21 +282,26 @@ impl Leases {
     }
 
     /// A snapshot counts once, however many leases the researcher has on it and on its revisions.
-    fn check_own_limit(&self, state: &State, researcher: &str, number: u64) -> Result<(), Failure> {
-        let leases =
+    ///
+    /// The new lease, which has `named` some ids, or a standing one may ask that another not count: one whose table is being
+    /// replaced, or that an earlier release has left. That can at most double the limit.
+    fn check_own_limit(&self, state: &State, researcher: &str, number: u64, named: &[RecordId]) -> Result<(), Failure> {
+        let mut leases =
             self.ledger.leases_in(state, LeaseStatus::Voted, self.ledger.records().seconded_time_s());
-        let (history, mut own) = (self.ledger.log.history(), BTreeMap::<_, (u64, BTreeSet<_>)>::new());
-        for Lease { snapshot, is_for_tables, .. } in
-            leases.into_iter().filter(|it| it.researcher == researcher)
-        {
-            let origin =
-                if is_in(&history, snapshot) { history.origin_of(snapshot.number) } else { snapshot.number };
-            let (shown, reasons) = own.entry(origin).or_default();
+        leases.retain(|it| it.researcher == researcher);
+        let history = self.ledger.log.history();
+        let origin_of = |name| if is_in(&history, name) { history.origin_of(name.number) } else { name.number };
+        let is_new = leases.extract_if(.., |it| origin_of(it.snapshot) == history.origin_of(number)).count() == 0;
+        let named = BTreeSet::from_iter(leases.iter().flat_map(|it| &it.named).chain(named));
+        let (mut own, mut counted) = (BTreeMap::<_, (u64, BTreeSet<_>)>::new(), BTreeSet::new());
+        for &Lease { id, snapshot, is_for_tables, .. } in &leases {
+            let (shown, reasons) = own.entry(origin_of(snapshot)).or_default();
             *shown = present_name(&history, snapshot).number;
             reasons.insert(if is_for_tables { "for saved tables" } else { "by `snapshots keep`" });
+            counted.extend((!named.contains(&id.uncounted())).then(|| origin_of(snapshot)));
         }
-        let is_new = own.remove(&history.origin_of(number)).is_none();
-        if own.len() < self.ledger.parts.retention.snapshots_each {
+        let most = self.ledger.parts.retention.snapshots_each;
+        if counted.len() < most && own.len() < most.saturating_mul(2) {
             return Ok(());
         }
         let count = own.len() + usize::from(!is_new);

@@ -134,7 +134,7 @@ impl Queries {
             RetentionRequest::OwnLeases(number) => encode(&self.leases.lease_ids(researcher, number).await?),
             RetentionRequest::LeasedAs(number) => encode(&self.leases.leased_as(researcher, number).await?),
             RetentionRequest::TableLeases => encode(&self.leases.table_leases(researcher).await?),
-            RetentionRequest::Identify(number) => encode(&self.leases.identify(number).await?),
+            RetentionRequest::Identify(number) => encode(&self.leases.identify(researcher, number).await?),
             RetentionRequest::Leases => {
                 let mut leases = self.leases.list_leases().await?;
                 leases.retain(|lease| lease.is_for_tables != Some(true));

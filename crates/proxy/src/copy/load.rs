@@ -9,6 +9,7 @@ use crate::tables;
 
 /// A `COPY` whose rows are arriving.
 pub struct Load {
+    pub table: String,
     /// The table, and any list of columns.
     target: String,
     pub columns: usize,
@@ -21,23 +22,23 @@ fn malformed(why: impl std::fmt::Display) -> Error {
 }
 
 impl Load {
-    pub fn new(target: String, columns: usize, options: Options) -> Result<Load, Error> {
+    pub fn new(table: String, target: String, columns: usize, options: Options) -> Result<Load, Error> {
         if options.format == Format::Binary {
             return Err(Error::new(NOT_SUPPORTED, "COPY FROM takes text or CSV, and not the binary format"));
         }
-        Ok(Load { target, columns, options, data: Vec::new() })
+        Ok(Load { table, target, columns, options, data: Vec::new() })
     }
 
-    pub fn push(&mut self, data: &[u8]) -> Result<(), Error> {
-        if self.data.len() + data.len() > tables::MAX_TEXT_BYTES {
-            return Err(tables::too_long());
-        }
-        self.data.extend(data);
-        Ok(())
+    /// Keeps no more than shows that the rows are too many.
+    pub fn push(&mut self, data: &[u8]) {
+        self.data.extend(data.iter().take(tables::MAX_TEXT_BYTES + 1 - self.data.len()));
     }
 
     /// The statement that adds the rows, and their number.
     pub fn insertion(&self) -> Result<(String, usize), Error> {
+        if self.data.len() > tables::MAX_TEXT_BYTES {
+            return Err(tables::too_long());
+        }
         let text = str::from_utf8(&self.data).ok().filter(|text| !text.contains('\0'));
         let mut rest =
             text.ok_or_else(|| malformed("the rows are not UTF-8, or have a zero byte"))?.chars().peekable();
@@ -117,8 +118,8 @@ mod tests {
     use super::*;
 
     fn values(format: Format, data: &str) -> Option<String> {
-        let mut load = Load::new("t".into(), 2, Options { format, ..Options::default() }).unwrap();
-        load.push(data.as_bytes()).unwrap();
+        let mut load = Load::new("t".into(), "t".into(), 2, Options { format, ..Options::default() }).unwrap();
+        load.push(data.as_bytes());
         Some(load.insertion().ok()?.0.replace("INSERT INTO t VALUES ", ""))
     }
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use postgres_types::Type;
 use tokio::task::block_in_place;
 use trefoil_client::query::Progress;
 use trefoil_client::retention::RetentionClient;
@@ -13,7 +12,7 @@ use trefoil_sandbox::planning::TableColumn;
 use trefoil_schema::Schema;
 
 use super::statement::{Create, Statement};
-use super::{Leases, Part, Reading, Shares, Table, leases, listed, quoted, readable, refresh};
+use super::{Leases, Part, Reading, Shares, Table, assignment, leases, listed, quoted, readable, refresh};
 use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::session::{Network, read_only, schema_of};
 use crate::settings::Settings;
@@ -21,7 +20,7 @@ use crate::text::Text;
 use crate::today::Dates;
 use crate::views::{self, View, Views};
 use crate::zone::Zone;
-use crate::{sources, types};
+use crate::sources;
 
 /// One session's saved tables.
 pub struct Tables<'a> {
@@ -41,10 +40,11 @@ impl Tables<'_> {
         statement: Statement<'_>,
         progress: impl FnMut(Progress),
     ) -> Result<&'static str, Error> {
+        let dropped = self.views.in_draft(|draft| draft.dropped.take());
         match statement {
             Statement::Create(create) => {
                 let tag = if create.query.is_some() { "CREATE TABLE AS" } else { "CREATE TABLE" };
-                self.create(create, progress).await.map(|()| tag)
+                self.create(create, dropped, progress).await.map(|()| tag)
             }
             Statement::Insert { name, columns, query } => {
                 self.insert(&name, &columns, query).await.map(|()| "INSERT")
@@ -75,8 +75,10 @@ impl Tables<'_> {
                         Err(error) if is_optional && error.code == UNDEFINED_TABLE => {}
                         own => {
                             let (old, _) = own?;
+                            let is_lasting = !self.views.is_temporary(name);
                             block_in_place(|| self.views.remove(name, &self.schema))?;
                             self.shares.doubt(&old);
+self.views.in_draft(|draft| draft.dropped = is_lasting.then_some(old));
                         }
                     }
                 }
@@ -106,7 +108,7 @@ impl Tables<'_> {
         }
     }
 
-    async fn create(&self, create: Create<'_>, progress: impl FnMut(Progress)) -> Result<(), Error> {
+    async fn create(&self, create: Create<'_>, dropped: Option<View>, progress: impl FnMut(Progress)) -> Result<(), Error> {
         let Create { name, is_temporary, is_optional, columns, max_rows, query, with_data } = create;
         let free = self.views.check_free(&name, &self.schema);
         let is_hiding = is_temporary
@@ -124,6 +126,7 @@ impl Tables<'_> {
             }
             checked => checked?,
         }
+        let dropped = dropped.filter(|old| old.name == name && query.is_none() && !is_temporary);
         let (snapshot, digest, join_rows, parts, steps) = Default::default();
         let mut table = Table {
             snapshot,
@@ -135,6 +138,8 @@ impl Tables<'_> {
             is_hiding,
             parts,
             steps,
+            // A second try drops the empty table of the first.
+            dropped: dropped.and_then(|old| old.table).map(|mut old| old.dropped.take().unwrap_or_else(|| old.into())),
         };
         let mut is_on_newest = false;
         if let Some(query) = query {
@@ -196,7 +201,7 @@ impl Tables<'_> {
     ) -> Result<(), Error> {
         match self.views.is_rehearsal() {
             true => leases::rehearse(&self.network.profile, table, number).await,
-            false => self.leases.keep(self.network, table, number, may_be_later, is_temporary).await,
+            false => self.leases.keep(self.network, self.views, table, number, may_be_later, is_temporary).await,
         }
     }
 
@@ -207,6 +212,7 @@ impl Tables<'_> {
             None => self.read_to_change(name, query).await?,
         };
         let places = places_of(&table, names, reading.found.columns.len())?;
+        assignment::check_cells(&table, &places, query, &reading).await?;
         let mut left_out = table.columns.iter().enumerate().filter(|(place, _)| !places.contains(place));
         if let Some((_, TableColumn { name, .. })) = left_out.find(|(_, column)| column.is_never_null) {
             return Err(Error::new(
@@ -217,7 +223,7 @@ impl Tables<'_> {
         let mut targets = Vec::new();
         for (source, &place) in reading.found.columns.iter().zip(&places) {
             let TableColumn { name, is_never_null, .. } = &table.columns[place];
-            check_assignable(&table.columns[place], source)?;
+            assignment::check_assignable(&table.columns[place], source)?;
             if *is_never_null && !source.is_never_null {
                 let why =
                     format!("the column \"{name}\" is NOT NULL, and the query does not rule out a NULL");
@@ -315,7 +321,8 @@ impl Tables<'_> {
             self.keep(table, wanted, may_be_later, is_temporary).await?;
         } else {
             let part = Part { query: reading.sql.clone(), targets: targets.clone(), is_list: false };
-            readable::check_constants(reading.schema, table.operand(&part)).await?;
+            readable::check_constants(reading.schema.clone(), table.operand(&part)).await?;
+            assignment::check_ranges(table, &targets, &reading).await?;
         }
         table.join_rows =
             table.join_rows.max(self.settings.show("join_rows").ok().and_then(|it| it.parse().ok()));
@@ -365,19 +372,6 @@ fn places_of(table: &Table, names: &[String], values: usize) -> Result<Vec<usize
     Ok(places)
 }
 
-/// Only a cast that is written makes a number of a Boolean, or the reverse.
-fn check_assignable(own: &TableColumn, given: &TableColumn) -> Result<(), Error> {
-    let both = [own, given].map(|column| types::spelled(&column.ty));
-    if both.contains(&Some(Type::BOOL))
-        && [Type::INT2, Type::INT4, Type::INT8].into_iter().any(|ty| both.contains(&Some(ty)))
-    {
-        let why =
-            format!("column \"{}\" is of type {} but expression is of type {}", own.name, own.ty, given.ty);
-        return Err(Error::new(BAD_QUERY, why));
-    }
-    Ok(())
-}
-
 /// PostgreSQL would round, or not, by where the table's column has come from.
 fn check_scale(own: &Heading, given: &Heading) -> Result<(), Error> {
     let is_exact = match (own.kind, given.kind) {
@@ -408,7 +402,7 @@ pub(crate) fn with_typed_cells(
 }
 
 /// The rows of a query that is `VALUES` and no more.
-fn cells(sql: &str) -> Option<Vec<Vec<&str>>> {
+pub(super) fn cells(sql: &str) -> Option<Vec<Vec<&str>>> {
     let text = Text::new(sql).ok().filter(|text| text.word(0) == "values")?;
     let (mut rows, mut end) = (Vec::new(), 0);
     while end == 0 || text.from(end).starts_with(',') {

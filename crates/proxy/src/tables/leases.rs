@@ -11,10 +11,10 @@ use trefoil_wire::Profile;
 
 use super::{Table, quoted};
 use crate::error::{Error, NOT_SUPPORTED};
-use crate::session::Network;
+use crate::session::{Network, schema_of};
 use crate::text::Text;
-use crate::view_file;
-use crate::views::{self, View};
+use crate::{sources, view_file};
+use crate::views::{self, View, Views};
 
 /// No snapshot has it. It is for an earlier release's table whose snapshot can no longer be told.
 const UNKNOWN_DIGEST: [u8; 32] = [0; 32];
@@ -28,6 +28,7 @@ impl Leases {
     pub async fn keep(
         &self,
         network: &Network,
+        views: &Views,
         table: &mut Table,
         number: u64,
         may_be_later: bool,
@@ -37,12 +38,10 @@ impl Leases {
             (network, if is_temporary { Term::TwoDays } else { Term::Year });
         // The new lease must not pass for that of an earlier release's table.
         note_digests(profile, notes).await?;
+        let staying = snapshots_of(views.lasting()?);
         let (snapshot, in_use) =
-            match Claims::new(profile, notes, needed)?.take(number, may_be_later, term).await {
-                Err(Failure::Refused(why)) => {
-                    let earlier = left_by_earlier_tables(profile, notes).await.unwrap_or_default();
-                    return Err(refusal(&why, &tables_by_snapshot(notes)?, &earlier));
-                }
+            match Claims::new(profile, notes, needed)?.take(number, may_be_later, term, &staying).await {
+                Err(Failure::Refused(why)) => return Err(refusal(&why, &tables_by_snapshot(notes)?)),
                 taken => taken?,
             };
         self.0.lock().insert((snapshot.number, term), in_use);
@@ -63,37 +62,30 @@ impl Leases {
     }
 }
 
-fn refusal(why: &str, tables: &BTreeMap<u64, String>, earlier: &[u64]) -> Error {
+fn refusal(why: &str, tables: &BTreeMap<u64, String>) -> Error {
     let in_the_way = tables.iter().map(|(number, names)| format!("snapshot {number} has {names}; "));
-    let earlier = earlier.iter().map(|number| {
-        format!("an earlier version of trefoil kept snapshot {number} for a table, until `trefoil snapshots release {number}`; ")
-    });
     Error::from(Failure::Refused(format!("the table's snapshot cannot be kept: {why}"))).with_hint(format!(
-        "{}DROP TABLE ends a table's lease once it is committed, and a view needs none; `trefoil snapshots list` shows the snapshots that are kept, for SET snapshot",
-        String::from_iter(earlier.chain(in_the_way))
+        "{}DROP TABLE ends a table's lease, and a view needs none; `trefoil snapshots list` shows the snapshots that are kept, for SET snapshot",
+        String::from_iter(in_the_way)
     ))
 }
 
-/// The snapshots whose ordinary lease an earlier release took for a table. Only the researcher can end such a lease: a
-/// table on another machine may count on it.
-async fn left_by_earlier_tables(profile: &Profile, notes: &Notes) -> Result<Vec<u64>, Failure> {
-    let ends_s: BTreeMap<u64, u64> = notes.read("leases-of-tables.json").map_err(unusable)?;
-    let leases = RetentionClient::new(profile)?.leases().await?.into_iter();
-    Ok(leases.filter(|it| ends_s.get(&it.snapshot) == Some(&it.until_s)).map(|it| it.snapshot).collect())
-}
-
-/// Before a `query`, takes the leases of an earlier release's tables, and of those that it reads and that have none.
-/// Reading needs no lease, so what fails is left to the next query.
+/// Before a `query`, notes the types that an earlier release's views read. Takes the leases of its tables, and of those
+/// that the query reads and that have none. Reading needs neither, so what fails is left to the next query.
 pub(crate) async fn adopt(profile: &Profile, notes: &Notes, views: &[View], query: &str) {
-    let is_earlier = |table: &Table| table.snapshot.is_some() && table.digest.is_none();
     let reads_unleased = || {
         let used = views::used_by(views, &Text::new(query).ok()?);
         let number = used.into_iter().find_map(View::snapshot)?;
         let unleased = Claims::new(profile, notes, needed).ok()?.unleased().ok()?;
         Some(unleased.iter().any(|it| it.number == number))
     };
-    if views.iter().flat_map(|view| &view.table).any(is_earlier) || reads_unleased() == Some(true) {
+    if views.iter().flat_map(|view| &view.table).any(Table::lacks_digest) || reads_unleased() == Some(true) {
         _ = settled_claims(profile, notes).await;
+    }
+    if views.iter().any(sources::is_untyped)
+        && let Ok(schema) = schema_of(profile, None).await
+    {
+        _ = view_file::change(notes, |views| sources::note_types(views, &schema));
     }
 }
 
@@ -126,8 +118,12 @@ pub fn tables_by_snapshot(notes: &Notes) -> Result<BTreeMap<u64, String>, Failur
 }
 
 fn needed(notes: &Notes) -> io::Result<BTreeSet<TableSnapshot>> {
+    View::lasting(notes).map(snapshots_of)
+}
+
+fn snapshots_of(views: Vec<View>) -> BTreeSet<TableSnapshot> {
     let of = |table: Table| Some(TableSnapshot { number: table.snapshot?, digest: table.digest? });
-    Ok(View::lasting(notes)?.into_iter().filter_map(|view| of(view.table?)).collect())
+    views.into_iter().filter_map(|view| of(view.table?)).collect()
 }
 
 fn unusable(error: io::Error) -> Failure {
@@ -155,7 +151,7 @@ pub(super) async fn verify_table(profile: &Profile, subject: &str, table: &Table
     let why = match parties.identify(number).await? {
         Some(identity) if identity.digest.0 == digest => return Ok(()),
         _ if digest == UNKNOWN_DIGEST => {
-            "whose lease was released, so that a restore could have given its number to another"
+            "on which the parties know of no lease of yours: a restore may have given its number to another"
         }
         _ => "which is lost: the parties' log has gone back",
     };
@@ -164,10 +160,9 @@ pub(super) async fn verify_table(profile: &Profile, subject: &str, table: &Table
     )))
 }
 
-/// An earlier release noted only a table's number. The lease that it took has the digest.
+/// An earlier release noted only a table's number. The lease that it took has the digest, even if that has ended.
 async fn leased_digest(parties: &RetentionClient, number: u64) -> Result<[u8; 32], Failure> {
-    let (identity, leased) = tokio::try_join!(parties.identify(number), parties.leased_as(number))?;
-    Ok(identity.filter(|_| !leased.is_empty()).map_or(UNKNOWN_DIGEST, |it| it.digest.0))
+    Ok(parties.identify(number).await?.filter(|it| it.was_leased).map_or(UNKNOWN_DIGEST, |it| it.digest.0))
 }
 
 async fn note_digests(profile: &Profile, notes: &Notes) -> Result<(), Failure> {

@@ -1,5 +1,6 @@
 //! Saved tables. Each is a view that names no other, and that is read on the snapshot on which it was made.
 
+mod assignment;
 mod change;
 mod delete;
 mod leases;
@@ -25,6 +26,7 @@ use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::schema_of;
 use crate::text::Text;
 use crate::views::{self, AFTER_QUERY, View};
+pub(crate) use assignment::{needs_cast, with_typed_parameters};
 pub(crate) use change::{Tables, with_typed_cells};
 pub(crate) use leases::{Leases, adopt};
 pub use leases::{settled_claims, tables_by_snapshot};
@@ -33,7 +35,7 @@ pub(crate) use shares::Shares;
 pub(crate) use statement::Statement;
 
 /// What a saved table has beside its [`View`].
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     /// A table of constants has none.
     pub snapshot: Option<u64>,
@@ -55,6 +57,9 @@ pub struct Table {
     /// For `REVERT TABLE`, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     steps: Vec<revert::Step>,
+    /// Until it is first changed: the table that was dropped just before this one was made empty under its name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) dropped: Option<Box<Table>>,
 }
 
 /// The rows that one statement has added.
@@ -83,8 +88,13 @@ impl Table {
         (self.snapshot, self.max_rows, &self.columns, self.is_declared)
     }
 
+    /// Whether an earlier release has put it on its snapshot.
+    pub(crate) fn lacks_digest(&self) -> bool {
+        self.snapshot.is_some() && self.digest.is_none()
+    }
+
     fn without_snapshot(self) -> Table {
-        Table { snapshot: None, digest: None, steps: Vec::new(), ..self }
+        Table { snapshot: None, digest: None, steps: Vec::new(), dropped: None, ..self }
     }
 
     /// As a common table expression.

@@ -1,21 +1,23 @@
 //! Takes back an `INSERT` or a `DELETE`. Whether one fails on the secret rows shows only when its table is read.
+//!
+//! It also takes back a driver's `DROP TABLE` and `CREATE TABLE`, which are committed before the new rows can be refused.
 
 use serde::{Deserialize, Serialize};
 
-use super::{Part, Table, Tables};
+use super::{Part, Table, Tables, leases};
 use crate::error::{BAD_QUERY, Error};
 
 /// Of one table's steps. The oldest are forgotten. A table's whole text fits twice.
 const MAX_BYTES: usize = 2_000_000;
 
 /// What gives a table the rows that it had before one statement.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct Step {
     had_snapshot: bool,
     parts: Earlier,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 enum Earlier {
     Same,
     WithoutLast,
@@ -54,6 +56,7 @@ impl Table {
     }
 
     fn note(&mut self, before: &Table, parts: Earlier) {
+        self.dropped = None;
         // A table of constants is computed before its statement is confirmed.
         if self.snapshot.is_none() {
             return;
@@ -68,6 +71,13 @@ impl Table {
 impl Tables<'_> {
     pub(super) async fn revert(&self, name: &str) -> Result<(), Error> {
         let (old, mut table) = self.own(name)?;
+        if let Some(mut dropped) = table.dropped {
+            leases::verify_table(&self.network.profile, "the dropped table", &dropped).await?;
+            if let Some(number) = dropped.snapshot {
+                self.keep(&mut dropped, number, false, false).await?;
+            }
+            return self.replace(&old, self.view_of(name, *dropped).await?);
+        }
         let none =
             || Error::new(BAD_QUERY, format!("\"{name}\" has no INSERT or DELETE that can be taken back"));
         let Step { had_snapshot, parts } = table.steps.pop().ok_or_else(none)?;

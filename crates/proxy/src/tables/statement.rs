@@ -6,7 +6,7 @@ use trefoil_sandbox::planning::TableColumn;
 use trefoil_sql::MAX_ROWS;
 
 use super::delete::rows_left;
-use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
+use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::text::Text;
 use crate::words::Words;
 
@@ -105,6 +105,19 @@ impl<'a> Statement<'a> {
             _ => 0..text.token_count(),
         };
         places.filter(|&at| text.after_schema(at) > at).map(|at| text.word(at + 2))
+    }
+
+    /// `DROP TABLE public.name` does not find a temporary table.
+    pub fn spare_temporary(&mut self, text: &Text<'_>, is_temporary: impl Fn(&str) -> bool) -> Result<(), Error> {
+        let spared = Vec::from_iter(self.qualified_targets(text).filter(|name| is_temporary(name)));
+        let Statement::Drop { names, is_optional } = self else { return Ok(()) };
+        for name in spared {
+            if !*is_optional {
+                return Err(Error::new(UNDEFINED_TABLE, format!("table \"public.{name}\" does not exist")));
+            }
+            names.iter().position(|it| *it == name).map(|place| names.remove(place));
+        }
+        Ok(())
     }
 
     /// The query whose rows it adds or keeps.

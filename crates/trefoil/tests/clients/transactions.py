@@ -103,6 +103,14 @@ def statements() -> None:
         "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1; ROLLBACK; FETCH c",
         "BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1; COMMIT; BEGIN; ROLLBACK; FETCH c",
         "PREPARE q(int) AS INSERT INTO i VALUES ($1); EXECUTE q(7); SELECT * FROM i",
+        "INSERT INTO i VALUES (8), (1 < 2); INSERT INTO i VALUES (true::int); EXECUTE q(true); SELECT * FROM i ORDER BY 1",
+        "CREATE TABLE f (b BOOL); INSERT INTO f VALUES (1); INSERT INTO f VALUES ('t'), (NULL), (1 > 2); SELECT * FROM f ORDER BY 1",
+        "CREATE TABLE s (n SMALLINT); INSERT INTO s SELECT 32768; INSERT INTO s SELECT -32768; INSERT INTO s SELECT 32767.5; SELECT * FROM s",
+        "INSERT INTO s SELECT n * 5000 FROM i; INSERT INTO s SELECT n * 1000 FROM i; SELECT * FROM s ORDER BY 1",
+        "DECLARE d CURSOR WITH HOLD FOR SELECT 1;SELECT nothing; FETCH d",
+        "BEGIN; SAVEPOINT a; DECLARE d CURSOR WITH HOLD FOR SELECT 1; ROLLBACK TO a; DECLARE e CURSOR WITH HOLD FOR SELECT 2; COMMIT; FETCH d",
+        "SELECT nothing; FETCH e",
+        "SELECT CURRENT_DATE::text time, CURRENT_DATE::text zone",
     ]:
         ours, theirs = (last_answer(db, script) for db in [proxy, judge])
         assert ours == theirs, (script, ours, theirs)
@@ -134,6 +142,8 @@ def drivers() -> None:
         await db.execute("CREATE TABLE codes (n INT, day DATE, code TEXT)")
         await db.executemany("INSERT INTO codes VALUES ($1, $2, $3)", [row])
         assert tuple(await db.fetchrow("SELECT * FROM codes")) == row
+        await db.execute("INSERT INTO codes (code, n) SELECT 'b', $1 WHERE 1 < $2", 4, 2)
+        assert await db.fetchval("SELECT SUM(n) FROM codes") == 11
         assert await db.fetchval(earlier + " WHERE id > $1", 0) == 3
 
     asyncio.run(by_asyncpg())

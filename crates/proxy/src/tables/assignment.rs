@@ -1,0 +1,105 @@
+//! Which values a column takes, and the types that it gives to those that have none.
+
+use std::collections::BTreeSet;
+
+use postgres_types::Type;
+use trefoil_sandbox as sandbox;
+use trefoil_sandbox::planning::{Survey, TableColumn};
+
+use super::change::cells;
+use super::{Reading, Table, listed, readable};
+use crate::error::{BAD_QUERY, DATA_EXCEPTION, Error};
+use crate::text::Text;
+use crate::types;
+
+const INTEGERS: [(Type, u32); 3] = [(Type::INT2, 16), (Type::INT4, 32), (Type::INT8, 64)];
+/// Fewer than a query may have.
+const COLUMNS_AT_ONCE: usize = 200;
+
+fn bits_of(ty: &Type) -> Option<u32> {
+    INTEGERS.into_iter().find(|(integer, _)| integer == ty).map(|(_, bits)| bits)
+}
+
+/// Only a cast that is written makes a number of a Boolean, or the reverse.
+pub(crate) fn needs_cast(one: &Type, other: &Type) -> bool {
+    [one, other].contains(&&Type::BOOL) && bits_of(one).or(bits_of(other)).is_some()
+}
+
+pub(super) fn check_assignable(own: &TableColumn, given: &TableColumn) -> Result<(), Error> {
+    if types::spelled(&own.ty).zip(types::spelled(&given.ty)).is_some_and(|(own, given)| needs_cast(&own, &given)) {
+        let why =
+            format!("column \"{}\" is of type {} but expression is of type {}", own.name, own.ty, given.ty);
+        return Err(Error::new(BAD_QUERY, why));
+    }
+    Ok(())
+}
+
+/// The same for each cell of a list, which the `reading` has only after its cast.
+pub(super) async fn check_cells(table: &Table, places: &[usize], list: &str, reading: &Reading) -> Result<(), Error> {
+    let all = cells(list).into_iter().flatten().flat_map(|row| row.into_iter().zip(places.iter().copied()));
+    let unclear = BTreeSet::from_iter(all.filter(|&(cell, place)| !plainly_suits(cell, &table.columns[place])));
+    for some in Vec::from_iter(unclear).chunks(COLUMNS_AT_ONCE) {
+        let sql = format!("SELECT {}", listed(some.iter().enumerate().map(|(at, (cell, _))| format!("({cell}) AS c{at}"))));
+        // A cell that names a view cannot be read by itself.
+        if let Ok(found) = sandbox::run(&Survey { schema: reading.schema.clone(), sql }).await {
+            some.iter().zip(&found.columns).try_for_each(|(&(_, place), given)| check_assignable(&table.columns[place], given))?;
+        }
+    }
+    Ok(())
+}
+
+/// This spares a driver's literals and parameters one more planning for each row.
+fn plainly_suits(cell: &str, column: &TableColumn) -> bool {
+    let Some(ty) = types::spelled(&column.ty).filter(|ty| *ty == Type::BOOL || bits_of(ty).is_some()) else { return true };
+    let mut words = Text::new(cell).map(|text| text.words()).unwrap_or_default();
+    words.retain(|word| !["", "cast", "as", "null"].contains(&&**word));
+    if ty == Type::BOOL {
+        return !words.is_empty() && words.iter().all(|word| ["true", "false", "bool", "boolean"].contains(&&**word));
+    }
+    !cell.contains(['<', '=', '>', '~']) && words.iter().all(|word| types::spelled(word).is_some_and(|ty| bits_of(&ty).is_some()))
+}
+
+/// Refuses constants that are too large for their integer columns. A cast of a column does not.
+pub(super) async fn check_ranges(table: &Table, targets: &[(usize, String)], reading: &Reading) -> Result<(), Error> {
+    let bits = |ty: &str| bits_of(&types::spelled(ty)?);
+    let columns = listed(targets.iter().map(|(place, _)| format!("c{place}")));
+    for (place, given) in targets {
+        let ty = &table.columns[*place].ty;
+        let Some(own) = bits(ty).filter(|&own| bits(given).is_none_or(|given| given > own)) else { continue };
+        let limit = 1_i128 << (own - 1);
+        let is_beyond = format!("CAST(c{place} AS {ty}) NOT BETWEEN -{limit} AND {}", limit - 1);
+        let sql = format!(
+            "WITH part({columns}) AS TABLE ({}\n) SELECT 1 / CASE WHEN {is_beyond} THEN 0 ELSE 1 END FROM part",
+            reading.sql
+        );
+        if readable::check_constants(reading.schema.clone(), sql).await.is_err_and(|it| it.message.contains("division by zero")) {
+            return Err(Error::new(DATA_EXCEPTION, format!("{ty} out of range")));
+        }
+    }
+    Ok(())
+}
+
+/// A `SELECT` in which each parameter that is a whole column is cast to that of the table, if it has any.
+pub(crate) fn with_typed_parameters(table: &Table, names: &[String], query: &str) -> Option<String> {
+    let text = Text::new(query).ok().filter(|text| text.word(0) == "select")?;
+    let enclosed = format!("({}\n)", text.from(1));
+    let mut items = Vec::from_iter(Text::new(&enclosed).ok()?.list(0)?.0.into_iter().map(str::to_owned));
+    let mut has_any = false;
+    for (at, item) in items.iter_mut().enumerate() {
+        let column = match names.get(at) {
+            Some(name) => table.columns.iter().find(|column| column.name == *name)?,
+            None => table.columns.get(at)?,
+        };
+        let text = Text::new(item).ok()?;
+        let is_last = text.words().contains(&"from".to_owned());
+        let is_whole = text.token_count() == 1 || ["from", "where"].contains(&&*text.word(1));
+        if is_whole && item.starts_with('$') {
+            *item = format!("CAST({} AS {}) {}", text.between(0..1), column.ty, text.from(1));
+            has_any = true;
+        }
+        if is_last {
+            break;
+        }
+    }
+    has_any.then(|| format!("SELECT {}", items.join(", ")))
+}
