@@ -14,4 +14,4 @@ A plan changes only when all three operators change it, so neither a researcher 
 
 [W2417](W2417-one-ticket-two-answers.md) has since narrowed this to results that nobody has fetched.
 
-**Tests.** `a_result_that_is_lost_after_a_switch_is_computed_again`; `a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now_in_force` and the one after it, which replace the test that demanded the refusal.
+**Tests.** `a_result_that_is_lost_after_a_switch_comes_back`; `a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now_in_force` and the one after it, which replace the test that demanded the refusal.

@@ -178,14 +178,8 @@ impl Connection {
         let formats = columns
             .as_ref()
             .map_or(Ok(Vec::new()), |it| formats(result_formats, it.types.len(), "columns"))?;
-        let portal = Portal {
-            sql,
-            prepared: Some(prepared.clone()),
-            columns,
-            formats,
-            rows: None,
-            held_as: None,
-        };
+        let portal =
+            Portal { sql, prepared: Some(prepared.clone()), columns, formats, rows: None, held_as: None };
         self.portals.insert(name.to_owned(), portal);
         Ok(())
     }
@@ -226,6 +220,24 @@ impl Connection {
             _ if sql.is_empty() => Ok(None),
             _ => self.session.describe(sql).await,
         }
+    }
+
+    /// PostgreSQL runs none of a `text` that has a syntax error. Up to its first commit, a rollback does the same.
+    pub async fn check_syntax(&self, commands: &[&str], text: &str) -> Result<(), Error> {
+        let commits =
+            |command: &str| Text::new(command).is_ok_and(|it| ["commit", "end"].contains(&&*it.word(0)));
+        let first_commit = commands[..commands.len() - 1].iter().position(|command| commits(command));
+        for &command in first_commit.map_or(&[][..], |place| &commands[place + 1..]) {
+            let verb = Text::new(command)?.word(0);
+            if !["prepare", "execute", "deallocate", "declare", "fetch", "move", "close", "copy"]
+                .contains(&&*verb)
+                && let Err(error) = self.session.parse(command).await
+                && error.message.starts_with("syntax error")
+            {
+                return Err(error.within(command, text));
+            }
+        }
+        Ok(())
     }
 
     /// Runs one command. Dropping the future cancels it on the cluster.
@@ -276,7 +288,8 @@ impl Connection {
                     let name = Text::new(&target).map(|target| target.word(target.after_schema(0)))?;
                     self.session.check_insertion(&name).await?;
                     let columns = self.session.describe(&query).await.map_err(Error::without_place)?;
-                    let load = copy::Load::new(name, target, columns.map_or(0, |it| it.types.len()), options)?;
+                    let load =
+                        copy::Load::new(name, target, columns.map_or(0, |it| it.types.len()), options)?;
                     return Ok(Reply::Load(self.load.insert(load).columns));
                 }
                 return Ok(Reply::Copy(
@@ -291,9 +304,9 @@ impl Connection {
                     tag
                 }
                 Outcome::Done(tag) => {
-self.close_portals(false);
-tag
-}
+                    self.close_portals(false);
+                    tag
+                }
                 Outcome::Ended(tag) => {
                     self.close_portals(true);
                     tag
@@ -370,7 +383,10 @@ tag
         if let Some(own) = self.session.describe(&format!("SELECT {value}")).await.ok().flatten()
             && crate::tables::needs_cast(&own.types[0], &parameter.ty)
         {
-            let why = format!("a parameter of type {} cannot be coerced to the expected type {}", own.types[0], parameter.ty);
+            let why = format!(
+                "a parameter of type {} cannot be coerced to the expected type {}",
+                own.types[0], parameter.ty
+            );
             return Err(Error::new(BAD_QUERY, why));
         }
         if !parameter.has_zone() || value.eq_ignore_ascii_case("null") {

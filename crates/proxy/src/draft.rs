@@ -44,7 +44,12 @@ impl Draft {
 
     /// What is left of it after a commit.
     pub fn committed(&self) -> Draft {
-        Draft { temporary: self.temporary.clone(), dropped: self.dropped.clone(), changes: Vec::new(), ..*self }
+        Draft {
+            temporary: self.temporary.clone(),
+            dropped: self.dropped.clone(),
+            changes: Vec::new(),
+            ..*self
+        }
     }
 
     /// Notes a statement's change of the lasting view `name`.

@@ -201,6 +201,7 @@ impl Queries {
         connection.statements.remove("");
         let commands = settings::commands(&text_of(sql)?)?;
         let commands = if commands.is_empty() { vec![""] } else { commands };
+        connection.check_syntax(&commands, sql).await?;
         for (number, command) in (1..).zip(&commands) {
             let reply = self.attend(client, connection.run(command, &self.report())).await;
             let reply = reply.map_err(|error| error.within(command, sql))?;

@@ -14,7 +14,10 @@ pub fn alias(name: &str) -> String {
 
 /// One for each `public.name`, hidden or not.
 pub fn aliases_in(query: &Text<'_>) -> Vec<String> {
-    (0..query.token_count()).filter(|&at| query.after_schema(at) > at).map(|at| alias(&query.word(at + 2))).collect()
+    (0..query.token_count())
+        .filter(|&at| query.after_schema(at) > at)
+        .map(|at| alias(&query.word(at + 2)))
+        .collect()
 }
 
 /// Whether the `view` is hidden by another of the `views`.
@@ -36,7 +39,8 @@ pub fn hide(views: &mut Vec<View>, name: &str) -> Result<(), Error> {
     for user in views[place + 1..].iter_mut().filter(|view| view.table.is_none() && view.sources.has(name)) {
         if let Some(query) = user.query() {
             let head = &user.definition[..user.definition.len() - query.len() - AFTER_QUERY.len()];
-            user.definition = format!("{head}WITH {own} AS (SELECT * FROM {other}) ({query}{AFTER_QUERY}{AFTER_QUERY}");
+            user.definition =
+                format!("{head}WITH {own} AS (SELECT * FROM {other}) ({query}{AFTER_QUERY}{AFTER_QUERY}");
             user.sources.rename(name, &alias);
         }
     }
@@ -53,13 +57,17 @@ pub fn with_aliases(views: &[View], query: String) -> String {
     for at in (0..text.token_count()).rev().filter(|&at| text.after_schema(at) > at) {
         let (name, rest) = (text.word(at + 2), text.from(at + 3));
         let Some(hidden) = named(views, &alias(&name)) else { continue };
-        let has_own_alias = !text.word(at + 3).is_empty() && !text.is_any_of(at + 3, RESERVED_FOR_TABLE_ALIAS);
+        let has_own_alias =
+            !text.word(at + 3).is_empty() && !text.is_any_of(at + 3, RESERVED_FOR_TABLE_ALIAS);
         let reference = match rest.starts_with('.') {
             true => quoted(&name),
             false if has_own_alias => quoted(&hidden.name),
             false => format!("{} AS {}", quoted(&hidden.name), quoted(&name)),
         };
-        renamed.replace_range(query.len() - text.from(at).len()..query.len() - rest.len(), &format!("{reference} "));
+        renamed.replace_range(
+            query.len() - text.from(at).len()..query.len() - rest.len(),
+            &format!("{reference} "),
+        );
     }
     renamed
 }

@@ -220,6 +220,24 @@ impl Session {
         ahead.describe_last(text, statement).await
     }
 
+    /// Reads a `command` without running it. Only a syntax error says anything, since it sees no views.
+    pub(crate) async fn parse(&self, command: &str) -> Result<(), Error> {
+        let text = Text::new(Text::new(command)?.statements().last().unwrap_or_default())?;
+        let query = match Command::of(&text)? {
+            Command::Query => Some(text.text.into()),
+            Command::Table => Statement::parse(&text)?.query(),
+            Command::CreateView => {
+                text.words().iter().position(|word| word == "as").map(|at| text.from(at + 1).into())
+            }
+            Command::Transaction => Control::parse(&text).map(|_| None)?,
+            _ => None,
+        };
+        let Some(query) = query.filter(|_| !catalog::may_concern(&text)) else { return Ok(()) };
+        let described =
+            views::describe(&[], &Text::new(&query)?, self.network.schema.clone().into(), false).await;
+        described.map(drop).map_err(Error::without_place)
+    }
+
     /// The last statement of a `command`, and a copy of this session with the settings before it, in which nothing lasts.
     pub(crate) fn ahead_of<'a>(&self, command: &'a str) -> Result<(Session, Text<'a>), Error> {
         let ahead = Session { fetched: self.fetched.clone(), ..Session::rehearsal(self.network.clone()) };
@@ -448,7 +466,10 @@ impl Session {
         if !views::named(&views, name).is_some_and(|view| view.table.iter().any(|it| it.dropped.is_some())) {
             return error;
         }
-        error.with_hint(format!("REVERT TABLE {} brings back the table that was dropped for these rows", tables::quoted(name)))
+        error.with_hint(format!(
+            "REVERT TABLE {} brings back the table that was dropped for these rows",
+            tables::quoted(name)
+        ))
     }
 
     pub(crate) fn status(&self) -> Status {

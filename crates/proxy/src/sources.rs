@@ -62,12 +62,16 @@ impl Sources {
     /// For the view `name`.
     pub fn of(name: &str, definition: &Text<'_>, schema: &Schema, views: &[View]) -> Sources {
         let (mut sources, words) = (Sources::default(), definition.words());
-        for view in views.iter().filter(|view| view.name != name && view.table.is_none() && words.contains(&view.name)) {
+        for view in views
+            .iter()
+            .filter(|view| view.name != name && view.table.is_none() && words.contains(&view.name))
+        {
             sources.text_types.extend(view.sources.text_types.clone());
         }
         for table in schema.all_tables().filter(|table| words.contains(&table.name)) {
             let takes_all = definition.takes_all_columns(&table.name);
-            let is_read = |it: &&Column| matches!(it.ty, Type::Text { .. }) && (takes_all || words.contains(&it.name));
+            let is_read =
+                |it: &&Column| matches!(it.ty, Type::Text { .. }) && (takes_all || words.contains(&it.name));
             let typed = |column: &Column| (format!("{}.{}", table.name, column.name), declared_type(column));
             sources.text_types.extend(table.columns.iter().filter(is_read).map(typed));
         }
@@ -139,7 +143,11 @@ impl Sources {
                 retyped(&format!("{table}.{column}"), old, new)
             })
         });
-        direct.or_else(|| self.text_types.iter().find_map(|(column, old)| retyped(column, old, later.text_types.get(column)?)))
+        direct.or_else(|| {
+            self.text_types
+                .iter()
+                .find_map(|(column, old)| retyped(column, old, later.text_types.get(column)?))
+        })
     }
 }
 
@@ -152,7 +160,9 @@ pub fn is_untyped(view: &View) -> bool {
 pub fn note_types(views: &mut [View], schema: &Schema) {
     for place in 0..views.len() {
         let view = &views[place];
-        if is_untyped(view) && let Ok(definition) = Text::new(&view.definition) {
+        if is_untyped(view)
+            && let Ok(definition) = Text::new(&view.definition)
+        {
             let present = Sources::of(&view.name, &definition, schema, views);
             views[place].sources.adopt_types(present);
         }

@@ -246,7 +246,9 @@ impl<'a> Text<'a> {
                     Some((_, end)) => end,
                     None if self.token(end) == Some(&Token::Period) => end + 2,
                     None if self.is_any_of(end, &[VARYING]) => end + 1,
-                    None if self.is_any_of(end, &[WITH, WITHOUT]) && self.is_any_of(end + 1, &[TIME]) => end + 3,
+                    None if self.is_any_of(end, &[WITH, WITHOUT]) && self.is_any_of(end + 1, &[TIME]) => {
+                        end + 3
+                    }
                     None => return end.min(self.tokens.len()),
                 };
             }

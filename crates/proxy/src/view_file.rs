@@ -34,9 +34,13 @@ struct WithSources {
 impl From<View> for Entry {
     fn from(view: View) -> Entry {
         match view {
-            View { name, definition, columns, sources, table: Some(table) } => {
-                Entry::Table(name, definition, columns, sources.names().clone(), WithSources { table, sources })
-            }
+            View { name, definition, columns, sources, table: Some(table) } => Entry::Table(
+                name,
+                definition,
+                columns,
+                sources.names().clone(),
+                WithSources { table, sources },
+            ),
             view => Entry::View(view),
         }
     }

@@ -385,7 +385,8 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
 /// A view becomes a common table expression, which has no schema. With one, a name means the table that is hidden.
 fn unqualified(views: &[View], query: &Text<'_>) -> String {
     query.without_schema(|name| {
-        named(views, name).is_some_and(|view| !view.is_hiding()) && named(views, &hidden::alias(name)).is_none()
+        named(views, name).is_some_and(|view| !view.is_hiding())
+            && named(views, &hidden::alias(name)).is_none()
     })
 }
 

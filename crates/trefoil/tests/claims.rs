@@ -11,7 +11,8 @@ use crate::support::{Ended, Network, eventually};
 
 const DESK: &str = "researcher";
 const LAPTOP: &str = "laptop";
-const AS_EARLIER: &str = "cd profiles/researcher.notes; rm claims.json views-in-full.json; sed -i s/digest/unknown/ views.json";
+const AS_EARLIER: &str =
+    "cd profiles/researcher.notes; rm claims.json views-in-full.json; sed -i s/digest/unknown/ views.json";
 
 fn sql(network: &Network, machine: &str, text: &str) -> Ended {
     Ended::of(network.client("query --format csv", machine).arg(text))
@@ -250,7 +251,10 @@ fn an_earlier_release_s_lease_stays_but_takes_no_room() {
         sql(&network, DESK, "REFRESH TABLE cohort").succeeds();
     }
     snapshots(&network, LAPTOP, "keep 6 --days 9").succeeds();
-    assert_eq!(days_left(&network), [((2, false), 365), ((5, true), 2), ((6, true), 365), ((6, false), 9)].into());
+    assert_eq!(
+        days_left(&network),
+        [((2, false), 365), ((5, true), 2), ((6, true), 365), ((6, false), 9)].into()
+    );
 }
 
 #[test]

@@ -96,7 +96,11 @@ fn a_lasting_table_is_read_while_it_is_hidden() {
     ] {
         let query = format!("SELECT COUNT(*) AS n FROM {rows}");
         for last in [query.clone(), format!("CREATE TEMP TABLE u AS {query}; SELECT * FROM u")] {
-            assert_eq!(run(&network, &format!("{hide}; {last}")).succeeds(), format!("n\n{count}\n"), "{last}");
+            assert_eq!(
+                run(&network, &format!("{hide}; {last}")).succeeds(),
+                format!("n\n{count}\n"),
+                "{last}"
+            );
         }
     }
 }
@@ -314,7 +318,10 @@ fn an_earlier_release_s_notes_are_read_and_stay_open_to_the_last_release() {
     let as_last_release = || {
         let mut views: Vec<LastView> = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
         let known = ["snapshot", "max_rows", "join_rows", "columns", "is_declared", "parts"];
-        views.iter_mut().flat_map(|it| &mut it.table).for_each(|it| it.retain(|key, _| known.contains(&&**key)));
+        views
+            .iter_mut()
+            .flat_map(|it| &mut it.table)
+            .for_each(|it| it.retain(|key, _| known.contains(&&**key)));
         views
     };
     let write = |views: Vec<LastView>| std::fs::write(&file, serde_json::to_vec(&views).unwrap()).unwrap();
@@ -374,7 +381,8 @@ fn views_that_a_new_column_has_broken_block_no_other_statement() {
 #[test]
 #[should_panic(expected = "Some(0)")]
 fn known_issue_a_smallint_column_takes_a_larger_number_from_a_query() {
-    let script = "CREATE TABLE t (n SMALLINT); INSERT INTO t SELECT person + 50000 FROM visits; SELECT n FROM t";
+    let script =
+        "CREATE TABLE t (n SMALLINT); INSERT INTO t SELECT person + 50000 FROM visits; SELECT n FROM t";
     run(&Network::loaded(&[]), script).fails(2, &["range"]);
 }
 

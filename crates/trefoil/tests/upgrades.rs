@@ -197,14 +197,14 @@ fn so_is_one_whose_snapshot_has_been_replaced_and_it_is_charged_once() {
 
 /// See journal/bugs/K1682.
 #[test]
-fn a_result_that_is_lost_after_a_switch_is_computed_again() {
+fn a_result_that_is_lost_after_a_switch_comes_back() {
     let site = Upgrade::prepared(&["--workers", "1"]);
     let ticket = site.ask("query", &["--detach", COUNT]);
     let fetch = || site.ask("fetch", &["--format", "csv", ticket.trim()]);
     let answer = fetch();
     site.switch_to(&site.new);
     assert_eq!(site.count(), 1);
-    fs::remove_dir_all(site.network.path().join("party-1/store/results")).unwrap();
+    fs::rename(site.network.path().join("party-1/store/results"), site.network.path().join("lost")).unwrap();
     assert_eq!(fetch(), answer);
 }
 

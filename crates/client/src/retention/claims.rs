@@ -114,7 +114,12 @@ impl Claims {
 
     /// At a limit, the leases of tables that no longer exist make way, the oldest first. Then those of the tables that the
     /// session has dropped are left out of the count. They must stand until it commits.
-    async fn take_on(&self, number: u64, term: Term, staying: &BTreeSet<TableSnapshot>) -> Result<(TableSnapshot, InUse), Failure> {
+    async fn take_on(
+        &self,
+        number: u64,
+        term: Term,
+        staying: &BTreeSet<TableSnapshot>,
+    ) -> Result<(TableSnapshot, InUse), Failure> {
         let mut terms = self.parties.lease_terms(number).await?;
         let (in_use, mut leaving) = (self.use_leases(number, term).await?, Vec::new());
         loop {
@@ -128,7 +133,8 @@ impl Claims {
             if self.end_one_unused(|other| other != number).await? {
                 continue;
             }
-            let (dropped, mut claims) = (&(self.needed)(&self.notes).map_err(unusable)? - staying, self.own()?);
+            let (dropped, mut claims) =
+                (&(self.needed)(&self.notes).map_err(unusable)? - staying, self.own()?);
             claims.retain(|it| it.term == Term::Year && dropped.contains(&it.snapshot));
             if claims.is_empty() || !leaving.is_empty() {
                 return Err(refusal);
@@ -204,7 +210,13 @@ impl Claims {
     }
 
     /// After `Ok`, a lease of these notes stands for the whole term. The caller has the snapshot [`InUse`].
-    async fn secure(&self, snapshot: TableSnapshot, term: Term, terms: LeaseTerms, leaving: &[RecordId]) -> Result<(), Failure> {
+    async fn secure(
+        &self,
+        snapshot: TableSnapshot,
+        term: Term,
+        terms: LeaseTerms,
+        leaving: &[RecordId],
+    ) -> Result<(), Failure> {
         let days = terms.most_days.map_or(term.days(), |most| most.clamp(1, term.days()));
         let (signed_number, least_s) =
             (terms.snapshot.number, terms.time_s.saturating_add(u64::from(days) * DAY_S));
@@ -216,8 +228,15 @@ impl Claims {
         let until_s = least_s.saturating_add(SLACK_S);
         earlier.retain(|it| it.signed_number == signed_number && it.until_s <= until_s);
         earlier.truncate(MAX_NAMED / 2);
-        let uncounted = [leaving, &self.left_by_earlier_tables().await?].concat().into_iter().map(RecordId::uncounted);
-        let replaces = earlier.iter().map(|it| it.id).chain([RecordId::FOR_TABLES]).chain(uncounted).take(MAX_NAMED).collect();
+        let uncounted =
+            [leaving, &self.left_by_earlier_tables().await?].concat().into_iter().map(RecordId::uncounted);
+        let replaces = earlier
+            .iter()
+            .map(|it| it.id)
+            .chain([RecordId::FOR_TABLES])
+            .chain(uncounted)
+            .take(MAX_NAMED)
+            .collect();
         let proposal = self.parties.propose(Body::Keep { snapshot: terms.snapshot, until_s, replaces })?;
         let (id, folder) = (proposal.id(), self.folder()?);
         self.change(|claims| {
@@ -232,11 +251,14 @@ impl Claims {
     /// table on another machine may count on it.
     async fn left_by_earlier_tables(&self) -> Result<Vec<RecordId>, Failure> {
         let ends_s: BTreeMap<u64, u64> = self.notes.read(EARLIER_FILE).map_err(unusable)?;
-        let (mut ids, leases) = (Vec::new(), if ends_s.is_empty() { Vec::new() } else { self.parties.leases().await? });
+        let (mut ids, leases) =
+            (Vec::new(), if ends_s.is_empty() { Vec::new() } else { self.parties.leases().await? });
         for (number, until_s) in ends_s {
             // One that the researcher has renewed ends at another time.
             if leases.iter().any(|lease| lease.until_s == until_s) {
-                ids.extend(seconded(&self.parties.all::<Vec<RecordId>>(&RetentionRequest::OwnLeases(number)).await?));
+                ids.extend(seconded(
+                    &self.parties.all::<Vec<RecordId>>(&RetentionRequest::OwnLeases(number)).await?,
+                ));
             }
         }
         Ok(ids)

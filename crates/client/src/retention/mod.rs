@@ -75,14 +75,14 @@ impl RetentionClient {
     ) -> Result<SealedAnswer, QueryError> {
         let mut recoveries = 0..MAX_RECOVERIES;
         loop {
-            let refusal = match self.fetch_stored(ticket, &progress).await {
-                Err(refusal @ Failure::Refused(_)) if recoveries.next().is_some() => refusal,
+            match self.fetch_stored(ticket, &progress).await {
+                Err(Failure::Refused(_)) if recoveries.next().is_some() => {}
                 ended => return ended?,
-            };
+            }
             self.store_missing_tables(ticket, &progress).await?;
             if !self.all::<bool>(&RetentionRequest::Recover(ticket)).await?.contains(&true) {
                 // The parties may have recovered by themselves meanwhile.
-                return self.fetch_stored(ticket, &progress).await.or(Err(refusal))?;
+                return self.fetch_stored(ticket, &progress).await?;
             }
         }
     }

@@ -169,10 +169,16 @@ impl Leases {
         }
         let (state, history) = (self.ledger.records().state(), self.ledger.log.history());
         let was_leased = state.ever_leased.iter().any(|(author, name)| {
-            author == researcher && is_in(&history, *name) && history.origin_of(name.number) == history.origin_of(number)
+            author == researcher
+                && is_in(&history, *name)
+                && history.origin_of(name.number) == history.origin_of(number)
         });
         let present_number = history.form_of(number).unwrap_or(number);
-        Ok(history.position(number).map(|position| Identity { digest: position.digest, present_number, was_leased }))
+        Ok(history.position(number).map(|position| Identity {
+            digest: position.digest,
+            present_number,
+            was_leased,
+        }))
     }
 
     /// What a researcher has to name to end their leases on a number, the granted ones first.
@@ -285,13 +291,21 @@ impl Leases {
     ///
     /// The new lease, which has `named` some ids, or a standing one may ask that another not count: one whose table is being
     /// replaced, or that an earlier release has left. That can at most double the limit.
-    fn check_own_limit(&self, state: &State, researcher: &str, number: u64, named: &[RecordId]) -> Result<(), Failure> {
+    fn check_own_limit(
+        &self,
+        state: &State,
+        researcher: &str,
+        number: u64,
+        named: &[RecordId],
+    ) -> Result<(), Failure> {
         let mut leases =
             self.ledger.leases_in(state, LeaseStatus::Voted, self.ledger.records().seconded_time_s());
         leases.retain(|it| it.researcher == researcher);
         let history = self.ledger.log.history();
-        let origin_of = |name| if is_in(&history, name) { history.origin_of(name.number) } else { name.number };
-        let is_new = leases.extract_if(.., |it| origin_of(it.snapshot) == history.origin_of(number)).count() == 0;
+        let origin_of =
+            |name| if is_in(&history, name) { history.origin_of(name.number) } else { name.number };
+        let is_new =
+            leases.extract_if(.., |it| origin_of(it.snapshot) == history.origin_of(number)).count() == 0;
         let named = BTreeSet::from_iter(leases.iter().flat_map(|it| &it.named).chain(named));
         let (mut own, mut counted) = (BTreeMap::<_, (u64, BTreeSet<_>)>::new(), BTreeSet::new());
         for &Lease { id, snapshot, is_for_tables, .. } in &leases {

@@ -25,7 +25,11 @@ impl Queries {
         {
             let is_large = matches!(
                 request,
-                RetentionRequest::Fetch(_) | RetentionRequest::Ballots(_) | RetentionRequest::Record(_) | RetentionRequest::Receipt(..) | RetentionRequest::Lend(_)
+                RetentionRequest::Fetch(_)
+                    | RetentionRequest::Ballots(_)
+                    | RetentionRequest::Record(_)
+                    | RetentionRequest::Receipt(..)
+                    | RetentionRequest::Lend(_)
             );
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {

@@ -118,7 +118,8 @@ mod tests {
     use super::*;
 
     fn values(format: Format, data: &str) -> Option<String> {
-        let mut load = Load::new("t".into(), "t".into(), 2, Options { format, ..Options::default() }).unwrap();
+        let mut load =
+            Load::new("t".into(), "t".into(), 2, Options { format, ..Options::default() }).unwrap();
         load.push(data.as_bytes());
         Some(load.insertion().ok()?.0.replace("INSERT INTO t VALUES ", ""))
     }

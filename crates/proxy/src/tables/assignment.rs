@@ -26,7 +26,10 @@ pub(crate) fn needs_cast(one: &Type, other: &Type) -> bool {
 }
 
 pub(super) fn check_assignable(own: &TableColumn, given: &TableColumn) -> Result<(), Error> {
-    if types::spelled(&own.ty).zip(types::spelled(&given.ty)).is_some_and(|(own, given)| needs_cast(&own, &given)) {
+    if types::spelled(&own.ty)
+        .zip(types::spelled(&given.ty))
+        .is_some_and(|(own, given)| needs_cast(&own, &given))
+    {
         let why =
             format!("column \"{}\" is of type {} but expression is of type {}", own.name, own.ty, given.ty);
         return Err(Error::new(BAD_QUERY, why));
@@ -35,14 +38,25 @@ pub(super) fn check_assignable(own: &TableColumn, given: &TableColumn) -> Result
 }
 
 /// The same for each cell of a list, which the `reading` has only after its cast.
-pub(super) async fn check_cells(table: &Table, places: &[usize], list: &str, reading: &Reading) -> Result<(), Error> {
+pub(super) async fn check_cells(
+    table: &Table,
+    places: &[usize],
+    list: &str,
+    reading: &Reading,
+) -> Result<(), Error> {
     let all = cells(list).into_iter().flatten().flat_map(|row| row.into_iter().zip(places.iter().copied()));
-    let unclear = BTreeSet::from_iter(all.filter(|&(cell, place)| !plainly_suits(cell, &table.columns[place])));
+    let unclear =
+        BTreeSet::from_iter(all.filter(|&(cell, place)| !plainly_suits(cell, &table.columns[place])));
     for some in Vec::from_iter(unclear).chunks(COLUMNS_AT_ONCE) {
-        let sql = format!("SELECT {}", listed(some.iter().enumerate().map(|(at, (cell, _))| format!("({cell}) AS c{at}"))));
+        let sql = format!(
+            "SELECT {}",
+            listed(some.iter().enumerate().map(|(at, (cell, _))| format!("({cell}) AS c{at}")))
+        );
         // A cell that names a view cannot be read by itself.
         if let Ok(found) = sandbox::run(&Survey { schema: reading.schema.clone(), sql }).await {
-            some.iter().zip(&found.columns).try_for_each(|(&(_, place), given)| check_assignable(&table.columns[place], given))?;
+            some.iter()
+                .zip(&found.columns)
+                .try_for_each(|(&(_, place), given)| check_assignable(&table.columns[place], given))?;
         }
     }
     Ok(())
@@ -50,17 +64,25 @@ pub(super) async fn check_cells(table: &Table, places: &[usize], list: &str, rea
 
 /// This spares a driver's literals and parameters one more planning for each row.
 fn plainly_suits(cell: &str, column: &TableColumn) -> bool {
-    let Some(ty) = types::spelled(&column.ty).filter(|ty| *ty == Type::BOOL || bits_of(ty).is_some()) else { return true };
+    let Some(ty) = types::spelled(&column.ty).filter(|ty| *ty == Type::BOOL || bits_of(ty).is_some()) else {
+        return true;
+    };
     let mut words = Text::new(cell).map(|text| text.words()).unwrap_or_default();
     words.retain(|word| !["", "cast", "as", "null"].contains(&&**word));
     if ty == Type::BOOL {
-        return !words.is_empty() && words.iter().all(|word| ["true", "false", "bool", "boolean"].contains(&&**word));
+        return !words.is_empty()
+            && words.iter().all(|word| ["true", "false", "bool", "boolean"].contains(&&**word));
     }
-    !cell.contains(['<', '=', '>', '~']) && words.iter().all(|word| types::spelled(word).is_some_and(|ty| bits_of(&ty).is_some()))
+    !cell.contains(['<', '=', '>', '~'])
+        && words.iter().all(|word| types::spelled(word).is_some_and(|ty| bits_of(&ty).is_some()))
 }
 
 /// Refuses constants that are too large for their integer columns. A cast of a column does not.
-pub(super) async fn check_ranges(table: &Table, targets: &[(usize, String)], reading: &Reading) -> Result<(), Error> {
+pub(super) async fn check_ranges(
+    table: &Table,
+    targets: &[(usize, String)],
+    reading: &Reading,
+) -> Result<(), Error> {
     let bits = |ty: &str| bits_of(&types::spelled(ty)?);
     let columns = listed(targets.iter().map(|(place, _)| format!("c{place}")));
     for (place, given) in targets {
@@ -72,7 +94,10 @@ pub(super) async fn check_ranges(table: &Table, targets: &[(usize, String)], rea
             "WITH part({columns}) AS TABLE ({}\n) SELECT 1 / CASE WHEN {is_beyond} THEN 0 ELSE 1 END FROM part",
             reading.sql
         );
-        if readable::check_constants(reading.schema.clone(), sql).await.is_err_and(|it| it.message.contains("division by zero")) {
+        if readable::check_constants(reading.schema.clone(), sql)
+            .await
+            .is_err_and(|it| it.message.contains("division by zero"))
+        {
             return Err(Error::new(DATA_EXCEPTION, format!("{ty} out of range")));
         }
     }

@@ -16,11 +16,11 @@ use super::{Leases, Part, Reading, Shares, Table, assignment, leases, listed, qu
 use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::session::{Network, read_only, schema_of};
 use crate::settings::Settings;
+use crate::sources;
 use crate::text::Text;
 use crate::today::Dates;
 use crate::views::{self, View, Views};
 use crate::zone::Zone;
-use crate::sources;
 
 /// One session's saved tables.
 pub struct Tables<'a> {
@@ -78,7 +78,7 @@ impl Tables<'_> {
                             let is_lasting = !self.views.is_temporary(name);
                             block_in_place(|| self.views.remove(name, &self.schema))?;
                             self.shares.doubt(&old);
-self.views.in_draft(|draft| draft.dropped = is_lasting.then_some(old));
+                            self.views.in_draft(|draft| draft.dropped = is_lasting.then_some(old));
                         }
                     }
                 }
@@ -108,7 +108,12 @@ self.views.in_draft(|draft| draft.dropped = is_lasting.then_some(old));
         }
     }
 
-    async fn create(&self, create: Create<'_>, dropped: Option<View>, progress: impl FnMut(Progress)) -> Result<(), Error> {
+    async fn create(
+        &self,
+        create: Create<'_>,
+        dropped: Option<View>,
+        progress: impl FnMut(Progress),
+    ) -> Result<(), Error> {
         let Create { name, is_temporary, is_optional, columns, max_rows, query, with_data } = create;
         let free = self.views.check_free(&name, &self.schema);
         let is_hiding = is_temporary
@@ -139,7 +144,9 @@ self.views.in_draft(|draft| draft.dropped = is_lasting.then_some(old));
             parts,
             steps,
             // A second try drops the empty table of the first.
-            dropped: dropped.and_then(|old| old.table).map(|mut old| old.dropped.take().unwrap_or_else(|| old.into())),
+            dropped: dropped
+                .and_then(|old| old.table)
+                .map(|mut old| old.dropped.take().unwrap_or_else(|| old.into())),
         };
         let mut is_on_newest = false;
         if let Some(query) = query {
@@ -201,7 +208,9 @@ self.views.in_draft(|draft| draft.dropped = is_lasting.then_some(old));
     ) -> Result<(), Error> {
         match self.views.is_rehearsal() {
             true => leases::rehearse(&self.network.profile, table, number).await,
-            false => self.leases.keep(self.network, self.views, table, number, may_be_later, is_temporary).await,
+            false => {
+                self.leases.keep(self.network, self.views, table, number, may_be_later, is_temporary).await
+            }
         }
     }
 

@@ -13,8 +13,8 @@ use super::{Table, quoted};
 use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::{Network, schema_of};
 use crate::text::Text;
-use crate::{sources, view_file};
 use crate::views::{self, View, Views};
+use crate::{sources, view_file};
 
 /// No snapshot has it. It is for an earlier release's table whose snapshot can no longer be told.
 const UNKNOWN_DIGEST: [u8; 32] = [0; 32];

@@ -108,7 +108,11 @@ impl<'a> Statement<'a> {
     }
 
     /// `DROP TABLE public.name` does not find a temporary table.
-    pub fn spare_temporary(&mut self, text: &Text<'_>, is_temporary: impl Fn(&str) -> bool) -> Result<(), Error> {
+    pub fn spare_temporary(
+        &mut self,
+        text: &Text<'_>,
+        is_temporary: impl Fn(&str) -> bool,
+    ) -> Result<(), Error> {
         let spared = Vec::from_iter(self.qualified_targets(text).filter(|name| is_temporary(name)));
         let Statement::Drop { names, is_optional } = self else { return Ok(()) };
         for name in spared {

@@ -79,7 +79,8 @@ class Study:
             assert "cannot be kept" in str(error) or is_erased and "erased" in str(error), (sql, error)
             return self.end(at, "rollback")
         session.statements.append(sql.format(room="", t=f"unnest(ARRAY{sorted(self.newest)}::BIGINT[]) t(id)"))
-        session.batches[name] = self.newest if sql == replace else session.batches.get(name, self.tables[name])
+        if sql == replace:
+            session.batches[name] = self.newest
         if chance.random() < 0.6:
             self.end(at, chance.choice(["commit"] * 4 + ["rollback", "close"]))
 
@@ -90,7 +91,7 @@ class Study:
         except psycopg.errors.SerializationFailure:
             ending = "conflict"
         if ending == "commit":
-            judge.execute(";".join(session.statements))
+            judge.execute(";".join(["BEGIN", *session.statements, "COMMIT"]))
             self.tables |= session.batches
         self.seen[ending] += 1
         self.sessions[at] = Session(psycopg.connect(self.url) if session.db.closed else session.db)

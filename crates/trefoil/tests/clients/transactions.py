@@ -110,6 +110,10 @@ def statements() -> None:
         "DECLARE d CURSOR WITH HOLD FOR SELECT 1;SELECT nothing; FETCH d",
         "BEGIN; SAVEPOINT a; DECLARE d CURSOR WITH HOLD FOR SELECT 1; ROLLBACK TO a; DECLARE e CURSOR WITH HOLD FOR SELECT 2; COMMIT; FETCH d",
         "SELECT nothing; FETCH e",
+        "BEGIN;TRUNCATE i;COMMIT;INSRT INTO i VALUES (2); SELECT COUNT(*) FROM i",
+        "BEGIN;TRUNCATE i;COMMIT;INSERT INTO i SELECT 1 FROM t WHERE; SELECT COUNT(*) FROM i",
+        "BEGIN;TRUNCATE i;COMMIT;INSERT INTO i SELECT n FROM nothing; SELECT COUNT(*) FROM i",
+        "BEGIN;CREATE TABLE j (n INT);COMMIT;INSERT INTO j SELECT n FROM s;DELETE FROM j WHERE n < 0; SELECT COUNT(*) FROM j",
         "SELECT CURRENT_DATE::text time, CURRENT_DATE::text zone",
     ]:
         ours, theirs = (last_answer(db, script) for db in [proxy, judge])

@@ -70,7 +70,8 @@ impl ResultFile {
 impl Receipt {
     fn is_for(&self, share: &Share, signer: Party, network: &trefoil_wire::Network) -> bool {
         let votes = SignedVotes(vec![self.vote.clone()]);
-        votes.verified(share.id(self.checked, self.traffic), network).count(network).0[signer] == Vote::Present
+        votes.verified(share.id(self.checked, self.traffic), network).count(network).0[signer]
+            == Vote::Present
     }
 }
 
@@ -100,7 +101,8 @@ impl Queries {
         name: &str,
         lineage: Digest,
     ) -> Result<Option<Receipt>, StoreError> {
-        let (party, mut slot) = (self.ledger.endpoint().party(), self.detached.slots.get(name).unwrap_or_default());
+        let (party, mut slot) =
+            (self.ledger.endpoint().party(), self.detached.slots.get(name).unwrap_or_default());
         slot.lineages.retain(|&stored| stored == lineage);
         Ok(self.detached.shares(name, &slot).await?.and_then(|file| {
             let (checked, traffic) = (file.checked, file.outcome.traffic);
@@ -216,7 +218,8 @@ impl Queries {
         detached.with_receipts.lock().retain(|file| files.contains(file));
         let mut were_ready = true;
         // A file that has no lineage is of a format with no room for receipts.
-        for (name, slot) in slots.iter().filter(|(_, it)| it.finished().is_some() && !it.lineages.is_empty()) {
+        for (name, slot) in slots.iter().filter(|(_, it)| it.finished().is_some() && !it.lineages.is_empty())
+        {
             let is_ready = detached.with_receipts.lock().contains(&file_of(name, slot.lineages.first()));
             were_ready &= is_ready;
             if !is_ready && self.repair_result(name).await? {
@@ -240,15 +243,18 @@ mod tests {
         let (cluster, label) = (Cluster::start(), Digest([1; 32]));
         let ledger = cluster.ledger(0);
         let loan = |number, signer, change: fn(&mut Share)| {
-            let (admission, planes) = (trefoil_store::decode(&[0; 256]).unwrap(), Packed::new([&Plane::zeros(9)]));
+            let (admission, planes) =
+                (trefoil_store::decode(&[0; 256]).unwrap(), Packed::new([&Plane::zeros(9)]));
             let mut share = Share { label, admission, lineage: Digest([2; 32]), number, planes };
             change(&mut share);
             let (checked, traffic) = (Checked::Open, Traffic::default());
-            let vote = SignedVote::new(share.id(checked, traffic), signer, cluster.ledger(signer).signing_key());
+            let vote =
+                SignedVote::new(share.id(checked, traffic), signer, cluster.ledger(signer).signing_key());
             Loan(share, Receipt { checked, traffic, vote })
         };
         let honest = |number| loan(number, 0, |_| {});
-        let is_taken = |first| reassemble([first, honest(1)], label, 0, ledger.endpoint().network()).is_some();
+        let is_taken =
+            |first| reassemble([first, honest(1)], label, 0, ledger.endpoint().network()).is_some();
         assert!(is_taken(honest(0)));
         assert!(!is_taken(honest(1)) && !is_taken(loan(0, 2, |_| {})));
         assert!(!is_taken(loan(0, 0, |it| it.lineage = Digest([3; 32]))));

@@ -190,7 +190,12 @@ fn decode_result(bytes: &[u8], lineage: Option<&Digest>) -> Option<ResultFile> {
         return decode(bytes);
     }
     let (label, snapshot, job, layout, outcome): (_, _, _, ResultLayout<u8>, _) = decode(bytes)?;
-    Some(ResultFile::new(label, Admission { snapshot, job, layout: layout.into() }, outcome, Checked::Unknown))
+    Some(ResultFile::new(
+        label,
+        Admission { snapshot, job, layout: layout.into() },
+        outcome,
+        Checked::Unknown,
+    ))
 }
 
 impl Detached {
@@ -206,7 +211,15 @@ impl Detached {
             }
         }
         let (changing, running, repairing, with_receipts) = Default::default();
-        Ok(Self { result_store: Files::results(store)?, limits, slots: slots.into(), changing, running, repairing, with_receipts })
+        Ok(Self {
+            result_store: Files::results(store)?,
+            limits,
+            slots: slots.into(),
+            changing,
+            running,
+            repairing,
+            with_receipts,
+        })
     }
 
     pub async fn mend(&self) -> Result<(), StoreError> {
@@ -221,8 +234,7 @@ impl Detached {
     async fn shares(&self, name: &str, slot: &Slot) -> Result<Option<ResultFile>, StoreError> {
         let lineage = slot.lineages.first();
         let file = self.result_store.get(&file_of(name, lineage)).await?;
-        let is_its =
-            |file: &ResultFile| slot.record.iter().any(|record| record.label == file.label);
+        let is_its = |file: &ResultFile| slot.record.iter().any(|record| record.label == file.label);
         Ok(file.and_then(|bytes| decode_result(&bytes, lineage)).filter(is_its))
     }
 
@@ -329,7 +341,9 @@ impl Detached {
     /// Fails if its result's file is lost, so that no other party's shares leave before that is repaired.
     pub async fn check_stored(&self, researcher: &str, ticket: Ticket) -> Result<(), Failure> {
         let name = name_of(researcher, ticket);
-        let Some(slot) = self.slots.get(&name).filter(|slot| slot.finished().is_some()) else { return Ok(()) };
+        let Some(slot) = self.slots.get(&name).filter(|slot| slot.finished().is_some()) else {
+            return Ok(());
+        };
         let files = self.result_store.list().await?;
         if files.contains(&file_of(&name, slot.lineages.first())) { Ok(()) } else { Err(shares_lost()) }
     }
@@ -480,7 +494,8 @@ impl Queries {
                 return Err(Failure::Refused(why.into()));
             }
             self.audit.record(Event::Fetched { identity: record.question.identity(), request }).await?;
-            let note = |slot: &mut Slot| (slot.is_fetched, slot.recomputation.job) = (true, Some(admission.job));
+            let note =
+                |slot: &mut Slot| (slot.is_fetched, slot.recomputation.job) = (true, Some(admission.job));
             detached.update(&name, record.label, note).await?;
         }
         Ok((admission, outcome))

@@ -81,9 +81,7 @@ impl Queries {
         };
         let has_another =
             |it: &Standing| !it.is_running && !it.lineages.is_empty() && it.lineages != slot.lineages;
-        if has_result
-            && !peers.ask(record.label).await.iter().flatten().any(has_another)
-        {
+        if has_result && !peers.ask(record.label).await.iter().flatten().any(has_another) {
             return Ok(was_unknown || was_lost);
         }
         self.recompute(&name).await.map(|_| true)

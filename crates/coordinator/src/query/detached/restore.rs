@@ -90,7 +90,10 @@ impl Queries {
             }
             pause = SWEEP_PERIOD;
             let repaired = self.repair_results().await;
-            if repaired.inspect_err(|error| tracing::warn!(%error, "cannot repair the stored results")).unwrap_or(false) {
+            if repaired
+                .inspect_err(|error| tracing::warn!(%error, "cannot repair the stored results"))
+                .unwrap_or(false)
+            {
                 repair_pause = LONGEST_PAUSE;
             } else {
                 (pause, repair_pause) = (repair_pause, SWEEP_PERIOD.min(2 * repair_pause));

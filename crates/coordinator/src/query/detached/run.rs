@@ -150,7 +150,11 @@ impl Peers {
         self.call_within(request, ASK_TIMEOUT).await
     }
 
-    pub async fn call_within<T: DeserializeOwned>(&self, request: RetentionRequest, timeout: Duration) -> [Option<T>; 2] {
+    pub async fn call_within<T: DeserializeOwned>(
+        &self,
+        request: RetentionRequest,
+        timeout: Duration,
+    ) -> [Option<T>; 2] {
         let (one, other) = join(self.0[0].call(&request, timeout), self.0[1].call(&request, timeout)).await;
         [one, other].map(|reply| decode_untrusted(&reply.ok()?.ok()?).ok())
     }
@@ -404,7 +408,12 @@ impl Queries {
 
     async fn store(&self, run: &Run, admission: &Admission, outcome: &Outcome) -> Result<(), Failure> {
         let (Run { name, record, .. }, lineage) = (run, outcome.lineage);
-        let shares = encode(&ResultFile::new(record.label, admission.clone(), outcome.clone(), self.checks_of(record)));
+        let shares = encode(&ResultFile::new(
+            record.label,
+            admission.clone(),
+            outcome.clone(),
+            self.checks_of(record),
+        ));
         self.detached.result_store.put(&file_of(name, Some(&lineage)), shares).await?;
         self.audit.end_detached(record.question.identity(), Ending::Stored).await?;
         Ok(self.detached.update(name, record.label, |slot| slot.lineages.push(lineage)).await?)

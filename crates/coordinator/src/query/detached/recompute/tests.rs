@@ -62,7 +62,14 @@ impl Scene {
         self.cluster.kill_node(0, "coordinator");
         for party in [0, 1] {
             let mut shell = Command::new("sh");
-            assert!(shell.args(["-ec", script]).current_dir(self.cluster.path(party, "")).status().unwrap().success());
+            assert!(
+                shell
+                    .args(["-ec", script])
+                    .current_dir(self.cluster.path(party, ""))
+                    .status()
+                    .unwrap()
+                    .success()
+            );
             self.cluster.start_node(party, "coordinator");
         }
         self.cluster.await_first_coordinators();
@@ -249,7 +256,8 @@ async fn a_result_outlasts_each_party_s_disks_after_a_withdrawal_from_its_snapsh
     let scene = Scene::new().await;
     let ticket = scene.finished_after_backups().await;
     trefoil_client::upload::withdraw(&scene.cluster.hospitals[&1], "first").await.unwrap();
-    let losses = [(1, RESTORE), (0, LOSE_RESULTS), (1, LOSE_RESULTS), (2, "rm -r store/* catalog"), (0, LOSE_RESULTS)];
+    let losses =
+        [(1, RESTORE), (0, LOSE_RESULTS), (1, LOSE_RESULTS), (2, "rm -r store/* catalog"), (0, LOSE_RESULTS)];
     for (party, loss) in losses {
         scene.offline(party, loss);
         scene.fetch(ticket).await.unwrap();
