@@ -8,8 +8,11 @@ use crate::tables::quoted;
 use crate::text::Text;
 use crate::views::{AFTER_QUERY, MAX_NAME_BYTES, View, named};
 
+/// Not `public.`, which pandas readily makes a part of a table's name.
+const PREFIX: &str = "<kept> ";
+
 pub fn alias(name: &str) -> String {
-    format!("public.{name}")
+    format!("{PREFIX}{name}")
 }
 
 /// One for each `public.name`, hidden or not.
@@ -22,7 +25,7 @@ pub fn aliases_in(query: &Text<'_>) -> Vec<String> {
 
 /// Whether the `view` is hidden by another of the `views`.
 pub fn is_hidden(view: &View, views: &[View]) -> bool {
-    view.name.strip_prefix("public.").is_some_and(|name| named(views, name).is_some())
+    view.name.strip_prefix(PREFIX).is_some_and(|name| named(views, name).is_some())
 }
 
 /// Frees `name` for a temporary view that will follow these `views`.

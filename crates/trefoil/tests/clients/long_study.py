@@ -143,10 +143,12 @@ class Study:
         else:
             assert batches <= self.newest and answer == rows, (sql, answer, rows)
 
-    def check(self) -> None:
+    def check_tables(self) -> None:
         for name, batches in self.tables.items():
             sql = f"SELECT n FROM {name} ORDER BY 1"
             self.expect(sql, batches, judge.execute(sql).fetchall())
+
+    def check_claims(self) -> None:
         for number, batches in self.kept.items():
             self.reader.execute(f"SET snapshot = {number}")
             self.expect("SELECT id FROM t ORDER BY 1", batches, [(batch,) for batch in sorted(batches)])
@@ -164,7 +166,11 @@ class Study:
         for self.step, action in enumerate(actions, 1):
             print(self.step, action.__name__)
             action()
-            self.check()
+            self.check_tables()
+            # A claim that has ended does not come back.
+            if action != self.change:
+                self.check_claims()
+        self.check_claims()
         print(self.seen)
         assert self.seen["commit"]
 
