@@ -201,6 +201,7 @@ impl Queries {
         connection.statements.remove("");
         let commands = settings::commands(&text_of(sql)?)?;
         let commands = if commands.is_empty() { vec![""] } else { commands };
+        connection.check_syntax(&commands, sql).await?;
         for (number, command) in (1..).zip(&commands) {
             let reply = self.attend(client, connection.run(command, &self.report())).await;
             let reply = reply.map_err(|error| error.within(command, sql))?;
@@ -245,7 +246,8 @@ impl SimpleQueryHandler for Queries {
 #[async_trait]
 impl CopyHandler for Queries {
     async fn on_copy_data<C: Client>(&self, _: &mut C, message: CopyData) -> PgWireResult<()> {
-        Ok(self.connection.lock().await.load.as_mut().map_or(Ok(()), |load| load.push(&message.data))?)
+        self.connection.lock().await.load.iter_mut().for_each(|load| load.push(&message.data));
+        Ok(())
     }
 
     async fn on_copy_done<C: Client>(&self, client: &mut C, _: CopyDone) -> PgWireResult<()> {

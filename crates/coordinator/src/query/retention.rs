@@ -25,7 +25,11 @@ impl Queries {
         {
             let is_large = matches!(
                 request,
-                RetentionRequest::Fetch(_) | RetentionRequest::Ballots(_) | RetentionRequest::Record(_)
+                RetentionRequest::Fetch(_)
+                    | RetentionRequest::Ballots(_)
+                    | RetentionRequest::Record(_)
+                    | RetentionRequest::Receipt(..)
+                    | RetentionRequest::Lend(_)
             );
             let _turn = if is_large { Some(sender.turn().await) } else { None };
             let reply = match &peer.role {
@@ -49,6 +53,14 @@ impl Queries {
                     }
                     RetentionRequest::Record(name) => {
                         Ok(encode_for_party(&self.detached.finished(&name)).into())
+                    }
+                    RetentionRequest::Receipt(name, lineage) => {
+                        let receipt = self.receipt(peer.party, &name, lineage).await;
+                        receipt.map(|it| encode_for_party(&it).into()).map_err(Failure::from)
+                    }
+                    RetentionRequest::Lend(name) => {
+                        let loan = self.lend(peer.party, &name).await;
+                        loan.map(|it| encode_for_party(&it).into()).map_err(Failure::from)
                     }
                     RetentionRequest::TicketNames => Ok(encode_for_party(&self.detached.live_names()).into()),
                     RetentionRequest::Lineage => {
@@ -126,7 +138,7 @@ impl Queries {
             RetentionRequest::OwnLeases(number) => encode(&self.leases.lease_ids(researcher, number).await?),
             RetentionRequest::LeasedAs(number) => encode(&self.leases.leased_as(researcher, number).await?),
             RetentionRequest::TableLeases => encode(&self.leases.table_leases(researcher).await?),
-            RetentionRequest::Identify(number) => encode(&self.leases.identify(number).await?),
+            RetentionRequest::Identify(number) => encode(&self.leases.identify(researcher, number).await?),
             RetentionRequest::Leases => {
                 let mut leases = self.leases.list_leases().await?;
                 leases.retain(|lease| lease.is_for_tables != Some(true));
@@ -138,6 +150,7 @@ impl Queries {
             RetentionRequest::StoredResult => encode(&detached.list(researcher)),
             RetentionRequest::Look(ticket) => {
                 detached.check_progress(researcher, ticket)?;
+                detached.check_stored(researcher, ticket).await?;
                 encode(&detached.look(researcher, ticket)?)
             }
             RetentionRequest::Fetch(signed) => encode(&self.fetch(researcher, signed).await?),
@@ -155,6 +168,8 @@ impl Queries {
             | RetentionRequest::Withdrawals
             | RetentionRequest::Recompute(_)
             | RetentionRequest::Record(_)
+            | RetentionRequest::Receipt(..)
+            | RetentionRequest::Lend(_)
             | RetentionRequest::Lineage
             | RetentionRequest::TicketNames
             | RetentionRequest::HasRoom(_)
