@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutOptions};
+use object_store::{GetOptions, ObjectStoreExt, PutOptions};
 
 use crate::bucket::Bucket;
 use crate::file_system::FileSystem;
-use crate::s3::Garbled;
+use crate::s3::{DeleteMarker, Garbled};
 use crate::{Shares, StoreError};
 
 const FOLDER: &str = "probe";
@@ -29,27 +29,56 @@ pub fn inspect_catalog(location: &str) -> Option<String> {
 
 impl Bucket {
     /// A bucket with versioning names the version of each write. Such versions outlast a deletion even once versioning is
-    /// suspended, so the file that has shown one stays. The owner's mark tells of the time before.
-    pub(crate) async fn keeps_versions(&self) -> bool {
+    /// suspended, so the file that has shown one stays. The owner's mark tells of the time before, and so does the marker
+    /// that a suspended bucket leaves for a deleted file.
+    pub(crate) async fn keeps_versions(&self) -> Result<bool, StoreError> {
         if self.origin.is_none() {
-            return false;
+            return Ok(false);
         }
-        let is_named = |version: Option<String>| version.is_some_and(|version| version != "null");
         let witness = Path::from(format!("{FOLDER}/version"));
-        for path in self.files_in(crate::owner::FOLDER).await.iter().flatten().chain([&witness]) {
-            if self.objects.head(path).await.is_ok_and(|found| is_named(found.version)) {
-                return true;
+        for path in self.files_in(crate::owner::FOLDER).await?.iter().chain([&witness]) {
+            if self.shows_versions(path).await? {
+                return Ok(true);
             }
         }
-        let keeps = self.objects.put(&witness, "sound".into()).await.is_ok_and(|it| is_named(it.version));
-        if !keeps {
-            _ = self.delete(vec![witness]).await;
+        if is_named(self.objects.put(&witness, "sound".into()).await?.version) {
+            return Ok(true);
         }
-        keeps
+        self.delete(vec![witness.clone()]).await?;
+        self.shows_versions(&witness).await
+    }
+
+    async fn shows_versions(&self, path: &Path) -> Result<bool, StoreError> {
+        let (marker, mut options) =
+            (DeleteMarker::default(), GetOptions { head: true, ..Default::default() });
+        options.extensions.insert(marker.clone());
+        match self.objects.get_opts(path, options).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(marker.was_seen()),
+            found => Ok(is_named(found?.meta.version)),
+        }
+    }
+
+    /// For a location that is about to get shares. `whose` is "store" or "backup".
+    pub(crate) async fn refuse_versions(&self, whose: &str) -> Result<(), StoreError> {
+        match self.keeps_versions().await? {
+            true => Err(StoreError::Configuration(format!(
+                "the {whose}'s bucket has had versioning, so it erases nothing. Give a new one that has none"
+            ))),
+            false => Ok(()),
+        }
     }
 }
 
+fn is_named(version: Option<String>) -> bool {
+    version.is_some_and(|version| version != "null")
+}
+
 impl Shares {
+    /// Whether objects that were deleted may still be there, as old versions.
+    pub async fn keeps_versions(&self) -> Result<bool, StoreError> {
+        self.0.keeps_versions().await
+    }
+
     /// Writes an object as a share is written, and checks that reading and listing both see it at once.
     /// Tests that may run together need different names.
     pub async fn test_writing(&self, name: &str) -> Result<(), StoreError> {
@@ -88,7 +117,7 @@ impl Shares {
         let others = [volatility, self.unsynced_server().await, self.unchecked_writes().await];
         doubts.extend(others.into_iter().flatten().map(Into::into));
         let mut warnings = Vec::from_iter(doubts.iter().map(|why| format!("store may lose data: {why}")));
-        if self.0.keeps_versions().await {
+        if matches!(self.keeps_versions().await, Ok(true)) {
             warnings.push(KEPT_VERSIONS.into());
         }
         warnings

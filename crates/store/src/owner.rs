@@ -75,7 +75,8 @@ impl Owner {
         Ok(is_marked)
     }
 
-    /// Refuses a store that is another's, and marks one that is nobody's. One that is full is marked later.
+    /// Refuses a store that is another's, and marks one that is nobody's, unless that is new and cannot erase.
+    /// One that is full is marked later.
     pub async fn claim_store(&self) -> Result<(), StoreError> {
         if self.check_store().await? {
             if self.unused_restore().await?.is_some() {
@@ -83,6 +84,11 @@ impl Owner {
                 _ = self.put_mark(RESUMED).await;
             }
             return Ok(());
+        }
+        if self.copy.positions(Shelf::Entries).await?.is_empty()
+            && let Err(refusal @ StoreError::Configuration(_)) = self.bucket.refuse_versions("store").await
+        {
+            return Err(refusal);
         }
         self.bucket.make_private();
         let path = Path::from_iter([FOLDER, &self.mark()]);

@@ -63,6 +63,7 @@ pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> R
         if !owner.is_restoring(&attempt).await? {
             check_empty(&store, disks.catalog).await?;
         }
+        store.refuse_versions("store").await?;
         owner.begin_restore(&attempt).await?;
         owner.claim_catalog(disks.catalog).await?;
         damaged = fill(disks, &store, (&runs, &run), &index, &history).await?;

@@ -135,11 +135,7 @@ impl<'a> Run<'a> {
             }
             owner.claim_backup().await?;
         }
-        if runs.0.keeps_versions().await {
-            let why =
-                "the backup's bucket has had versioning, so it erases nothing. Give a new one that has none";
-            return Err(BackupError::Refused(why.into()));
-        }
+        runs.0.refuse_versions("backup").await?;
         let last =
             runs.list().await?.iter().filter_map(|run| run.split_once('-')?.0.parse::<u64>().ok()).max();
         let name = format!("{:010}-{:016x}", last.unwrap_or(0).saturating_add(1), rand::random::<u64>());

@@ -160,18 +160,27 @@ mod tests {
         let rule =
             |_, request: &str| (Duration::ZERO, if request.starts_with("HEAD") { VERSION } else { NO_FILES });
         let (location, _) = server(Arc::new(rule)).await;
-        assert!(crate::bucket::Bucket::open(&location, true).unwrap().keeps_versions().await);
+        assert!(crate::bucket::Bucket::open(&location, true).unwrap().keeps_versions().await.unwrap());
     }
 
     #[tokio::test]
-    #[should_panic(expected = "it is taken as a store")]
-    async fn known_issue_no_party_claims_a_bucket_that_keeps_versions() {
+    async fn versioning_that_was_on_only_between_two_probes_is_noticed() {
+        const MARKER: &str =
+            "HTTP/1.1 404 Not Found\r\nConnection: close\r\nx-amz-delete-marker: true\r\n\r\n";
+        let rule =
+            |_, request: &str| (Duration::ZERO, if request.starts_with("HEAD") { MARKER } else { NO_FILES });
+        let (location, _) = server(Arc::new(rule)).await;
+        assert!(crate::Shares::open(&location).unwrap().keeps_versions().await.unwrap());
+    }
+
+    #[tokio::test]
+    async fn no_party_claims_a_bucket_that_keeps_versions() {
         let rule =
             |_, request: &str| (Duration::ZERO, if request.starts_with("GET") { NO_FILES } else { VERSION });
         let (location, _) = server(Arc::new(rule)).await;
         let owner =
             crate::Owner::new(0, [(); 3].map(|()| trefoil_wire::SigningKeys(Vec::new())), &location).unwrap();
-        assert!(owner.claim_store().await.is_err(), "it is taken as a store");
+        assert!(owner.claim_store().await.unwrap_err().to_string().contains("versioning"));
     }
 
     /// AWS throttles by prefix, so the probe of the store is answered meanwhile.

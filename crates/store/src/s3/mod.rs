@@ -11,6 +11,7 @@ use object_store::{BackoffConfig, RetryConfig, RetryError};
 use reqwest::Url;
 
 pub(crate) use self::hedging::Garbled;
+pub(crate) use self::transport::DeleteMarker;
 pub(crate) use self::transport::direct_client;
 use crate::StoreError;
 use crate::error::causes;

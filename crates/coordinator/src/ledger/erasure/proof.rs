@@ -143,6 +143,10 @@ impl Commit {
         } else if self.has_objects_of(&span).await? {
             // A query that had begun may put the erasure off, for a time that has its own limit.
             self.ledger.oldest_with_withdrawn() < span.listed
+        } else if self.ledger.parts.shares.keeps_versions().await? {
+            return Err(not_erased(
+                "its bucket has had versioning, so its operator must copy the store to a new one, and delete the old",
+            ));
         } else {
             self.ledger.parts.term.confirm().await?;
             let deleted = self.ledger.parts.jobs.delete_idle_scratch().await;
