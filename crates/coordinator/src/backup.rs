@@ -98,17 +98,20 @@ impl Operator<'_> {
         };
         let scope = Scope { left_out: &LEFT_OUT, note, accepts_loss: allowed.accepts_loss };
         let kept = async |history: &History| self.kept_snapshots(history).await;
-        backup::take(&self.disks(), location, scope, kept, ask, async |last, now| {
-            self.lost_between(last, now).await
+        backup::take(&self.disks(), location, scope, kept, ask, async |last, audit_pages, now| {
+            self.lost_between(last, audit_pages, now).await
         })
         .await
     }
 
     /// Names a record that a party never forgets, and that this one has had.
-    async fn lost_between(&self, last: &Cells<'_>, now: &Cells<'_>) -> Result<Option<String>, StoreError> {
-        let changed =
-            Cells::from_iter(last.clone().into_iter().filter(|(key, bytes)| now.get(key) != Some(bytes)));
-        for (key, bytes) in &changed {
+    async fn lost_between(
+        &self,
+        last: &Cells<'_>,
+        audit_pages: &Cells<'_>,
+        now: &Cells<'_>,
+    ) -> Result<Option<String>, StoreError> {
+        for (key, bytes) in last.iter().filter(|&(key, bytes)| now.get(key) != Some(bytes)) {
             let is_lost = match now.get(key) {
                 _ if Votes::has_gone_back(key, bytes, now.get(key).copied()) => true,
                 Some(_) => false,
@@ -118,7 +121,7 @@ impl Operator<'_> {
                 return Ok(Some(format!("the record {key}")));
             }
         }
-        let page = crate::audit::page_with_lost_record(&changed, now, &self.config.store).await?;
+        let page = crate::audit::page_with_lost_record(last, audit_pages, now, &self.config.store).await?;
         Ok(page.map(|page| format!("a record on page {page} of the audit log")))
     }
 

@@ -1,5 +1,6 @@
 //! A party's hash-chained record of every query, and the researchers' quotas, which are counted from it.
 
+mod backed_up;
 mod pages;
 mod restore;
 mod usage;
@@ -24,8 +25,8 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, StoreError, decode, encode};
 use trefoil_wire::Party;
 
+pub(crate) use self::backed_up::page_with_lost_record;
 use self::pages::Pages;
-pub(crate) use self::pages::page_with_lost_record;
 pub(crate) use self::restore::keep_restoring;
 use self::usage::Usage;
 

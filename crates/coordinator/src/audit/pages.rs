@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_protocol::audit::{PAGE_RECORDS, Record};
-use trefoil_store::backup::Cells;
 use trefoil_store::catalog::{Term, fit_in_one_write};
 use trefoil_store::{AuditTail, Digest, Files, Position, StoreError, decode, encode};
 
@@ -151,27 +150,8 @@ impl Pages {
     }
 }
 
-fn page_of(key: &str) -> Option<u64> {
+pub(super) fn page_of(key: &str) -> Option<u64> {
     key.strip_prefix(RECORDS_PREFIX)?.split_once('/')?.0.parse().ok()
-}
-
-/// The page of a record that has `left` the catalog, and is not in the archive. A damaged cell is empty, and tells nothing.
-pub(crate) async fn page_with_lost_record(
-    left: &Cells<'_>,
-    now: &Cells<'_>,
-    store: &str,
-) -> Result<Option<u64>, StoreError> {
-    let sound =
-        left.iter().filter(|&(key, bytes)| !bytes.is_empty() && now.get(key).is_none_or(|it| !it.is_empty()));
-    let records = Vec::from_iter(sound.filter_map(|(key, bytes)| Some((page_of(key)?, bytes.to_vec()))));
-    for page in records.chunk_by(|one, next| one.0 == next.0) {
-        let file = Files::audit_archive(store)?.get(&name_of(page[0].0)).await?;
-        let archived: Vec<Vec<u8>> = file.as_deref().and_then(decode).unwrap_or_default();
-        if page.iter().any(|(_, record)| !archived.contains(record)) {
-            return Ok(Some(page[0].0));
-        }
-    }
-    Ok(None)
 }
 
 /// The records in these cells, with the store's copy in place of each one that is damaged.
@@ -205,7 +185,7 @@ fn prefix_of(page: u64) -> String {
     format!("{RECORDS_PREFIX}{page:020}/")
 }
 
-fn name_of(page: u64) -> String {
+pub(super) fn name_of(page: u64) -> String {
     format!("{page:020}")
 }
 

@@ -231,7 +231,7 @@ fn convincing_votes(
 }
 
 /// Accounts are of the same thing if they agree on all that is charged. A submission that never ran has no snapshot.
-fn subject_of(entry: &Entry) -> Digest {
+pub(super) fn subject_of(entry: &Entry) -> Digest {
     match &entry.output {
         Some(output) => Digest::of("trefoil charge", &(entry.question.identity(), output)),
         None => entry.question.submission(),

@@ -45,14 +45,15 @@ pub struct Taken {
 }
 
 /// Replaces the backup at `location`. `kept` gives the numbers of the snapshots that researchers keep, and `ask`
-/// what another party says of its own backup. `lost_between` names a record that the first cells have for good, and the second lack.
+/// what another party says of its own backup. `lost_between` names a lasting record that the party has lost. It gets the
+/// last backup's cells, its files of the audit archive that the store no longer has, and the present cells.
 pub async fn take(
     disks: &Disks<'_>,
     location: &str,
     scope: Scope<'_>,
     kept: impl AsyncFn(&History) -> Result<BTreeSet<u64>, StoreError>,
     ask: impl AsyncFn(usize) -> PeerBackup,
-    lost_between: impl AsyncFn(&Cells<'_>, &Cells<'_>) -> Result<Option<String>, StoreError>,
+    lost_between: impl AsyncFn(&Cells<'_>, &Cells<'_>, &Cells<'_>) -> Result<Option<String>, StoreError>,
 ) -> Result<Taken, BackupError> {
     disks.owner_of(disks.store)?.require_marks(disks.catalog).await?;
     let mut run = Run::begin(disks, location, scope.accepts_loss).await?;
@@ -66,14 +67,14 @@ pub async fn take(
         || scope.left_out.iter().chain(&["election/", "owner/", "log/", "vouched", inventory::KEY]);
     cells.retain(|(key, _)| !left_out().any(|prefix| key.starts_with(prefix)));
     let (parts, permanent) = run.copy_small_files(scope.left_out).await?;
-    if let Some((file, _)) = last.iter().flat_map(|last| last.permanent.difference(&permanent)).next() {
-        let why = format!("the store's file {file} is lost, or differs from the last backup's");
-        run.tolerate(BackupError::Refused, why)?;
-    }
-    if let Some(last) = &last
-        && let Some(record) = lost_between(&by_key(&last.cells), &by_key(&cells)).await?
-    {
-        run.tolerate(BackupError::Refused, format!("the last backup has {record}, which this party lacks"))?;
+    if let Some(last) = &last {
+        let replaced = run.replaced_audit_pages(last, &permanent).await?;
+        if let Some(record) = lost_between(&by_key(&last.cells), &by_key(&replaced), &by_key(&cells)).await? {
+            run.tolerate(
+                BackupError::Refused,
+                format!("the last backup has {record}, which this party lacks"),
+            )?;
+        }
     }
 
     let log = history.after(0).cloned().collect();
@@ -296,6 +297,39 @@ impl<'a> Run<'a> {
             }
         }
         Ok((parts, permanent))
+    }
+
+    /// The `last` backup's pages of the audit log that are not among the `present` files, by name. A repair may have put
+    /// their queries elsewhere. Any other permanent file must be there.
+    async fn replaced_audit_pages(
+        &mut self,
+        last: &Index,
+        present: &BTreeSet<(String, [u8; 32])>,
+    ) -> Result<Named, BackupError> {
+        let mut lost = BTreeSet::from_iter(last.permanent.difference(present).map(|(file, _)| file));
+        let mut pages = Named::new();
+        if !lost.is_empty()
+            && let Some(run) = self.runs.newest_finished().await?
+        {
+            for number in 0..last.parts {
+                let part: Named = match self.runs.read(&run, &part_name(number)).await {
+                    Err(BackupError::Refused(_)) => continue,
+                    part => part?,
+                };
+                for (file, bytes) in part {
+                    if let [files::AUDIT, name, _] = Vec::from_iter(file.split('/'))[..]
+                        && lost.remove(&file)
+                    {
+                        pages.push((name.to_owned(), bytes));
+                    }
+                }
+            }
+        }
+        if let Some(file) = lost.first() {
+            let why = format!("the store's file {file} is lost, or differs from the last backup's");
+            self.tolerate(BackupError::Refused, why)?;
+        }
+        Ok(pages)
     }
 
     /// A listing may miss a file that is written meanwhile, and show a later one. In the audit log that would be a gap.

@@ -23,19 +23,24 @@ fn no_backup_drops_a_lease_or_an_audit_record_that_only_the_last_one_has() {
 }
 
 #[test]
-#[should_panic(expected = "of the audit log")]
-fn known_issue_backups_fail_after_the_audit_log_is_repaired() {
-    let network = Network::loaded(&[]);
-    network.kill(|node| node["party"] == 1);
-    shell(&network, "mkdir image; cp -a party-1/store party-1/catalog image");
-    start(&network);
-    ask(&network, "query", &[COUNT]).succeeds();
-    back_up(&network, 1);
-    wipe(&network, &[1]);
-    shell(&network, "mv image/* party-1");
-    start(&network);
-    eventually(|| run(&network, "auditor", "audit", &[]).code == Some(0));
-    back_up(&network, 1);
+fn backups_go_on_once_the_audit_log_is_repaired() {
+    for fills_a_page in [false, true] {
+        let network = Network::loaded(&[]);
+        network.kill(|node| node["party"] == 1);
+        shell(&network, "mkdir image; cp -a party-1/store party-1/catalog image");
+        start(&network);
+        let has_a_page = || !shell(&network, "ls party-1/store/audit/*/content || true").is_empty();
+        ask(&network, "query", &[COUNT]).succeeds();
+        while fills_a_page && !has_a_page() {
+            ask(&network, "query", &[COUNT]).succeeds();
+        }
+        back_up(&network, 1);
+        wipe(&network, &[1]);
+        shell(&network, "mv image/* party-1");
+        operate(&network, 1, BACK_UP).fails(2, &["audit"]);
+        start(&network);
+        eventually(|| operate(&network, 1, BACK_UP).code == Some(0));
+    }
 }
 
 #[test]
