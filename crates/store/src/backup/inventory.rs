@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
-use crate::{Batch, Folder, History, ObjectId, Position, StoreError, decode, encode};
+use crate::{Batch, BatchKind, Folder, History, ObjectId, Position, StoreError, decode, encode};
 
 pub(super) const KEY: &str = "backup/inventory";
 
@@ -94,6 +94,16 @@ impl Inventory {
         numbers.chunk_by(|one, next| one + 1 == *next).map(|run| run[0]..=run[run.len() - 1]).collect()
     }
 
+    /// A batch of rows that all three backups have, but in no snapshot that two of them could give back.
+    pub(super) fn unsafe_batch<'a>(all: [&Self; 3], history: &'a History) -> Option<&'a Batch> {
+        let snapshots = all.map(|it| it.snapshots(history));
+        let common = (0..3).flat_map(|at| &snapshots[at] & &snapshots[(at + 1) % 3]).max().unwrap_or(0);
+        let at_risk = common + 1..=all.iter().map(|it| it.head.number).min()?;
+        let mut live =
+            history.batches().filter(|(it, fate)| it.kind != BatchKind::Patients && fate.withdrawn.is_none());
+        live.find(|(_, fate)| at_risk.contains(&fate.added.number)).map(|(batch, _)| batch)
+    }
+
     /// The [`superseded`] sharings that this backup must not drop, for the sake of the `peer`'s.
     pub(super) fn owed_to(&self, peer: &PeerBackup, history: &History) -> BTreeSet<Folder> {
         let mut owed = superseded(history);
@@ -117,7 +127,7 @@ mod tests {
     use trefoil_wire::PrivateKey;
 
     use super::*;
-    use crate::{BatchKind, BatchName, Change, Dataset, Digest, Entry, Manifest, Snapshot};
+    use crate::{BatchName, Change, Dataset, Digest, Entry, Manifest, Snapshot};
 
     /// Adds a batch, or shares it anew.
     fn share(history: &mut History, hospital: u32) {

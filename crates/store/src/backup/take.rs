@@ -59,7 +59,7 @@ pub async fn take(
     let mut run = Run::begin(disks, location, scope.accepts_loss).await?;
     let last = run.last_index().await?;
     let Cut { taken_s, history, mut objects, written_bytes } = run.copy_shares(last.as_ref(), kept).await?;
-    let waits_for = run.carry_over(last.as_ref(), &history, &mut objects, ask).await?;
+    let waits_for = run.carry_over(last.as_ref(), &history, &mut objects, &ask).await?;
 
     // The catalog is read at one instant. What leaves it later is in the store by then.
     let mut cells = disks.catalog.list("").await?;
@@ -82,6 +82,9 @@ pub async fn take(
     run.runs.write(&run.name, INDEX, &index).await?;
     let inventory = Inventory::new(&history, disks.party, &index.objects);
     run.replace_older(&index, &inventory, &history).await?;
+    if run.losses.is_empty() {
+        run.check_restorable(&inventory, ask).await?;
+    }
     Ok(Taken {
         snapshot: history.head().number,
         objects: index.objects.len(),
@@ -236,6 +239,27 @@ impl<'a> Run<'a> {
             objects.extend(carried);
         }
         Ok(waits_for)
+    }
+
+    /// A new batch may be rewritten between its three first backups. The last of them must not then report success.
+    /// Each run asks after it has published its `own`, so the last one hears of both others.
+    async fn check_restorable(
+        &mut self,
+        own: &Inventory,
+        ask: impl AsyncFn(usize) -> PeerBackup,
+    ) -> Result<(), BackupError> {
+        let [next, other] = [1, 2].map(|step| (self.disks.party + step) % 3);
+        if let (PeerBackup::Known(a), PeerBackup::Known(b)) =
+            futures::future::join(ask(next), ask(other)).await
+            && let Some(batch) = Inventory::unsafe_batch([own, &a, &b], &self.read_log(None).await?)
+        {
+            return Err(BackupError::Incomplete(format!(
+                "this backup is written, but no two parties' backups give {} back yet, since patients were erased between \
+                 them. Have party {next} or party {other} back up now",
+                batch.name
+            )));
+        }
+        Ok(())
     }
 
     async fn read_log(&mut self, last: Option<&Index>) -> Result<History, BackupError> {

@@ -207,6 +207,19 @@ fn a_batch_that_all_have_backed_up_outlives_a_rewrite_between_any_two_backups() 
 }
 
 #[test]
+fn the_third_backup_of_a_new_batch_succeeds_only_if_two_have_the_same_shares() {
+    let mut scene = Scene::start();
+    let printed = [(0, 1), (1, 3)].map(|(party, person)| {
+        let printed = scene.back_up(party, "");
+        scene.erase(person);
+        printed
+    });
+    operate(&scene.network, 2, "backup --to backup-2").fails(3, &["batch-0", "party 0 or party 1"]);
+    scene.recover(&[scene.back_up(0, ""), printed[1].clone(), scene.back_up(2, "")]);
+    scene.check();
+}
+
+#[test]
 fn a_backup_says_for_whom_it_keeps_erased_patients_until_its_operator_drops_them() {
     let mut scene = Scene::start();
     (0..2).for_each(|party| _ = scene.back_up(party, ""));
