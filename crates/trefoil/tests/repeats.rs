@@ -180,8 +180,7 @@ fn a_repeat_under_another_schema_spends_the_first_try_s_token() {
 }
 
 #[test]
-#[should_panic(expected = "a token stays")]
-fn known_issue_a_refused_try_s_token_stays_after_a_change_of_schema() {
+fn a_refused_try_s_token_is_spent_even_after_a_change_of_schema() {
     let network = Network::with_schema(UNIQUE_VISITS, TWO);
     upload(&network, 1, "a", &[("", "visits", &visits("1,1,10,1"))]).succeeds();
     let work = network.path().join("tokens");

@@ -270,7 +270,7 @@ async fn try_upload(
         Err(failure) => Err(failure),
     };
     if !matches!(receipts, Err(Failure::Unavailable(_))) {
-        shared.resume_token.spend();
+        shared.resume_token.spend_all_tries();
     }
     let receipts = receipts.map_err(|failure| match failure {
         Failure::Refused(why) if again.and_then(|lost| lost.awaited_rows()).is_some() => Failure::Refused(format!(

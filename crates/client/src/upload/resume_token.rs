@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::Serialize;
-use trefoil_store::{Digest, encode};
+use trefoil_store::{BatchName, Digest, encode};
 use trefoil_wire::{Profile, random_bytes};
 
 const EXTENSION: &str = "ticket";
@@ -21,24 +21,27 @@ const LIFETIME: Duration = Duration::from_secs(48 * 3600);
 
 pub(super) struct ResumeToken {
     path: PathBuf,
+    /// A MAC of the batch's name, with which the file of each try ends.
+    name_mac: [u8; 32],
     secret: [u8; 32],
 }
 
 impl ResumeToken {
     /// The ticket that an interrupted try at this content has left, or a new one. If the folder cannot be
     /// used, all that is lost is resuming.
-    pub(super) fn claim(folder: &Path, profile: &Profile, content: Digest) -> Self {
+    pub(super) fn claim(folder: &Path, profile: &Profile, name: &BatchName, content: Digest) -> Self {
         _ = remove_stale(folder);
         let path = path_of(folder, content);
-        let kept = fs::read(&path).ok().and_then(|bytes| bytes.try_into().ok());
+        let name_mac = blake3::keyed_hash(&profile.key.secret("trefoil upload name"), &encode(name)).into();
+        let kept = fs::read(&path).ok().and_then(|bytes| bytes.first_chunk().copied());
         let random: [u8; 32] = kept.unwrap_or_else(|| {
             let fresh = random_bytes();
-            _ = keep(folder, &path, &fresh);
+            _ = keep(folder, &path, &[fresh, name_mac].concat());
             fresh
         });
         let key = profile.key.secret("trefoil upload masks");
         let secret = blake3::keyed_hash(&key, &encode(&(random, content, &profile.network)));
-        Self { path, secret: secret.into() }
+        Self { path, name_mac, secret: secret.into() }
     }
 
     /// Random bytes for one `purpose`, which tell nothing of those for any other.
@@ -52,7 +55,17 @@ impl ResumeToken {
         _ = fs::remove_file(&self.path);
     }
 
-    /// Spends the ticket of the try that has gone in. It may have been under another schema or key than this one.
+    /// The parties have settled the batch's name, so the tries with other rows or under another schema are over too.
+    pub(super) fn spend_all_tries(&self) {
+        for path in self.path.parent().into_iter().flat_map(tokens_in) {
+            if fs::read(&path).is_ok_and(|bytes| bytes.ends_with(&self.name_mac)) {
+                _ = fs::remove_file(path);
+            }
+        }
+        self.spend();
+    }
+
+    /// Spends the ticket of the try that has gone in. It may have been under another key than this one.
     pub(super) fn spend_for(folder: &Path, content: Digest) {
         _ = fs::remove_file(path_of(folder, content));
     }
@@ -74,12 +87,16 @@ fn keep(folder: &Path, path: &Path, bytes: &[u8]) -> io::Result<()> {
     Ok(file.persist(path).map(drop)?)
 }
 
+fn tokens_in(folder: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+    fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).filter(|path| {
+        path.extension().is_some_and(|it| it == EXTENSION)
+            && path.file_stem().is_some_and(|stem| blake3::Hash::from_hex(stem.as_encoded_bytes()).is_ok())
+    })
+}
+
 fn remove_stale(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        let is_ours = path.extension().is_some_and(|it| it == EXTENSION)
-            && path.file_stem().is_some_and(|stem| blake3::Hash::from_hex(stem.as_encoded_bytes()).is_ok());
-        if is_ours && path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > LIFETIME) {
+    for path in tokens_in(folder) {
+        if path.metadata()?.modified()?.elapsed().is_ok_and(|age| age > LIFETIME) {
             fs::remove_file(path)?;
         }
     }

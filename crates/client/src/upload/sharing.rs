@@ -85,7 +85,7 @@ impl SharedBatch {
             progress(Progress::Sharing { done, total });
         };
         let chunks = Chunks::merge(input, runs, sizes, &mut step).map_err(refused)?;
-        let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, chunks.contents[0]);
+        let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, &input.name, chunks.contents[0]);
         Ok(Self {
             bad_keys,
             ..Self::share(input, chunks, tallies, portions, resume_token, &mut step).map_err(refused)?
@@ -162,7 +162,7 @@ impl SharedBatch {
         }
         // Not the ticket of the first try, which may still be there, and would give the same shares.
         let purpose = Digest::of("trefoil new sharing", &(lost.content, lost.folder));
-        let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, purpose);
+        let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, &input.name, purpose);
         let mut shared =
             Self::share(earlier, chunks, tallies, self.portions.clone(), resume_token, &mut || ())?;
         shared.batch.content = lost.content;
