@@ -508,6 +508,7 @@ impl Commit {
     pub(super) async fn abandon(&self, order: &MergeCommand) -> Result<(), Failure> {
         self.ledger.parts.jobs.end_merges(|folder| folder == order.folder());
         self.merges.stop_all(|name| name.0 == order.folder());
+        self.abandon_key_check(order);
         for folder in order.folders() {
             self.collector.discard(folder).await?;
         }

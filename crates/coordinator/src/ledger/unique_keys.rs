@@ -104,7 +104,21 @@ impl Ledger {
     }
 }
 
+impl MergeCommand {
+    fn key_check_label(&self) -> Digest {
+        Digest::of("trefoil key check", &self.first_label())
+    }
+}
+
 impl Commit {
+    /// Stops the check of a merge that is called off, unless it has ended here. Only then can a party have seen its bits.
+    pub(super) fn abandon_key_check(&self, order: &MergeCommand) {
+        if self.key_checks.result(&order.key_check_label()).is_none() {
+            self.key_verdicts.stop(&order.first_label());
+            self.key_checks.stop(&order.key_check_label());
+        }
+    }
+
     /// Fails if a batch of this order repeats a key. That batch is refused, and the others wait for another merge.
     pub(super) async fn verify_keys(
         self: &Arc<Self>,
@@ -117,9 +131,10 @@ impl Commit {
             return Ok(());
         };
         let batches = Vec::from_iter(sources.places.iter().map(|&place| change.added[place].clone()));
-        // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail.
+        // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail. It may then
+        // wait in vain for a party that has forgotten the order, so it takes no room from other tries.
         loop {
-            self.key_verdicts.check_room(&order.label(), |_| true)?;
+            self.key_verdicts.check_room(&order.label(), |_| false)?;
             let judging = self.clone().judge_keys(order.clone(), round, batches.clone());
             if self.key_verdicts.poll(order.label(), round, judging).await?.is_some() {
                 return Ok(());
@@ -166,7 +181,7 @@ impl Commit {
         order: MergeCommand,
         round: u64,
     ) -> Result<Option<Vec<BitShares>>, Failure> {
-        let (label, job) = (Digest::of("trefoil key check", &order.label()), order.job_name());
+        let (label, job) = (order.key_check_label(), order.job_name());
         // Only the proposer's own order sets a check going, and it may still be on its way here.
         if !self.merges.any(|it| *it == job) && !self.key_checks.any(|it| *it == label) {
             tokio::time::sleep(super::POLL / 50).await;
