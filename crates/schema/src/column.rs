@@ -16,6 +16,10 @@ pub struct Column {
     /// How many changes of the schema have dropped the padding of its stored values. None did before stored format 3.
     #[serde(skip)]
     pub trims: u32,
+    /// Whether it has rows from its time as a `CHAR(n)` that no change has trimmed. Only lists of patients heed it. No record
+    /// states it, so a party [works it out](crate::Schema::note_padding_of) from its log.
+    #[serde(skip)]
+    pub has_old_padding: bool,
     pub nullable: bool,
     /// Whether it came with a later version of the schema than its table. A hospital's file may then lack it.
     pub is_added: bool,

@@ -290,6 +290,7 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
         name: name(&definition.name),
         ty,
         trims: 0,
+        has_old_padding: false,
         is_padded: matches!(definition.data_type, DataType::Char(_) | DataType::Character(_)),
         nullable,
         is_added: false,

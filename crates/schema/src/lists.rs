@@ -4,7 +4,7 @@
 //! spells out these tables' planes: how they are laid out here is part of the manifest's format.
 
 use crate::change::lost_value;
-use crate::{Column, Field, Layout, Schema, Table, TableGroup, TableLayout, TablePrivacy};
+use crate::{Column, Field, Layout, Schema, Table, TableGroup, TableLayout, TablePrivacy, Type};
 
 /// The name of the list of patients who have withdrawn.
 pub const WITHDRAWN_PATIENTS: &str = "the withdrawn patients";
@@ -70,6 +70,22 @@ impl Schema {
             List { name: WITHDRAWN_PATIENTS.into(), targets }
         });
         keyed.map(deletions).chain(patients).collect()
+    }
+
+    /// Whether some patient column may have been a `CHAR(n)`, and may still have that padding.
+    pub fn may_have_old_padding(&self) -> bool {
+        let is_varchar = |it: &Column| matches!(it.ty, Type::Text { .. }) && !it.is_padded;
+        self.patient_columns().into_iter().any(|it| is_varchar(it) && it.may_end_in_a_space())
+    }
+
+    /// Marks the columns in which the rows of this `earlier` version of a table have kept their padding.
+    pub fn note_padding_of(&mut self, earlier: &Table) {
+        let tables = self.tables.iter_mut().filter(|table| table.name == earlier.name);
+        for column in tables.flat_map(|table| &mut table.columns) {
+            column.has_old_padding |= earlier
+                .column(&column.name)
+                .is_some_and(|old| old.may_have_padding() && !old.loses_padding_in(column));
+        }
     }
 
     fn patient_columns(&self) -> Vec<&Column> {

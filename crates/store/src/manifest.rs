@@ -73,7 +73,7 @@ impl fmt::Display for SchemaId {
 }
 
 /// A version of the schema, together with its record as that is stored and sent.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct RecordedSchema {
     /// What manifests call it.
     pub id: SchemaId,

@@ -138,6 +138,30 @@ fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased()
 }
 
 #[test]
+fn a_patient_whom_6f922d06_missed_is_erased_though_it_made_the_column_a_varchar() {
+    let mut site = unpack("6f922d06-varchar");
+    let rows = |said: String| json(&said)[0]["rows"].as_u64().unwrap();
+    let visits = |site: &Site| rows(site.ok("totals --profile 1 --json"));
+    assert_eq!(rows(site.read("totals.said")), 3);
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
+    start_all(&mut site);
+    eventually(|| visits(&site) == 2);
+    site.expect("withdraw --profile 1 --batch out", 2, "may have missed");
+
+    finalize(&site);
+    site.write("new.csv", "person\np2\n");
+    for name in ["out", "new"] {
+        site.ok(&format!("withdraw --profile 1 --work-dir work-1 --name {name} --patients {name}.csv --wait"));
+        // From here on, only the rewritten batch keeps the patient out.
+        site.ok(&format!("withdraw --profile 1 --batch {name}"));
+    }
+    assert_eq!(visits(&site), 1);
+    site.ok("remerge --profile eve");
+    assert_eq!(visits(&site), 1);
+}
+
+#[test]
 #[should_panic(expected = "stays pending")]
 fn known_issue_a_lost_batch_holds_up_other_hospitals_while_padded_keys_are_matched_anew() {
     let mut site = unpack("6f922d06-padded");

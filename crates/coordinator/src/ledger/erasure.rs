@@ -189,7 +189,7 @@ impl Commit {
         let through = self.ledger.log.history().turn_of(&lists[lists.len() - 1], 0);
         let added =
             Vec::from_iter(batches.iter().map(|it| without_shares(it, through, order.folder_for(&it.name))));
-        let (schema, mut inputs) = (self.ledger.schema_of(parent).await?, Vec::new());
+        let (schema, mut inputs) = (self.ledger.for_lists(self.ledger.schema_of(parent).await?).await?, Vec::new());
         for batch in batches.into_iter().chain(lists) {
             inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest));
         }
@@ -307,6 +307,6 @@ impl Ledger {
     ) -> Result<Arc<RecordedSchema>, Failure> {
         let origin = self.log.history().snapshot(number).cloned();
         let origin = origin.ok_or_else(|| Failure::Unavailable(format!("there is no snapshot {number}")))?;
-        self.schema_of(&origin.manifest).await
+        self.for_lists(self.schema_of(&origin.manifest).await?).await
     }
 }

@@ -4,6 +4,7 @@
 //! have matched a `CHAR(n)` byte by byte, or passed over newer tables.
 //! Neither the old timelines nor earlier rewrites can then be built on.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_ingest::named_columns;
@@ -29,7 +30,7 @@ fn names_other_rows(batch: &Input, parent: &Manifest, old: &RecordedSchema, new:
     let stored = trefoil_ingest::Source { schema: &old.version.schema, sizes: &parent.sizes };
     let [before, after] = [old, new].map(|recorded| {
         let named = named_columns(batch.source(), &recorded.version.schema).into_iter();
-        let mut names = Vec::from_iter(named.map(|(table, column)| (&table.name, &column.name)));
+        let mut names = Vec::from_iter(named.map(|(table, column)| (&table.name, column.name.clone())));
         names.retain(|(table, column)| {
             stored.rows_of(table) > 0
                 && stored.schema.table(table).is_some_and(|it| it.column(column).is_some())
@@ -41,6 +42,31 @@ fn names_other_rows(batch: &Input, parent: &Manifest, old: &RecordedSchema, new:
 }
 
 impl Ledger {
+    /// The same schema, as lists are matched under it: it says which columns still have the padding of a `CHAR(n)`. That
+    /// follows from the entries of earlier versions, to which no later entry adds.
+    pub(super) async fn for_lists(self: &Arc<Self>, recorded: Arc<RecordedSchema>) -> Result<Arc<RecordedSchema>, Failure> {
+        if !recorded.version.schema.may_have_old_padding() {
+            return Ok(recorded);
+        }
+        let mut filled_tables = BTreeMap::<_, BTreeSet<usize>>::new();
+        for entry in self.log.history().after(0) {
+            let Manifest { schema, sizes, .. } = &entry.snapshot.manifest;
+            for (table, &rows) in sizes.table_rows.iter().enumerate() {
+                if rows > 0 && schema.version < recorded.id.version {
+                    filled_tables.entry(*schema).or_default().insert(table);
+                }
+            }
+        }
+        let mut marked = Arc::unwrap_or_clone(recorded);
+        for (id, tables) in filled_tables {
+            let earlier = self.schema_named(id).await?;
+            for table in tables {
+                Arc::make_mut(&mut marked.version.schema).note_padding_of(&earlier.version.schema.tables[table]);
+            }
+        }
+        Ok(marked.into())
+    }
+
     /// Whether the lists of some `wanted` batch may name other rows under `target` than in the newest snapshot, `parent`.
     pub(super) async fn must_rematch(
         self: &Arc<Self>,
@@ -51,7 +77,7 @@ impl Ledger {
         if parent.schema == target.id {
             return Ok(false);
         }
-        let old = self.schema_of(parent).await?;
+        let old = self.for_lists(self.schema_of(parent).await?).await?;
         let batches = Reader::new(self, target).live(&Change::default(), |batch, _| wanted(batch)).await?;
         Ok(batches.iter().any(|(batch, _)| names_other_rows(batch, parent, &old, target)))
     }
@@ -65,6 +91,7 @@ impl Ledger {
         if schema.format() >= STANDING_LISTS_FORMAT {
             return Ok(false);
         }
+        let schema = self.for_lists(schema).await?;
         let wanted = |batch: &Batch, _| wanted(batch) && batch.manifest.schema.version <= schema.id.version;
         let batches = Reader::new(self, &schema).live(&Change::default(), wanted).await?;
         Ok(batches.iter().any(|(batch, _)| may_have_missed(batch, &schema)))

@@ -179,7 +179,6 @@ impl Schemas {
 impl Ledger {
     /// The schema by which the datasets of a signed or checked manifest are to be read.
     pub async fn schema_of(self: &Arc<Self>, manifest: &Manifest) -> Result<Arc<RecordedSchema>, Failure> {
-        let id = manifest.schema;
         if manifest.format != Manifest::FORMAT {
             return Err(Failure::Refused(format!(
                 "the data is in format {}, and this release of trefoil reads format {}",
@@ -187,6 +186,10 @@ impl Ledger {
                 Manifest::FORMAT
             )));
         }
+        self.schema_named(manifest.schema).await
+    }
+
+    pub(super) async fn schema_named(self: &Arc<Self>, id: SchemaId) -> Result<Arc<RecordedSchema>, Failure> {
         if let Some(schema) = self.parts.schemas.already_parsed(id) {
             return Ok(schema);
         }
@@ -244,10 +247,15 @@ impl Ledger {
             return Ok(targets);
         }
         let (current, first) = (self.schema_of(manifest).await?, self.parts.schemas.first.clone());
-        let _turn = self.parts.schemas.parsing.lock().await;
+        let turn = self.parts.schemas.parsing.lock().await;
         let (from, wanted) = (current.clone(), first.clone());
         let targets = blocking(move || Targets::new(from, &wanted.version.definition, finalized)).await?;
         let mut targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
+        drop(turn);
+        targets.unchanged = self.for_lists(targets.unchanged).await?;
+        if let Some(Ok(next)) = &mut targets.changed {
+            *next = self.for_lists(next.clone()).await?;
+        }
         if is_empty && matches!(targets.changed, Some(Err(_))) {
             let first =
                 RecordedSchema::in_format(first.version.clone().in_format(targets.format), targets.format);

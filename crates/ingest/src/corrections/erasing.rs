@@ -84,13 +84,14 @@ impl<'a> Patients<'a> {
 
     fn column(&self, target: usize) -> &'a Column {
         let Target { table, columns, .. } = &self.targets[target];
-        &self.newest.tables[*table].columns[columns[0]]
+        &self.newest.tables[*table].columns[columns[0].number]
     }
 
     /// The number of the table, from 1, and the patient.
     fn key(&self, c: &mut Circuit, target: usize, code: &[Wire]) -> Vec<Wire> {
         let number = word::constant(target as u128 + 1, bits_for(self.targets.len() as u128));
-        [number, comparable(c, code, self.column(target))].concat()
+        let Target { table, columns, .. } = &self.targets[target];
+        [number, comparable(c, code, &columns[0].of(&self.newest.tables[*table]))].concat()
     }
 
     /// Zero in a row with no patient. `schema` is `plain`, perhaps with its lists.

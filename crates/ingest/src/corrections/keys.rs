@@ -1,21 +1,50 @@
 //! Two values are one key just if SQL calls them equal. So the spaces at the end of a `CHAR(n)` do not count.
+//! Nor do they, for a list of patients, in a column that has kept the padding of its time as a `CHAR(n)`.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use trefoil_circuits::compare::{equal, in_range};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_schema::{Column, Encoding, List, Schema, WITHDRAWN_PATIENTS};
+use trefoil_schema::{Column, Encoding, List, Schema, Table, WITHDRAWN_PATIENTS};
 
 use crate::calendar::choose;
 use crate::convert::value::{recode, renumber, resized, spelled, trimmed};
+
+/// A column by which rows are matched.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct KeyColumn {
+    pub number: usize,
+    /// Whether it is compared as a `CHAR(n)`, though it no longer is one.
+    is_as_of_old: bool,
+}
+
+impl KeyColumn {
+    pub fn plain(number: usize) -> Self {
+        Self { number, is_as_of_old: false }
+    }
+
+    fn for_list(list: &List, table: &Table, number: usize) -> Self {
+        Self { number, is_as_of_old: list.name == WITHDRAWN_PATIENTS && table.columns[number].has_old_padding }
+    }
+
+    /// The column as it is compared.
+    pub fn of(self, table: &Table) -> Cow<'_, Column> {
+        let mut column = Cow::Borrowed(&table.columns[self.number]);
+        if self.is_as_of_old {
+            column.to_mut().is_padded = true;
+        }
+        column
+    }
+}
 
 /// A table whose rows a list names.
 #[derive(Clone)]
 pub(super) struct Target {
     pub table: usize,
     /// The columns that an entry has values of.
-    pub columns: Vec<usize>,
+    pub columns: Vec<KeyColumn>,
     /// How the list stores each of those values.
     listed: Vec<Column>,
 }
@@ -36,7 +65,8 @@ impl Target {
                 let is_padded = it.loses_padding_in(&schema.tables[table].columns[number(it)]);
                 Column { is_padded, ..stored.clone() }
             });
-            Target { table, listed: listed.collect(), columns: columns.map(number).collect() }
+            let columns = columns.map(|it| KeyColumn::for_list(list, &schema.tables[table], number(it)));
+            Target { table, listed: listed.collect(), columns: columns.collect() }
         };
         let mut targets = Vec::from_iter(list.targets.iter().map(renumbered));
         for (number, table) in schema.tables.iter().enumerate() {
@@ -45,7 +75,8 @@ impl Target {
                 && targets.iter().all(|it| it.table != number)
                 && stored[0].ty.factor_to(table.columns[column].ty).is_some()
             {
-                targets.push(Target { table: number, columns: vec![column], listed: stored.clone() });
+                let columns = vec![KeyColumn::for_list(list, table, column)];
+                targets.push(Target { table: number, columns, listed: stored.clone() });
             }
         }
         targets
@@ -56,7 +87,7 @@ impl Target {
         let (mut is_entry, mut rest, mut codes) = (planes[0], &planes[1..], Vec::new());
         for (listed, &column) in self.listed.iter().zip(&self.columns) {
             let code = rest.split_off(..listed.encoding.bits()).expect("a list has each column's planes");
-            let (fits, code) = equal_in(c, code, listed, &schema.tables[self.table].columns[column]);
+            let (fits, code) = equal_in(c, code, listed, &column.of(&schema.tables[self.table]));
             is_entry = c.and(is_entry, fits);
             codes.push(code);
         }

@@ -11,7 +11,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Field, Schema};
 
-use super::keys::comparable;
+use super::keys::{KeyColumn, comparable};
 use super::select;
 use crate::stored::Stored;
 
@@ -28,11 +28,11 @@ impl Stamped<'_> {
         &self,
         c: &mut Circuit,
         schema: &Schema,
-        pass: &BTreeMap<usize, Vec<usize>>,
+        pass: &BTreeMap<usize, Vec<KeyColumn>>,
         is_tombstone: Wire,
     ) -> Wire {
         let shape = self.stored.shape;
-        let of_table = |((&table, columns), number): ((&usize, &Vec<usize>), u128)| {
+        let of_table = |((&table, columns), number): ((&usize, &Vec<KeyColumn>), u128)| {
             let tag = self.stored.planes[self.stored.layout.member(table).tag];
             // The other tables' rows, and padding, have the number 0.
             let number = word::constant(number, bits_for(pass.len() as u128));
@@ -71,14 +71,14 @@ impl Stamped<'_> {
 
     /// Rows are in order of the group's key and order. So one short number stands for those, where they are in the key.
     /// But equal values with unequal padding need not lie together.
-    fn key_of(&self, c: &mut Circuit, schema: &Schema, table: usize, columns: &[usize]) -> Vec<Wire> {
+    fn key_of(&self, c: &mut Circuit, schema: &Schema, table: usize, columns: &[KeyColumn]) -> Vec<Wire> {
         let (fields, table) = (&self.stored.layout.member(table).columns, &schema.tables[table]);
         let index = [table.key_column, table.order_column].into_iter();
-        let is_sorted = |it: &usize| columns.contains(it) && !table.columns[*it].may_have_padding();
+        let is_sorted = |&number: &usize| columns.iter().any(|it| it.number == number && !it.of(table).may_have_padding());
         let (sorted, mut others) = (Vec::from_iter(index.map_while(|it| it.filter(is_sorted))), Vec::new());
-        for &column in columns.iter().filter(|column| !sorted.contains(column)) {
-            let Field { value, null, .. } = &fields[column];
-            others.extend(comparable(c, &self.stored.wires(value.clone()), &table.columns[column]));
+        for &column in columns.iter().filter(|column| !sorted.contains(&column.number)) {
+            let Field { value, null, .. } = &fields[column.number];
+            others.extend(comparable(c, &self.stored.wires(value.clone()), &column.of(table)));
             others.extend(self.stored.wires(*null));
         }
         let shape = self.stored.shape;

@@ -21,7 +21,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes, Table};
 
 pub use self::erasing::erasure_graph;
-use self::keys::Target;
+use self::keys::{KeyColumn, Target};
 pub use self::repeats::{KeyCheck, keyed_tables};
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
@@ -88,12 +88,12 @@ pub fn can_correct_timelines(batch: Source<'_>, schema: &Schema) -> bool {
     named_columns(batch, schema).iter().all(|(table, _)| table.column(HOSPITAL_COLUMN).is_some())
 }
 
-/// The columns of a later `schema` by which the lists of this batch name rows.
-pub fn named_columns<'a>(batch: Source<'_>, schema: &'a Schema) -> Vec<(&'a Table, &'a Column)> {
+/// The columns of a later `schema` by which the lists of this batch name rows, as they are compared.
+pub fn named_columns<'a>(batch: Source<'_>, schema: &'a Schema) -> Vec<(&'a Table, Cow<'a, Column>)> {
     let lists = Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0);
     let columns = |Target { table, columns, .. }| {
         let table = &schema.tables[table];
-        columns.into_iter().map(move |column| (table, &table.columns[column]))
+        columns.into_iter().map(move |column| (table, column.of(table)))
     };
     lists.flat_map(|it| Target::all(&it.list, it.schema, schema)).flat_map(columns).collect()
 }
@@ -147,7 +147,7 @@ impl<'a> Entries<'a> {
 #[derive(PartialEq)]
 enum Pass {
     /// Some tables, each by some of its columns. That takes a sort, and a table whose key has changed needs several.
-    ByColumns(BTreeMap<usize, Vec<usize>>),
+    ByColumns(BTreeMap<usize, Vec<KeyColumn>>),
     /// All tables by the table group's key, as for patients. The rows are in that order already.
     ByGroupKey,
 }
@@ -178,7 +178,7 @@ impl<'a> Purge<'a> {
                 let targets = entries.targets_in(schema, layout);
                 let is_by_key = |Target { table, columns, .. }: &Target| {
                     let table = &schema.tables[*table];
-                    table.key_column.as_slice() == columns && !table.columns[columns[0]].may_have_padding()
+                    columns.iter().map(|it| it.number).eq(table.key_column) && !columns[0].of(table).may_have_padding()
                 };
                 if targets.len() == layout.tables.len() && targets.iter().all(is_by_key) {
                     let pass =
@@ -273,7 +273,7 @@ impl<'a> Purge<'a> {
             let (is_entry, codes) = target.entries(c, self.schema, &listed);
             planes[member.tag] = is_entry;
             for (&column, code) in target.columns.iter().zip(codes) {
-                planes[member.columns[column].value.clone()].copy_from_slice(&code);
+                planes[member.columns[column.number].value.clone()].copy_from_slice(&code);
             }
             let stored = Stored { layout, shape: entries.shape(), planes };
             // A list's padding is no tombstone.

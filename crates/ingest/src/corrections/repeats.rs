@@ -15,7 +15,7 @@ use trefoil_gates::{Circuit, Graph, Shape, Wire};
 use trefoil_schema::{Extent, Schema, Table, TableLayout};
 
 use super::erasing::end_to_end;
-use super::keys::{Target, comparable};
+use super::keys::{KeyColumn, Target, comparable};
 use super::matching::{differs_from, is_followed_by_tombstone};
 use super::{Entries, OWNER_BITS, Stamp, owners, select};
 use crate::convert::Source;
@@ -42,7 +42,7 @@ pub fn keyed_tables<'a>(schema: &'a Schema, batch: Source<'a>) -> impl Iterator<
 }
 
 /// For some tables, the columns by which one sort compares rows, and whether their NULLs are equal.
-type Pass = BTreeMap<usize, (Vec<usize>, bool)>;
+type Pass = BTreeMap<usize, (Vec<KeyColumn>, bool)>;
 
 /// The rows of one dataset.
 struct Piece<'a> {
@@ -80,7 +80,7 @@ impl<'a> KeyCheck<'a> {
             let keys =
                 tables.iter().filter_map(|&it| Some((it, self.schema.tables[it].unique_keys.get(number)?)));
             let pass = Pass::from_iter(
-                keys.map(|(it, key)| (it, (key.columns.iter().copied().collect(), key.nulls_are_equal))),
+                keys.map(|(it, key)| (it, (key.columns.iter().copied().map(KeyColumn::plain).collect(), key.nulls_are_equal))),
             );
             if pass.is_empty() {
                 break;
@@ -225,7 +225,8 @@ impl<'a> KeyCheck<'a> {
     ) -> Option<(usize, Wire, Vec<Wire>)> {
         let table = self.schema.table_number(&stored.name)?;
         let ((columns, nulls_are_equal), mut key, mut nulls) = (pass.get(&table)?, Vec::new(), Vec::new());
-        for column in columns.iter().map(|&it| &self.schema.tables[table].columns[it]) {
+        for column in columns {
+            let column = &*column.of(&self.schema.tables[table]);
             let Some(number) = stored.column_number(&column.name) else {
                 key.extend(vec![Wire::ZERO; column.encoding.bits()]);
                 nulls.push(Wire::ONE);
