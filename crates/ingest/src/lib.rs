@@ -37,7 +37,7 @@ pub use check::check_graph;
 pub use clustered_indexes::clustered_indexes;
 pub use convert::Source;
 pub use corrections::{
-    Corrections, KeyCheck, Stamp, batch_schema, can_correct_timelines, can_leave_timelines, erasure_graph,
+    Corrections, KeyCheck, Stamp, batch_schema, can_correct_timelines, ownerless_tables, UniqueKeys, erasure_graph,
     keyed_tables, named_columns,
 };
 pub use counts::{declared_counts, declared_year, with_declared};

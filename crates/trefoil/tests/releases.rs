@@ -162,8 +162,7 @@ fn a_patient_whom_6f922d06_missed_is_erased_though_it_made_the_column_a_varchar(
 }
 
 #[test]
-#[should_panic(expected = "stays pending")]
-fn known_issue_a_lost_batch_holds_up_other_hospitals_while_padded_keys_are_matched_anew() {
+fn a_lost_batch_holds_up_no_other_hospital_while_padded_keys_are_matched_anew() {
     let mut site = unpack("6f922d06-padded");
     site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
     site.ok("upgrade install");

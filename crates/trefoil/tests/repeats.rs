@@ -196,10 +196,13 @@ fn a_refused_try_s_token_is_spent_even_after_a_change_of_schema() {
 }
 
 /// Two parties lose hospital 1's list, and hospital 2 withdraws a batch of this table.
-fn withdraw_beside_a_lost_list(table: &str, lines: &str) -> (Network, Ended) {
+fn withdraw_beside_a_lost_list(table: &str, lines: &str, is_shared: bool) -> (Network, Ended) {
     let network = Network::with_schema(SCHEMA, TWO);
     upload(&network, 1, "a", &[("", "visits", &visits("1,1,10,1 2,1,11,1 3,1,12,1"))]).succeeds();
     upload(&network, 2, "wrong", &[("", table, lines)]).succeeds();
+    if is_shared {
+        upload(&network, 1, "shared", &[("", table, lines)]).succeeds();
+    }
     // After one rewrite, the next is not due for days.
     withdraw(&network, "--name first --wait", "person 1").succeeds();
     let uploads = |party| network.path().join(format!("party-{party}/store/uploads"));
@@ -216,15 +219,62 @@ fn withdraw_beside_a_lost_list(table: &str, lines: &str) -> (Network, Ended) {
 
 #[test]
 fn a_lost_list_holds_up_only_the_merges_that_read_it() {
-    let (network, ended) = withdraw_beside_a_lost_list("visits", &visits("4,2,10,1"));
+    let (network, ended) = withdraw_beside_a_lost_list("visits", &visits("4,2,10,1"), false);
+    ended.succeeds();
+    assert_eq!(rows(&network, "visits"), "3,1,12,1");
+}
+
+#[test]
+fn a_lost_list_holds_up_no_withdrawal_from_a_table_in_which_its_hospital_has_no_rows() {
+    let (network, ended) = withdraw_beside_a_lost_list("notes", "person,id 4,1", false);
+    ended.succeeds();
+    assert_eq!([rows(&network, "visits"), rows(&network, "notes")], ["3,1,12,1", ""]);
+}
+
+#[test]
+fn a_lost_list_holds_up_no_withdrawal_by_a_hospital_with_most_rows() {
+    let many = Vec::from_iter((0..5000).map(|id| format!("4,2,{id},1"))).join(" ");
+    let (network, ended) = withdraw_beside_a_lost_list("visits", &visits(&many), false);
     ended.succeeds();
     assert_eq!(rows(&network, "visits"), "3,1,12,1");
 }
 
 #[test]
 #[should_panic(expected = "stays pending")]
-fn known_issue_a_lost_list_holds_up_a_withdrawal_that_merges_all_batches_anew() {
-    withdraw_beside_a_lost_list("notes", "person,id 4,1").1.succeeds();
+fn known_issue_a_lost_list_holds_up_a_withdrawal_from_a_shared_table_without_hospitals() {
+    withdraw_beside_a_lost_list("notes", "person,id 4,1", true).1.succeeds();
+}
+
+#[test]
+fn no_deleted_row_comes_back_once_its_unique_key_is_taken() {
+    let network = Network::with_schema(UNIQUE_VISITS, TWO);
+    let send = |name, option, lines: &str| upload(&network, 1, name, &[(option, "visits", lines)]);
+    let undo = || Ended::of(&mut network.client("withdraw --batch gone", "hospital-1"));
+    send("a", "", &visits("1,1,10,1 2,1,11,1")).succeeds();
+    send("gone", "--delete", "id 10 11").succeeds();
+    send("b", "", &visits("3,1,10,2")).succeeds();
+    undo().fails(2, &["cannot come back"]);
+    send("fewer --replaces gone", "--delete", "id 11").fails(2, &["cannot come back"]);
+    assert_eq!(rows(&network, "visits"), "3,1,10,2");
+
+    send("c", "--update", &visits("3,1,10,2")).succeeds();
+    undo().succeeds();
+    assert_holds(&network, "visits", "2,1,11,1 3,1,10,2");
+}
+
+#[test]
+fn rows_that_shared_a_key_before_it_was_unique_hold_up_no_withdrawal() {
+    let loose = UNIQUE_VISITS.replace("PRIMARY KEY", "NOT NULL");
+    let network = Network::with_schema(UNIQUE_VISITS, TWO);
+    let send = |name, option, rows| upload(&network, 1, name, &[(option, "visits", &visits(rows))]).succeeds();
+    send("a", "", "1,1,10,1");
+    alter(&network, &loose).succeeds();
+    send("b", "", "1,1,10,2");
+    alter(&network, UNIQUE_VISITS).succeeds();
+    send("c", "", "1,1,11,3");
+    send("fix", "--update", "1,1,11,4");
+    Ended::of(&mut network.client("withdraw --batch fix", "hospital-1")).succeeds();
+    assert_eq!(rows(&network, "visits"), "1,1,10,1 1,1,10,2 1,1,11,3");
 }
 
 #[test]

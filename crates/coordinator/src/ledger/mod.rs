@@ -46,6 +46,7 @@ pub(crate) mod sync;
 mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
+mod undoing;
 mod unique_keys;
 mod uploads;
 

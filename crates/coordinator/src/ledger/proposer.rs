@@ -238,14 +238,17 @@ impl Commit {
         ready.retain(|(.., pending)| {
             !matches!(pending, PendingChange::Resend { .. }) && !gives_way(pending, called_off)
         });
-        self.next_entry(&self.mergeable(ready).await)
+        self.next_entry(&self.mergeable(ready).await).await
     }
 
     /// As many of the `mergeable` changes as one entry takes. Hospitals are served as their changes were admitted, and
     /// each one's changes as it sent them.
-    fn next_entry(&self, mergeable: &[(Instant, Digest, PendingChange)]) -> Vec<Digest> {
+    async fn next_entry(self: &Arc<Self>, mergeable: &[(Instant, Digest, PendingChange)]) -> Vec<Digest> {
         let by_digest = BTreeMap::from_iter(mergeable.iter().map(|(_, digest, pending)| (*digest, pending)));
         let mut due = self.ledger.due_among(by_digest.keys().copied());
+        // If the schemas cannot be read, the merge says so.
+        let waiting = self.behind_a_verdict(due.clone()).await.unwrap_or_default();
+        due.retain(|digest| !waiting.contains(digest));
         let in_turn = mergeable.iter().filter_map(|(.., admitted)| {
             let next = due.iter().position(|it| by_digest[it].name().hospital == admitted.name().hospital)?;
             let digest = due.remove(next);
@@ -303,7 +306,7 @@ impl Commit {
                 (admitted(&pending_changes), is_more_to_come(&pending_changes))
             };
             let admitted = self.mergeable_first(admitted, called_off).await;
-            let (chosen, network) = (self.next_entry(&admitted), self.ledger.endpoint().network());
+            let (chosen, network) = (self.next_entry(&admitted).await, self.ledger.endpoint().network());
             let changes = || admitted.iter().map(|(.., pending)| pending);
             // Of two contents under one name an entry takes one, and is no fuller for the other.
             let has_room = chosen.len() == BTreeSet::from_iter(changes().map(PendingChange::name)).len();

@@ -67,19 +67,20 @@ impl Ledger {
         Ok(marked.into())
     }
 
-    /// Whether the lists of some `wanted` batch may name other rows under `target` than in the newest snapshot, `parent`.
-    pub(super) async fn must_rematch(
+    /// The hospitals of the `wanted` batches whose lists may name other rows under `target` than in the newest snapshot, `parent`.
+    pub(super) async fn rematched(
         self: &Arc<Self>,
         parent: &Manifest,
         target: &Arc<RecordedSchema>,
         wanted: impl Fn(&Batch) -> bool,
-    ) -> Result<bool, Failure> {
+    ) -> Result<BTreeSet<u32>, Failure> {
         if parent.schema == target.id {
-            return Ok(false);
+            return Ok(BTreeSet::new());
         }
         let old = self.for_lists(self.schema_of(parent).await?).await?;
         let batches = Reader::new(self, target).live(&Change::default(), |batch, _| wanted(batch)).await?;
-        Ok(batches.iter().any(|(batch, _)| names_other_rows(batch, parent, &old, target)))
+        let rematched = batches.iter().filter(|(batch, _)| names_other_rows(batch, parent, &old, target));
+        Ok(rematched.filter_map(|(batch, _)| batch.hospital()).collect())
     }
 
     /// Whether the newest snapshot is of a format in which the lists of some `wanted` batch may have missed rows.
@@ -123,7 +124,7 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
     ) -> Result<Change, Failure> {
         let rematches = target.format() >= STANDING_LISTS_FORMAT
-            && self.must_rematch(parent, target, |it| it.kind == BatchKind::Patients).await?;
+            && !self.rematched(parent, target, |it| it.kind == BatchKind::Patients).await?.is_empty();
         let is_of_format_3 = target.format() >= STANDING_LISTS_FORMAT && change.erases();
         Ok(Change { is_of_format_3, rematches, ..change })
     }

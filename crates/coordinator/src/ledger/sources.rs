@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Corrections, Merge, Source, Stamp};
+use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Corrections, Merge, Source, Stamp, can_correct_timelines, ownerless_tables};
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, BatchKind, BatchName, Change, Dataset, History, Manifest, RecordedSchema, SchemaId,
@@ -258,11 +258,10 @@ impl<'a> Reader<'a> {
 }
 
 /// The earlier raw batches that a merge reads for one hospital's change.
-enum Reads {
-    NoBatch,
-    OwnLists,
-    OwnBatches,
-    AllBatches,
+struct Reads {
+    /// All batches of these hospitals.
+    whole: BTreeSet<u32>,
+    own_lists: bool,
 }
 
 /// What both holders have lost a share of.
@@ -286,47 +285,73 @@ impl Ledger {
         {
             return BTreeSet::new();
         }
-        let reads = self.reads(pending, withdrawn, lost.timelines).await.unwrap_or(Reads::AllBatches);
-        let (history, mut sources) = (self.log.history(), &lost.batches - withdrawn);
-        sources.retain(|name| match reads {
-            Reads::NoBatch => false,
-            Reads::OwnLists => history.standing_lists(pending.name().hospital).any(|it| it == name),
-            Reads::OwnBatches => name.hospital == pending.name().hospital,
-            Reads::AllBatches => true,
-        });
+        let mut sources = &lost.batches - withdrawn;
+        if let Ok(Some(Reads { whole, own_lists })) = self.reads(pending, withdrawn, lost.timelines).await {
+            let history = self.log.history();
+            let is_own_list = |name: &BatchName| history.standing_lists(pending.name().hospital).any(|it| it == name);
+            sources.retain(|name| whole.contains(&name.hospital) || own_lists && is_own_list(name));
+        }
         sources
     }
 
+    /// `None` if it reads all.
     async fn reads(
         self: &Arc<Self>,
         pending: &PendingChange,
         withdrawn: &BTreeSet<BatchName>,
         are_timelines_lost: bool,
-    ) -> Result<Reads, Failure> {
+    ) -> Result<Option<Reads>, Failure> {
+        let withdraws = pending.withdrawn().is_some();
+        if withdraws && are_timelines_lost {
+            return Ok(None);
+        }
         let parent = self.newest_known().manifest;
-        let target = self.targets_after(&parent).await?.unchanged;
-        let (mut reader, mut job, mut reads) = (Reader::new(self, &target), Job::default(), Reads::NoBatch);
+        let (target, mut added) = (self.targets_after(&parent).await?.unchanged, Vec::new());
         if let PendingChange::Add(batch) = pending {
-            let added = reader.read(batch.manifest.clone(), None).await?;
-            if added.has_rows() {
-                reads =
-                    if added.has_keys_without_owners(&target) { Reads::OwnBatches } else { Reads::OwnLists };
-            }
-            job.lists.extend(added.has_entries().then_some(added));
+            let stamp = Stamp { hospital: batch.name.hospital, turn: 0 };
+            added.push(Reader::new(self, &target).read(batch.manifest.clone(), Some(stamp)).await?);
         }
-        if pending.withdrawn().is_some() {
-            let leaves = |batch: &Batch, _| withdrawn.iter().any(|it| it.hospital == batch.name.hospital);
-            job.leaving = reader.live(&Change::default(), leaves).await?.into_iter().map(|it| it.0).collect();
-            reads = if are_timelines_lost { Reads::AllBatches } else { Reads::OwnBatches };
+        let withdrawn = Vec::from_iter(withdrawn.iter().filter(|_| withdraws).cloned());
+        Ok(self.merged_again(&parent, &withdrawn, &added, &target).await?.map(|mut whole| {
+            whole.extend(added.iter().filter(|it| it.has_keys_without_owners(&target)).filter_map(Input::hospital));
+            Reads { whole, own_lists: added.iter().any(Input::has_rows) }
+        }))
+    }
+
+    /// The hospitals whose rows all leave the `parent`'s timelines, and whose batches are merged in again. `None` if all
+    /// batches must be merged anew.
+    ///
+    /// A timeline's row says whose it is, but not which batch it came in. Where it does not say even that, all hospitals with
+    /// rows in that table leave together.
+    async fn merged_again(
+        self: &Arc<Self>,
+        parent: &Manifest,
+        withdrawn: &[BatchName],
+        added: &[Input],
+        target: &Arc<RecordedSchema>,
+    ) -> Result<Option<BTreeSet<u32>>, Failure> {
+        let mut hospitals = self.rematched(parent, target, |_| true).await?;
+        hospitals.extend(withdrawn.iter().map(|name| name.hospital));
+        let needs_batches = |it: &&Input| !can_correct_timelines(it.source(), &target.version.schema);
+        hospitals.extend(added.iter().filter(needs_batches).filter_map(Input::hospital));
+        if hospitals.is_empty() {
+            return Ok(Some(hospitals));
         }
-        let anew = self.must_rematch(&parent, &target, |_| true).await?;
-        Ok(if !anew && job.can_start_from(&parent, &target) { reads } else { Reads::AllBatches })
+        if parent.schema != target.id && self.schema_of(parent).await?.version.record() != target.version.record() {
+            return Ok(None);
+        }
+        let batches = Reader::new(self, target).live(&Change::default(), |_, _| true).await?;
+        let mut senders = BTreeMap::<_, BTreeSet<u32>>::new();
+        for (batch, _) in &batches {
+            ownerless_tables(batch.source()).for_each(|it| senders.entry(it).or_default().extend(batch.hospital()));
+        }
+        while let Some(more) = senders.values().find(|it| !it.is_disjoint(&hospitals) && !it.is_subset(&hospitals)) {
+            hospitals.extend(more);
+        }
+        Ok(Some(hospitals))
     }
 
     /// What the snapshot after the newest is made from, whose timelines are the `parent`'s.
-    ///
-    /// A timeline's row says whose it is, but not which batch it came in. So for a withdrawal all rows of the hospital
-    /// leave, and its other batches are merged in again. Where rows do not say even that, all batches are merged anew.
     pub(super) async fn sources(
         self: &Arc<Self>,
         parent: &Manifest,
@@ -336,30 +361,34 @@ impl Ledger {
     ) -> Result<Sources, Failure> {
         let mut reader = Reader::new(self, target);
         let added = reader.added(change).await?;
-        let leaves = |hospital| change.withdrawn.iter().any(|name| name.hospital == hospital);
-        let is_for_timelines = |batch: &&Input| batch.has_entries() && !batch.hospital().is_some_and(leaves);
-        let mut last =
-            Job { lists: added.iter().filter(is_for_timelines).cloned().collect(), ..Job::default() };
-        let mut again = reader.live(change, |batch, _| leaves(batch.name.hospital)).await?;
-        last.leaving = again.iter().map(|(batch, _)| batch.clone()).collect();
-        let anew = anew || self.must_rematch(parent, target, |_| true).await?;
         // Before the first batch, the schema need not follow from the parent's.
-        if anew || !self.has_had_a_batch() || !last.can_start_from(parent, target) {
-            (last, again) = (Job::default(), reader.live(change, |_, _| true).await?);
-            last.old = Some(reader.read(Manifest::empty(target), None).await?);
-        } else {
+        let hospitals = match anew || !self.has_had_a_batch() {
+            true => None,
+            false => self.merged_again(parent, &change.withdrawn, &added, target).await?,
+        };
+        let leaves = |hospital| hospitals.as_ref().is_none_or(|it| it.contains(&hospital));
+        let (mut again, mut last) = (reader.live(change, |it, _| leaves(it.name.hospital)).await?, Job::default());
+        let staying = reader.live(change, |it, _| !again.is_empty() && !leaves(it.name.hospital)).await?;
+        let do_rows_stay = match again.is_empty() {
+            true => hospitals.is_some() && parent.rows() > 0,
+            false => staying.iter().any(|(batch, _)| batch.has_rows()),
+        };
+        if do_rows_stay {
+            let is_for_timelines = |batch: &&Input| batch.has_entries() && !batch.hospital().is_some_and(leaves);
             last.old = Some(reader.read(parent.clone(), None).await?);
-            let staying =
-                reader.live(change, |it, _| !last.leaving.is_empty() && !leaves(it.name.hospital)).await?;
+            last.lists = added.iter().filter(is_for_timelines).cloned().collect();
+            last.leaving = again.iter().map(|(batch, _)| batch.clone()).collect();
             last.staying = staying.into_iter().map(|(batch, _)| batch).collect();
-            // The old timelines have lost those patients already, so these lists are for the new rows alone.
-            let standing: BTreeSet<_> = {
-                let history = self.log.history();
-                let senders = added.iter().filter(|it| it.has_rows()).filter_map(Input::hospital);
-                senders.filter(|&it| !leaves(it)).flat_map(|it| history.standing_lists(it)).cloned().collect()
-            };
-            again.extend(reader.live(change, |it, _| standing.contains(&it.name)).await?);
+        } else {
+            last.old = Some(reader.read(Manifest::empty(target), None).await?);
         }
+        // The old timelines have lost those patients already, so these lists are for the new rows alone.
+        let standing: BTreeSet<_> = {
+            let history = self.log.history();
+            let senders = added.iter().filter(|it| it.has_rows()).filter_map(Input::hospital);
+            senders.filter(|&it| !leaves(it)).flat_map(|it| history.standing_lists(it)).cloned().collect()
+        };
+        again.extend(reader.live(change, |it, _| standing.contains(&it.name)).await?);
         last.batches =
             again.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).chain(added).collect();
 
@@ -395,21 +424,5 @@ impl Sources {
         }
         let applies = |batch: &&Input| batch.has_entries() && earliest[&batch.hospital()] < batch.stamp;
         Sources { lists: last.batches.iter().filter(applies).cloned().collect(), last, stamp: None }
-    }
-}
-
-impl Job {
-    /// Whether its lists and withdrawals can be applied to the `parent`'s timelines, and that is the cheaper way.
-    fn can_start_from(&self, parent: &Manifest, target: &RecordedSchema) -> bool {
-        let leaving_rows: usize = self.leaving.iter().map(|batch| batch.manifest.rows()).sum();
-        let can_withdraw = parent.schema == target.id
-            && 2 * leaving_rows <= parent.rows()
-            && self.leaving.iter().all(|batch| trefoil_ingest::can_leave_timelines(batch.source()));
-        (self.leaving.is_empty() || can_withdraw)
-            && (self.lists.is_empty() || parent.rows() > 0)
-            && self
-                .lists
-                .iter()
-                .all(|batch| trefoil_ingest::can_correct_timelines(batch.source(), &target.version.schema))
     }
 }

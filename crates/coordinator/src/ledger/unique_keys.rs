@@ -11,10 +11,12 @@ use trefoil_ingest::{KeyCheck, keyed_tables};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_schema::HOSPITAL_COLUMN;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Batch, Change, Dataset, Digest, Manifest, RecordedSchema};
+use trefoil_store::{Batch, BatchName, Change, Dataset, Digest, Manifest, RecordedSchema};
 use trefoil_wire::PARTIES;
 
 use super::check::{BitShares, open};
+use super::intake::PendingChange;
+use super::undoing::Undoing;
 use super::merge::{Commit, MergeCommand};
 use super::parties::Request;
 use super::sources::{Input, Reader};
@@ -31,6 +33,38 @@ struct KeySources {
     whole: BTreeSet<u32>,
     timelines: Option<Input>,
     seeds: Option<Dataset>,
+    undoing: Undoing,
+}
+
+/// What one bit of the check is about.
+#[derive(Clone)]
+enum Judged {
+    /// The withdrawal or replacement of this batch.
+    Undoing(BatchName),
+    Rows(Arc<Batch>),
+}
+
+impl Judged {
+    fn is(&self, pending: &PendingChange) -> bool {
+        match self {
+            Self::Undoing(name) => pending.withdrawn().as_ref() == Some(name),
+            Self::Rows(batch) => pending.batch() == Some(batch),
+        }
+    }
+
+    fn refusal(&self) -> Failure {
+        Failure::Refused(match self {
+            Self::Undoing(name) => format!(
+                "{name} has deleted a row whose PRIMARY KEY or UNIQUE key another of your rows has taken since. \
+                 That row cannot come back, so nothing was changed. First withdraw the later batch, or send its rows again with --update"
+            ),
+            Self::Rows(batch) => format!(
+                "a row of {} has the PRIMARY KEY or a UNIQUE key of another of your rows, so nothing was added. \
+                 Send rows that take the place of earlier ones with --update",
+                batch.name
+            ),
+        })
+    }
 }
 
 impl KeySources {
@@ -46,6 +80,7 @@ impl KeySources {
             new: self.new.len(),
             whole: self.whole.clone(),
             timelines: self.timelines.as_ref().map(Input::source),
+            guarded: self.undoing.guarded.clone(),
         };
         check.graph(if self.seeds.is_some() { Shuffles::WhereCheaper } else { Shuffles::Never })
     }
@@ -67,12 +102,13 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
         anew: bool,
     ) -> Result<Option<KeySources>, Failure> {
-        let anew = anew || self.must_rematch(parent, target, |_| true).await?;
+        let (rematched, undoing) = (self.rematched(parent, target, |_| true).await?, self.undoing(change, target).await?);
         let mut reader = Reader::new(self, target);
         let added = reader.added(change).await?;
         let keyed =
             added.iter().filter(|it| keyed_tables(&target.version.schema, it.source()).next().is_some());
-        let (mut hospitals, mut whole, mut standing) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut hospitals = BTreeSet::from_iter(undoing.withdrawn.keys().copied());
+        let (mut whole, mut standing) = (hospitals.clone(), BTreeSet::new());
         for (batch, hospital) in keyed.filter_map(|it| Some((it, it.hospital()?))) {
             let history = self.log.history();
             let is_first =
@@ -83,7 +119,7 @@ impl Ledger {
             hospitals.insert(hospital);
             standing.extend(history.standing_lists(hospital).cloned());
             let withdraws = change.withdrawn.iter().any(|it| it.hospital == hospital);
-            if anew || is_first || withdraws || batch.has_keys_without_owners(target) {
+            if anew || rematched.contains(&hospital) || is_first || withdraws || batch.has_keys_without_owners(target) {
                 whole.insert(hospital);
             }
         }
@@ -100,7 +136,7 @@ impl Ledger {
         let timelines =
             if whole == hospitals { None } else { Some(reader.read(parent.clone(), None).await?) };
         let seeds = parent.datasets.iter().find(|it| !anew && it.has_secret_salts()).cloned();
-        Ok(Some(KeySources { new, places, earlier, whole, timelines, seeds }))
+        Ok(Some(KeySources { new, places, earlier, whole, timelines, seeds, undoing }))
     }
 }
 
@@ -119,7 +155,7 @@ impl Commit {
         }
     }
 
-    /// Fails if a batch of this order repeats a key. That batch is refused, and the others wait for another merge.
+    /// Fails if a change of this order repeats a key. That change is refused, and the others wait for another merge.
     pub(super) async fn verify_keys(
         self: &Arc<Self>,
         (order, round): (&MergeCommand, u64),
@@ -130,12 +166,13 @@ impl Commit {
         let Some(sources) = self.ledger.key_sources(parent, change, target, order.anew).await? else {
             return Ok(());
         };
-        let batches = Vec::from_iter(sources.places.iter().map(|&place| change.added[place].clone()));
+        let batches = sources.places.iter().map(|&place| Judged::Rows(change.added[place].clone().into()));
+        let judged = Vec::from_iter(sources.undoing.withdrawn.into_values().map(Judged::Undoing).chain(batches));
         // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail. It may then
         // wait in vain for a party that has forgotten the order, so it takes no room from other tries.
         loop {
             self.key_verdicts.check_room(&order.label(), |_| false)?;
-            let judging = self.clone().judge_keys(order.clone(), round, batches.clone());
+            let judging = self.clone().judge_keys(order.clone(), round, judged.clone());
             if self.key_verdicts.poll(order.label(), round, judging).await?.is_some() {
                 return Ok(());
             }
@@ -146,31 +183,32 @@ impl Commit {
         self: Arc<Self>,
         order: MergeCommand,
         round: u64,
-        batches: Vec<Batch>,
+        judged: Vec<Judged>,
     ) -> Result<(), Failure> {
+        let look_up = |digest: &Digest| Some((*digest, self.ledger.intake.look_up(digest)?.0));
+        let proposed = Vec::from_iter(order.pending_changes.iter().filter_map(look_up));
         let shares: [Vec<BitShares>; PARTIES] = self.ledger.poll_all(&Request::Keys { order, round }).await?;
-        if shares.iter().any(|bits| bits.len() != batches.len()) {
+        if shares.iter().any(|bits| bits.len() != judged.len()) {
             return Err(Failure::Unavailable(
                 "the parties have checked the keys of different batches".into(),
             ));
         }
         let mut verdict = Ok(());
-        for (bit, batch) in batches.iter().enumerate() {
+        for (bit, change) in judged.iter().enumerate() {
             if !open(&shares.each_ref().map(|bits| bits[bit]))? {
                 continue;
             }
-            tracing::warn!(batch = %batch.name, "a batch has failed the check of its keys");
-            let failure = Failure::Refused(format!(
-                "a row of {} has the PRIMARY KEY or a UNIQUE key of another of your rows, so nothing was added. \
-                 Send rows that take the place of earlier ones with --update",
-                batch.name
-            ));
-            let tries = self.ledger.intake.changes_of(batch.name.hospital).0;
-            for tried in tries.iter().filter(|it| it.pending.batch().is_some_and(|it| **it == *batch)) {
-                self.ledger.intake.end(&tried.digest, tried.rank.stamp, failure.clone()).await?;
+            tracing::warn!(failure = %change.refusal(), "a change has failed the check of its keys");
+            for (digest, pending) in proposed.iter().filter(|(_, it)| change.is(it)) {
+                let tries = self.ledger.intake.changes_of(pending.name().hospital).0;
+                for tried in tries.iter().filter(|it| it.digest == *digest) {
+                    self.ledger.intake.end(digest, tried.rank.stamp, change.refusal()).await?;
+                }
+                if let Some(batch) = pending.batch() {
+                    self.collector.discard(batch.folder()).await?;
+                }
             }
-            self.collector.discard(batch.folder()).await?;
-            verdict = Err(Failure::Unavailable("a batch of the merge has failed its check".into()));
+            verdict = Err(Failure::Unavailable("a change of the merge has failed its check".into()));
         }
         verdict
     }

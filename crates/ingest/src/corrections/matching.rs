@@ -100,11 +100,24 @@ pub(super) fn is_followed_by_tombstone(
     time: &[Wire],
     key: &[Wire],
 ) -> Wire {
+    is_followed_by_each(c, shape, is_tombstone, Vec::new(), time, key)[0]
+}
+
+/// The same for each of some `subsets` of the tombstones, and then for all.
+pub(super) fn is_followed_by_each(
+    c: &mut Circuit,
+    shape: Shape,
+    is_tombstone: Wire,
+    subsets: Vec<Wire>,
+    time: &[Wire],
+    key: &[Wire],
+) -> Vec<Wire> {
     let key = [&[is_tombstone], time, key].concat();
-    let (sorted, origins) = sort_stably(c, &Rows { shape, key, payload: Vec::new() });
+    let (sorted, origins) = sort_stably(c, &Rows { shape, key, payload: subsets });
     let is_last = differs_from(c, shape, &sorted.key[1 + time.len()..], -1);
-    let are_named = any_so_far(c, shape, Direction::Backward, is_last, sorted.key[0]).through;
-    unsort(c, shape, &origins, &are_named)[0]
+    let is_named = |&flag: &Wire| any_so_far(c, shape, Direction::Backward, is_last, flag).through[0];
+    let are_named = Vec::from_iter(sorted.payload.iter().chain(&sorted.key[..1]).map(is_named));
+    unsort(c, shape, &origins, &are_named)
 }
 
 /// Whether a row's `word` is not that of the row so many places before it.

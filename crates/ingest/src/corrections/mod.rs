@@ -22,7 +22,7 @@ use trefoil_schema::{Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Sc
 
 pub use self::erasing::erasure_graph;
 use self::keys::{KeyColumn, Target};
-pub use self::repeats::{KeyCheck, keyed_tables};
+pub use self::repeats::{KeyCheck, UniqueKeys, keyed_tables};
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
 use crate::merge::{appended, merged};
@@ -60,7 +60,7 @@ pub struct Corrections<'a> {
     /// Batches that [have lists](batch_schema). The graph reads all their datasets after those of the merge's batches.
     pub lists: Vec<(Source<'a>, Stamp)>,
     /// All batches that the old timelines have of some hospitals. The rows of those hospitals are taken out, and the
-    /// sizes shrink by these batches', which are not read.
+    /// sizes shrink by these batches', which are not read. An [ownerless table](ownerless_tables) loses all its rows or none.
     pub leaving: Vec<(Source<'a>, Stamp)>,
     /// If any leave, all other batches of the old timelines. They are not read either.
     pub staying: Vec<Source<'a>>,
@@ -98,10 +98,10 @@ pub fn named_columns<'a>(batch: Source<'_>, schema: &'a Schema) -> Vec<(&'a Tabl
     lists.flat_map(|it| Target::all(&it.list, it.schema, schema)).flat_map(columns).collect()
 }
 
-/// Whether the rows of this batch say in a timeline which hospital sent them.
-pub fn can_leave_timelines(batch: Source<'_>) -> bool {
-    let mut tables = batch.schema.tables.iter().zip(&batch.sizes.table_rows);
-    tables.all(|(table, &rows)| rows == 0 || table.column(HOSPITAL_COLUMN).is_some())
+/// The tables in which this batch has rows that do not say, in a timeline, which hospital sent them.
+pub fn ownerless_tables(batch: Source<'_>) -> impl Iterator<Item = &str> {
+    let tables = batch.schema.tables.iter().zip(&batch.sizes.table_rows);
+    tables.filter(|&(table, &rows)| rows > 0 && table.column(HOSPITAL_COLUMN).is_none()).map(|it| &*it.0.name)
 }
 
 /// One list of one batch.
@@ -137,10 +137,13 @@ impl<'a> Entries<'a> {
 
     /// The tag, and then each column's value.
     fn planes(&self, c: &mut Circuit) -> Vec<Wire> {
-        let (table, columns) = &self.list.targets[0];
-        let bits = columns.iter().map(|&it| self.schema.tables[*table].columns[it].encoding.bits());
-        (0..=bits.sum()).map(|plane| c.stored(self.dataset, plane, self.shape())).collect()
+        (0..list_planes(self.schema, &self.list)).map(|plane| c.stored(self.dataset, plane, self.shape())).collect()
     }
+}
+
+fn list_planes(schema: &Schema, list: &List) -> usize {
+    let (table, columns) = &list.targets[0];
+    1 + columns.iter().map(|&it| schema.tables[*table].columns[it].encoding.bits()).sum::<usize>()
 }
 
 /// One way in which rows are matched.
@@ -162,6 +165,8 @@ pub(crate) struct Purge<'a> {
     passes: Vec<Pass>,
     /// The hospitals whose rows leave the old timeline.
     leaving: BTreeSet<u32>,
+    /// The tags of the tables whose rows all leave it.
+    emptied: Vec<usize>,
 }
 
 impl<'a> Purge<'a> {
@@ -205,6 +210,8 @@ impl<'a> Purge<'a> {
         };
         let leaving = corrections.leaving.iter().filter(|(batch, _)| has_rows(batch));
         let leaving = BTreeSet::from_iter(leaving.map(|(_, stamp)| stamp.hospital));
+        let emptied = BTreeSet::from_iter(corrections.leaving.iter().flat_map(|it| ownerless_tables(it.0)));
+        let emptied = layout.tables.iter().filter(|it| emptied.contains(&*schema.tables[it.table].name));
         (!lists.is_empty() || !leaving.is_empty()).then_some(Purge {
             schema,
             layout,
@@ -212,6 +219,7 @@ impl<'a> Purge<'a> {
             lists,
             passes,
             leaving,
+            emptied: emptied.map(|it| it.tag).collect(),
         })
     }
 
@@ -226,8 +234,9 @@ impl<'a> Purge<'a> {
             let mut stamp = self.stamp(batch.and_then(|batch| self.stamps[batch]), None);
             if batch.is_none() {
                 let owner = owners(c, self.schema, &run.stored);
-                let leaves =
+                let mut leaves =
                     Vec::from_iter(self.leaving.iter().map(|&it| equal_constant(c, &owner, it.into())));
+                leaves.extend(run.stored.wires(self.emptied.iter().copied()));
                 stamp.splice(..=OWNER_BITS, [c.xor_all(&leaves)].into_iter().chain(owner));
             }
             with_stamp(&wide, run, stamp)

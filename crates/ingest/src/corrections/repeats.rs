@@ -1,32 +1,42 @@
-//! The job that finds a new batch which would give its hospital two rows with one `PRIMARY KEY` or `UNIQUE` key.
+//! The job that finds a change which would give its hospital two rows with one `PRIMARY KEY` or `UNIQUE` key.
 //!
 //! The keys of all rows, and of the lists' entries, are laid end to end. A sort for each kind of list finds the rows that
 //! stay, as in a merge. A sort for each of a table's unique keys then brings equal ones together.
+//!
+//! A batch is judged without the lists that were sent after it. So each new list that follows new keys of its hospital begins
+//! an *epoch*, and each row has a bit for each epoch that says whether it stays.
+
+mod pieces;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_bits::bits_for;
 use trefoil_circuits::compare::equal_constant;
 use trefoil_circuits::reduce::any_row;
+use trefoil_circuits::scan::{Direction, any_so_far};
 use trefoil_circuits::sort::{Rows, sort_stably};
 use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Shape, Wire};
-use trefoil_schema::{Extent, Schema, Table, TableLayout};
+use trefoil_schema::{Schema, Table, TableLayout};
 
+use self::pieces::{Content, Piece};
 use super::erasing::end_to_end;
 use super::keys::{KeyColumn, Target, comparable};
-use super::matching::{differs_from, is_followed_by_tombstone};
-use super::{Entries, OWNER_BITS, Stamp, owners, select};
+use super::matching::{differs_from, is_followed_by_each};
+use super::{Entries, Stamp, select};
 use crate::convert::Source;
 use crate::convert::value::recode;
 use crate::stored::Stored;
+
+/// Some unique keys, each as the number of its table and its own number there.
+pub type UniqueKeys = BTreeSet<(usize, usize)>;
 
 /// The rows among which keys must not repeat. The graph reads all datasets of the `batches`, and then the `timelines`.
 pub struct KeyCheck<'a> {
     /// The schema that they are merged into, whose keys count.
     pub schema: &'a Schema,
-    /// The new ones in their order, and then earlier ones.
+    /// The new ones in their order, and then earlier ones. Those of one schema must refer to one copy of it.
     pub batches: Vec<(Source<'a>, Stamp)>,
     /// How many are new.
     pub new: usize,
@@ -34,6 +44,8 @@ pub struct KeyCheck<'a> {
     pub whole: BTreeSet<u32>,
     /// The earlier rows of the other hospitals.
     pub timelines: Option<Source<'a>>,
+    /// For earlier batches of whole hospitals that undo deletions: the keys that no row which comes back may repeat.
+    pub guarded: BTreeMap<Stamp, UniqueKeys>,
 }
 
 /// The tables of `schema` that have unique keys, and get rows from this batch.
@@ -44,135 +56,116 @@ pub fn keyed_tables<'a>(schema: &'a Schema, batch: Source<'a>) -> impl Iterator<
 /// For some tables, the columns by which one sort compares rows, and whether their NULLs are equal.
 type Pass = BTreeMap<usize, (Vec<KeyColumn>, bool)>;
 
-/// The rows of one dataset.
-struct Piece<'a> {
-    extent: Extent,
-    content: Content<'a>,
-    /// The hospital, and whether it is among the [whole](KeyCheck::whole) ones. Their rows in a timeline so match no others.
-    owner: Vec<Wire>,
-    /// An entry applies to the rows whose time is no later than its own.
-    time: usize,
-    /// The number of its batch among the new ones, from 1; or else 0.
-    place: usize,
+fn has_entries(&(batch, stamp): &(Source, Stamp)) -> bool {
+    Entries::all(batch, stamp, 0).next().is_some()
 }
 
-enum Content<'a> {
-    /// With the schema that they are encoded under.
-    Rows(Stored<'a>, &'a Schema),
-    /// The planes of a list, for one of its tables.
-    Entries(Vec<Wire>, Target),
-}
-
-impl<'a> KeyCheck<'a> {
-    /// It has one output of one row, with a plane for each new batch. That is set for each hospital's first batch that has a
-    /// row with the key of another. Only rows count that none of the lists takes out.
+impl KeyCheck<'_> {
+    /// It has one output of one row. That has a plane for each hospital with [guarded](Self::guarded) keys, which is set if
+    /// another earlier row has one of those. Then it has one for each new batch, which is set if that has a row with the key of
+    /// another. Only each hospital's first is ever set, and only rows count that no list has taken out by then.
     pub fn graph(&self, shuffles: Shuffles) -> Graph {
         let mut circuit = Circuit::new();
         circuit.shuffles = shuffles;
         let (c, new) = (&mut circuit, &self.batches[..self.new]);
         let keyed = new.iter().flat_map(|&(batch, _)| keyed_tables(self.schema, batch));
-        let tables = BTreeSet::from_iter(keyed.filter_map(|table| self.schema.table_number(&table.name)));
+        let mut tables = BTreeSet::from_iter(keyed.filter_map(|table| self.schema.table_number(&table.name)));
+        tables.extend(self.guarded.values().flatten().map(|&(table, _)| table));
         let pieces = self.pieces(c, &tables);
-        let are_named =
-            Vec::from_iter(passes_of_lists(&pieces).iter().map(|it| self.are_named(c, &pieces, it)));
-        let (stays, mut repeats) = (!word::any(c, &are_named), vec![Wire::ZERO; new.len()]);
-        for number in 0.. {
-            let keys =
-                tables.iter().filter_map(|&it| Some((it, self.schema.tables[it].unique_keys.get(number)?)));
-            let pass = Pass::from_iter(
-                keys.map(|(it, key)| (it, (key.columns.iter().copied().map(KeyColumn::plain).collect(), key.nulls_are_equal))),
-            );
-            if pass.is_empty() {
-                break;
+        let mut stays = vec![Wire::ONE; self.epochs()];
+        for pass in passes_of_lists(&pieces) {
+            for (stays, is_named) in stays.iter_mut().zip(self.are_named(c, &pieces, &pass)) {
+                *stays = c.and(*stays, !is_named);
             }
-            let found = self.repeats(c, &pieces, &pass, stays);
+        }
+        let hospitals = Vec::from_iter(self.undoing().into_iter().chain(new.iter().map(|it| it.1.hospital)));
+        let mut repeats = vec![Wire::ZERO; hospitals.len()];
+        for key in 0..tables.iter().map(|&it| self.schema.tables[it].unique_keys.len()).max().unwrap_or(0) {
+            let found = self.repeats(c, &pieces, (&tables, key), &stays);
             repeats = repeats.into_iter().zip(found).map(|(earlier, found)| c.or(earlier, found)).collect();
         }
         let mut has_failed = BTreeMap::new();
-        for (repeats, (_, stamp)) in repeats.iter_mut().zip(new) {
-            let has_failed = has_failed.entry(stamp.hospital).or_insert(Wire::ZERO);
+        for (repeats, hospital) in repeats.iter_mut().zip(hospitals) {
+            let has_failed = has_failed.entry(hospital).or_insert(Wire::ZERO);
             *repeats = c.and(*repeats, !*has_failed);
             *has_failed = c.xor(*has_failed, *repeats);
         }
         circuit.finish(&[(Shape::single(1), repeats)])
     }
 
-    /// All that have rows of these `tables`, or entries for them.
-    fn pieces(&self, c: &mut Circuit, tables: &BTreeSet<usize>) -> Vec<Piece<'a>> {
-        let has_entries =
-            |&&(batch, stamp): &&(Source, Stamp)| Entries::all(batch, stamp, 0).next().is_some();
-        let lists = BTreeSet::from_iter(self.batches.iter().filter(has_entries).map(|&(_, stamp)| stamp));
-        let batches = self.batches.iter().map(|&(batch, stamp)| (batch, Some(stamp)));
-        let (mut pieces, mut first_dataset) = (Vec::new(), 0);
-        for ((source, stamp), place) in batches.chain(self.timelines.map(|it| (it, None))).zip(1..) {
-            let place = if place <= self.new { place } else { 0 };
-            let time = stamp.map_or(0, |stamp| lists.range(Stamp { turn: 0, ..stamp }..=stamp).count());
-            let sender = stamp.map(|Stamp { hospital, .. }| {
-                [
-                    word::constant(hospital.into(), OWNER_BITS),
-                    vec![Wire::constant(self.whole.contains(&hospital))],
-                ]
-                .concat()
-            });
-            let names =
-                tables.iter().map(|&it| &self.schema.tables[it].name).filter(|it| source.rows_of(it) > 0);
-            for group in
-                BTreeSet::from_iter(names.filter_map(|name| Some(source.schema.table(name)?.table_group)))
-            {
-                let extent = source.sizes.table_groups[group];
-                let rows =
-                    Stored::new(c, first_dataset + group, &source.schema.table_groups[group].layout, extent);
-                let owner = sender
-                    .clone()
-                    .unwrap_or_else(|| word::resize(&owners(c, source.schema, &rows), OWNER_BITS + 1));
-                pieces.push(Piece {
-                    extent,
-                    content: Content::Rows(rows, source.schema),
-                    owner,
-                    time,
-                    place,
-                });
-            }
-            for entries in stamp.into_iter().flat_map(|stamp| Entries::all(source, stamp, first_dataset)) {
-                let targets = Target::all(&entries.list, source.schema, self.schema);
-                for target in targets.into_iter().filter(|it| tables.contains(&it.table)) {
-                    let (content, owner) =
-                        (Content::Entries(entries.planes(c), target), sender.clone().unwrap_or_default());
-                    pieces.push(Piece { extent: entries.extent, content, owner, time: time - 1, place });
-                }
-            }
-            first_dataset += source.sizes.table_groups.len();
+    fn undoing(&self) -> BTreeSet<u32> {
+        self.guarded.keys().map(|stamp| stamp.hospital).collect()
+    }
+
+    fn adds_keys(&self, batch: usize) -> bool {
+        keyed_tables(self.schema, self.batches[batch].0).next().is_some()
+    }
+
+    fn epoch_of(&self, batch: usize) -> usize {
+        if batch >= self.new {
+            return 0;
         }
-        pieces
+        let own = (0..=batch).filter(|&it| self.batches[it].1.hospital == self.batches[batch].1.hospital);
+        own.skip_while(|&it| !self.adds_keys(it)).skip(1).filter(|&it| has_entries(&self.batches[it])).count()
     }
 
-    /// For each row, whether a list of this `pass` takes it out.
-    fn are_named(&self, c: &mut Circuit, pieces: &[Piece], pass: &Pass) -> Wire {
-        let time_bits = bits_for(pieces.iter().map(|it| it.time as u128).max().unwrap_or(0));
-        let (shape, planes) = self.keys(c, pieces, pass, |piece, has_key| {
-            let is_entry = if matches!(piece.content, Content::Entries(..)) { has_key } else { Wire::ZERO };
-            [vec![is_entry], word::constant(piece.time as u128, time_bits)].concat()
+    /// Those in which anything is judged.
+    fn epochs(&self) -> usize {
+        1 + (0..self.new).filter(|&it| self.adds_keys(it)).map(|it| self.epoch_of(it)).max().unwrap_or(0)
+    }
+
+    /// For each epoch, which rows a list of this `pass` has taken out by then.
+    fn are_named(&self, c: &mut Circuit, pieces: &[Piece], pass: &Pass) -> Vec<Wire> {
+        let (time_bits, epochs) = (pieces.iter().map(|it| it.time.len()).max().unwrap_or(0), self.epochs());
+        let (shape, planes) = self.keys(c, pieces, pass, |_, piece, has_key| {
+            let is_entry = |epoch| matches!(piece.content, Content::Entries(..)) && piece.epoch <= epoch;
+            let flags = (0..epochs).map(|epoch| if is_entry(epoch) { has_key } else { Wire::ZERO });
+            flags.chain(word::resize(&piece.time, time_bits)).collect()
         });
-        let (time, key) = planes[1..].split_at(time_bits);
-        is_followed_by_tombstone(c, shape, planes[0], time, key)
+        let (time, key) = planes[epochs..].split_at(time_bits);
+        is_followed_by_each(c, shape, planes[epochs - 1], planes[..epochs - 1].to_vec(), time, key)
     }
 
-    /// For each new batch, whether one of its rows that stay has the key of another, of no later batch.
-    fn repeats(&self, c: &mut Circuit, pieces: &[Piece], pass: &Pass, stays: Wire) -> Vec<Wire> {
-        let place_bits = bits_for(self.new as u128);
-        let (shape, mut key) =
-            self.keys(c, pieces, pass, |piece, _| word::constant(piece.place as u128, place_bits));
-        key[place_bits] = c.and(key[place_bits], stays);
-        let sorted = sort_stably(c, &Rows { shape, key, payload: Vec::new() }).0;
+    /// For each plane of the output, whether the unique key with this `number` of one of these `tables` sets it.
+    fn repeats(
+        &self,
+        c: &mut Circuit,
+        pieces: &[Piece],
+        (tables, number): (&BTreeSet<usize>, usize),
+        stays: &[Wire],
+    ) -> Vec<Wire> {
+        let keys = tables.iter().filter_map(|&it| Some((it, self.schema.tables[it].unique_keys.get(number)?)));
+        let pass = Pass::from_iter(keys.map(|(it, key)| {
+            (it, (key.columns.iter().copied().map(KeyColumn::plain).collect(), key.nulls_are_equal))
+        }));
+        let undoing = self.undoing();
+        let epochs = undoing.iter().map(|_| 0).chain((0..self.new).map(|it| self.epoch_of(it)));
+        // A row's place is the number, from 1, of the plane that it sets by following an equal row; or else 0.
+        let place_bits = bits_for((undoing.len() + self.new) as u128);
+        let (shape, key) = self.keys(c, pieces, &pass, |c, piece, _| match piece.new_batch {
+            Some(batch) => word::constant((undoing.len() + batch + 1) as u128, place_bits),
+            None => {
+                let is_guarded = c.xor_all(&piece.guarded_tags(self.schema, number));
+                let place = undoing.range(..=piece.hospital).count();
+                word::mask(c, is_guarded, &word::constant(place as u128, place_bits))
+            }
+        });
+        let sorted = sort_stably(c, &Rows { shape, key, payload: stays.to_vec() }).0;
         let (place, key) = sorted.key.split_at(place_bits);
         let is_first = differs_from(c, shape, key, 1);
-        let is_repeat = c.and(key[0], !is_first);
-        let of_batch = |number: usize| {
-            let is_its = equal_constant(c, place, number as u128);
-            let is_fault = c.and(is_repeat, is_its);
+        let in_epoch = |&stays: &Wire| {
+            let counts = c.and(key[0], stays);
+            let is_taken = any_so_far(c, shape, Direction::Forward, is_first, counts).through[0];
+            let was_taken = c.shift_rows(shape, is_taken, 1);
+            word::all(c, &[counts, was_taken, !is_first])
+        };
+        let is_repeat = Vec::from_iter(sorted.payload.iter().map(in_epoch));
+        let of_place = |(epoch, number): (usize, u128)| {
+            let is_its = equal_constant(c, place, number);
+            let is_fault = c.and(word::bit(&is_repeat, epoch), is_its);
             any_row(c, shape, &[is_fault])
         };
-        (1..=self.new).map(of_batch).collect()
+        epochs.zip(1..).map(of_place).collect()
     }
 
     /// For all `pieces` end to end: some `leading` planes, whether the row has a key in this `pass`, its owner and its key.
@@ -181,7 +174,7 @@ impl<'a> KeyCheck<'a> {
         c: &mut Circuit,
         pieces: &[Piece],
         pass: &Pass,
-        leading: impl Fn(&Piece, Wire) -> Vec<Wire>,
+        leading: impl Fn(&mut Circuit, &Piece, Wire) -> Vec<Wire>,
     ) -> (Shape, Vec<Wire>) {
         let table_bits = bits_for(pass.len() as u128 - 1);
         let numbered = |(table, has_key, key): (usize, Wire, Vec<Wire>)| {
@@ -208,7 +201,7 @@ impl<'a> KeyCheck<'a> {
             let has_key = c.xor_all(&Vec::from_iter(keys.iter().map(|it| it.0)));
             words.push((
                 piece.extent,
-                [leading(piece, has_key), vec![has_key], piece.owner.clone(), select(c, &keys)].concat(),
+                [leading(c, piece, has_key), vec![has_key], piece.owner.clone(), select(c, &keys)].concat(),
             ));
         }
         end_to_end(c, &words)

@@ -282,29 +282,33 @@ fn patients_leave_a_raw_batch_of_an_earlier_schema_and_its_deletions() {
     }
 }
 
-/// For each of the last batches, from `first_new` on, whether it is its hospital's first to repeat a key.
-fn repeats_in_the_clear(schema: &Schema, sent: &[Sent], first_new: usize) -> Vec<bool> {
-    let (mut seen, mut failed) = (std::collections::BTreeSet::new(), std::collections::BTreeSet::new());
-    let mut verdicts = Vec::new();
-    for (place, batch) in sent.iter().enumerate() {
-        let (hospital, mut repeats) = (batch.stamp.hospital, false);
+/// Whether the last of the `sent` batches has a row with the key of another of its hospital's rows that stay.
+fn last_repeats(schema: &Schema, sent: &[Sent]) -> bool {
+    let own = Vec::from_iter(sent.iter().filter(|it| it.stamp.hospital == sent[sent.len() - 1].stamp.hospital));
+    let (mut seen, mut repeats) = (std::collections::BTreeSet::new(), false);
+    for (place, batch) in own.iter().enumerate() {
+        repeats = false;
         for (number, table) in schema.tables.iter().enumerate() {
-            let later = sent[place + 1..].iter().filter(|it| it.stamp.hospital == hospital);
-            for row in
-                batch.tables[number].iter().filter(|row| !later.clone().any(|it| it.names(number, row)))
-            {
+            let stays = |row: &&Vec<Datum>| !own[place + 1..].iter().any(|it| it.names(number, row));
+            for row in batch.tables[number].iter().filter(stays) {
                 for key in table.unique_keys.iter().filter(|key| key.applies_to(row)) {
                     let values = key.columns.iter().map(|&it| match &row[it] {
                         Datum::Text(text) => (it, Datum::Text(table.columns[it].compared(text).into())),
                         other => (it, other.clone()),
                     });
-                    repeats |= !seen.insert((hospital, number, format!("{:?}", Vec::from_iter(values))));
+                    repeats |= !seen.insert((number, format!("{:?}", Vec::from_iter(values))));
                 }
             }
         }
-        verdicts.extend((place >= first_new).then(|| repeats && failed.insert(hospital)));
     }
-    verdicts
+    repeats
+}
+
+/// For each of the last batches, from `first_new` on, whether it is its hospital's first to repeat a key when it is sent.
+fn repeats_in_the_clear(schema: &Schema, sent: &[Sent], first_new: usize) -> Vec<bool> {
+    let mut failed = std::collections::BTreeSet::new();
+    let is_first = |place| last_repeats(schema, &sent[..=place]) && failed.insert(sent[place].stamp.hospital);
+    (first_new..sent.len()).map(is_first).collect()
 }
 
 #[test]
@@ -336,6 +340,7 @@ fn a_batch_fails_just_if_it_repeats_a_key_among_its_hospital_s_rows_that_stay() 
                     schema,
                     batches: batches.iter().map(|it| it.stamped()).collect(),
                     new: night.len(),
+                    guarded: Default::default(),
                     whole: whole.iter().copied().collect(),
                     timelines: Some(Source { schema: &snapshot.schema, sizes: &snapshot.sizes }),
                 };

@@ -246,7 +246,7 @@ impl Cluster {
         .await
     }
 
-    /// Sends a visit of each of `people`, for any action.
+    /// Sends a visit or a note of each of `people`, for any action.
     pub async fn correct(
         &self,
         hospital: u32,
@@ -256,8 +256,8 @@ impl Cluster {
         replaces: Option<&str>,
     ) -> Result<Acknowledgment, Failure> {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let rows: String = people.iter().map(|person| format!("{person},{hospital}\n")).collect();
-        fs::write(&file, format!("person,hospital_id\n{rows}")).unwrap();
+        let rows: String = people.iter().map(|person| format!("{person},{hospital},{person}\n")).collect();
+        fs::write(&file, format!("person,hospital_id,note\n{rows}")).unwrap();
         // A replacement must name each table of the old batch.
         let no_notes = tempfile::NamedTempFile::new().unwrap();
         fs::write(&no_notes, "note\n").unwrap();

@@ -4,6 +4,7 @@ pub mod cluster;
 mod corrections;
 mod deletion;
 mod erasure;
+mod histories;
 mod kept;
 mod leftovers;
 mod log;
@@ -14,6 +15,7 @@ mod preconditions;
 mod results;
 mod schemas;
 mod sequence;
+mod unique_keys;
 
 use std::fs;
 use std::path::Path;

@@ -15,7 +15,7 @@ fn wider() -> String {
     SCHEMA.replace("BETWEEN 0", "BETWEEN -7")
 }
 
-fn restart_with(cluster: &mut Cluster, parties: &[Party], ddl: &str) {
+pub(super) fn restart_with(cluster: &mut Cluster, parties: &[Party], ddl: &str) {
     cluster.network.schema = ddl.into();
     for &party in parties {
         cluster.kill_node(party, "coordinator");

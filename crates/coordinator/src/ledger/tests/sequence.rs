@@ -23,7 +23,7 @@ fn delete() -> Action {
 }
 
 /// No merge begins during `work`, since another hospital seems to be reading its files.
-async fn without_merges<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T {
+pub(super) async fn without_merges<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T {
     let announce = async {
         loop {
             cluster.ledger(0).intake.announce(u64::MAX, true);
@@ -36,7 +36,7 @@ async fn without_merges<T>(cluster: &Cluster, work: impl Future<Output = T>) -> 
 }
 
 /// Runs a command of hospital 1 until its change waits for a merge at all three parties.
-async fn until_waiting<F: Future>(cluster: &Cluster, command: F) -> std::pin::Pin<Box<F>> {
+pub(super) async fn until_waiting<F: Future>(cluster: &Cluster, command: F) -> std::pin::Pin<Box<F>> {
     let newest = |party| {
         let (changes, _) = cluster.ledger(party).intake.changes_of(1);
         let waits = |stage: &Stage| matches!((party, stage), (0, Stage::Admitted(_)) | (1.., Stage::Passed));

@@ -40,12 +40,16 @@ pub enum Operation {
     /// An upload that has the unique key of a stored row.
     RepeatedKey,
     Withdrawal,
+    /// The withdrawal of a deletion, whose unique key a later row has taken.
+    Undoing,
     /// The cheat borrows one object, and lends another.
     Repair,
     /// A batch that deletes a person's visits replaces another.
     Correction,
     /// A patient withdraws, and a raw batch is rewritten.
     Erasure,
+    /// An upload has a patient whom a standing list names.
+    ListedPatient,
 }
 
 pub struct Arena {
@@ -56,7 +60,7 @@ pub struct Arena {
     /// Those that were acknowledged, and that nobody has asked to withdraw.
     kept: BTreeSet<String>,
     withdrawn: BTreeSet<String>,
-    /// For each batch with a list, another batch and the person whose visits it takes out of that.
+    /// For each batch with a list, another batch and the person or note that it takes out of that.
     deleted: BTreeMap<String, (String, u64)>,
     /// Those that are gone from the newest snapshot.
     gone: BTreeSet<(String, u64)>,
@@ -66,7 +70,7 @@ pub struct Arena {
 
 impl Arena {
     pub async fn open(visits: u64) -> Self {
-        let network = Tapped::start(&KEYED_SCHEMA.replace("note INT", "note INT UNIQUE"), Policy::Open).await;
+        let network = Tapped::start(&KEYED_SCHEMA.replace("note INT", "note INT PRIMARY KEY"), Policy::Open).await;
         let (newest, sent, kept, withdrawn, deleted, gone, raw) = Default::default();
         let mut arena = Self { network, newest, sent, kept, withdrawn, deleted, gone, raw };
         arena.upload(LARGE, [(0..visits).map(|row| row * row % 997).collect(), vec![]]).await.unwrap();
@@ -110,6 +114,24 @@ impl Arena {
             self.sent.insert(name.clone(), [vec![leaving(number), 999], vec![]]);
             self.kept.insert(name);
         }
+        if operation == Operation::ListedPatient {
+            let (list, cluster) = (format!("standing-{number}"), &self.network.cluster);
+            cluster.correct(4, &list, Action::Withdraw, &[leaving(number)], None).await.unwrap();
+            await_erasure(&cluster.hospitals[&4], &list).await.unwrap();
+            self.newest = cluster.newest(0).await;
+            self.sent.insert(list.clone(), Default::default());
+            self.kept.insert(list);
+        }
+        if operation == Operation::Undoing {
+            let (note, freed) = (self.new_note(), format!("freed-{number}"));
+            self.upload(&format!("early-{number}"), [vec![], note.clone()]).await.unwrap();
+            self.network.cluster.correct(1, &freed, Action::Delete("notes".into()), &note, None).await.unwrap();
+            self.sent.insert(freed.clone(), Default::default());
+            self.deleted.insert(freed.clone(), (format!("early-{number}"), note[0]));
+            self.kept.insert(freed);
+            self.upload(&format!("late-{number}"), [vec![], note]).await.unwrap();
+            self.newest = self.network.cluster.newest(0).await;
+        }
         if operation == Operation::Repair {
             let (next, cluster) = ((cheat + 1) % PARTIES, &self.network.cluster);
             for (party, share) in [(cheat, cheat), (next, next)] {
@@ -120,7 +142,7 @@ impl Arena {
 
     /// What a batch has in the newest snapshot.
     fn rows(&self, name: &str, table: usize) -> Vec<u64> {
-        let is_gone = |person: &u64| table == 0 && self.gone.contains(&(name.into(), *person));
+        let is_gone = |person: &u64| self.gone.contains(&(name.into(), *person));
         self.sent[name][table].iter().copied().filter(|person| !is_gone(person)).collect()
     }
 
@@ -188,6 +210,19 @@ impl Arena {
                 self.withdrawn.insert(name);
                 Ok(())
             }
+            Operation::ListedPatient => {
+                let (name, note, cluster) = (format!("listed-{number}"), self.new_note(), &self.network.cluster);
+                self.sent.insert(name.clone(), [vec![], note.clone()]);
+                cluster.upload_tables(4, &name, [&[leaving(number)], &note]).await?;
+                self.kept.insert(name);
+                await_erasure(&cluster.hospitals[&4], &format!("standing-{number}")).await
+            }
+            Operation::Undoing => {
+                match withdraw(&self.network.cluster.hospitals[&1], &format!("freed-{number}")).await.unwrap_err() {
+                    Failure::Refused(_) => Ok(()),
+                    other => Err(other),
+                }
+            }
             Operation::Correction => {
                 let (old, new) = (format!("taken-{number}"), format!("corrected-{number}"));
                 let is_only_in_large =
@@ -251,6 +286,14 @@ impl Arena {
             assert!(table == 1 || stored.is_sorted(), "the visits are out of order");
             [&mut right, &mut stored].into_iter().for_each(|rows| rows.sort());
             assert!(stored == right, "a timeline holds other rows than its batches");
+        }
+        // No false verdict has deleted the shares of a batch that went in.
+        let added = logs[0].iter().flat_map(|snapshot| &snapshot.change.added).filter(|it| it.name.hospital == 1);
+        let kept = added.filter(|it| self.kept.contains(&it.name.name) && it.name.name != SMALL);
+        for dataset in kept.flat_map(|it| &it.manifest.datasets).filter(|it| !it.chunks.is_empty()) {
+            for party in (0..PARTIES).filter(|&party| party != cheat) {
+                cluster.shares(party).get(&dataset.object(0, party)).await.unwrap();
+            }
         }
         for id in &self.raw {
             for party in 0..PARTIES {

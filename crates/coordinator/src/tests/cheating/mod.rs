@@ -23,7 +23,7 @@ use self::arena::{Arena, FEW_VISITS, MANY_VISITS, Operation};
 use self::forger::{Earlier, Way};
 use self::trial::{Ending, Mishap, Report, Setting, Target};
 
-const SCENES: [(Operation, Option<Mishap>); 13] = [
+const SCENES: [(Operation, Option<Mishap>); 15] = [
     (Operation::DetachedQuery, None),
     (Operation::Query, None),
     (Operation::Query, Some(Mishap::Break)),
@@ -37,6 +37,8 @@ const SCENES: [(Operation, Option<Mishap>); 13] = [
     (Operation::Repair, None),
     (Operation::Correction, None),
     (Operation::Erasure, None),
+    (Operation::Undoing, None),
+    (Operation::ListedPatient, None),
 ];
 /// Every batch makes the later merges more expensive.
 const BATCHES_PER_ARENA: usize = 12;
@@ -200,6 +202,30 @@ async fn a_few_cheats_give_no_wrong_answer() {
     let trials = chosen.len();
     let is_enough = move |tally: &Tally| tally.fired.len() >= trials && tally.false_gates > 0;
     attack(chosen.into_values().collect(), 4, is_enough).await;
+}
+
+/// Each party in turn alters the first message of this `kind` that it sends in each of the `operations`.
+async fn alter_first(kind: &str, operations: &[Operation]) {
+    let target = Target { kind: kind.into(), count: 1, way: Way::Altered };
+    let of_party = async |cheat| {
+        let mut lane = Lane { visits: FEW_VISITS, last: None };
+        for (number, &operation) in (0..).zip(operations) {
+            let report = lane.run(Setting { operation, mishap: None, cheat }, Some(&target), number).await;
+            assert!(report.has_fired, "party {cheat} in {operation:?}");
+        }
+    };
+    futures::future::join_all((0..PARTIES).map(of_party)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_false_share_of_a_key_s_verdict_lets_a_repeat_in_or_deletes_a_batch() {
+    alter_first("reply: Keys", &[Operation::Upload, Operation::RepeatedKey, Operation::Undoing]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_false_gate_gets_past_the_check_of_keys_or_a_standing_list() {
+    alter_first("mesh: gate", &[Operation::Undoing, Operation::ListedPatient]).await;
+    alter_first("reply: Keys", &[Operation::ListedPatient]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

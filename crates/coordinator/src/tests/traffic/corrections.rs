@@ -64,3 +64,26 @@ async fn no_traffic_shows_which_keys_repeat_or_that_another_hospital_has_them() 
     let (all, one) = tokio::join!(record_keys(0, 200), record_keys(31, 100));
     all.iter().zip(&one).for_each(|(one, other)| assert_eq!(one.difference(other), None));
 }
+
+/// Hospital 1 deletes its people below 32, sends 32 from `first` on, and then tries to withdraw the deletion.
+async fn record_undoing(first: u64) -> Transcript {
+    let ddl = KEYED_SCHEMA.replace("person INT NOT NULL", "person INT PRIMARY KEY");
+    let network = Tapped::start(&ddl, Policy::Open).await;
+    for (name, action, first) in
+        [("old", Action::Insert as fn(_) -> _, 0), ("gone", Action::Delete, 0), ("new", Action::Insert, first)]
+    {
+        let people = Vec::from_iter(first..first + 32);
+        network.cluster.correct(1, name, action("visits".into()), &people, None).await.unwrap();
+    }
+    network.ready().await;
+    let undoing = trefoil_client::upload::withdraw(&network.cluster.hospitals[&1], "gone");
+    let (refused, transcript) = watched(&network, Fault::None, undoing).await;
+    assert!(refused.unwrap_err().to_string().contains("cannot come back") && transcript.messages > 0);
+    transcript
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_traffic_shows_which_deleted_keys_have_been_taken_since() {
+    let (all, one) = tokio::join!(record_undoing(0), record_undoing(31));
+    assert_eq!(all.difference(&one), None);
+}
