@@ -1,4 +1,4 @@
-# B3099. A lost batch cannot be repeated if its record of the schema is lost too (open)
+# B3099. A lost batch cannot be repeated if its record of the schema is lost too
 
 **Found by** a model, while it wrote the test of L3080.
 
@@ -6,6 +6,7 @@
 
 **Cause.** `check_same_rows` encodes the rows under the receipt's schema, which it can get only from the parties.
 
-**Fix.** None was tried. The hospital could save each record beside its receipts.
+**Fix.** Each upload and each listing saves the records beside the receipts, and the comparison reads them there first. A saved record is checked against its digest.
+An earlier release's receipt gets its record at the first command after the upgrade. If the parties have lost it before then, no copy exists.
 
-**Test.** None. `a_repeated_list_stands_just_if_it_did_at_first` shows it without the batch `early`.
+**Test.** `a_repeated_list_stands_just_if_it_did_at_first` in `trefoil/tests/lost_changes.rs`, whose image now lacks the record.

@@ -1,4 +1,4 @@
-# L3181. A lost batch that repeats a key cannot come again as it was (partly open)
+# L3181. A lost batch that repeats a key cannot come again as it was
 
 **Found by** a model's test of the core across an upgrade.
 
@@ -6,6 +6,7 @@
 
 **Cause.** Keys are now checked across batches, and a lost batch must come back unchanged.
 
-**Fix.** The message and the manual say to give the batch up first. The unchanged batch is still refused, since it would count a key twice.
+**Fix.** The hospital's program marks such a repeat, and the check of keys passes it. It does so only for a receipt of an earlier release or another schema, and only if the batch will meet the rows that it met at first.
+If an earlier change is given up, or a new batch has gone in, a repeated key may be a new one, and is still refused.
 
-**Test.** `a_lost_batch_that_is_refused_for_a_key_is_told_the_way_out` in `trefoil/tests/releases.rs`.
+**Test.** `a_batch_that_was_acknowledged_with_a_repeated_key_comes_again_as_it_was` in `trefoil/tests/lost_changes.rs`.

@@ -1,11 +1,12 @@
-# S2112. `reopen` takes the operator's word that withdrawals were repeated (open)
+# S2112. `reopen` takes the operator's word that withdrawals were repeated
 
 **Found by** a model's review of backups.
 
 **How it shows.** All three parties are restored, and give `--accept-loss` before a hospital has repeated its list. Those patients are in the answers.
 
-**Cause.** A hospital has no way to tell the parties that its receipts are upheld.
+**Cause.** A hospital had no way to tell the parties that its receipts are upheld.
 
-**Fix.** None was tried, for lack of time. `trefoil batches` could sign that for each restore, and `reopen` name the hospitals that have not.
+**Fix.** `trefoil batches`, and the command that settles the last lost change, tell each restored party so. `reopen` refuses until every hospital has, or is named in `--without-hospitals`.
+[The store's README](../../crates/store/README.md#backups) has the argument. Stewards keep no receipts, so withdrawn studies still rest on the operator's word.
 
-**Test.** `known_issue_reopen_takes_the_operator_s_word_for_the_hospitals` in `trefoil/tests/backup.rs`.
+**Test.** `reopen_waits_until_each_hospital_has_found_its_receipts_upheld` in `trefoil/tests/backup.rs`.

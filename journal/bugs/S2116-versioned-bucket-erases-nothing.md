@@ -1,4 +1,4 @@
-# S2116. A bucket with versions erased nothing, in silence (open in part)
+# S2116. A bucket with versions erased nothing, in silence
 
 **Found by** a model's review of backups.
 
@@ -6,8 +6,7 @@
 
 **Cause.** A backup's location was not inspected, and a store was judged by one new write.
 
-**Fix.** `backup` refuses the bucket. The probe also looks at the versions of the owner's mark, and of a file that it leaves once it has seen one.
+**Fix.** `backup`, `restore` and a coordinator with a new store refuse the bucket. A store that is in use still opens, so that it can be copied, but each proof of erasure probes it afresh, and `--wait` exits 3.
+The probe looks at the versions of the owner's mark and of a file that it leaves, and at the delete marker that a suspended bucket makes. A probe that fails no longer counts as "no versions".
 
-**Open.** A party's own store with versions is only warned of, and `withdraw --wait` succeeds on it. Versioning that was on only between two probes goes unnoticed.
-
-**Test.** `a_bucket_whose_versioning_is_suspended_is_noticed` and `known_issue_no_party_claims_a_bucket_that_keeps_versions` in `store/src/s3/hedging.rs`.
+**Test.** `no_party_claims_a_bucket_that_keeps_versions` and its neighbours in `store/src/s3/hedging.rs`, and `no_erasure_is_confirmed_in_a_bucket_that_has_had_versioning` in `trefoil/tests/services.rs`.

@@ -41,13 +41,14 @@ def take_backups(recorder: Any) -> None:
 
 
 def reopen(network: Any, event: dict[str, Any], parties: list[int]) -> None:
-    """One party after another. No query may be answered until the last has."""
+    """One party after another. No query may be answered until the last has. The hospitals are not waited for, so that losses show."""
+    options = ["--accept-loss", "--forgive-budgets", "--without-hospitals", "1,2,3,4,5,6,7,8,9"]
     recorder, began = network.recorder, time.time()
     for party in parties:
         time.sleep(CLOSED_S / len(parties))
         recorder.late_census()
         event["closed"] = [began, time.time()]
-        recorder.until_decided(lambda party=party: operate(recorder, party, "reopen", ["--accept-loss", "--forgive-budgets"]))
+        recorder.until_decided(lambda party=party: operate(recorder, party, "reopen", options))
 
 
 def restore(network: Any, party: int, with_restart: bool) -> None:

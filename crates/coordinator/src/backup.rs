@@ -22,7 +22,7 @@ use crate::records::Records;
 use crate::upgrades::Votes;
 
 /// A result may be discarded after the backup, and can be computed again. Work that was under way has lost its shares.
-const LEFT_OUT: [&str; 9] = [
+const LEFT_OUT: [&str; 10] = [
     "ticket/",
     "detached/",
     "resumable",
@@ -32,6 +32,7 @@ const LEFT_OUT: [&str; 9] = [
     "roster",
     continuity::KEY,
     continuity::ACCEPTED_KEY,
+    continuity::UPHELD_PREFIX,
 ];
 const SEIZE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -171,10 +172,15 @@ impl Operator<'_> {
         Ok(report)
     }
 
-    /// Returns the party's gap, if it has one. If `accepts` says so of it, the party will answer queries again.
-    pub async fn reopen(&self, accepts: impl FnOnce(Gap) -> bool) -> Result<Option<Gap>, BackupError> {
+    /// Returns the party's gap, if it has one. The party will answer queries again if `accepts` says so of it, and of
+    /// the hospitals that have not said since that their receipts are upheld.
+    pub async fn reopen(
+        &self,
+        accepts: impl FnOnce(Gap, Vec<u32>) -> bool,
+    ) -> Result<Option<Gap>, BackupError> {
         let Some(record) = self.continuity().await? else { return Ok(None) };
-        if record.open_gap().is_some_and(accepts) {
+        let silent = record.silent(&*self.catalog, &self.config.network.hospitals).await?;
+        if record.open_gap().is_some_and(|gap| accepts(gap, silent)) {
             record.accept_gaps(&*self.catalog).await?;
         }
         Ok(record.open_gap())

@@ -25,6 +25,8 @@ use crate::records::{Peer, Records};
 pub(crate) const KEY: &str = "continuity";
 /// The restores whose losses the operator has accepted. It is written without a term.
 pub(crate) const ACCEPTED_KEY: &str = "accepted-restores";
+/// For each hospital, the restores after which it has found its receipts upheld.
+pub(crate) const UPHELD_PREFIX: &str = "upheld/";
 const PERIOD: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How long a request waits for the other parties' answers.
@@ -115,6 +117,22 @@ impl Record {
         open.reduce(|a, b| Gap { from_s: a.from_s.min(b.from_s), until_s: a.until_s.max(b.until_s) })
     }
 
+    fn open_restores(&self) -> BTreeSet<Digest> {
+        self.gaps.keys().filter(|name| !self.closed.contains(name)).copied().collect()
+    }
+
+    /// Those of the `hospitals` that have not said, since the last restore, that their receipts are upheld.
+    pub async fn silent(&self, catalog: &dyn Catalog, hospitals: &[u32]) -> Result<Vec<u32>, StoreError> {
+        let mut silent = Vec::new();
+        for &hospital in hospitals {
+            let said = catalog.get(&format!("{UPHELD_PREFIX}{hospital}")).await?;
+            if !self.open_restores().is_subset(&said.as_deref().and_then(decode).unwrap_or_default()) {
+                silent.push(hospital);
+            }
+        }
+        Ok(silent)
+    }
+
     /// Has the coordinator close these gaps, now or when it starts.
     pub async fn accept_gaps(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
         let names = encode(&BTreeSet::from_iter(self.gaps.keys()));
@@ -168,6 +186,24 @@ impl Continuity {
             lineage: whole.map(|record| record.lineages.value.own),
             witnessed: *self.witnessed.lock(),
         }
+    }
+
+    /// Their names are random, so no statement from before a restore has them all.
+    pub(crate) fn open_restores(&self) -> BTreeSet<Digest> {
+        self.stored.get("").map(|record| record.open_restores()).unwrap_or_default()
+    }
+
+    /// Keeps a hospital's statement for `trefoil reopen`.
+    pub(crate) async fn note_upheld(
+        &self,
+        hospital: u32,
+        restores: &BTreeSet<Digest>,
+    ) -> Result<(), Failure> {
+        let open = restores & &self.open_restores();
+        if !open.is_empty() {
+            self.term.write(&[(&format!("{UPHELD_PREFIX}{hospital}"), Some(&encode(&open)))]).await?;
+        }
+        Ok(())
     }
 
     /// Why this party answers no researcher, if it has a gap.

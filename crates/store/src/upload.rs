@@ -1,7 +1,7 @@
 //! What a hospital and a coordinator say to each other. Every request may be repeated, and is
 //! answered within seconds: a hospital that is told to wait asks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use minicbor::{Decode, Encode};
@@ -17,6 +17,8 @@ pub const PART_BYTES: usize = 4 << 20;
 pub const OBJECTS_IN_FLIGHT: usize = 2;
 /// The most receipts in a [`Request::Effects`].
 pub const EFFECTS_PER_REQUEST: usize = 100;
+/// The most names in a [`Request::Upheld`].
+pub const MAX_RESTORES: usize = 1000;
 /// The longest name of a batch.
 const NAME_BYTES: usize = 200;
 
@@ -85,6 +87,12 @@ pub enum Request {
     /// Asks for the [`Effect`] of the batch in each of these receipts.
     #[n(16)]
     Effects(#[n(0)] Vec<Receipt>),
+    /// Asks for the names of the restores after which the party has yet to be reopened.
+    #[n(20)]
+    Restores,
+    /// Says that the log upholds the hospital's receipts, as it has seen since it was given these names.
+    #[n(21)]
+    Upheld(#[n(0)] BTreeSet<Digest>),
 }
 
 trefoil_wire::message!(from_client Request);
@@ -229,6 +237,9 @@ pub enum Reply {
     /// The answer to [`Request::Effects`], with none where the log lacks the receipt's snapshot.
     #[n(16)]
     Effects(#[n(0)] Vec<Option<Effect>>),
+    /// The answer to [`Request::Restores`].
+    #[n(20)]
+    Restores(#[n(0)] BTreeSet<Digest>),
 }
 
 trefoil_wire::message!(to_client Reply);

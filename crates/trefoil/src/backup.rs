@@ -48,9 +48,12 @@ pub struct Reopen {
     /// The settings of this party's coordinator
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Hospitals and stewards have withdrawn again all that they had withdrawn since the backup
+    /// Stewards have withdrawn again all that they had withdrawn since the backup
     #[arg(long)]
     accept_loss: bool,
+    /// Do not wait for these hospitals: patients whom they have withdrawn since the backup may be back in the answers
+    #[arg(long, requires = "accept_loss", value_name = "NUMBERS", value_delimiter = ',')]
+    without_hospitals: Vec<u32>,
     /// Do not wait until a day after the restore: researchers get back what they had spent since the backup
     #[arg(long, requires = "accept_loss")]
     forgive_budgets: bool,
@@ -59,7 +62,7 @@ pub struct Reopen {
 pub async fn back_up(Backup { config, to, accept_loss, erase_now }: Backup) -> Result<(), Failure> {
     let config = files::read_toml(&config)?;
     let allowed = Allowances { accepts_loss: accept_loss, erases_now: erase_now };
-    let Taken { snapshot, objects, written_bytes, losses, restorable, waits_for } =
+    let Taken { snapshot, objects, written_bytes, losses, restorable, waits_for, unsafe_batch } =
         operator(&config).await?.back_up(&to, allowed).await?;
     losses.iter().for_each(|loss| eprintln!("Accepted: {loss}."));
     println!(
@@ -73,7 +76,12 @@ pub async fn back_up(Backup { config, to, accept_loss, erase_now }: Backup) -> R
              the new ones. To drop them sooner, give --erase-now."
         );
     }
-    Ok(())
+    let Some(batch) = unsafe_batch else { return Ok(()) };
+    let why = format!(
+        "this backup is written, but no two parties' backups give {batch} back yet, since they have different shares. \
+         Have one of the other parties back up now"
+    );
+    Err(Failure::new(Exit::Unavailable, why))
 }
 
 fn report_restorable(snapshots: &[RangeInclusive<u64>]) {
@@ -122,11 +130,11 @@ fn check_owner(location: &str, account: u32) -> Result<(), Failure> {
     }
 }
 
-pub async fn reopen(Reopen { config, accept_loss, forgive_budgets }: Reopen) -> Result<(), Failure> {
-    let config = files::read_toml(&config)?;
+pub async fn reopen(given: Reopen) -> Result<(), Failure> {
+    let config = files::read_toml(&given.config)?;
     let mut objection = None;
-    let accepts = |gap| {
-        objection = objection_to(gap, accept_loss, forgive_budgets);
+    let accepts = |gap, silent| {
+        objection = objection_to(gap, silent, &given);
         objection.is_none()
     };
     match (operator(&config).await?.reopen(accepts).await?, objection) {
@@ -141,17 +149,25 @@ pub async fn reopen(Reopen { config, accept_loss, forgive_budgets }: Reopen) -> 
     Ok(())
 }
 
-fn objection_to(gap: Gap, accept_loss: bool, forgive_budgets: bool) -> Option<String> {
-    if !accept_loss {
+fn objection_to(gap: Gap, mut silent: Vec<u32>, given: &Reopen) -> Option<String> {
+    silent.retain(|hospital| !given.without_hospitals.contains(hospital));
+    if !given.accept_loss || !silent.is_empty() {
+        let hospitals = match &*Vec::from_iter(silent.iter().map(u32::to_string)).join(",") {
+            "" => "No hospital is awaited".into(),
+            numbers => format!(
+                "These hospitals have yet to confirm that nothing is missing: {numbers}. With all nodes running, have each \
+                 run `trefoil batches` where its receipts are, and send again what that names. Name those that cannot in \
+                 --without-hospitals"
+            ),
+        };
         return Some(format!(
             "this party may lack what happened from {} to {}, so patients, batches and studies that were withdrawn then \
-             would be back. Have every hospital run `trefoil batches`, and send again what that names. Have the stewards \
-             withdraw those studies again. Then give --accept-loss",
+             would be back. {hospitals}. Have the stewards withdraw those studies again. Then give --accept-loss",
             moment(gap.from_s),
             moment(gap.until_s)
         ));
     }
-    let until_s = gap.budgets_until_s().filter(|_| !forgive_budgets)?;
+    let until_s = gap.budgets_until_s().filter(|_| !given.forgive_budgets)?;
     Some(format!(
         "what researchers have spent of their budgets since {} may be forgotten, and would count until {}. \
          Wait until then, or give --forgive-budgets",

@@ -12,7 +12,9 @@ use std::time::Duration;
 use crate::records::{COUNT, MOST, approve, ask, detach, guarded, run, spend_a_budget};
 use crate::support::{Ended, Network, eventually, trefoil};
 
-pub const REOPEN: &str = "reopen --accept-loss --forgive-budgets";
+/// For tests in which the hospitals act later, or not at all.
+pub const REOPEN: &str = "reopen --accept-loss --forgive-budgets --without-hospitals 1,2,3";
+const REOPEN_AFTER_HOSPITALS: &str = "reopen --accept-loss --forgive-budgets";
 
 fn command(network: &Network, party: usize, line: &str) -> Command {
     let mut command = trefoil();
@@ -130,19 +132,32 @@ fn three_wiped_parties_come_back_from_backups_taken_under_load() {
 }
 
 #[test]
-#[should_panic(expected = "it reopens before the hospital has repeated its list")]
-fn known_issue_reopen_takes_the_operator_s_word_for_the_hospitals() {
-    let network = guarded();
+fn reopen_waits_until_each_hospital_has_found_its_receipts_upheld() {
+    let network = Network::loaded(&[]);
     (0..3).for_each(|party| _ = back_up(&network, party));
-    network.write("list.csv", "person\n7\n");
-    run(&network, "hospital-1", "withdraw", &["--patients", "list.csv"]).succeeds();
-    wipe(&network, &[0, 1, 2]);
-    (0..3).for_each(|party| _ = restore(&network, party).succeeds());
-    assert_ne!(
-        operate(&network, 0, REOPEN).code,
-        Some(0),
-        "it reopens before the hospital has repeated its list"
-    );
+    network.write("list.csv", "person\n2\n");
+    let withdraw = || run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--name", "gone"]);
+    let awaits = |numbers: &str| {
+        let words = format!("nothing is missing: {numbers}.");
+        (0..3).for_each(|party| operate(&network, party, REOPEN_AFTER_HOSPITALS).fails(2, &[&words]));
+    };
+    withdraw().succeeds();
+    // What they have said after the first restore does not count after the second.
+    for _ in 0..2 {
+        wipe(&network, &[0, 1, 2]);
+        (0..3).for_each(|party| _ = restore(&network, party).succeeds());
+        start_closed(&network, 3);
+        assert_eq!(run(&network, "hospital-1", "batches", &[]).code, Some(4));
+        shell(&network, "cp profiles/hospital-2.toml profiles/no-receipts.toml");
+        run(&network, "no-receipts", "batches", &[]).succeeds();
+        awaits("1,2");
+        run(&network, "hospital-2", "batches", &[]).succeeds();
+        awaits("1");
+        withdraw().succeeds();
+    }
+    (0..3).for_each(|party| _ = operate(&network, party, REOPEN_AFTER_HOSPITALS).succeeds());
+    start(&network);
+    assert_count(&network, 3);
 }
 
 #[test]

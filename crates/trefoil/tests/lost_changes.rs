@@ -118,9 +118,6 @@ fn a_repeated_list_stands_just_if_it_did_at_first() {
     site.ok("upgrade install");
     start_all(&mut site);
     await_status(&site, Some(0), "");
-    // A repeat is compared under its batch's record of the schema, so the image must have that.
-    site.write("early.csv", "person,day,ward,cost,code\n300,2024-03-01,icu,1,530\n");
-    site.ok(&filled_in("upload --batch early visits=FILE"));
     offline(&mut site, &format!("mkdir old; cp -a {DISKS} old"));
     let finalize = |site: &Site| {
         let finalized = format!("In force: {}, storing format {}", Release::own(), Release::own().stored);
@@ -152,5 +149,34 @@ fn a_repeated_list_stands_just_if_it_did_at_first() {
     for _ in 0..2 {
         site.expect("query --format csv --file wards.sql --profile ada", 0, "a,41,1700.00\n");
         site.ok("remerge --profile eve");
+    }
+}
+
+#[test]
+fn a_batch_that_was_acknowledged_with_a_repeated_key_comes_again_as_it_was() {
+    let mut site = crate::releases::unpack("6f922d06-padded");
+    start_all(&mut site);
+    await_status(&site, Some(0), "");
+    let upload = |name| filled_in(&format!("upload --batch {name} visits=FILE"));
+    for name in ["x", "y", "z"] {
+        site.write(&format!("{name}.csv"), &format!("person,hospital_id,id\n{name},1,zz\n"));
+    }
+    site.write("free.csv", "id\nzz\n");
+    site.ok(&upload("x"));
+    offline(&mut site, &format!("mkdir old; cp -a {DISKS} old"));
+    site.ok(&filled_in("upload --batch free --delete visits=FILE"));
+    site.ok(&upload("y"));
+    // The receipts become those of a release that has taken y beside x.
+    shell(&site, "rm $(grep -l '\"free\"' 1.notes/receipt-*)");
+    for file in shell(&site, "ls 1.notes/receipt-*").lines() {
+        let mut saved: serde_json::Map<_, _> = serde_json::from_str(&site.read(file)).unwrap();
+        saved.retain(|key, _| key == "receipt" || key == "signatures");
+        site.write(file, &serde_json::to_string(&saved).unwrap());
+    }
+    for _ in 0..2 {
+        go_back(&mut site);
+        site.ok(&upload("y"));
+        site.ok("batches --profile 1");
+        site.expect(&upload("z"), 2, "PRIMARY");
     }
 }

@@ -44,7 +44,9 @@ fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
     start_all(&mut site);
     (0..3).for_each(|p| {
-        drop(site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets")))
+        drop(site.ok(&format!(
+            "reopen --config coordinator-{p} --accept-loss --forgive-budgets --without-hospitals 1,2"
+        )))
     });
     await_status(&site, Some(0), "");
     has_its_audit_log(&site);
@@ -152,7 +154,9 @@ fn a_patient_whom_6f922d06_missed_is_erased_though_it_made_the_column_a_varchar(
     finalize(&site);
     site.write("new.csv", "person\np2\n");
     for name in ["out", "new"] {
-        site.ok(&format!("withdraw --profile 1 --work-dir work-1 --name {name} --patients {name}.csv --wait"));
+        site.ok(&format!(
+            "withdraw --profile 1 --work-dir work-1 --name {name} --patients {name}.csv --wait"
+        ));
         // From here on, only the rewritten batch keeps the patient out.
         site.ok(&format!("withdraw --profile 1 --batch {name}"));
     }

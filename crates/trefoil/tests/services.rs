@@ -115,6 +115,37 @@ fn backups_take_a_party_from_folders_to_s3_and_etcd_and_back() {
     assert_recovered(&site, NIGHTS + 3);
 }
 
+/// `status` is `Enabled` or `Suspended`.
+fn set_versioning(store: &str, status: &str) {
+    let (login, bucket) = store.trim_start_matches("http://").split_once('@').unwrap();
+    let body = format!("<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>");
+    let mut curl = std::process::Command::new("curl");
+    curl.args([
+        "-fsS",
+        "--noproxy",
+        "*",
+        "-X",
+        "PUT",
+        "--aws-sigv4",
+        "aws:amz:us-east-1:s3",
+        "--user",
+        login,
+    ]);
+    curl.args(["-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "-H", "Content-Type: text/xml", "-d", &body]);
+    Ended::of(curl.arg(format!("http://{bucket}?versioning="))).succeeds();
+}
+
+#[test]
+fn no_erasure_is_confirmed_in_a_bucket_that_has_had_versioning() {
+    let network = Network::loaded(&["--etcd-and-s3"]);
+    let settings = fs::read_to_string(network.path().join("party-1/config/coordinator-0.toml")).unwrap();
+    let store = settings.split('"').find(|value| value.ends_with("/shares")).unwrap();
+    ["Enabled", "Suspended"].into_iter().for_each(|status| set_versioning(store, status));
+    let list = network.write("list.csv", "person\n2\n");
+    let waited = Ended::of(network.client("withdraw --wait", "hospital-1").arg("--patients").arg(list));
+    assert!(waited.code == Some(3) && waited.stderr.contains("versioning"), "{waited:?}");
+}
+
 /// Party 1 moves to a server that can lose a request, and fills it from the other two.
 fn aged_with_lossy_s3() -> (Site, Arc<Mutex<Loss>>) {
     let (mut site, _) = aged();

@@ -20,6 +20,8 @@ pub(super) struct Missing {
     step: Step,
     /// A later batch that the log has, and whose effect a repeat could undo.
     overtaken_by: Option<String>,
+    /// Whether its keys were judged by other rules, beside the very rows that it will now meet.
+    had_other_rules: bool,
 }
 
 /// What makes up for it.
@@ -39,6 +41,11 @@ impl Missing {
     /// The receipt for the rows that must come again, unless they are given up.
     pub(super) fn awaited_rows(&self) -> Option<&Receipt> {
         (!self.saved.is_given_up).then(|| self.saved.receipt())
+    }
+
+    /// Whether any key that it repeats was repeated when it was acknowledged, too.
+    pub(super) fn may_repeat_keys(&self) -> bool {
+        self.had_other_rules && matches!(self.step, Step::Send { .. })
     }
 
     /// The batch that its command names.
@@ -110,7 +117,24 @@ impl Comparison<'_> {
         let later = self.logged.values().find(|it| has_a_turn && self.overtakes(it, change));
         let overtaken_by = later.map(|it| it.name.name.clone());
         let place = self.turn_of(change).place(self.schema);
-        Some(Missing { step, place, saved: change.clone(), overtaken_by })
+        Some(Missing {
+            step,
+            place,
+            saved: change.clone(),
+            overtaken_by,
+            had_other_rules: self.had_other_rules(change),
+        })
+    }
+
+    /// The releases that saved no options checked no keys, and another schema may have had other keys.
+    fn had_other_rules(&self, lost: &Saved) -> bool {
+        let place = lost.place(self.schema);
+        let mut tries = self.uploads_of(lost.name()).filter(|it| it.place(self.schema) == place);
+        let is_void = |it: &&Saved| it.is_given_up && it.place(self.schema) <= place;
+        let is_repeat = |it: &Receipt| self.uploads_of(&it.name.name).any(|first| !first.is_in(self.logged));
+        tries.any(|it| it.options.is_none() || it.receipt().schema != self.id)
+            && !self.saved.iter().any(is_void)
+            && self.logged.values().all(|it| !is_later(it, lost.receipt()) || is_repeat(it))
     }
 
     fn stands_for_good(&self, list: &Saved) -> bool {
@@ -161,11 +185,9 @@ impl Comparison<'_> {
     /// Whether the `logged` batch had its turn after the `lost` one, and their order may matter.
     fn overtakes(&self, logged: &Receipt, lost: &Saved) -> bool {
         let (turn, mut own) = (self.turn_of(lost), self.uploads_of(&logged.name.name));
-        let first = turn.receipt();
-        let is_later = logged.time_s > first.time_s || logged.fate.added.number >= first.fate.added.number;
         let came_first = |it: &Saved| self.turn_of(it).place(self.schema) <= turn.place(self.schema);
         let still_stands = |it: &Saved| it.stands() && logged.fate.withdrawn.is_none();
-        is_later
+        is_later(logged, turn.receipt())
             && !own.any(|it| if it.is_in(self.logged) { still_stands(it) } else { came_first(it) })
             && !(self.only_adds(logged) && self.only_adds(lost.receipt()))
     }
@@ -181,6 +203,10 @@ impl Comparison<'_> {
             }
         }
     }
+}
+
+fn is_later(logged: &Receipt, lost: &Receipt) -> bool {
+    logged.time_s > lost.time_s || logged.fate.added.number >= lost.fate.added.number
 }
 
 /// What a log lacks of the saved receipts.

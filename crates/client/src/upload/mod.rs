@@ -194,7 +194,7 @@ async fn try_upload(
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
-    let hospital = Hospital::new(profile)?;
+    let hospital = Hospital::with(profile, saved)?;
     let name = hospital.batch_name(name)?;
     if let Some(old) = &export.replaces
         && hospital.batch_name(old)? == name
@@ -237,6 +237,9 @@ async fn try_upload(
     let (losses, options) = (hospital.losses(saved).await?, Options::of(&input.export));
     let (standing_lists, spares) = (earlier.standing_lists(), losses.must_not_stand(&name.name, &options));
     shared.batch.spares_later_batches = spares && standing_lists.is_some();
+    if losses.missing().any(|it| it.name() == name.name && it.may_repeat_keys()) {
+        shared.batch.let_repeat_keys();
+    }
     progress(Progress::StandingLists(standing_lists.filter(|_| !spares)));
     let shared = Arc::new(shared);
     if token_key::is_unknown(&input, &earlier) {
@@ -290,6 +293,7 @@ async fn try_upload(
     }
     let replaced = effect.as_ref().map_or(&options.replaces, |it| &it.replaced).clone();
     let done = Done::new(losses.file_for(acknowledgment, again, Some((effect, options))), replaced, saved);
+    hospital.report_if_last(again, saved).await;
     Ok(Done { is_outdated: earlier.is_outdated(&name.name), ..done })
 }
 
@@ -338,7 +342,11 @@ async fn try_withdraw(profile: &Profile, saved: Option<&Notes>, name: &str) -> R
     let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name, stamp)).await?;
     let acknowledgment = agree_on(&name, receipts)?;
     match acknowledgment.receipt.fate.withdrawn {
-        Some(_) => Ok(Done::new(losses.file_for(acknowledgment, again, None), None, saved)),
+        Some(_) => {
+            let done = Done::new(losses.file_for(acknowledgment, again, None), None, saved);
+            hospital.report_if_last(again, saved).await;
+            Ok(done)
+        }
         None => Err(Failure::Tampered(format!("the receipts do not say that {name} was withdrawn"))),
     }
 }
@@ -387,10 +395,12 @@ pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment])
     list_against(profile, |_| Ok(own.cloned().map(Saved::from).collect())).await
 }
 
-/// As [`list_batches_against`] the saved `receipts`.
+/// As [`list_batches_against`] the saved `receipts`. Parties that wait to be reopened are told that those are upheld.
 pub async fn list_batches_after(profile: &Profile, receipts: &Notes) -> Result<Listing, Failure> {
     let listing = list_against(profile, |hospital| receipts::read(receipts, hospital)).await?;
-    Hospital::new(profile)?.completed(receipts).await.map(|_| listing)
+    let hospital = Hospital::with(profile, Some(receipts))?;
+    hospital.completed(receipts).await?;
+    hospital.report_upheld(receipts).await.map(|()| listing)
 }
 
 async fn list_against(

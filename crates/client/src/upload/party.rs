@@ -1,5 +1,6 @@
 //! A hospital's conversation with one party.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use trefoil_store::upload::{
     AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Places, Receipt, Reply,
     Request, SignedReceipt, Stamp, Statement, TableMacs, Wait,
 };
-use trefoil_store::{Folder, ObjectId, encode};
+use trefoil_store::{Digest, Folder, ObjectId, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
 use super::sharing::SharedBatch;
@@ -68,6 +69,21 @@ impl Conversation {
             }
         };
         persist(ask).await
+    }
+
+    pub(super) async fn restores(&self) -> Result<BTreeSet<Digest>, Failure> {
+        let ask = || async {
+            match self.call(&Request::Restores, CALL_TIMEOUT).await? {
+                Reply::Restores(names) => Ok(Some(names)),
+                _ => Ok(Some(BTreeSet::new())),
+            }
+        };
+        persist(ask).await
+    }
+
+    pub(super) async fn say_upheld(&self, restores: BTreeSet<Digest>) -> Result<(), Failure> {
+        let request = Request::Upheld(restores);
+        persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(|_| Some(())) }).await
     }
 
     pub(super) async fn effects(&self, receipts: Vec<Receipt>) -> Result<Vec<Option<Effect>>, Failure> {
@@ -248,6 +264,7 @@ impl Conversation {
         let reply = self.client.call(request, timeout).await.map_err(|error| match request {
             Request::Announce
             | Request::Places
+            | Request::Restores
             | Request::Logged(_)
             | Request::Effects(_)
             | Request::List(_)

@@ -1,5 +1,7 @@
 //! Compares the parties' logs with the saved receipts, before each change and in each listing.
 
+use std::collections::BTreeSet;
+
 use futures::future::try_join_all;
 use trefoil_store::upload::{EFFECTS_PER_REQUEST, Failure, Receipt, Statement};
 use trefoil_wire::{Network, Profile};
@@ -12,15 +14,50 @@ use crate::notes::Notes;
 
 /// Accepts the loss of the first missing change to the batch with this name, and returns a description of that change.
 pub async fn give_up(profile: &Profile, receipts: &Notes, name: &str) -> Result<String, Failure> {
-    let losses = Hospital::new(profile)?.losses(Some(receipts)).await?;
+    let hospital = Hospital::new(profile)?;
+    let losses = hospital.losses(Some(receipts)).await?;
     let lost = losses.missing().find(|it| it.name() == name);
     let lost = lost.ok_or_else(|| Failure::Refused(format!("no change to {name:?} is missing")))?;
     lost.saved.give_up(receipts).map_err(|error| Failure::Refused(error.to_string()))?;
+    hospital.report_if_last(Some(lost), Some(receipts)).await;
     Ok(lost.describe())
 }
 
 impl Hospital {
-    /// The saved receipts. Those that lack their batch's effect get it, while the log still has it.
+    /// One that keeps the schemas' records beside its `receipts`.
+    pub(super) fn with(profile: &Profile, receipts: Option<&Notes>) -> Result<Self, Failure> {
+        let hospital = Self::new(profile)?;
+        Ok(Self { schemas: hospital.schemas.saving_in(receipts), ..hospital })
+    }
+
+    /// Tells the parties that wait to be reopened, if no change is missing. A machine that has no receipts cannot know
+    /// that, unless the hospital has no batches either.
+    pub(super) async fn report_upheld(&self, notes: &Notes) -> Result<(), Failure> {
+        // Asked first, so that the logs are newer than those restores.
+        let restores = try_join_all(self.parties.iter().map(Conversation::restores)).await?;
+        if restores.iter().all(BTreeSet::is_empty) {
+            return Ok(());
+        }
+        let is_upheld = if receipts::read(notes, self.number)?.is_empty() {
+            try_join_all(self.parties.iter().map(Conversation::logged)).await?.iter().all(Vec::is_empty)
+        } else {
+            self.losses(Some(notes)).await?.missing().next().is_none()
+        };
+        if is_upheld {
+            try_join_all(self.parties.iter().zip(restores).map(|(party, names)| party.say_upheld(names)))
+                .await?;
+        }
+        Ok(())
+    }
+
+    /// Does so once a `lost` change is settled. That stands even if this fails, and a listing reports again.
+    pub(super) async fn report_if_last(&self, lost: Option<&Missing>, notes: Option<&Notes>) {
+        if let Some(notes) = lost.and(notes) {
+            _ = self.report_upheld(notes).await;
+        }
+    }
+
+    /// The saved receipts. Those that lack their batch's effect or schema get it, while the parties still have it.
     pub(super) async fn completed(&self, notes: &Notes) -> Result<Vec<Saved>, Failure> {
         let mut saved = receipts::read(notes, self.number)?;
         let mut bare = Vec::from_iter(saved.iter_mut().filter(|it| it.lacks_effect()));
@@ -36,6 +73,9 @@ impl Hospital {
                     _ = file.complete(effect, notes);
                 }
             }
+        }
+        for id in BTreeSet::from_iter(saved.iter().map(|it| it.receipt().schema)) {
+            self.schemas.save(id).await;
         }
         Ok(saved)
     }

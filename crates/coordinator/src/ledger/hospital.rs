@@ -126,6 +126,10 @@ impl UploadSession {
             Request::Places => Ok(Reply::Places(self.ledger.queue_of(self.hospital).places())),
             Request::Logged(after) => self.logged(after).await.map(Reply::Logged),
             Request::Effects(receipts) => self.effects(&receipts).await.map(Reply::Effects),
+            Request::Restores => Ok(Reply::Restores(self.ledger.continuity().open_restores())),
+            Request::Upheld(restores) => {
+                self.ledger.continuity().note_upheld(self.hospital, &restores).await.map(|()| Reply::Noted)
+            }
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
             Request::AtStake(replaced) => self.at_stake(replaced).await.map(Reply::AtStake),
@@ -532,6 +536,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::Put(part) => part.bytes.len() <= PART_BYTES,
         Request::Effects(receipts) => receipts.len() <= trefoil_store::upload::EFFECTS_PER_REQUEST,
+        Request::Upheld(restores) => restores.len() <= trefoil_store::upload::MAX_RESTORES,
         Request::Withdraw(name)
         | Request::WithdrawAt(name, _)
         | Request::Logged(Some(name))
@@ -543,6 +548,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::Announce
         | Request::Places
+        | Request::Restores
         | Request::Logged(None)
         | Request::List(None)
         | Request::AtStake(None) => true,

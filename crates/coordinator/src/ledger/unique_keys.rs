@@ -16,10 +16,10 @@ use trefoil_wire::PARTIES;
 
 use super::check::{BitShares, open};
 use super::intake::PendingChange;
-use super::undoing::Undoing;
 use super::merge::{Commit, MergeCommand};
 use super::parties::Request;
 use super::sources::{Input, Reader};
+use super::undoing::Undoing;
 use super::{Ledger, blocking};
 
 /// What the check of a merge reads.
@@ -28,6 +28,7 @@ struct KeySources {
     new: Vec<Input>,
     /// The place of each in its entry.
     places: Vec<usize>,
+    excused: BTreeSet<usize>,
     earlier: Vec<Input>,
     /// The hospitals whose rows are read from all their batches, and not from the timelines.
     whole: BTreeSet<u32>,
@@ -78,6 +79,7 @@ impl KeySources {
             schema: &target.version.schema,
             batches: self.new.iter().chain(&self.earlier).map(Input::stamped).collect(),
             new: self.new.len(),
+            excused: self.excused.clone(),
             whole: self.whole.clone(),
             timelines: self.timelines.as_ref().map(Input::source),
             guarded: self.undoing.guarded.clone(),
@@ -102,7 +104,8 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
         anew: bool,
     ) -> Result<Option<KeySources>, Failure> {
-        let (rematched, undoing) = (self.rematched(parent, target, |_| true).await?, self.undoing(change, target).await?);
+        let (rematched, undoing) =
+            (self.rematched(parent, target, |_| true).await?, self.undoing(change, target).await?);
         let mut reader = Reader::new(self, target);
         let added = reader.added(change).await?;
         let keyed =
@@ -119,7 +122,12 @@ impl Ledger {
             hospitals.insert(hospital);
             standing.extend(history.standing_lists(hospital).cloned());
             let withdraws = change.withdrawn.iter().any(|it| it.hospital == hospital);
-            if anew || rematched.contains(&hospital) || is_first || withdraws || batch.has_keys_without_owners(target) {
+            if anew
+                || rematched.contains(&hospital)
+                || is_first
+                || withdraws
+                || batch.has_keys_without_owners(target)
+            {
                 whole.insert(hospital);
             }
         }
@@ -127,7 +135,7 @@ impl Ledger {
             return Ok(None);
         }
         let added = added.into_iter().enumerate();
-        let (places, new) =
+        let (places, new): (Vec<usize>, _) =
             added.filter(|(place, _)| hospitals.contains(&change.added[*place].name.hospital)).unzip();
         let earlier =
             reader.live(change, |it, _| whole.contains(&it.name.hospital) || standing.contains(&it.name));
@@ -136,7 +144,8 @@ impl Ledger {
         let timelines =
             if whole == hospitals { None } else { Some(reader.read(parent.clone(), None).await?) };
         let seeds = parent.datasets.iter().find(|it| !anew && it.has_secret_salts()).cloned();
-        Ok(Some(KeySources { new, places, earlier, whole, timelines, seeds, undoing }))
+        let excused = (0..places.len()).filter(|&it| change.added[places[it]].may_repeat_keys()).collect();
+        Ok(Some(KeySources { new, places, excused, earlier, whole, timelines, seeds, undoing }))
     }
 }
 
@@ -167,7 +176,8 @@ impl Commit {
             return Ok(());
         };
         let batches = sources.places.iter().map(|&place| Judged::Rows(change.added[place].clone().into()));
-        let judged = Vec::from_iter(sources.undoing.withdrawn.into_values().map(Judged::Undoing).chain(batches));
+        let judged =
+            Vec::from_iter(sources.undoing.withdrawn.into_values().map(Judged::Undoing).chain(batches));
         // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail. It may then
         // wait in vain for a party that has forgotten the order, so it takes no room from other tries.
         loop {

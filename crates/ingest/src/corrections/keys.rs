@@ -26,7 +26,10 @@ impl KeyColumn {
     }
 
     fn for_list(list: &List, table: &Table, number: usize) -> Self {
-        Self { number, is_as_of_old: list.name == WITHDRAWN_PATIENTS && table.columns[number].has_old_padding }
+        Self {
+            number,
+            is_as_of_old: list.name == WITHDRAWN_PATIENTS && table.columns[number].has_old_padding,
+        }
     }
 
     /// The column as it is compared.

@@ -40,6 +40,8 @@ pub struct KeyCheck<'a> {
     pub batches: Vec<(Source<'a>, Stamp)>,
     /// How many are new.
     pub new: usize,
+    /// The numbers of the new ones that pass whatever their keys are, from 0.
+    pub excused: BTreeSet<usize>,
     /// The hospitals all of whose rows are in `batches`.
     pub whole: BTreeSet<u32>,
     /// The earlier rows of the other hospitals.
@@ -84,6 +86,7 @@ impl KeyCheck<'_> {
             let found = self.repeats(c, &pieces, (&tables, key), &stays);
             repeats = repeats.into_iter().zip(found).map(|(earlier, found)| c.or(earlier, found)).collect();
         }
+        self.excused.iter().for_each(|&batch| repeats[self.undoing().len() + batch] = Wire::ZERO);
         let mut has_failed = BTreeMap::new();
         for (repeats, hospital) in repeats.iter_mut().zip(hospitals) {
             let has_failed = has_failed.entry(hospital).or_insert(Wire::ZERO);
@@ -134,7 +137,8 @@ impl KeyCheck<'_> {
         (tables, number): (&BTreeSet<usize>, usize),
         stays: &[Wire],
     ) -> Vec<Wire> {
-        let keys = tables.iter().filter_map(|&it| Some((it, self.schema.tables[it].unique_keys.get(number)?)));
+        let keys =
+            tables.iter().filter_map(|&it| Some((it, self.schema.tables[it].unique_keys.get(number)?)));
         let pass = Pass::from_iter(keys.map(|(it, key)| {
             (it, (key.columns.iter().copied().map(KeyColumn::plain).collect(), key.nulls_are_equal))
         }));

@@ -284,7 +284,8 @@ fn patients_leave_a_raw_batch_of_an_earlier_schema_and_its_deletions() {
 
 /// Whether the last of the `sent` batches has a row with the key of another of its hospital's rows that stay.
 fn last_repeats(schema: &Schema, sent: &[Sent]) -> bool {
-    let own = Vec::from_iter(sent.iter().filter(|it| it.stamp.hospital == sent[sent.len() - 1].stamp.hospital));
+    let own =
+        Vec::from_iter(sent.iter().filter(|it| it.stamp.hospital == sent[sent.len() - 1].stamp.hospital));
     let (mut seen, mut repeats) = (std::collections::BTreeSet::new(), false);
     for (place, batch) in own.iter().enumerate() {
         repeats = false;
@@ -337,6 +338,7 @@ fn a_batch_fails_just_if_it_repeats_a_key_among_its_hospital_s_rows_that_stay() 
                 let raw = sent[..earlier].iter().filter(|it| whole.contains(&it.stamp.hospital));
                 let batches = Vec::from_iter(night.iter().copied().chain(raw));
                 let check = KeyCheck {
+                    excused: Default::default(),
                     schema,
                     batches: batches.iter().map(|it| it.stamped()).collect(),
                     new: night.len(),

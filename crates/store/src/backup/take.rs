@@ -12,7 +12,9 @@ use super::{
     RUNS, Runs, copy_objects, folder_in_use, inventory, part_name,
 };
 use crate::bucket::Bucket;
-use crate::{Folder, History, LogCopy, ObjectId, Shares, StoreError, StoredLog, audit_tail, files, mirrored};
+use crate::{
+    BatchName, Folder, History, LogCopy, ObjectId, Shares, StoreError, StoredLog, audit_tail, files, mirrored,
+};
 
 /// The log is read again so often, if shares were replaced while they were being copied.
 const MAX_PASSES: usize = 10;
@@ -42,6 +44,8 @@ pub struct Taken {
     pub restorable: Vec<RangeInclusive<u64>>,
     /// The parties for whose backups' sake it keeps sharings that the store has erased.
     pub waits_for: Vec<usize>,
+    /// A batch that all three parties have now backed up, and that no two backups give back.
+    pub unsafe_batch: Option<BatchName>,
 }
 
 /// Replaces the backup at `location`. `kept` gives the numbers of the snapshots that researchers keep, and `ask`
@@ -82,9 +86,7 @@ pub async fn take(
     run.runs.write(&run.name, INDEX, &index).await?;
     let inventory = Inventory::new(&history, disks.party, &index.objects);
     run.replace_older(&index, &inventory, &history).await?;
-    if run.losses.is_empty() {
-        run.check_restorable(&inventory, ask).await?;
-    }
+    let unsafe_batch = run.unsafe_batch(&inventory, ask).await?.filter(|_| run.losses.is_empty());
     Ok(Taken {
         snapshot: history.head().number,
         objects: index.objects.len(),
@@ -92,6 +94,7 @@ pub async fn take(
         losses: run.losses,
         restorable: inventory.restorable(&history),
         waits_for,
+        unsafe_batch,
     })
 }
 
@@ -243,23 +246,18 @@ impl<'a> Run<'a> {
 
     /// A new batch may be rewritten between its three first backups. The last of them must not then report success.
     /// Each run asks after it has published its `own`, so the last one hears of both others.
-    async fn check_restorable(
+    async fn unsafe_batch(
         &mut self,
         own: &Inventory,
         ask: impl AsyncFn(usize) -> PeerBackup,
-    ) -> Result<(), BackupError> {
-        let [next, other] = [1, 2].map(|step| (self.disks.party + step) % 3);
-        if let (PeerBackup::Known(a), PeerBackup::Known(b)) =
-            futures::future::join(ask(next), ask(other)).await
-            && let Some(batch) = Inventory::unsafe_batch([own, &a, &b], &self.read_log(None).await?)
-        {
-            return Err(BackupError::Incomplete(format!(
-                "this backup is written, but no two parties' backups give {} back yet, since patients were erased between \
-                 them. Have party {next} or party {other} back up now",
-                batch.name
-            )));
-        }
-        Ok(())
+    ) -> Result<Option<BatchName>, BackupError> {
+        let [next, other] = [1, 2].map(|step| ask((self.disks.party + step) % 3));
+        let (PeerBackup::Known(next), PeerBackup::Known(other)) = futures::future::join(next, other).await
+        else {
+            return Ok(None);
+        };
+        Ok(Inventory::unsafe_batch([own, &next, &other], &self.read_log(None).await?)
+            .map(|it| it.name.clone()))
     }
 
     async fn read_log(&mut self, last: Option<&Index>) -> Result<History, BackupError> {

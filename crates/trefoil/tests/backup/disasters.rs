@@ -1,10 +1,8 @@
 //! Backups beside kept and revised snapshots, rewrites and changes of schema, and of different ages.
 
-use std::collections::BTreeSet;
+mod random;
 
-use rand::rngs::StdRng;
-use rand::seq::{IteratorRandom, SliceRandom};
-use rand::{RngExt, SeedableRng};
+use std::collections::BTreeSet;
 
 use super::*;
 
@@ -65,6 +63,10 @@ impl Scene {
             &[&["--patients", "list.csv", "--name", &name], options].concat(),
         )
         .succeeds();
+        self.forget(person);
+    }
+
+    fn forget(&mut self, person: u32) {
         for content in self.kept.iter_mut().map(|(_, content)| content).chain([&mut self.newest]) {
             content.people.remove(&person);
         }
@@ -130,14 +132,7 @@ impl Scene {
 
     /// All three lose their disks, and go back to the highest number that two backups have `printed`.
     fn recover(&self, printed: &[String; 3]) {
-        let numbers = printed.each_ref().map(|printed| {
-            let (runs, _) = printed.split_once("--up-to: ").unwrap().1.split_once('.').unwrap();
-            let ends = runs.split(", ").map(|run| run.split_once(" to ").unwrap_or((run, run)));
-            BTreeSet::<u64>::from_iter(
-                ends.flat_map(|(first, last)| first.parse().unwrap()..=last.parse().unwrap()),
-            )
-        });
-        let up_to = (0..3).flat_map(|party| &numbers[party] & &numbers[(party + 1) % 3]).max().unwrap();
+        let up_to = highest_in_two(printed);
         wipe(&self.network, &[0, 1, 2]);
         for party in 0..3 {
             operate(&self.network, party, &format!("restore --from backup-{party} --up-to {up_to}"))
@@ -146,6 +141,17 @@ impl Scene {
         }
         start(&self.network);
     }
+}
+
+fn highest_in_two(printed: &[String; 3]) -> u64 {
+    let numbers = printed.each_ref().map(|printed| {
+        let (runs, _) = printed.split_once("--up-to: ").unwrap().1.split_once('.').unwrap();
+        let ends = runs.split(", ").map(|run| run.split_once(" to ").unwrap_or((run, run)));
+        BTreeSet::<u64>::from_iter(
+            ends.flat_map(|(first, last)| first.parse().unwrap()..=last.parse().unwrap()),
+        )
+    });
+    (0..3).flat_map(|party| &numbers[party] & &numbers[(party + 1) % 3]).max().unwrap()
 }
 
 #[test]
@@ -206,16 +212,30 @@ fn a_batch_that_all_have_backed_up_outlives_a_rewrite_between_any_two_backups() 
     scene.check();
 }
 
-#[test]
-fn the_third_backup_of_a_new_batch_succeeds_only_if_two_have_the_same_shares() {
+/// Parties 0 and 1 back up a new batch, which is rewritten after each.
+fn rewritten_between_first_backups() -> (Scene, [String; 2]) {
     let mut scene = Scene::start();
     let printed = [(0, 1), (1, 3)].map(|(party, person)| {
         let printed = scene.back_up(party, "");
         scene.erase(person);
         printed
     });
-    operate(&scene.network, 2, "backup --to backup-2").fails(3, &["batch-0", "party 0 or party 1"]);
-    scene.recover(&[scene.back_up(0, ""), printed[1].clone(), scene.back_up(2, "")]);
+    (scene, printed)
+}
+
+#[test]
+#[should_panic(expected = "this backup is written")]
+fn known_issue_a_new_batch_outlives_rewrites_between_its_first_backups() {
+    let (scene, [first, second]) = rewritten_between_first_backups();
+    scene.recover(&[first, second, scene.back_up(2, "")]);
+}
+
+#[test]
+fn the_third_backup_of_a_new_batch_succeeds_only_if_two_have_the_same_shares() {
+    let (scene, printed) = rewritten_between_first_backups();
+    let third = operate(&scene.network, 2, "backup --to backup-2");
+    assert!(third.code == Some(3) && third.stderr.contains("batch-0"), "{third:?}");
+    scene.recover(&[scene.back_up(0, ""), printed[1].clone(), third.stderr]);
     scene.check();
 }
 
@@ -234,47 +254,6 @@ fn a_backup_says_for_whom_it_keeps_erased_patients_until_its_operator_drops_them
     assert!(!scene.has_only_what_the_store_has(1));
     scene.back_up(1, " --erase-now");
     assert!(scene.has_only_what_the_store_has(1));
-}
-
-/// All three back up at one point of a random history. Afterwards some of them do, between further erasures.
-fn survive_a_disaster(seed: u64) {
-    let (mut scene, mut random) = (Scene::start(), StdRng::seed_from_u64(seed));
-    let mut steps =
-        ["upload", "upload", "keep", "keep", "alter", "erase", "withdraw", "back up", "back up", "check"];
-    steps.shuffle(&mut random);
-    for step in steps {
-        let person = *scene.newest.people.iter().choose(&mut random).unwrap();
-        match step {
-            "upload" => scene.upload(random.random_range(1..=2)),
-            "keep" => scene.keep(),
-            "alter" => scene.alter(),
-            "erase" => scene.erase(person),
-            "withdraw" => scene.withdraw(person, &[]),
-            "back up" => _ = scene.back_up(random.random_range(0..3), ""),
-            _ => scene.check(),
-        }
-    }
-    scene.check();
-    let (mut printed, mut lost) = ([0, 1, 2].map(|party| scene.back_up(party, "")), Vec::new());
-    for _ in 0..random.random_range(1..=3) {
-        let (person, party) =
-            (*scene.newest.people.iter().choose(&mut random).unwrap(), random.random_range(0..3));
-        scene.erase(person);
-        lost.push(person);
-        printed[party] = scene.back_up(party, "");
-    }
-    scene.recover(&printed);
-    lost.into_iter().for_each(|person| scene.erase(person));
-    scene.check();
-    for options in [" --accept-loss", ""] {
-        (0..3).for_each(|party| _ = scene.back_up(party, options));
-    }
-    eventually(|| (0..3).all(|party| scene.has_only_what_the_store_has(party)));
-}
-
-#[test]
-fn random_histories_survive_a_disaster_and_leave_nothing_erased_behind() {
-    thread::scope(|scope| (0..3).for_each(|seed| _ = scope.spawn(move || survive_a_disaster(seed))));
 }
 
 #[test]
