@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use object_store::aws::AmazonS3;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, coalesce_ranges};
@@ -30,14 +31,17 @@ pub(crate) struct Bucket {
     pub(crate) local_root: Option<PathBuf>,
     /// The S3 server, with no credentials.
     pub(crate) origin: Option<String>,
+    pub(crate) s3: Option<Arc<AmazonS3>>,
 }
 
 impl Bucket {
     /// `location` is a folder, or `http(s)://[KEY:SECRET@]HOST/BUCKET`. S3 always writes durably.
     pub(crate) fn open(location: &str, durable: bool) -> Result<Self, StoreError> {
         if let Some(url) = crate::location::store_url(location)? {
+            let s3 = Arc::new(crate::s3::open(&url)?);
             return Ok(Self {
-                objects: Arc::new(crate::s3::open(&url)?),
+                objects: s3.clone(),
+                s3: Some(s3),
                 local_root: None,
                 origin: Some(url.origin().ascii_serialization()),
             });
@@ -46,7 +50,7 @@ impl Bucket {
             StoreError::Configuration(format!("cannot make the folder {location}: {error}"))
         })?;
         let objects = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(durable));
-        Ok(Self { objects, local_root: Some(location.into()), origin: None })
+        Ok(Self { objects, local_root: Some(location.into()), origin: None, s3: None })
     }
 
     /// For a folder that was lost under a running node, and has been made again by a write.

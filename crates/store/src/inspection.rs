@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStoreExt, PutOptions};
+use object_store::{ObjectStoreExt, PutOptions};
 
 use crate::bucket::Bucket;
 use crate::file_system::FileSystem;
-use crate::s3::{DeleteMarker, Garbled};
+use crate::s3::Garbled;
 use crate::{Shares, StoreError};
 
 const FOLDER: &str = "probe";
@@ -28,34 +28,9 @@ pub fn inspect_catalog(location: &str) -> Option<String> {
 }
 
 impl Bucket {
-    /// A bucket with versioning names the version of each write. Such versions outlast a deletion even once versioning is
-    /// suspended, so the file that has shown one stays. The owner's mark tells of the time before, and so does the marker
-    /// that a suspended bucket leaves for a deleted file.
-    pub(crate) async fn keeps_versions(&self) -> Result<bool, StoreError> {
-        if self.origin.is_none() {
-            return Ok(false);
-        }
-        let witness = Path::from(format!("{FOLDER}/version"));
-        for path in self.files_in(crate::owner::FOLDER).await?.iter().chain([&witness]) {
-            if self.shows_versions(path).await? {
-                return Ok(true);
-            }
-        }
-        if is_named(self.objects.put(&witness, "sound".into()).await?.version) {
-            return Ok(true);
-        }
-        self.delete(vec![witness.clone()]).await?;
-        self.shows_versions(&witness).await
-    }
-
-    async fn shows_versions(&self, path: &Path) -> Result<bool, StoreError> {
-        let (marker, mut options) =
-            (DeleteMarker::default(), GetOptions { head: true, ..Default::default() });
-        options.extensions.insert(marker.clone());
-        match self.objects.get_opts(path, options).await {
-            Err(object_store::Error::NotFound { .. }) => Ok(marker.was_seen()),
-            found => Ok(is_named(found?.meta.version)),
-        }
+    async fn keeps_versions(&self) -> Result<bool, StoreError> {
+        let Some(bucket) = &self.s3 else { return Ok(false) };
+        crate::s3::has_had_versioning(bucket).await
     }
 
     /// For a location that is about to get shares. `whose` is "store" or "backup".
@@ -67,10 +42,6 @@ impl Bucket {
             false => Ok(()),
         }
     }
-}
-
-fn is_named(version: Option<String>) -> bool {
-    version.is_some_and(|version| version != "null")
 }
 
 impl Shares {
@@ -117,8 +88,10 @@ impl Shares {
         let others = [volatility, self.unsynced_server().await, self.unchecked_writes().await];
         doubts.extend(others.into_iter().flatten().map(Into::into));
         let mut warnings = Vec::from_iter(doubts.iter().map(|why| format!("store may lose data: {why}")));
-        if matches!(self.keeps_versions().await, Ok(true)) {
-            warnings.push(KEPT_VERSIONS.into());
+        match self.keeps_versions().await {
+            Ok(true) => warnings.push(KEPT_VERSIONS.into()),
+            Err(StoreError::Configuration(why)) => warnings.push(format!("store confirms no erasure: {why}")),
+            Ok(false) | Err(_) => {}
         }
         warnings
     }

@@ -185,6 +185,19 @@ impl Shares {
         Ok(!self.files_besides(folder, objects).await?.is_empty())
     }
 
+    /// The same for any of these folders.
+    pub async fn any_has_more_than(
+        &self,
+        folders: Vec<(Folder, BTreeSet<Commitment>)>,
+    ) -> Result<bool, StoreError> {
+        let search = |(folder, objects)| async move { self.has_more_than(folder, &objects).await };
+        futures::stream::iter(folders)
+            .map(search)
+            .buffer_unordered(REQUESTS_AT_ONCE)
+            .try_any(std::future::ready)
+            .await
+    }
+
     async fn files_besides(
         &self,
         folder: Folder,

@@ -70,8 +70,9 @@ mod tests {
     const FILE: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 4\r\n\r\nfile";
     const NO_FILES: &str =
         "HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n<ListBucketResult></ListBucketResult>";
-    const VERSION: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nx-amz-version-id: 7\r\n\
-                       Content-Length: 0\r\n\r\n";
+    /// It does as a file, as a listing and as the result of a deletion.
+    const ANYTHING: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 60\r\n\r\n\
+                            <DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>";
     const BUSY: &str = "HTTP/1.1 503 Slow Down\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
 
     /// How late the server answers a request, and with what, by the number of earlier ones and by its first line.
@@ -130,9 +131,6 @@ mod tests {
 
     #[tokio::test]
     async fn a_server_that_ignores_checksums_is_noticed() {
-        // It does as a file, as a listing and as the result of a deletion.
-        const ANYTHING: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: 60\r\n\r\n\
-                                <DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>";
         const BAD_DIGEST: &str = "HTTP/1.1 400 Bad Request\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
         for (later_writes, is_noticed) in [(FILE, true), (BAD_DIGEST, false)] {
             let rule = move |number, request: &str| match (number, &request[..3]) {
@@ -147,40 +145,37 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_bucket_that_keeps_versions_is_noticed() {
-        const VERSIONED: &str = "HTTP/1.1 200 OK\r\nConnection: close\r\nETag: \"1\"\r\nx-amz-version-id: 7\r\n\
-                                 Content-Length: 60\r\n\r\n<DeleteResult><Deleted><Key>a</Key></Deleted></DeleteResult>";
-        let (location, _) = server(Arc::new(|_, _| (Duration::ZERO, VERSIONED))).await;
-        let warnings = crate::Shares::open(&location).unwrap().inspect().await;
-        assert!(warnings.iter().any(|why| why.contains("versioning")), "{warnings:?}");
-    }
-
-    #[tokio::test]
-    async fn a_bucket_whose_versioning_is_suspended_is_noticed() {
-        let rule =
-            |_, request: &str| (Duration::ZERO, if request.starts_with("HEAD") { VERSION } else { NO_FILES });
-        let (location, _) = server(Arc::new(rule)).await;
-        assert!(crate::bucket::Bucket::open(&location, true).unwrap().keeps_versions().await.unwrap());
-    }
-
-    #[tokio::test]
-    async fn versioning_that_was_on_only_between_two_probes_is_noticed() {
-        const MARKER: &str =
-            "HTTP/1.1 404 Not Found\r\nConnection: close\r\nx-amz-delete-marker: true\r\n\r\n";
-        let rule =
-            |_, request: &str| (Duration::ZERO, if request.starts_with("HEAD") { MARKER } else { NO_FILES });
-        let (location, _) = server(Arc::new(rule)).await;
-        assert!(crate::Shares::open(&location).unwrap().keeps_versions().await.unwrap());
-    }
-
-    #[tokio::test]
     async fn no_party_claims_a_bucket_that_keeps_versions() {
-        let rule =
-            |_, request: &str| (Duration::ZERO, if request.starts_with("GET") { NO_FILES } else { VERSION });
-        let (location, _) = server(Arc::new(rule)).await;
-        let owner =
-            crate::Owner::new(0, [(); 3].map(|()| trefoil_wire::SigningKeys(Vec::new())), &location).unwrap();
-        assert!(owner.claim_store().await.unwrap_err().to_string().contains("versioning"));
+        for (answer, objection) in [
+            ("HTTP/1.1 200 OK\r\n\r\n<Status>Enabled</Status>", Some("had versioning")),
+            ("HTTP/1.1 200 OK\r\n\r\n<Status>Suspended</Status>", Some("had versioning")),
+            ("HTTP/1.1 403 Forbidden\r\n\r\n", Some("s3:GetBucketVersioning")),
+            ("HTTP/1.1 200 OK\r\n\r\n<VersioningConfiguration/>", None),
+            ("HTTP/1.1 501 Not Implemented\r\n\r\n", None),
+        ] {
+            let rule = move |_, request: &str| {
+                (Duration::ZERO, if request.contains("versioning") { answer } else { ANYTHING })
+            };
+            let (location, _) = server(Arc::new(rule)).await;
+            let owner =
+                crate::Owner::new(0, [(); 3].map(|()| trefoil_wire::SigningKeys(Vec::new())), &location)
+                    .unwrap();
+            let refusal = owner.claim_store().await.err().map(|error| error.to_string());
+            let warnings = crate::Shares::open(&location).unwrap().inspect().await;
+            for said in [refusal, warnings.into_iter().find(|why| why.contains("eras"))] {
+                assert_eq!(said.is_some(), objection.is_some(), "{said:?}");
+                assert!(said.zip(objection).is_none_or(|(said, words)| said.contains(words)));
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn many_folders_of_a_slow_store_are_searched_at_once() {
+        let (location, _) = server(Arc::new(|_, _| (Duration::from_millis(500), NO_FILES))).await;
+        let folders =
+            (0..100).map(|number| (crate::Folder::Upload(crate::Digest([number; 32])), Default::default()));
+        let shares = crate::Shares::open(&location).unwrap();
+        assert!(!timeout(SOON, shares.any_has_more_than(folders.collect())).await.unwrap().unwrap());
     }
 
     /// AWS throttles by prefix, so the probe of the store is answered meanwhile.

@@ -2,6 +2,7 @@
 
 mod hedging;
 mod transport;
+mod versioning;
 
 use std::time::Duration;
 
@@ -11,8 +12,8 @@ use object_store::{BackoffConfig, RetryConfig, RetryError};
 use reqwest::Url;
 
 pub(crate) use self::hedging::Garbled;
-pub(crate) use self::transport::DeleteMarker;
 pub(crate) use self::transport::direct_client;
+pub(crate) use self::versioning::has_had_versioning;
 use crate::StoreError;
 use crate::error::causes;
 

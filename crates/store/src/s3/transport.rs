@@ -1,7 +1,5 @@
 //! HTTP to the server in a request's URL, and to no other. A request may take any time while its bytes move.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -33,16 +31,6 @@ pub(crate) fn direct_client() -> ClientBuilder {
         // Several connections carry more than one that is shared.
         .http1_only()
         .connect_timeout(CONNECT_TIMEOUT)
-}
-
-/// As an extension of a request, it notes whether the file is hidden by a delete marker. The library drops that header.
-#[derive(Clone, Default)]
-pub(crate) struct DeleteMarker(Arc<AtomicBool>);
-
-impl DeleteMarker {
-    pub(crate) fn was_seen(&self) -> bool {
-        self.0.load(Ordering::Relaxed)
-    }
 }
 
 #[derive(Debug)]
@@ -83,12 +71,6 @@ impl HttpService for Transport {
             () = stall => return Err(stalled()),
         };
         let (status, headers) = (reply.status(), reply.headers().clone());
-        if let Some(DeleteMarker(seen)) = head.extensions.get() {
-            seen.fetch_or(
-                headers.get("x-amz-delete-marker").is_some_and(|it| it == "true"),
-                Ordering::Relaxed,
-            );
-        }
         let frames = stream::try_unfold(Body::from(reply), move |mut body| async move {
             let frame = timeout(limit, body.frame()).await.map_err(|_| stalled())?.transpose();
             Ok(frame.map_err(|error| failed(error, HttpErrorKind::Interrupted))?.map(|frame| (frame, body)))

@@ -178,15 +178,11 @@ impl Commit {
     /// A folder's name shows nothing: some S3 servers list it long after its last object has gone.
     async fn has_objects_of(&self, span: &Span) -> Result<bool, Failure> {
         let shares = &self.ledger.parts.shares;
-        for folder in [shares.folders().await?, shares.table_folders().await?].concat() {
-            let clean = span.clean_objects(&self.ledger.log.history(), self.ledger.party, folder);
-            if let Some(clean) = clean
-                && shares.has_more_than(folder, &clean).await?
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        let folders = [shares.folders().await?, shares.table_folders().await?].concat();
+        let suspect = |folder| {
+            Some((folder, span.clean_objects(&self.ledger.log.history(), self.ledger.party, folder)?))
+        };
+        Ok(shares.any_has_more_than(folders.into_iter().filter_map(suspect).collect()).await?)
     }
 }
 
