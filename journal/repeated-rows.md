@@ -17,6 +17,9 @@ The job sorts the keys once for each unique key, and once for each kind of list.
 
 A schema without unique keys pays nothing, nor does a hospital's first batch. Where raw batches stand in for the timelines, the job's plan grows with that hospital's batches.
 
+Undoing a deletion is checked too (W3400). Reading the withdrawn list would show just which rows come back, but a lost batch could then not be withdrawn. Refusing for any repeat would trap a hospital whose
+rows are older than the key. So only rows that have passed the check are guarded. Such a withdrawal reads all of the hospital's batches once more, and shares no merge with its earlier changes.
+
 **The hospital refuses stale files**, by MACs that the parties keep. The unit was a table, with exceptions for small tables and for updates, and each exception let a stale export through.
 It is now a *portion*: one file, or all files with one action. A repeat passes only if it provably changes nothing.
 A batch has a fixed number of MACs, so that the parties do not learn the number of files. A portion's MAC has 64 bits, since a collision costs only a false refusal.

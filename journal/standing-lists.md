@@ -21,7 +21,11 @@ A standing list is a list whose turn is after all rows. The merge adds it to the
 
 Trimming at the hospital would miss stored rows. Trimming in every merge would sort each batch again, and old timelines too. So keys are trimmed only where they are compared. A list of patients with a `CHAR(n)` key takes a sort where other types take two scans.
 
+A patient column that 6f922d06 turned from `CHAR(n)` into `VARCHAR(n)` has kept its padding (S3182). Lists of patients ignore it in the whole column, and not only in the old rows.
+A timeline does not say which rows are old, and a hospital that went on padding, so that its joins still work, would otherwise have had half of a patient erased.
+The price is that two patients of such a column who differ only in trailing spaces withdraw together.
+
 ## When a list comes to name other rows
 
 A new patient column, or better matching, made old timelines and rewrites disagree with a merge anew (W3060, S3062). Each list could have kept the reach that it had at first, but withdrawn patients would then stay in the answers until their hospital acted.
-Instead that entry is merged anew and marked, and the batches are rewritten again. It costs as much as a first load, needs every raw batch, and gives kept snapshots a new number.
+Instead that entry merges the hospitals with such lists again and is marked, and the batches are rewritten again. It can cost as much as a first load, needs those hospitals' raw batches, and gives kept snapshots a new number.

@@ -4,10 +4,10 @@
 
 **How it showed.** Two parties lost one hospital's list of patients. Another hospital's withdrawal of a batch then exited 3.
 
-**Cause.** Any lost batch held up any withdrawal, whatever its merge would read.
+**Cause.** Any lost batch held up any withdrawal, and many withdrawals merged all batches anew.
 
-**Fix.** `lost_sources_of` says which lost batches a change needs, and only those hold it up.
+**Fix.** `merged_again` names the hospitals whose batches a change needs, and only their losses hold it up. A hospital with most of all rows no longer has everything merged anew, though that read fewer rows.
 
-**Open.** A withdrawal that merges all batches anew needs the list: without it the patients would come back. That is so for a table without `hospital_id`, and for a hospital with over half of all rows. It waits until the list is sent again.
+**Open.** If both hospitals have rows in a table without `hospital_id`, the timeline cannot tell them apart. Both are then merged again, and without the list its patients would come back.
 
-**Test.** `a_lost_list_holds_up_only_the_merges_that_read_it` and `known_issue_a_lost_list_holds_up_a_withdrawal_that_merges_all_batches_anew`, in `trefoil/tests/repeats.rs`.
+**Test.** Three tests named `a_lost_list_holds_up_...`, and `known_issue_a_lost_list_holds_up_a_withdrawal_from_a_shared_table_without_hospitals`, in `trefoil/tests/repeats.rs`.

@@ -1,9 +1,13 @@
-# B3185. After `finalize`, one lost batch can block every hospital
+# B3185. After `finalize`, one lost batch blocked every hospital (open in part)
 
 **Found by** a model's test of the fixes of keys.
 
-**How it shows.** If an old correction names a `CHAR(n)` key, all uploads and lists exit 3 until the batch is sent again.
+**How it showed.** If an old correction named a `CHAR(n)` key, all uploads and lists exited 3 until the batch was sent again.
 
-**Cause.** S3062's fix makes the first entry of format 3 a merge anew.
+**Cause.** S3062's fix made the first entry of format 3 a merge anew.
 
-**Open.** No fix was tried. The changelog gives the step. `finalize` could refuse while a batch is lost.
+**Fix.** That entry merges again only the hospitals that have such corrections.
+
+**Open.** A lost batch of one of those still holds up that entry, as does any lost batch if the layout changes with it. Send lost batches again before `finalize`.
+
+**Test.** `a_lost_batch_holds_up_no_other_hospital_while_padded_keys_are_matched_anew` in `trefoil/tests/releases.rs`.

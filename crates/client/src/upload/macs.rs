@@ -3,6 +3,7 @@
 //! Each covers the batch's nonce, so the parties cannot tell that two batches, or two tries under one name, have rows in
 //! common. Their number follows from the schema alone. First comes one for each table, empty or not. Then come short ones
 //! for the [portions](Portion), filled up with others that look the same.
+//! The last covers no nonce. It is that of the whole [command], and shows only that a try repeats an earlier one.
 //!
 //! [`Batch::table_macs`]: trefoil_store::Batch::table_macs
 
@@ -16,6 +17,16 @@ use super::sharing::Input;
 use crate::files::{Action, Portion};
 
 type Short = [u8; 8];
+
+/// The same for every try at one name with the same rows and actions, whatever the schema is by then.
+pub(super) fn command(key: &PrivateKey, input: &Input, portions: &[Portion]) -> Digest {
+    let mut sums = std::collections::BTreeMap::new();
+    for Portion { action, destination, tally } in portions {
+        sums.entry((destination, matches!(action, Action::Update(_)))).or_insert((tally.rows, tally.values));
+    }
+    let message = encode(&(&input.name, &input.export.replaces, sums));
+    Digest(blake3::keyed_hash(&key.secret("trefoil command"), &message).into())
+}
 
 /// The MACs of a batch, as one of its hospital's keys makes them.
 #[derive(Clone, Copy)]
@@ -33,13 +44,14 @@ impl Macs {
     pub fn of_batch(&self, input: &Input, tallies: &[TableTally], portions: &[Portion]) -> Vec<Digest> {
         let tables =
             input.schema.tables.iter().zip(tallies).map(|(it, tally)| self.of_table(&it.name, tally));
+        let command = command(&input.profile.key, input, portions);
         let mut seen = std::collections::BTreeSet::new();
         let portions = portions.iter().map(|it| self.of_portion(it)).filter(|&mac| seen.insert(mac));
         let mut bytes = portions.flatten().chain((0_u64..).flat_map(|filler| self.of(&("", filler)).0));
         let packed = std::iter::repeat_with(|| {
             Digest(std::array::from_fn(|_| bytes.next().expect("they are endless")))
         });
-        tables.chain(packed.take(tallies.len() + SPARE_MACS)).collect()
+        tables.chain(packed.take(tallies.len() + SPARE_MACS - 1)).chain([command]).collect()
     }
 
     /// Whether these are all the rows of a table, or all the entries of a list, in the batch that has the `stored` MACs.

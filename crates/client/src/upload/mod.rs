@@ -258,7 +258,9 @@ async fn try_upload(
     if matches!(admitted, Err(Failure::Refused(_))) {
         shared.resume_token.spend();
     }
-    let ((again, turn), stamp) = (admitted?, hospital.stamp(shared.batch.intent()).await?);
+    let keys = [&profile.key].into_iter().chain(&profile.earlier_keys);
+    let commands = Vec::from_iter(keys.map(|key| macs::command(key, &input, &shared.portions)));
+    let ((again, turn), stamp) = (admitted?, hospital.stamp(&commands).await?);
 
     let outcomes = hospital.submit(&shared, Offer::At(stamp), turn, &progress).await;
     let effect = outcomes.as_deref().ok().and_then(verdict::effect);
@@ -334,7 +336,7 @@ async fn try_withdraw(profile: &Profile, saved: Option<&Notes>, name: &str) -> R
     let name = hospital.batch_name(name)?;
     let losses = hospital.losses(saved).await?;
     let again = hospital.unless_in_the_way(losses.admit_withdrawal(&name.name), Some(&name.name)).await?;
-    let stamp = hospital.stamp(name.intent_to_withdraw()).await?;
+    let stamp = hospital.stamp(&[name.intent_to_withdraw()]).await?;
     let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name, stamp)).await?;
     let acknowledgment = agree_on(&name, receipts)?;
     match acknowledgment.receipt.fate.withdrawn {
@@ -466,9 +468,9 @@ impl Hospital {
     }
 
     /// Hears from all three parties before any is asked for a change. A refusal here has changed nothing, whoever gives it.
-    async fn stamp(&self, intent: Digest) -> Result<Stamp, Failure> {
+    async fn stamp(&self, commands: &[Digest]) -> Result<Stamp, Failure> {
         let places = try_join_all(self.parties.iter().map(Conversation::places)).await;
-        Ok(verdict::stamp(&places.map_err(verdict::turned_away)?, intent))
+        Ok(verdict::stamp(&places.map_err(verdict::turned_away)?, commands))
     }
 
     /// Fails unless these are the rows of the `lost` batch.

@@ -136,11 +136,12 @@ pub(super) fn disagreement(names: &[BatchName], listed: &Listed) -> Failure {
 }
 
 /// The stamp for a try with this `intent`. One party alone can neither raise it nor lower it.
-pub(super) fn stamp(places: &[Places], intent: Digest) -> Stamp {
+pub(super) fn stamp(places: &[Places], commands: &[Digest]) -> Stamp {
     let mut last = Vec::from_iter(places.iter().map(|it| it.last));
     last.sort_unstable();
     let sent = last[PARTIES / 2].saturating_add(1);
-    Stamp { place: said_twice(places.iter().filter_map(|it| it.waiting.get(&intent))).unwrap_or(sent), sent }
+    let place_of = |command| said_twice(places.iter().filter_map(|it| it.waiting.get(command)));
+    Stamp { place: commands.iter().find_map(place_of).unwrap_or(sent), sent }
 }
 
 /// What two parties say that a batch has done.
@@ -184,9 +185,9 @@ mod tests {
         };
         for (lie, sent) in [(0, 11), (u64::MAX, 13)] {
             let new = [told(10, None), told(lie, Some(1)), told(12, None)];
-            assert_eq!(stamp(&new, intent), Stamp { place: sent, sent });
+            assert_eq!(stamp(&new, &[intent]), Stamp { place: sent, sent });
             let waiting = [told(10, Some(5)), told(lie, None), told(12, Some(5))];
-            assert_eq!(stamp(&waiting, intent), Stamp { place: 5, sent });
+            assert_eq!(stamp(&waiting, &[intent]), Stamp { place: 5, sent });
         }
     }
 

@@ -445,7 +445,7 @@ impl Intake {
             pending_changes
                 .waiting
                 .get(digest)
-                .is_some_and(|it| it.stage != Stage::Arriving && !self.is_abandoned(it))
+                .is_some_and(|it| it.stage != Stage::Arriving && !it.is_ended && !self.is_abandoned(it))
         };
         timeout(POLL, self.subscribe().wait_for(arrived)).await.ok().map(drop)
     }

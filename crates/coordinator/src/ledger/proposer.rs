@@ -21,7 +21,7 @@ use super::sources::Lost;
 use super::{Ledger, POLL, Pinned, seconds};
 
 /// The latest job of the merge under way, kept so that a successor can carry it on.
-const ORDER_KEY: &str = "merge/order";
+pub(super) const ORDER_KEY: &str = "merge/order";
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.

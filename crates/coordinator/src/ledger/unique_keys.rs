@@ -176,6 +176,10 @@ impl Commit {
             if self.key_verdicts.poll(order.label(), round, judging).await?.is_some() {
                 return Ok(());
             }
+            // An earlier round's verdict may have had the shares deleted that this one waits to read.
+            if !self.ledger.intake.not_passed(order.pending_changes.clone()).is_empty() {
+                return Err(Failure::Unavailable("a change of the merge no longer waits".into()));
+            }
         }
     }
 

@@ -20,6 +20,7 @@ use trefoil_store::{
 };
 use trefoil_wire::{Network, PARTIES, Party, Policy, PrivateKey, Profile, PublicKey, Role};
 
+use crate::ledger::proposer::ORDER_KEY;
 use crate::ledger::{Ledger, Storage, resolve};
 use crate::testing::{Node, eventually};
 
@@ -285,6 +286,12 @@ impl Cluster {
         let catalog = catalog::open(self.path(party, "catalog").to_str().unwrap()).await.unwrap();
         let entries = catalog.list("log/").await.unwrap();
         entries.iter().map(|(_, bytes)| Snapshot::clone(&decode::<Entry>(bytes).unwrap().snapshot)).collect()
+    }
+
+    /// Waits until the proposer has called off a merge that has failed.
+    pub async fn await_call_off(&self) {
+        let ledger = self.ledger(0);
+        eventually(async || matches!(ledger.parts.term.catalog().get(ORDER_KEY).await, Ok(None))).await;
     }
 
     /// All three lose their catalogs and this entry, which is not the last. Their operators accept the loss.

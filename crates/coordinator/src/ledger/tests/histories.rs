@@ -72,7 +72,8 @@ struct Clear(Vec<Sent>);
 
 impl Clear {
     fn rows(&self) -> impl Iterator<Item = &Row> {
-        self.0.iter().enumerate().flat_map(move |(turn, batch)| {
+        let adding = self.0.iter().enumerate().filter(|(_, it)| matches!(it.action, Some(Action::Insert(_) | Action::Update(_))));
+        adding.flat_map(move |(turn, batch)| {
             batch.rows.iter().filter(move |row| !self.0.iter().enumerate().any(|(its, it)| it.names(row, its > turn)))
         })
     }
@@ -116,7 +117,7 @@ fn random_night(random: &mut StdRng, clear: &Clear, night: usize, key: usize) ->
 }
 
 /// Gives all parties a network file with this schema, and perhaps an upload window that is open for an hour or more.
-async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
+pub(super) async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
     let hour = now_s() / 3600;
     cluster.network.upload_window = has_window.then(|| format!("{}:00-{}:00", hour % 24, (hour + 2) % 24).parse().unwrap());
     super::schemas::restart_with(cluster, &[0, 1, 2], &ddl);
@@ -127,7 +128,7 @@ async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
 }
 
 /// Waits until no change waits, whether or not its command still runs. A merge anew takes along what waits in a window.
-async fn settle(cluster: &Cluster) {
+pub(super) async fn settle(cluster: &Cluster) {
     let waits = |party| {
         let ledger = cluster.ledger(party);
         let mut changes = ledger.intake.changes_of(1).0.into_iter();

@@ -94,6 +94,38 @@ async fn random_changes_that_wait_together_take_effect_as_they_were_sent() {
 }
 
 #[tokio::test]
+async fn a_batch_that_was_refused_for_a_key_comes_last_when_it_is_sent_again() {
+    let ddl = KEYED_SCHEMA.replace("person INT NOT NULL", "person INT PRIMARY KEY");
+    let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
+    cluster.correct(1, "old", insert(), &[1], None).await.unwrap();
+    cluster.correct(1, "new", insert(), &[1], None).await.unwrap_err();
+    super::histories::settle(&cluster).await;
+    let both = async {
+        [
+            until_waiting(&cluster, cluster.correct(1, "clear", delete(), &[1], None)).await,
+            until_waiting(&cluster, cluster.correct(1, "new", insert(), &[1], None)).await,
+        ]
+    };
+    try_join_all(without_merges(&cluster, both).await).await.unwrap();
+    assert_eq!(visits(&cluster).await, [1]);
+}
+
+#[tokio::test]
+async fn a_repeated_command_keeps_its_place_under_a_new_schema() {
+    use super::histories::{change_network, settle};
+    let mut cluster = cluster();
+    cluster.correct(1, "old", insert(), &[1], None).await.unwrap();
+    change_network(&mut cluster, KEYED_SCHEMA.into(), true).await;
+    drop(until_waiting(&cluster, cluster.correct(1, "night", insert(), &[2, 3], None)).await);
+    drop(until_waiting(&cluster, cluster.correct(1, "fix", delete(), &[2], None)).await);
+    change_network(&mut cluster, format!("{KEYED_SCHEMA} CREATE TABLE more (n INT);"), true).await;
+    eventually(async || cluster.ledger(0).intake.changes_of(1).0.iter().filter(|it| matches!(it.stage, Stage::Admitted(_)) && it.pending.name().name != "old").count() == 2).await;
+    let repeat = until_waiting(&cluster, cluster.correct(1, "night", insert(), &[2, 3], None)).await;
+    tokio::join!(repeat, settle(&cluster)).0.unwrap();
+    assert_eq!(visits(&cluster).await, [1, 3]);
+}
+
+#[tokio::test]
 async fn a_newer_try_ends_a_replacement_that_was_cancelled() {
     let cluster = cluster();
     cluster.correct(1, "history", insert(), &[1], None).await.unwrap();

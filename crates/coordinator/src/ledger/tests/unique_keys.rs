@@ -44,3 +44,16 @@ async fn a_proposer_cannot_skip_the_check_by_beginning_with_a_later_job() {
     };
     assert!(upload_beside(1, meddle).await.unwrap_err().to_string().contains("PRIMARY KEY"));
 }
+
+#[tokio::test]
+async fn a_change_that_the_followers_have_refused_is_neither_checked_nor_proposed_again() {
+    let meddle = async |cluster: &Cluster, order: MergeCommand| {
+        let digest = order.pending_changes[0];
+        for ledger in [1, 2].map(|party| cluster.ledger(party)) {
+            let tried = ledger.intake.changes_of(1).0.into_iter().find(|it| it.digest == digest).unwrap();
+            ledger.intake.end(&digest, tried.rank.stamp, Failure::Refused("a key".into())).await.unwrap();
+            assert_eq!(ledger.intake.await_arrival(&digest).await, None);
+        }
+    };
+    assert!(matches!(upload_beside(1, meddle).await, Err(Failure::Refused(_))));
+}

@@ -43,6 +43,11 @@ async fn no_traffic_shows_whether_a_list_has_matched() {
     all.iter().zip(&none).for_each(|(one, other)| assert_eq!(one.difference(other), None));
 }
 
+/// The hospital may hear of a refusal before the parties have called off its merge.
+async fn watched_refusal<T>(network: &Tapped, command: impl Future<Output = T>) -> (T, Transcript) {
+    watched(network, Fault::None, async { (command.await, network.cluster.await_call_off().await).0 }).await
+}
+
 /// Hospital 1 has the people below 32. It sends 32 from `repeating` on, and then 32 from `fresh` on.
 async fn record_keys(repeating: u64, fresh: u64) -> [Transcript; 2] {
     let ddl = KEYED_SCHEMA.replace("person INT NOT NULL", "person INT PRIMARY KEY");
@@ -54,7 +59,7 @@ async fn record_keys(repeating: u64, fresh: u64) -> [Transcript; 2] {
     send(1, "old", 0).await.unwrap();
     network.ready().await;
     let (taken, merged) = watched(&network, Fault::None, send(1, "fresh", fresh)).await;
-    let (refused, checked) = watched(&network, Fault::None, send(1, "repeating", repeating)).await;
+    let (refused, checked) = watched_refusal(&network, send(1, "repeating", repeating)).await;
     assert!(taken.is_ok() && refused.unwrap_err().to_string().contains("PRIMARY KEY"));
     [merged, checked]
 }
@@ -77,7 +82,7 @@ async fn record_undoing(first: u64) -> Transcript {
     }
     network.ready().await;
     let undoing = trefoil_client::upload::withdraw(&network.cluster.hospitals[&1], "gone");
-    let (refused, transcript) = watched(&network, Fault::None, undoing).await;
+    let (refused, transcript) = watched_refusal(&network, undoing).await;
     assert!(refused.unwrap_err().to_string().contains("cannot come back") && transcript.messages > 0);
     transcript
 }

@@ -11,7 +11,7 @@ use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 22] = [
+const UNTIMED: [&str; 23] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
@@ -25,6 +25,7 @@ const UNTIMED: [&str; 22] = [
     "errand's reply: Lineage",
     "request: NewestHeld",
     "reply: NewestHeld",
+    "reply: NotPassed",
     "request: Learn",
     "reply: Learn",
     "from hospital: Announce",
