@@ -106,6 +106,16 @@ impl Encoding {
 }
 
 impl Domain {
+    /// All values of a type.
+    pub(crate) fn of(ty: Type) -> Domain {
+        match ty {
+            Type::Text { bytes } => Domain::Text { bytes },
+            _ => {
+                ty.ordinals().map(|(min, max)| Domain::Range { min, max }).expect("only text has no ordinals")
+            }
+        }
+    }
+
     /// The narrowest encoding that covers the domain.
     pub fn encoding(&self) -> Encoding {
         match self {

@@ -280,12 +280,7 @@ fn column(definition: &ColumnDef) -> Result<Column, String> {
             other => return Err(format!("`{other}` is not supported")),
         }
     }
-    let domain = match (ty, ty.ordinals()) {
-        (Type::Text { bytes }, _) => Domain::Text { bytes },
-        (_, ordinals) => {
-            ordinals.map(|(min, max)| Domain::Range { min, max }).expect("only text has no ordinals")
-        }
-    };
+    let domain = Domain::of(ty);
     Ok(Column {
         name: name(&definition.name),
         ty,

@@ -4,7 +4,7 @@
 //! spells out these tables' planes: how they are laid out here is part of the manifest's format.
 
 use crate::change::lost_value;
-use crate::{Column, Field, Layout, Schema, Table, TableGroup, TableLayout, TablePrivacy, Type};
+use crate::{Column, Domain, Field, Layout, Schema, Table, TableGroup, TableLayout, TablePrivacy, Type};
 
 /// The name of the list of patients who have withdrawn.
 pub const WITHDRAWN_PATIENTS: &str = "the withdrawn patients";
@@ -16,6 +16,27 @@ pub struct List {
     pub name: String,
     /// The tables whose rows it names, each with the columns that an entry has values of. It is encoded like the first.
     pub targets: Vec<(usize, Vec<usize>)>,
+    /// Whether it takes all values of the first's type, whatever that column checks.
+    is_unchecked: bool,
+}
+
+impl List {
+    /// How it stores the values of an entry.
+    pub fn columns(&self, schema: &Schema) -> Vec<Column> {
+        let (table, columns) = &self.targets[0];
+        let columns = columns.iter().map(|&column| &schema.tables[*table].columns[column]);
+        columns
+            .map(|it| Column {
+                nullable: false,
+                ..if self.is_unchecked { unchecked(it) } else { it.clone() }
+            })
+            .collect()
+    }
+}
+
+fn unchecked(column: &Column) -> Column {
+    let domain = Domain::of(column.ty);
+    Column { encoding: domain.encoding(), domain, ..column.clone() }
 }
 
 impl Table {
@@ -50,12 +71,13 @@ impl Table {
 
 impl Schema {
     /// A list of deletions for each table that has a key. Then one of patients, if some column of patients admits the
-    /// values of all. That one is its first target.
+    /// values of all, or else its type does. That one is its first target.
     pub fn lists(&self) -> Vec<List> {
         let keyed = self.tables.iter().enumerate().filter(|(_, table)| !table.row_key.is_empty());
         let deletions = |(number, table): (usize, &Table)| List {
             name: table.deletions_name(),
             targets: vec![(number, table.row_key.clone())],
+            is_unchecked: false,
         };
         let patients =
             self.tables.iter().enumerate().filter_map(|(at, it)| Some((at, vec![it.patient_column()?])));
@@ -64,10 +86,12 @@ impl Schema {
             other.ty.factor_to(wide.ty) == Some(1)
                 && (other.domain == wide.domain || lost_value(other, wide, 1).is_none())
         };
-        let widest = columns.iter().position(|wide| columns.iter().all(|other| admits(wide, other)));
+        let admits_all = |wide: &Column| columns.iter().all(|other| admits(wide, other));
+        let checked = columns.iter().position(|it| admits_all(it));
+        let widest = checked.or_else(|| columns.iter().position(|it| admits_all(&unchecked(it))));
         let patients = widest.map(|widest| {
             targets.swap(0, widest);
-            List { name: WITHDRAWN_PATIENTS.into(), targets }
+            List { name: WITHDRAWN_PATIENTS.into(), targets, is_unchecked: checked.is_none() }
         });
         keyed.map(deletions).chain(patients).collect()
     }
@@ -109,8 +133,9 @@ impl Schema {
     fn with(&self, lists: impl IntoIterator<Item = List>) -> Schema {
         let (tables, table_groups) = (self.tables.clone(), self.table_groups.clone());
         let mut schema = Schema { tables, table_groups, ..Schema::of_nothing() };
-        for List { name, targets } in lists {
-            schema.add_list(name, &self.tables[targets[0].0], &targets[0].1);
+        for list in lists {
+            let (columns, List { name, targets, .. }) = (list.columns(self), list);
+            schema.add_list(name, columns);
             let list = schema.tables.last_mut().expect("it was just added");
             let all = targets.iter().flat_map(|(table, _)| self.tables[*table].former_names.clone());
             list.former_names =
@@ -130,9 +155,8 @@ impl Schema {
     }
 
     /// A list has its tag in plane 0, and then the value of each column.
-    fn add_list(&mut self, name: String, table: &Table, columns: &[usize]) {
-        let required = |&column: &usize| Column { nullable: false, ..table.columns[column].clone() };
-        let (columns, mut planes) = (Vec::from_iter(columns.iter().map(required)), 1);
+    fn add_list(&mut self, name: String, columns: Vec<Column>) {
+        let mut planes = 1;
         let field = |column: &Column| {
             planes += column.encoding.bits();
             Field { value: planes - column.encoding.bits()..planes, null: None, year: None }

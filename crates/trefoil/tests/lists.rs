@@ -97,6 +97,26 @@ fn no_change_of_schema_puts_patients_out_of_a_list_s_reach() {
 }
 
 #[test]
+fn patients_withdraw_though_no_column_s_check_admits_them_all() {
+    for types in [
+        ["SMALLINT CHECK (person BETWEEN 1 AND 5)", "INT CHECK (person BETWEEN 3 AND 70000)"],
+        ["VARCHAR(9) CHECK (person IN ('1', '3', '4', 'unknown'))", "CHAR(5)"],
+    ] {
+        let table = |(name, ty)| {
+            format!(
+                "CREATE TABLE {name} (person {ty}); COMMENT ON COLUMN {name}.person IS 'trefoil: patient';"
+            )
+        };
+        let ddl = String::from_iter(["a", "b"].into_iter().zip(types).map(table));
+        let network = Network::with_schema(&ddl, &["--hospitals", "1"]);
+        upload(&network, 1, "all", &[("", "a", "person 1 3 4"), ("", "b", "person 3 4 70000")]).succeeds();
+        withdraw(&network, "--name out --wait", "person 1 3 70000").succeeds();
+        Ended::of(&mut network.client("withdraw --batch out", "hospital-1")).succeeds();
+        assert_eq!([&rows(&network, "a"), rows(&network, "b").trim_end()], ["4", "4"]);
+    }
+}
+
+#[test]
 #[should_panic(expected = "admits the values of all")]
 fn known_issue_no_patient_can_withdraw_if_the_first_schema_has_patients_of_two_kinds() {
     let network = Network::with_schema(&with_labs("VARCHAR(20)"), &["--hospitals", "2"]);

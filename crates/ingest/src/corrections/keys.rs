@@ -26,7 +26,10 @@ impl KeyColumn {
     }
 
     fn for_list(list: &List, table: &Table, number: usize) -> Self {
-        Self { number, is_as_of_old: list.name == WITHDRAWN_PATIENTS && table.columns[number].has_old_padding }
+        Self {
+            number,
+            is_as_of_old: list.name == WITHDRAWN_PATIENTS && table.columns[number].has_old_padding,
+        }
     }
 
     /// The column as it is compared.
@@ -53,8 +56,7 @@ impl Target {
     /// The tables of a later `schema` that a list of the schema `own` reaches. A list of patients reaches those too that
     /// have come to have patients since.
     pub fn all(list: &List, own: &Schema, schema: &Schema) -> Vec<Target> {
-        let (first, stored) = &list.targets[0];
-        let stored = Vec::from_iter(stored.iter().map(|&column| own.tables[*first].columns[column].clone()));
+        let stored = list.columns(own);
         let renumbered = |(table, columns): &(usize, Vec<usize>)| {
             let columns = columns.iter().map(|&column| &own.tables[*table].columns[column]);
             let table = schema.table_number(&own.tables[*table].name).expect("no table is dropped");

@@ -137,13 +137,14 @@ impl<'a> Entries<'a> {
 
     /// The tag, and then each column's value.
     fn planes(&self, c: &mut Circuit) -> Vec<Wire> {
-        (0..list_planes(self.schema, &self.list)).map(|plane| c.stored(self.dataset, plane, self.shape())).collect()
+        (0..list_planes(self.schema, &self.list))
+            .map(|plane| c.stored(self.dataset, plane, self.shape()))
+            .collect()
     }
 }
 
 fn list_planes(schema: &Schema, list: &List) -> usize {
-    let (table, columns) = &list.targets[0];
-    1 + columns.iter().map(|&it| schema.tables[*table].columns[it].encoding.bits()).sum::<usize>()
+    1 + list.columns(schema).iter().map(|it| it.encoding.bits()).sum::<usize>()
 }
 
 /// One way in which rows are matched.
@@ -183,7 +184,8 @@ impl<'a> Purge<'a> {
                 let targets = entries.targets_in(schema, layout);
                 let is_by_key = |Target { table, columns, .. }: &Target| {
                     let table = &schema.tables[*table];
-                    columns.iter().map(|it| it.number).eq(table.key_column) && !columns[0].of(table).may_have_padding()
+                    columns.iter().map(|it| it.number).eq(table.key_column)
+                        && !columns[0].of(table).may_have_padding()
                 };
                 if targets.len() == layout.tables.len() && targets.iter().all(is_by_key) {
                     let pass =
