@@ -37,8 +37,8 @@ pub use check::check_graph;
 pub use clustered_indexes::clustered_indexes;
 pub use convert::Source;
 pub use corrections::{
-    Corrections, KeyCheck, Stamp, batch_schema, can_correct_timelines, ownerless_tables, UniqueKeys, erasure_graph,
-    keyed_tables, named_columns,
+    Corrections, KeyCheck, Stamp, UniqueKeys, batch_schema, can_correct_timelines, erasure_graph,
+    keyed_tables, named_columns, ownerless_tables,
 };
 pub use counts::{declared_counts, declared_year, with_declared};
 pub use merge::{

@@ -108,7 +108,7 @@ pub struct Places {
     /// The highest number in any, or the party's time in microseconds if that is higher.
     #[n(0)]
     pub last: u64,
-    /// The place of each change that waits, by its [intent](Batch::intent).
+    /// The place of each change that waits, by the last of its [MACs](Batch::table_macs) or by its intent to withdraw.
     #[n(1)]
     pub waiting: BTreeMap<Digest, u64>,
 }
@@ -129,7 +129,7 @@ pub struct Effect {
 }
 
 /// [`Batch::table_macs`] has two digests of rows for each table, and this many more.
-pub const SPARE_MACS: usize = 16;
+pub const SPARE_MACS: usize = 17;
 
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
 pub type TableMacs = BTreeMap<String, (Digest, Vec<Digest>)>;

@@ -152,7 +152,9 @@ fn a_patient_whom_6f922d06_missed_is_erased_though_it_made_the_column_a_varchar(
     finalize(&site);
     site.write("new.csv", "person\np2\n");
     for name in ["out", "new"] {
-        site.ok(&format!("withdraw --profile 1 --work-dir work-1 --name {name} --patients {name}.csv --wait"));
+        site.ok(&format!(
+            "withdraw --profile 1 --work-dir work-1 --name {name} --patients {name}.csv --wait"
+        ));
         // From here on, only the rewritten batch keeps the patient out.
         site.ok(&format!("withdraw --profile 1 --batch {name}"));
     }

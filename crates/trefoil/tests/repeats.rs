@@ -266,7 +266,8 @@ fn no_deleted_row_comes_back_once_its_unique_key_is_taken() {
 fn rows_that_shared_a_key_before_it_was_unique_hold_up_no_withdrawal() {
     let loose = UNIQUE_VISITS.replace("PRIMARY KEY", "NOT NULL");
     let network = Network::with_schema(UNIQUE_VISITS, TWO);
-    let send = |name, option, rows| upload(&network, 1, name, &[(option, "visits", &visits(rows))]).succeeds();
+    let send =
+        |name, option, rows| upload(&network, 1, name, &[(option, "visits", &visits(rows))]).succeeds();
     send("a", "", "1,1,10,1");
     alter(&network, &loose).succeeds();
     send("b", "", "1,1,10,2");

@@ -85,7 +85,8 @@ impl SharedBatch {
             progress(Progress::Sharing { done, total });
         };
         let chunks = Chunks::merge(input, runs, sizes, &mut step).map_err(refused)?;
-        let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, &input.name, chunks.contents[0]);
+        let resume_token =
+            ResumeToken::claim(&input.workspace.folder, &input.profile, &input.name, chunks.contents[0]);
         Ok(Self {
             bad_keys,
             ..Self::share(input, chunks, tallies, portions, resume_token, &mut step).map_err(refused)?

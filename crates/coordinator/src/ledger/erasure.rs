@@ -189,7 +189,8 @@ impl Commit {
         let through = self.ledger.log.history().turn_of(&lists[lists.len() - 1], 0);
         let added =
             Vec::from_iter(batches.iter().map(|it| without_shares(it, through, order.folder_for(&it.name))));
-        let (schema, mut inputs) = (self.ledger.for_lists(self.ledger.schema_of(parent).await?).await?, Vec::new());
+        let (schema, mut inputs) =
+            (self.ledger.for_lists(self.ledger.schema_of(parent).await?).await?, Vec::new());
         for batch in batches.into_iter().chain(lists) {
             inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest));
         }

@@ -44,7 +44,10 @@ fn names_other_rows(batch: &Input, parent: &Manifest, old: &RecordedSchema, new:
 impl Ledger {
     /// The same schema, as lists are matched under it: it says which columns still have the padding of a `CHAR(n)`. That
     /// follows from the entries of earlier versions, to which no later entry adds.
-    pub(super) async fn for_lists(self: &Arc<Self>, recorded: Arc<RecordedSchema>) -> Result<Arc<RecordedSchema>, Failure> {
+    pub(super) async fn for_lists(
+        self: &Arc<Self>,
+        recorded: Arc<RecordedSchema>,
+    ) -> Result<Arc<RecordedSchema>, Failure> {
         if !recorded.version.schema.may_have_old_padding() {
             return Ok(recorded);
         }
@@ -61,7 +64,8 @@ impl Ledger {
         for (id, tables) in filled_tables {
             let earlier = self.schema_named(id).await?;
             for table in tables {
-                Arc::make_mut(&mut marked.version.schema).note_padding_of(&earlier.version.schema.tables[table]);
+                Arc::make_mut(&mut marked.version.schema)
+                    .note_padding_of(&earlier.version.schema.tables[table]);
             }
         }
         Ok(marked.into())

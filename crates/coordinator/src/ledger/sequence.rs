@@ -197,10 +197,14 @@ impl Queue {
         let given =
             self.unsettled.iter().map(|it| it.rank.stamp.sent).chain(self.last_places.values().copied());
         let waiting = self.unsettled.iter().filter(|it| {
-            it.place() > 0 && !matches!(it.stage, Stage::Failed(Failure::Refused(_))) && self.obstacle_to(it).is_none()
+            it.place() > 0
+                && !matches!(it.stage, Stage::Failed(Failure::Refused(_)))
+                && self.obstacle_to(it).is_none()
         });
         // A batch's last MAC is the same for every try of one command, under any schema.
-        let command = |it: &PendingChange| it.batch().and_then(|it| it.table_macs.last().copied()).unwrap_or_else(|| it.intent());
+        let command = |it: &PendingChange| {
+            it.batch().and_then(|it| it.table_macs.last().copied()).unwrap_or_else(|| it.intent())
+        };
         Places {
             last: given.fold(now_us(), u64::max),
             waiting: waiting.rev().map(|it| (command(&it.pending), it.place())).collect(),

@@ -8,7 +8,10 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Corrections, Merge, Source, Stamp, can_correct_timelines, ownerless_tables};
+use trefoil_ingest::{
+    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Corrections, Merge, Source, Stamp, can_correct_timelines,
+    ownerless_tables,
+};
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, BatchKind, BatchName, Change, Dataset, History, Manifest, RecordedSchema, SchemaId,
@@ -288,7 +291,8 @@ impl Ledger {
         let mut sources = &lost.batches - withdrawn;
         if let Ok(Some(Reads { whole, own_lists })) = self.reads(pending, withdrawn, lost.timelines).await {
             let history = self.log.history();
-            let is_own_list = |name: &BatchName| history.standing_lists(pending.name().hospital).any(|it| it == name);
+            let is_own_list =
+                |name: &BatchName| history.standing_lists(pending.name().hospital).any(|it| it == name);
             sources.retain(|name| whole.contains(&name.hospital) || own_lists && is_own_list(name));
         }
         sources
@@ -313,7 +317,9 @@ impl Ledger {
         }
         let withdrawn = Vec::from_iter(withdrawn.iter().filter(|_| withdraws).cloned());
         Ok(self.merged_again(&parent, &withdrawn, &added, &target).await?.map(|mut whole| {
-            whole.extend(added.iter().filter(|it| it.has_keys_without_owners(&target)).filter_map(Input::hospital));
+            whole.extend(
+                added.iter().filter(|it| it.has_keys_without_owners(&target)).filter_map(Input::hospital),
+            );
             Reads { whole, own_lists: added.iter().any(Input::has_rows) }
         }))
     }
@@ -337,15 +343,20 @@ impl Ledger {
         if hospitals.is_empty() {
             return Ok(Some(hospitals));
         }
-        if parent.schema != target.id && self.schema_of(parent).await?.version.record() != target.version.record() {
+        if parent.schema != target.id
+            && self.schema_of(parent).await?.version.record() != target.version.record()
+        {
             return Ok(None);
         }
         let batches = Reader::new(self, target).live(&Change::default(), |_, _| true).await?;
         let mut senders = BTreeMap::<_, BTreeSet<u32>>::new();
         for (batch, _) in &batches {
-            ownerless_tables(batch.source()).for_each(|it| senders.entry(it).or_default().extend(batch.hospital()));
+            ownerless_tables(batch.source())
+                .for_each(|it| senders.entry(it).or_default().extend(batch.hospital()));
         }
-        while let Some(more) = senders.values().find(|it| !it.is_disjoint(&hospitals) && !it.is_subset(&hospitals)) {
+        while let Some(more) =
+            senders.values().find(|it| !it.is_disjoint(&hospitals) && !it.is_subset(&hospitals))
+        {
             hospitals.extend(more);
         }
         Ok(Some(hospitals))
@@ -367,14 +378,16 @@ impl Ledger {
             false => self.merged_again(parent, &change.withdrawn, &added, target).await?,
         };
         let leaves = |hospital| hospitals.as_ref().is_none_or(|it| it.contains(&hospital));
-        let (mut again, mut last) = (reader.live(change, |it, _| leaves(it.name.hospital)).await?, Job::default());
+        let (mut again, mut last) =
+            (reader.live(change, |it, _| leaves(it.name.hospital)).await?, Job::default());
         let staying = reader.live(change, |it, _| !again.is_empty() && !leaves(it.name.hospital)).await?;
         let do_rows_stay = match again.is_empty() {
             true => hospitals.is_some() && parent.rows() > 0,
             false => staying.iter().any(|(batch, _)| batch.has_rows()),
         };
         if do_rows_stay {
-            let is_for_timelines = |batch: &&Input| batch.has_entries() && !batch.hospital().is_some_and(leaves);
+            let is_for_timelines =
+                |batch: &&Input| batch.has_entries() && !batch.hospital().is_some_and(leaves);
             last.old = Some(reader.read(parent.clone(), None).await?);
             last.lists = added.iter().filter(is_for_timelines).cloned().collect();
             last.leaving = again.iter().map(|(batch, _)| batch.clone()).collect();

@@ -35,7 +35,11 @@ fn has_key(earlier: &Schema, schema: &Schema, (table, key): (usize, usize)) -> b
 }
 
 impl Ledger {
-    pub(super) async fn undoing(self: &Arc<Self>, change: &Change, target: &Arc<RecordedSchema>) -> Result<Undoing, Failure> {
+    pub(super) async fn undoing(
+        self: &Arc<Self>,
+        change: &Change,
+        target: &Arc<RecordedSchema>,
+    ) -> Result<Undoing, Failure> {
         let (mut undoing, mut at_risk) = (Undoing::default(), BTreeMap::<_, (_, UniqueKeys)>::new());
         for name in change.withdrawn.iter().rev() {
             for key in self.keys_freed_by(name, target).await? {
@@ -46,10 +50,13 @@ impl Ledger {
             return Ok(undoing);
         }
         let checked = self.keys_checked_since(target).await?;
-        let batches = Reader::new(self, target).live(change, |it, _| at_risk.contains_key(&it.name.hospital)).await?;
+        let batches =
+            Reader::new(self, target).live(change, |it, _| at_risk.contains_key(&it.name.hospital)).await?;
         for (batch, _) in batches.iter().filter(|(_, stays)| *stays) {
             let (source, stamp) = batch.stamped();
-            let (Some(checked), (name, at_risk)) = (checked.get(&batch.manifest.schema), &at_risk[&stamp.hospital]) else {
+            let (Some(checked), (name, at_risk)) =
+                (checked.get(&batch.manifest.schema), &at_risk[&stamp.hospital])
+            else {
                 continue;
             };
             let mut keys = checked & at_risk;
@@ -63,13 +70,20 @@ impl Ledger {
     }
 
     /// The unique keys of the tables from which this batch deletes. A list of patients goes only once it has no rows to give back.
-    async fn keys_freed_by(self: &Arc<Self>, name: &BatchName, target: &Arc<RecordedSchema>) -> Result<UniqueKeys, Failure> {
+    async fn keys_freed_by(
+        self: &Arc<Self>,
+        name: &BatchName,
+        target: &Arc<RecordedSchema>,
+    ) -> Result<UniqueKeys, Failure> {
         let (schema, mut keys) = (&target.version.schema, UniqueKeys::new());
         let batch = self.log.history().batch(name).map(|(batch, _)| batch.clone());
         if let Some(batch) = batch.filter(|it| it.kind != BatchKind::Patients) {
             let batch = Reader::new(self, target).read(batch.manifest, None).await?;
             for (table, _) in named_columns(batch.source(), schema) {
-                keys.extend((0..table.unique_keys.len()).filter_map(|key| Some((schema.table_number(&table.name)?, key))));
+                keys.extend(
+                    (0..table.unique_keys.len())
+                        .filter_map(|key| Some((schema.table_number(&table.name)?, key))),
+                );
             }
         }
         Ok(keys)
@@ -77,7 +91,10 @@ impl Ledger {
 
     /// For schemas of the log, the keys of `target` that every entry has checked from then on. Before stored format 3, an entry
     /// may be from a release that checked none.
-    async fn keys_checked_since(self: &Arc<Self>, target: &RecordedSchema) -> Result<BTreeMap<SchemaId, UniqueKeys>, Failure> {
+    async fn keys_checked_since(
+        self: &Arc<Self>,
+        target: &RecordedSchema,
+    ) -> Result<BTreeMap<SchemaId, UniqueKeys>, Failure> {
         let (schema, mut checked) = (&target.version.schema, BTreeMap::new());
         let mut keys = UniqueKeys::new();
         for (number, table) in schema.tables.iter().enumerate() {
@@ -100,7 +117,10 @@ impl Ledger {
 impl Commit {
     /// For the proposer: those of the `due` changes that wait for a later entry. The check of keys sees all withdrawals of an entry
     /// first, so none may follow a change of its hospital that is judged. But those of lost batches have to go together.
-    pub(super) async fn behind_a_verdict(self: &Arc<Self>, due: Vec<Digest>) -> Result<BTreeSet<Digest>, Failure> {
+    pub(super) async fn behind_a_verdict(
+        self: &Arc<Self>,
+        due: Vec<Digest>,
+    ) -> Result<BTreeSet<Digest>, Failure> {
         let target = self.ledger.targets_after(&self.ledger.newest_known().manifest).await?.unchanged;
         let (mut judged, mut waiting) = (BTreeSet::new(), BTreeMap::<u32, Vec<Digest>>::new());
         for digest in due {
@@ -119,7 +139,11 @@ impl Commit {
             }
         }
         if !waiting.is_empty() {
-            self.repair.batches_lost_anywhere().await.iter().for_each(|it| drop(waiting.remove(&it.hospital)));
+            self.repair
+                .batches_lost_anywhere()
+                .await
+                .iter()
+                .for_each(|it| drop(waiting.remove(&it.hospital)));
         }
         Ok(waiting.into_values().flatten().collect())
     }

@@ -16,10 +16,10 @@ use trefoil_wire::PARTIES;
 
 use super::check::{BitShares, open};
 use super::intake::PendingChange;
-use super::undoing::Undoing;
 use super::merge::{Commit, MergeCommand};
 use super::parties::Request;
 use super::sources::{Input, Reader};
+use super::undoing::Undoing;
 use super::{Ledger, blocking};
 
 /// What the check of a merge reads.
@@ -102,7 +102,8 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
         anew: bool,
     ) -> Result<Option<KeySources>, Failure> {
-        let (rematched, undoing) = (self.rematched(parent, target, |_| true).await?, self.undoing(change, target).await?);
+        let (rematched, undoing) =
+            (self.rematched(parent, target, |_| true).await?, self.undoing(change, target).await?);
         let mut reader = Reader::new(self, target);
         let added = reader.added(change).await?;
         let keyed =
@@ -119,7 +120,12 @@ impl Ledger {
             hospitals.insert(hospital);
             standing.extend(history.standing_lists(hospital).cloned());
             let withdraws = change.withdrawn.iter().any(|it| it.hospital == hospital);
-            if anew || rematched.contains(&hospital) || is_first || withdraws || batch.has_keys_without_owners(target) {
+            if anew
+                || rematched.contains(&hospital)
+                || is_first
+                || withdraws
+                || batch.has_keys_without_owners(target)
+            {
                 whole.insert(hospital);
             }
         }
@@ -167,7 +173,8 @@ impl Commit {
             return Ok(());
         };
         let batches = sources.places.iter().map(|&place| Judged::Rows(change.added[place].clone().into()));
-        let judged = Vec::from_iter(sources.undoing.withdrawn.into_values().map(Judged::Undoing).chain(batches));
+        let judged =
+            Vec::from_iter(sources.undoing.withdrawn.into_values().map(Judged::Undoing).chain(batches));
         // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail. It may then
         // wait in vain for a party that has forgotten the order, so it takes no room from other tries.
         loop {

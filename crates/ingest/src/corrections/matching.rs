@@ -74,7 +74,9 @@ impl Stamped<'_> {
     fn key_of(&self, c: &mut Circuit, schema: &Schema, table: usize, columns: &[KeyColumn]) -> Vec<Wire> {
         let (fields, table) = (&self.stored.layout.member(table).columns, &schema.tables[table]);
         let index = [table.key_column, table.order_column].into_iter();
-        let is_sorted = |&number: &usize| columns.iter().any(|it| it.number == number && !it.of(table).may_have_padding());
+        let is_sorted = |&number: &usize| {
+            columns.iter().any(|it| it.number == number && !it.of(table).may_have_padding())
+        };
         let (sorted, mut others) = (Vec::from_iter(index.map_while(|it| it.filter(is_sorted))), Vec::new());
         for &column in columns.iter().filter(|column| !sorted.contains(&column.number)) {
             let Field { value, null, .. } = &fields[column.number];

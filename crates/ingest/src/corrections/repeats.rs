@@ -19,6 +19,7 @@ use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Shape, Wire};
 use trefoil_schema::{Schema, Table, TableLayout};
+use twox_hash::XxHash64;
 
 use self::pieces::{Content, Piece};
 use super::erasing::end_to_end;
@@ -28,6 +29,9 @@ use super::{Entries, Stamp, select};
 use crate::convert::Source;
 use crate::convert::value::recode;
 use crate::stored::Stored;
+
+/// A sort's plan grows with its key. Among 2^32 keys of one hospital, two get one stand-in with a chance of 2^-41.
+const MAX_KEY_BITS: usize = 104;
 
 /// Some unique keys, each as the number of its table and its own number there.
 pub type UniqueKeys = BTreeSet<(usize, usize)>;
@@ -134,7 +138,8 @@ impl KeyCheck<'_> {
         (tables, number): (&BTreeSet<usize>, usize),
         stays: &[Wire],
     ) -> Vec<Wire> {
-        let keys = tables.iter().filter_map(|&it| Some((it, self.schema.tables[it].unique_keys.get(number)?)));
+        let keys =
+            tables.iter().filter_map(|&it| Some((it, self.schema.tables[it].unique_keys.get(number)?)));
         let pass = Pass::from_iter(keys.map(|(it, key)| {
             (it, (key.columns.iter().copied().map(KeyColumn::plain).collect(), key.nulls_are_equal))
         }));
@@ -168,7 +173,7 @@ impl KeyCheck<'_> {
         epochs.zip(1..).map(of_place).collect()
     }
 
-    /// For all `pieces` end to end: some `leading` planes, whether the row has a key in this `pass`, its owner and its key.
+    /// For all `pieces` end to end: some `leading` planes, whether the row has a key in this `pass`, its owner and its [shortened] key.
     fn keys(
         &self,
         c: &mut Circuit,
@@ -180,7 +185,7 @@ impl KeyCheck<'_> {
         let numbered = |(table, has_key, key): (usize, Wire, Vec<Wire>)| {
             (has_key, [word::constant(pass.range(..table).count() as u128, table_bits), key].concat())
         };
-        let mut words = Vec::new();
+        let (mut words, mut head_bits) = (Vec::new(), 0);
         for piece in pieces {
             let keys = match &piece.content {
                 Content::Rows(rows, own) => rows
@@ -199,12 +204,12 @@ impl KeyCheck<'_> {
             };
             let keys = Vec::from_iter(keys.into_iter().map(numbered));
             let has_key = c.xor_all(&Vec::from_iter(keys.iter().map(|it| it.0)));
-            words.push((
-                piece.extent,
-                [leading(c, piece, has_key), vec![has_key], piece.owner.clone(), select(c, &keys)].concat(),
-            ));
+            let head = [leading(c, piece, has_key), vec![has_key], piece.owner.clone()].concat();
+            head_bits = head.len();
+            words.push((piece.extent, [head, select(c, &keys)].concat()));
         }
-        end_to_end(c, &words)
+        let (shape, planes) = end_to_end(c, &words);
+        (shape, [&planes[..head_bits], &shortened(c, &planes[head_bits..])].concat())
     }
 
     /// If the `pass` has this table: its number, which rows are of it and have a key, and that key.
@@ -235,6 +240,19 @@ impl KeyCheck<'_> {
         let is_exempt = if *nulls_are_equal { Wire::ZERO } else { word::any(c, &std::mem::take(&mut nulls)) };
         Some((table, c.and(rows.planes[member.tag], !is_exempt), [key, nulls].concat()))
     }
+}
+
+/// Each bit of a long key's stand-in is the XOR of a pseudorandom half of its bits.
+fn shortened(c: &mut Circuit, key: &[Wire]) -> Vec<Wire> {
+    if key.len() <= MAX_KEY_BITS {
+        return key.to_vec();
+    }
+    let of_row = |row: usize| {
+        let is_taken =
+            |bit: &usize| XxHash64::oneshot(0, &((row as u64) << 32 | *bit as u64).to_le_bytes()) & 1 == 1;
+        c.xor_all(&Vec::from_iter((0..key.len()).filter(is_taken).map(|bit| key[bit])))
+    };
+    (0..MAX_KEY_BITS).map(of_row).collect()
 }
 
 /// As few as it takes for each list to be in one.

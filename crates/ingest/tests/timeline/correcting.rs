@@ -5,8 +5,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trefoil_gates::plain::evaluate;
 use trefoil_ingest::{
-    Batch, BatchBuilder, Corrections, KeyCheck, Source, Stamp, check_graph, corrected_graph, erasure_graph,
-    rows_in,
+    Batch, BatchBuilder, Corrections, KeyCheck, Source, Stamp, batch_sizes, check_graph, corrected_graph,
+    erasure_graph, padded, rows_in,
 };
 use trefoil_schema::{Datum, Domain, Schema, WITHDRAWN_PATIENTS};
 
@@ -284,7 +284,8 @@ fn patients_leave_a_raw_batch_of_an_earlier_schema_and_its_deletions() {
 
 /// Whether the last of the `sent` batches has a row with the key of another of its hospital's rows that stay.
 fn last_repeats(schema: &Schema, sent: &[Sent]) -> bool {
-    let own = Vec::from_iter(sent.iter().filter(|it| it.stamp.hospital == sent[sent.len() - 1].stamp.hospital));
+    let own =
+        Vec::from_iter(sent.iter().filter(|it| it.stamp.hospital == sent[sent.len() - 1].stamp.hospital));
     let (mut seen, mut repeats) = (std::collections::BTreeSet::new(), false);
     for (place, batch) in own.iter().enumerate() {
         repeats = false;
@@ -320,7 +321,10 @@ fn a_batch_fails_just_if_it_repeats_a_key_among_its_hospital_s_rows_that_stay() 
                         UNIQUE NULLS NOT DISTINCT (k, at));
         CREATE TABLE unsorted (id CHAR(2) UNIQUE, hospital_id INT);
         CREATE INDEX ON a (k); CREATE INDEX ON b (k);";
-    let wider = format!("{} COMMENT ON TABLE a IS 'trefoil: key (m)';", ddl.replace("-20", "-40"));
+    let wider = format!(
+        "{} COMMENT ON TABLE a IS 'trefoil: key (m)';",
+        ddl.replace("-20", "-40").replace("id CHAR(2)", "id CHAR(14)").replace("PRIMARY KEY", "UNIQUE")
+    );
     let schemas = [ddl, &wider].map(|ddl| Schema::parse(ddl, HOSPITALS).unwrap());
     let (mut rng, mut counts) = (StdRng::seed_from_u64(5), [0, 0]);
     for _ in 0..40 {
@@ -357,4 +361,28 @@ fn a_batch_fails_just_if_it_repeats_a_key_among_its_hospital_s_rows_that_stay() 
         }
     }
     assert!(counts.iter().all(|&it| it > 40), "{counts:?}");
+}
+
+/// The bytes of the plan that checks a key of this `length` in so many `batches` of so many `rows`.
+fn size_of_check(length: usize, batches: usize, rows: usize) -> u64 {
+    let schema =
+        &Schema::parse(&format!("CREATE TABLE t (id VARCHAR({length}) PRIMARY KEY)"), HOSPITALS).unwrap();
+    let batch = Source { schema, sizes: &batch_sizes(schema, &[padded(rows)]).unwrap() };
+    let batches = (0..batches).rev().map(|turn| (batch, Stamp { hospital: 1, turn })).collect();
+    let check =
+        KeyCheck { schema, batches, new: 1, whole: [1].into(), timelines: None, guarded: Default::default() };
+    check.graph(trefoil_gates::rows::Shuffles::WhereCheaper).memory_bytes()
+}
+
+#[test]
+fn the_check_s_plan_grows_far_less_than_its_key() {
+    let [short, long] = [13, 130].map(|length| size_of_check(length, 2, 4000));
+    assert!(long < 3 * short, "the plan grows from {short} to {long} bytes");
+}
+
+#[test]
+#[should_panic(expected = "the plan grows")]
+fn known_issue_the_check_of_keys_grows_with_the_batches_of_a_table_without_hospitals() {
+    let [few, many] = [50, 2000].map(|batches| size_of_check(36, batches, 32_000 / batches));
+    assert!(many < 2 * few, "the plan grows from {few} to {many} bytes");
 }

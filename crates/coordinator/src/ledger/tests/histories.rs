@@ -42,10 +42,12 @@ impl Sent {
             return withdraw(profile, self.withdrawn.as_ref().unwrap()).await.map(drop);
         };
         let line = |row: &Row| {
-            let [person, id] = [0, 1].map(|it| format!("{:1$}", row.keys[it], 1 + usize::from(row.is_padded[it])));
+            let [person, id] =
+                [0, 1].map(|it| format!("{:1$}", row.keys[it], 1 + usize::from(row.is_padded[it])));
             format!("{},{person},{id},{hospital},note\n", row.number)
         };
-        let (file, lines) = (tempfile::NamedTempFile::new().unwrap(), String::from_iter(self.rows.iter().map(line)));
+        let (file, lines) =
+            (tempfile::NamedTempFile::new().unwrap(), String::from_iter(self.rows.iter().map(line)));
         fs::write(&file, format!("n,person,id,hospital_id,note\n{lines}")).unwrap();
         let export = Export {
             sources: Sources::Files(vec![(action, file.path().into())]),
@@ -53,7 +55,9 @@ impl Sent {
             replaces: self.withdrawn.clone(),
         };
         let workspace = Workspace::new(cluster.work_folder());
-        trefoil_client::upload::upload(profile, &self.name, export, Duplicates::Allow, &workspace, drop).await.map(drop)
+        trefoil_client::upload::upload(profile, &self.name, export, Duplicates::Allow, &workspace, drop)
+            .await
+            .map(drop)
     }
 
     fn names(&self, row: &Row, is_later: bool) -> bool {
@@ -72,9 +76,16 @@ struct Clear(Vec<Sent>);
 
 impl Clear {
     fn rows(&self) -> impl Iterator<Item = &Row> {
-        let adding = self.0.iter().enumerate().filter(|(_, it)| matches!(it.action, Some(Action::Insert(_) | Action::Update(_))));
+        let adding = self
+            .0
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| matches!(it.action, Some(Action::Insert(_) | Action::Update(_))));
         adding.flat_map(move |(turn, batch)| {
-            batch.rows.iter().filter(move |row| !self.0.iter().enumerate().any(|(its, it)| it.names(row, its > turn)))
+            batch
+                .rows
+                .iter()
+                .filter(move |row| !self.0.iter().enumerate().any(|(its, it)| it.names(row, its > turn)))
         })
     }
 
@@ -82,7 +93,10 @@ impl Clear {
     fn takes(&mut self, change: &Sent) -> bool {
         let (mut next, end) = (self.clone(), self.0.len());
         let withdrawn = self.0.iter().position(|it| Some(&it.name) == change.withdrawn.as_ref());
-        next.0.splice(withdrawn.map_or(end..end, |it| it..it + 1), change.action.as_ref().map(|_| change.clone()));
+        next.0.splice(
+            withdrawn.map_or(end..end, |it| it..it + 1),
+            change.action.as_ref().map(|_| change.clone()),
+        );
         let is_unique = BTreeSet::from_iter(next.rows().map(|it| it.keys[1])).len() == next.rows().count();
         if is_unique {
             *self = next;
@@ -95,7 +109,8 @@ fn random_night(random: &mut StdRng, clear: &Clear, night: usize, key: usize) ->
     let mut earlier = Vec::from_iter(clear.0.iter().filter(|it| it.action != Some(Action::Withdraw)));
     earlier.shuffle(random);
     let change = |step: usize| {
-        let on_rows = [Action::Insert, Action::Insert, Action::Update, Action::Delete].choose(random).unwrap();
+        let on_rows =
+            [Action::Insert, Action::Insert, Action::Update, Action::Delete].choose(random).unwrap();
         let old = earlier.pop_if(|_| random.random_ratio(1, 3));
         let action = match old {
             Some(old) => old.action.clone().filter(|_| random.random()),
@@ -111,7 +126,13 @@ fn random_night(random: &mut StdRng, clear: &Clear, night: usize, key: usize) ->
         };
         let rows = (0..if action == Some(Action::Withdraw) { 1 } else { 2 }).map(row).collect();
         // The names sort against the order of sending.
-        Sent { name: format!("{night}-{}", 9 - step), action, rows, key, withdrawn: old.map(|it| it.name.clone()) }
+        Sent {
+            name: format!("{night}-{}", 9 - step),
+            action,
+            rows,
+            key,
+            withdrawn: old.map(|it| it.name.clone()),
+        }
     };
     (0..CHANGES_PER_NIGHT).map(change).collect()
 }
@@ -119,7 +140,8 @@ fn random_night(random: &mut StdRng, clear: &Clear, night: usize, key: usize) ->
 /// Gives all parties a network file with this schema, and perhaps an upload window that is open for an hour or more.
 pub(super) async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
     let hour = now_s() / 3600;
-    cluster.network.upload_window = has_window.then(|| format!("{}:00-{}:00", hour % 24, (hour + 2) % 24).parse().unwrap());
+    cluster.network.upload_window =
+        has_window.then(|| format!("{}:00-{}:00", hour % 24, (hour + 2) % 24).parse().unwrap());
     super::schemas::restart_with(cluster, &[0, 1, 2], &ddl);
     cluster.await_ready();
     for party in 0..PARTIES {
@@ -132,7 +154,9 @@ pub(super) async fn settle(cluster: &Cluster) {
     let waits = |party| {
         let ledger = cluster.ledger(party);
         let mut changes = ledger.intake.changes_of(1).0.into_iter();
-        changes.any(|it| !matches!(it.stage, Stage::Failed(_)) && !it.pending.is_settled_in(&ledger.log.history()))
+        changes.any(|it| {
+            !matches!(it.stage, Stage::Failed(_)) && !it.pending.is_settled_in(&ledger.log.history())
+        })
     };
     while cluster.network.upload_window.is_some() && waits(0) {
         let (commit, after) = (cluster.ledger(0).commit.clone(), cluster.ledger(0).head().number);
@@ -167,7 +191,12 @@ async fn run_night(cluster: &Cluster, random: &mut StdRng, changes: &[Sent], tak
     let (running, waiting) = without_merges(cluster, sending).await;
     tokio::join!(join_all(running), settle(cluster));
     let is_refused = |name: &str| changes.iter().zip(taken).any(|(it, taken)| !taken && it.name == name);
-    waiting.iter().filter_map(|it| it.pending.batch()).filter(|it| is_refused(&it.name.name)).map(|it| it.folder()).collect()
+    waiting
+        .iter()
+        .filter_map(|it| it.pending.batch())
+        .filter(|it| is_refused(&it.name.name))
+        .map(|it| it.folder())
+        .collect()
 }
 
 /// `SEED` repeats a history, and `NIGHTS`, up to 30, makes it longer.
@@ -177,15 +206,24 @@ async fn check_history(columns: &str) {
     println!("SEED={seed}");
     let ddl = |key: usize| {
         format!(
-            "CREATE TABLE t (n INT NOT NULL CHECK (n BETWEEN 0 AND 255), {columns}, PRIMARY KEY (id));
+            "CREATE TABLE t (n INT NOT NULL CHECK (n BETWEEN 0 AND 255), {columns}, UNIQUE (id));
             CREATE INDEX ON t (person); COMMENT ON TABLE t IS 'trefoil: key ({})';",
             KEYS[key]
         )
     };
     let mut cluster = Cluster::stopped(&ddl(1), trefoil_wire::Policy::Open).started();
     // Another hospital has every key.
-    let rows = (0..).zip(TEXTS).map(|(number, text)| Row { number, keys: [text; 2], is_padded: [false; 2] }).collect();
-    let others = Sent { name: "others".into(), action: Some(Action::Insert("t".into())), rows, key: 1, withdrawn: None };
+    let rows = (0..)
+        .zip(TEXTS)
+        .map(|(number, text)| Row { number, keys: [text; 2], is_padded: [false; 2] })
+        .collect();
+    let others = Sent {
+        name: "others".into(),
+        action: Some(Action::Insert("t".into())),
+        rows,
+        key: 1,
+        withdrawn: None,
+    };
     others.send(&cluster, 2).await.unwrap();
 
     let (mut random, mut clear) = (StdRng::seed_from_u64(seed), Clear::default());
@@ -202,7 +240,10 @@ async fn check_history(columns: &str) {
         [&mut stored, &mut right].into_iter().for_each(|it| it.sort());
         assert_eq!(stored, right);
         for shares in (0..PARTIES).map(|party| cluster.shares(party)) {
-            eventually(async || shares.list_all(refused.iter().copied().collect()).await.is_ok_and(|it| it.is_empty())).await;
+            eventually(async || {
+                shares.list_all(refused.iter().copied().collect()).await.is_ok_and(|it| it.is_empty())
+            })
+            .await;
         }
     }
 }
@@ -216,10 +257,13 @@ async fn a_narrow_table_takes_random_changes_as_they_were_sent() {
 
 #[tokio::test]
 async fn a_wide_table_takes_random_changes_as_they_were_sent() {
-    check_history("person CHAR(6) NOT NULL, id CHAR(4), hospital_id INT NOT NULL, note VARCHAR(70)").await;
+    check_history(
+        "person CHAR(6) NOT NULL, id CHAR(14) NOT NULL, hospital_id INT NOT NULL, note VARCHAR(70)",
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn a_table_without_hospitals_takes_random_changes_as_they_were_sent() {
-    check_history("person CHAR(2) NOT NULL, id CHAR(3)").await;
+    check_history("person CHAR(2) NOT NULL, id CHAR(3) NOT NULL").await;
 }

@@ -119,7 +119,18 @@ async fn a_repeated_command_keeps_its_place_under_a_new_schema() {
     drop(until_waiting(&cluster, cluster.correct(1, "night", insert(), &[2, 3], None)).await);
     drop(until_waiting(&cluster, cluster.correct(1, "fix", delete(), &[2], None)).await);
     change_network(&mut cluster, format!("{KEYED_SCHEMA} CREATE TABLE more (n INT);"), true).await;
-    eventually(async || cluster.ledger(0).intake.changes_of(1).0.iter().filter(|it| matches!(it.stage, Stage::Admitted(_)) && it.pending.name().name != "old").count() == 2).await;
+    eventually(async || {
+        cluster
+            .ledger(0)
+            .intake
+            .changes_of(1)
+            .0
+            .iter()
+            .filter(|it| matches!(it.stage, Stage::Admitted(_)) && it.pending.name().name != "old")
+            .count()
+            == 2
+    })
+    .await;
     let repeat = until_waiting(&cluster, cluster.correct(1, "night", insert(), &[2, 3], None)).await;
     tokio::join!(repeat, settle(&cluster)).0.unwrap();
     assert_eq!(visits(&cluster).await, [1, 3]);

@@ -70,7 +70,8 @@ pub struct Arena {
 
 impl Arena {
     pub async fn open(visits: u64) -> Self {
-        let network = Tapped::start(&KEYED_SCHEMA.replace("note INT", "note INT PRIMARY KEY"), Policy::Open).await;
+        let network =
+            Tapped::start(&KEYED_SCHEMA.replace("note INT", "note INT PRIMARY KEY"), Policy::Open).await;
         let (newest, sent, kept, withdrawn, deleted, gone, raw) = Default::default();
         let mut arena = Self { network, newest, sent, kept, withdrawn, deleted, gone, raw };
         arena.upload(LARGE, [(0..visits).map(|row| row * row % 997).collect(), vec![]]).await.unwrap();
@@ -125,7 +126,11 @@ impl Arena {
         if operation == Operation::Undoing {
             let (note, freed) = (self.new_note(), format!("freed-{number}"));
             self.upload(&format!("early-{number}"), [vec![], note.clone()]).await.unwrap();
-            self.network.cluster.correct(1, &freed, Action::Delete("notes".into()), &note, None).await.unwrap();
+            self.network
+                .cluster
+                .correct(1, &freed, Action::Delete("notes".into()), &note, None)
+                .await
+                .unwrap();
             self.sent.insert(freed.clone(), Default::default());
             self.deleted.insert(freed.clone(), (format!("early-{number}"), note[0]));
             self.kept.insert(freed);
@@ -211,14 +216,18 @@ impl Arena {
                 Ok(())
             }
             Operation::ListedPatient => {
-                let (name, note, cluster) = (format!("listed-{number}"), self.new_note(), &self.network.cluster);
+                let (name, note, cluster) =
+                    (format!("listed-{number}"), self.new_note(), &self.network.cluster);
                 self.sent.insert(name.clone(), [vec![], note.clone()]);
                 cluster.upload_tables(4, &name, [&[leaving(number)], &note]).await?;
                 self.kept.insert(name);
                 await_erasure(&cluster.hospitals[&4], &format!("standing-{number}")).await
             }
             Operation::Undoing => {
-                match withdraw(&self.network.cluster.hospitals[&1], &format!("freed-{number}")).await.unwrap_err() {
+                match withdraw(&self.network.cluster.hospitals[&1], &format!("freed-{number}"))
+                    .await
+                    .unwrap_err()
+                {
                     Failure::Refused(_) => Ok(()),
                     other => Err(other),
                 }
@@ -288,7 +297,8 @@ impl Arena {
             assert!(stored == right, "a timeline holds other rows than its batches");
         }
         // No false verdict has deleted the shares of a batch that went in.
-        let added = logs[0].iter().flat_map(|snapshot| &snapshot.change.added).filter(|it| it.name.hospital == 1);
+        let added =
+            logs[0].iter().flat_map(|snapshot| &snapshot.change.added).filter(|it| it.name.hospital == 1);
         let kept = added.filter(|it| self.kept.contains(&it.name.name) && it.name.name != SMALL);
         for dataset in kept.flat_map(|it| &it.manifest.datasets).filter(|it| !it.chunks.is_empty()) {
             for party in (0..PARTIES).filter(|&party| party != cheat) {

@@ -74,9 +74,11 @@ async fn no_traffic_shows_which_keys_repeat_or_that_another_hospital_has_them() 
 async fn record_undoing(first: u64) -> Transcript {
     let ddl = KEYED_SCHEMA.replace("person INT NOT NULL", "person INT PRIMARY KEY");
     let network = Tapped::start(&ddl, Policy::Open).await;
-    for (name, action, first) in
-        [("old", Action::Insert as fn(_) -> _, 0), ("gone", Action::Delete, 0), ("new", Action::Insert, first)]
-    {
+    for (name, action, first) in [
+        ("old", Action::Insert as fn(_) -> _, 0),
+        ("gone", Action::Delete, 0),
+        ("new", Action::Insert, first),
+    ] {
         let people = Vec::from_iter(first..first + 32);
         network.cluster.correct(1, name, action("visits".into()), &people, None).await.unwrap();
     }

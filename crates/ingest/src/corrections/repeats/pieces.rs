@@ -48,8 +48,11 @@ struct Member<'a> {
 impl Piece<'_> {
     /// The tags of its tables whose unique `key` is guarded.
     pub fn guarded_tags(&self, schema: &Schema, key: usize) -> Vec<Wire> {
-        let (Content::Rows(rows, own), Some(guarded)) = (&self.content, self.guarded) else { return Vec::new() };
-        let is_guarded = |name| schema.table_number(name).is_some_and(|table| guarded.contains(&(table, key)));
+        let (Content::Rows(rows, own), Some(guarded)) = (&self.content, self.guarded) else {
+            return Vec::new();
+        };
+        let is_guarded =
+            |name| schema.table_number(name).is_some_and(|table| guarded.contains(&(table, key)));
         let members = rows.layout.tables.iter().filter(|it| is_guarded(&own.tables[it.table].name));
         members.map(|it| rows.planes[it.tag]).collect()
     }
@@ -72,7 +75,8 @@ impl KeyCheck<'_> {
                 new_batch: (first < self.new).then_some(first),
                 guarded: self.guarded.get(&stamp),
             };
-            for group in BTreeSet::from_iter(members.iter().flat_map(|it| self.groups_in(it.source, tables))) {
+            for group in BTreeSet::from_iter(members.iter().flat_map(|it| self.groups_in(it.source, tables)))
+            {
                 let layout = &own.table_groups[group].layout;
                 let wanted = planes_of(own, layout, &compared);
                 let (extent, time, read) = joined(c, &members, group, &wanted);
@@ -96,14 +100,28 @@ impl KeyCheck<'_> {
         pieces
     }
 
-    fn pieces_of_timelines<'t>(&self, c: &mut Circuit, timelines: Source<'t>, tables: &BTreeSet<usize>) -> Vec<Piece<'t>> {
+    fn pieces_of_timelines<'t>(
+        &self,
+        c: &mut Circuit,
+        timelines: Source<'t>,
+        tables: &BTreeSet<usize>,
+    ) -> Vec<Piece<'t>> {
         let first_dataset: usize = self.batches.iter().map(|(it, _)| it.sizes.table_groups.len()).sum();
         let of_group = |group: usize| {
             let (own, extent) = (timelines.schema, timelines.sizes.table_groups[group]);
             let rows = Stored::new(c, first_dataset + group, &own.table_groups[group].layout, extent);
             let owner = word::resize(&owners(c, own, &rows), OWNER_BITS + 1);
             let content = Content::Rows(rows, own);
-            Piece { extent, content, hospital: 0, owner, time: Vec::new(), epoch: 0, new_batch: None, guarded: None }
+            Piece {
+                extent,
+                content,
+                hospital: 0,
+                owner,
+                time: Vec::new(),
+                epoch: 0,
+                new_batch: None,
+                guarded: None,
+            }
         };
         self.groups_in(timelines, tables).into_iter().map(of_group).collect()
     }
@@ -119,7 +137,11 @@ impl KeyCheck<'_> {
                     && std::ptr::eq(other.schema, source.schema)
                     && (its.hospital, self.guarded.get(&its)) == (stamp.hospital, self.guarded.get(&stamp))
             };
-            let member = Member { source, first_dataset, time: lists.range(Stamp { turn: 0, ..stamp }..=stamp).count() };
+            let member = Member {
+                source,
+                first_dataset,
+                time: lists.range(Stamp { turn: 0, ..stamp }..=stamp).count(),
+            };
             match sets.iter_mut().find(|(first, _)| is_alike(*first)) {
                 Some((_, members)) => members.push(member),
                 None => sets.push((number, vec![member])),
@@ -138,7 +160,8 @@ impl KeyCheck<'_> {
     /// The names of each table and column that is in a unique key or in a list.
     fn compared_columns(&self) -> BTreeSet<(&str, String)> {
         let listed = self.batches.iter().flat_map(|&(batch, _)| named_columns(batch, self.schema));
-        let mut names = BTreeSet::from_iter(listed.map(|(table, column)| (&*table.name, column.name.clone())));
+        let mut names =
+            BTreeSet::from_iter(listed.map(|(table, column)| (&*table.name, column.name.clone())));
         for table in &self.schema.tables {
             let columns = table.unique_keys.iter().flat_map(|key| &key.columns);
             names.extend(columns.map(|&it| (&*table.name, table.columns[it].name.clone())));
@@ -169,7 +192,12 @@ fn planes_of(own: &Schema, layout: &Layout, columns: &BTreeSet<(&str, String)>) 
 }
 
 /// One table group or list of all `members`, end to end: its extent, each row's time, and the `wanted` planes.
-fn joined(c: &mut Circuit, members: &[Member], group: usize, wanted: &[usize]) -> (Extent, Vec<Wire>, Vec<Wire>) {
+fn joined(
+    c: &mut Circuit,
+    members: &[Member],
+    group: usize,
+    wanted: &[usize],
+) -> (Extent, Vec<Wire>, Vec<Wire>) {
     let mut words = Vec::new();
     for (member, extent) in members.iter().filter_map(|it| Some((it, it.extent_of(group)?))) {
         let (dataset, shape) = (member.first_dataset + group, Shape::new(extent.chunks, extent.len));
