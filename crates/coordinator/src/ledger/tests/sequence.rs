@@ -42,7 +42,7 @@ pub(super) async fn until_waiting<F: Future>(cluster: &Cluster, command: F) -> s
         let waits = |stage: &Stage| matches!((party, stage), (0, Stage::Admitted(_)) | (1.., Stage::Passed));
         changes.iter().filter(|it| waits(&it.stage)).map(|it| it.rank.stamp.sent).max()
     };
-    let (before, mut command) = (newest(0), Box::pin(command));
+    let (before, mut command) = (cluster.ledger(0).queue_of(1).places().last, Box::pin(command));
     tokio::select! {
         _ = &mut command => panic!("it has not waited"),
         () = eventually(async || (0..PARTIES).all(|party| newest(party) > before)) => command,
