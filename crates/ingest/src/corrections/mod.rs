@@ -144,8 +144,7 @@ impl<'a> Entries<'a> {
 }
 
 fn list_planes(schema: &Schema, list: &List) -> usize {
-    let (table, columns) = &list.targets[0];
-    1 + columns.iter().map(|&it| schema.tables[*table].columns[it].encoding.bits()).sum::<usize>()
+    1 + list.columns(schema).iter().map(|it| it.encoding.bits()).sum::<usize>()
 }
 
 /// One way in which rows are matched.

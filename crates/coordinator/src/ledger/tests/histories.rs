@@ -76,7 +76,12 @@ struct Clear(Vec<Sent>);
 
 impl Clear {
     fn rows(&self) -> impl Iterator<Item = &Row> {
-        self.0.iter().enumerate().flat_map(move |(turn, batch)| {
+        let adding = self
+            .0
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| matches!(it.action, Some(Action::Insert(_) | Action::Update(_))));
+        adding.flat_map(move |(turn, batch)| {
             batch
                 .rows
                 .iter()
@@ -133,7 +138,7 @@ fn random_night(random: &mut StdRng, clear: &Clear, night: usize, key: usize) ->
 }
 
 /// Gives all parties a network file with this schema, and perhaps an upload window that is open for an hour or more.
-async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
+pub(super) async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
     let hour = now_s() / 3600;
     cluster.network.upload_window =
         has_window.then(|| format!("{}:00-{}:00", hour % 24, (hour + 2) % 24).parse().unwrap());
@@ -145,7 +150,7 @@ async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
 }
 
 /// Waits until no change waits, whether or not its command still runs. A merge anew takes along what waits in a window.
-async fn settle(cluster: &Cluster) {
+pub(super) async fn settle(cluster: &Cluster) {
     let waits = |party| {
         let ledger = cluster.ledger(party);
         let mut changes = ledger.intake.changes_of(1).0.into_iter();
@@ -201,7 +206,7 @@ async fn check_history(columns: &str) {
     println!("SEED={seed}");
     let ddl = |key: usize| {
         format!(
-            "CREATE TABLE t (n INT NOT NULL CHECK (n BETWEEN 0 AND 255), {columns}, PRIMARY KEY (id));
+            "CREATE TABLE t (n INT NOT NULL CHECK (n BETWEEN 0 AND 255), {columns}, UNIQUE (id));
             CREATE INDEX ON t (person); COMMENT ON TABLE t IS 'trefoil: key ({})';",
             KEYS[key]
         )
@@ -252,10 +257,13 @@ async fn a_narrow_table_takes_random_changes_as_they_were_sent() {
 
 #[tokio::test]
 async fn a_wide_table_takes_random_changes_as_they_were_sent() {
-    check_history("person CHAR(6) NOT NULL, id CHAR(4), hospital_id INT NOT NULL, note VARCHAR(70)").await;
+    check_history(
+        "person CHAR(6) NOT NULL, id CHAR(14) NOT NULL, hospital_id INT NOT NULL, note VARCHAR(70)",
+    )
+    .await;
 }
 
 #[tokio::test]
 async fn a_table_without_hospitals_takes_random_changes_as_they_were_sent() {
-    check_history("person CHAR(2) NOT NULL, id CHAR(3)").await;
+    check_history("person CHAR(2) NOT NULL, id CHAR(3) NOT NULL").await;
 }

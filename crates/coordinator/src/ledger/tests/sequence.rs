@@ -42,7 +42,7 @@ pub(super) async fn until_waiting<F: Future>(cluster: &Cluster, command: F) -> s
         let waits = |stage: &Stage| matches!((party, stage), (0, Stage::Admitted(_)) | (1.., Stage::Passed));
         changes.iter().filter(|it| waits(&it.stage)).map(|it| it.rank.stamp.sent).max()
     };
-    let (before, mut command) = (newest(0), Box::pin(command));
+    let (before, mut command) = (cluster.ledger(0).queue_of(1).places().last, Box::pin(command));
     tokio::select! {
         _ = &mut command => panic!("it has not waited"),
         () = eventually(async || (0..PARTIES).all(|party| newest(party) > before)) => command,
@@ -91,6 +91,49 @@ async fn random_changes_that_wait_together_take_effect_as_they_were_sent() {
         expected.sort();
         assert_eq!(visits(&cluster).await, expected, "seed {seed}");
     }
+}
+
+#[tokio::test]
+async fn a_batch_that_was_refused_for_a_key_comes_last_when_it_is_sent_again() {
+    let ddl = KEYED_SCHEMA.replace("person INT NOT NULL", "person INT PRIMARY KEY");
+    let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
+    cluster.correct(1, "old", insert(), &[1], None).await.unwrap();
+    cluster.correct(1, "new", insert(), &[1], None).await.unwrap_err();
+    super::histories::settle(&cluster).await;
+    let both = async {
+        [
+            until_waiting(&cluster, cluster.correct(1, "clear", delete(), &[1], None)).await,
+            until_waiting(&cluster, cluster.correct(1, "new", insert(), &[1], None)).await,
+        ]
+    };
+    try_join_all(without_merges(&cluster, both).await).await.unwrap();
+    assert_eq!(visits(&cluster).await, [1]);
+}
+
+#[tokio::test]
+async fn a_repeated_command_keeps_its_place_under_a_new_schema() {
+    use super::histories::{change_network, settle};
+    let mut cluster = cluster();
+    cluster.correct(1, "old", insert(), &[1], None).await.unwrap();
+    change_network(&mut cluster, KEYED_SCHEMA.into(), true).await;
+    drop(until_waiting(&cluster, cluster.correct(1, "night", insert(), &[2, 3], None)).await);
+    drop(until_waiting(&cluster, cluster.correct(1, "fix", delete(), &[2], None)).await);
+    change_network(&mut cluster, format!("{KEYED_SCHEMA} CREATE TABLE more (n INT);"), true).await;
+    eventually(async || {
+        cluster
+            .ledger(0)
+            .intake
+            .changes_of(1)
+            .0
+            .iter()
+            .filter(|it| matches!(it.stage, Stage::Admitted(_)) && it.pending.name().name != "old")
+            .count()
+            == 2
+    })
+    .await;
+    let repeat = until_waiting(&cluster, cluster.correct(1, "night", insert(), &[2, 3], None)).await;
+    tokio::join!(repeat, settle(&cluster)).0.unwrap();
+    assert_eq!(visits(&cluster).await, [1, 3]);
 }
 
 #[tokio::test]
