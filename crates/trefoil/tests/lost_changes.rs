@@ -180,3 +180,11 @@ fn a_batch_that_was_acknowledged_with_a_repeated_key_comes_again_as_it_was() {
         site.expect(&upload("z"), 2, "PRIMARY");
     }
 }
+
+#[test]
+fn a_batch_that_is_in_is_sent_again_while_another_upload_has_the_work_folder() {
+    let site = founded(None);
+    let folder = std::fs::File::open(site.folder.path().join("work")).unwrap();
+    folder.lock().unwrap();
+    site.ok("upload --profile 1 --work-dir work --batch one visits=visits.csv");
+}

@@ -252,8 +252,9 @@ async fn try_upload(
             return hospital.check_same_rows(receipt, &shared, &input).await.map(|()| (again, None));
         }
         check_new(&input, &shared, duplicates, &earlier)?;
-        // Another batch may have come meanwhile.
-        let turn = if duplicates == Duplicates::Refuse { Turn::take(&workspace.folder).await? } else { None };
+        // Another batch may have come meanwhile. One that is in adds nothing, and blocked uploads may be waiting for it.
+        let is_compared = duplicates == Duplicates::Refuse && !earlier.has(&name.name);
+        let turn = if is_compared { Turn::take(&workspace.folder).await? } else { None };
         check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
         Ok((again, turn))
     };
