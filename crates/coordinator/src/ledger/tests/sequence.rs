@@ -45,7 +45,7 @@ pub(super) async fn until_waiting<F: Future>(cluster: &Cluster, command: F) -> s
     let (before, mut command) = (cluster.ledger(0).queue_of(1).places().last, Box::pin(command));
     tokio::select! {
         _ = &mut command => panic!("it has not waited"),
-        () = eventually(async || (0..PARTIES).all(|party| newest(party) > before)) => command,
+        () = eventually(async || (0..PARTIES).all(|party| newest(party) > Some(before))) => command,
     }
 }
 
