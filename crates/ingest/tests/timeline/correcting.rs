@@ -370,8 +370,15 @@ fn size_of_check(length: usize, batches: usize, rows: usize) -> u64 {
         &Schema::parse(&format!("CREATE TABLE t (id VARCHAR({length}) PRIMARY KEY)"), HOSPITALS).unwrap();
     let batch = Source { schema, sizes: &batch_sizes(schema, &[padded(rows)]).unwrap() };
     let batches = (0..batches).rev().map(|turn| (batch, Stamp { hospital: 1, turn })).collect();
-    let check =
-        KeyCheck { schema, batches, new: 1, whole: [1].into(), timelines: None, guarded: Default::default() };
+    let check = KeyCheck {
+        schema,
+        batches,
+        new: 1,
+        excused: Default::default(),
+        whole: [1].into(),
+        timelines: None,
+        guarded: Default::default(),
+    };
     check.graph(trefoil_gates::rows::Shuffles::WhereCheaper).memory_bytes()
 }
 
