@@ -28,28 +28,28 @@ pub fn inspect_catalog(location: &str) -> Option<String> {
 }
 
 impl Bucket {
-    /// A bucket with versioning names the version of each write. Such versions outlast a deletion even once versioning is
-    /// suspended, so the file that has shown one stays. The owner's mark tells of the time before.
-    pub(crate) async fn keeps_versions(&self) -> bool {
-        if self.origin.is_none() {
-            return false;
+    async fn keeps_versions(&self) -> Result<bool, StoreError> {
+        let Some(bucket) = &self.s3 else { return Ok(false) };
+        crate::s3::has_had_versioning(bucket).await
+    }
+
+    /// For a location that is about to get shares. `whose` is "store" or "backup".
+    pub(crate) async fn refuse_versions(&self, whose: &str) -> Result<(), StoreError> {
+        match self.keeps_versions().await? {
+            true => Err(StoreError::Configuration(format!(
+                "the {whose}'s bucket has had versioning, so it erases nothing. Give a new one that has none"
+            ))),
+            false => Ok(()),
         }
-        let is_named = |version: Option<String>| version.is_some_and(|version| version != "null");
-        let witness = Path::from(format!("{FOLDER}/version"));
-        for path in self.files_in(crate::owner::FOLDER).await.iter().flatten().chain([&witness]) {
-            if self.objects.head(path).await.is_ok_and(|found| is_named(found.version)) {
-                return true;
-            }
-        }
-        let keeps = self.objects.put(&witness, "sound".into()).await.is_ok_and(|it| is_named(it.version));
-        if !keeps {
-            _ = self.delete(vec![witness]).await;
-        }
-        keeps
     }
 }
 
 impl Shares {
+    /// Whether objects that were deleted may still be there, as old versions.
+    pub async fn keeps_versions(&self) -> Result<bool, StoreError> {
+        self.0.keeps_versions().await
+    }
+
     /// Writes an object as a share is written, and checks that reading and listing both see it at once.
     /// Tests that may run together need different names.
     pub async fn test_writing(&self, name: &str) -> Result<(), StoreError> {
@@ -88,8 +88,10 @@ impl Shares {
         let others = [volatility, self.unsynced_server().await, self.unchecked_writes().await];
         doubts.extend(others.into_iter().flatten().map(Into::into));
         let mut warnings = Vec::from_iter(doubts.iter().map(|why| format!("store may lose data: {why}")));
-        if self.0.keeps_versions().await {
-            warnings.push(KEPT_VERSIONS.into());
+        match self.keeps_versions().await {
+            Ok(true) => warnings.push(KEPT_VERSIONS.into()),
+            Err(StoreError::Configuration(why)) => warnings.push(format!("store confirms no erasure: {why}")),
+            Ok(false) | Err(_) => {}
         }
         warnings
     }

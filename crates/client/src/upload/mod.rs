@@ -194,7 +194,7 @@ async fn try_upload(
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
-    let hospital = Hospital::new(profile)?;
+    let hospital = Hospital::with(profile, saved)?;
     let name = hospital.batch_name(name)?;
     if let Some(old) = &export.replaces
         && hospital.batch_name(old)? == name
@@ -237,6 +237,9 @@ async fn try_upload(
     let (losses, options) = (hospital.losses(saved).await?, Options::of(&input.export));
     let (standing_lists, spares) = (earlier.standing_lists(), losses.must_not_stand(&name.name, &options));
     shared.batch.spares_later_batches = spares && standing_lists.is_some();
+    if losses.missing().any(|it| it.name() == name.name && it.may_repeat_keys()) {
+        shared.batch.let_repeat_keys();
+    }
     progress(Progress::StandingLists(standing_lists.filter(|_| !spares)));
     let shared = Arc::new(shared);
     if token_key::is_unknown(&input, &earlier) {
@@ -249,8 +252,9 @@ async fn try_upload(
             return hospital.check_same_rows(receipt, &shared, &input).await.map(|()| (again, None));
         }
         check_new(&input, &shared, duplicates, &earlier)?;
-        // Another batch may have come meanwhile.
-        let turn = if duplicates == Duplicates::Refuse { Turn::take(&workspace.folder).await? } else { None };
+        // Another batch may have come meanwhile. One that is in adds nothing, and blocked uploads may be waiting for it.
+        let is_compared = duplicates == Duplicates::Refuse && !earlier.has(&name.name);
+        let turn = if is_compared { Turn::take(&workspace.folder).await? } else { None };
         check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
         Ok((again, turn))
     };
@@ -258,7 +262,9 @@ async fn try_upload(
     if matches!(admitted, Err(Failure::Refused(_))) {
         shared.resume_token.spend();
     }
-    let ((again, turn), stamp) = (admitted?, hospital.stamp(shared.batch.intent()).await?);
+    let keys = [&profile.key].into_iter().chain(&profile.earlier_keys);
+    let commands = Vec::from_iter(keys.map(|key| macs::command(key, &input, &shared.portions)));
+    let ((again, turn), stamp) = (admitted?, hospital.stamp(&commands).await?);
 
     let outcomes = hospital.submit(&shared, Offer::At(stamp), turn, &progress).await;
     let effect = outcomes.as_deref().ok().and_then(verdict::effect);
@@ -270,7 +276,7 @@ async fn try_upload(
         Err(failure) => Err(failure),
     };
     if !matches!(receipts, Err(Failure::Unavailable(_))) {
-        shared.resume_token.spend();
+        shared.resume_token.spend_all_tries();
     }
     let receipts = receipts.map_err(|failure| match failure {
         Failure::Refused(why) if again.and_then(|lost| lost.awaited_rows()).is_some() => Failure::Refused(format!(
@@ -290,6 +296,7 @@ async fn try_upload(
     }
     let replaced = effect.as_ref().map_or(&options.replaces, |it| &it.replaced).clone();
     let done = Done::new(losses.file_for(acknowledgment, again, Some((effect, options))), replaced, saved);
+    hospital.report_if_last(again, saved).await;
     Ok(Done { is_outdated: earlier.is_outdated(&name.name), ..done })
 }
 
@@ -334,11 +341,15 @@ async fn try_withdraw(profile: &Profile, saved: Option<&Notes>, name: &str) -> R
     let name = hospital.batch_name(name)?;
     let losses = hospital.losses(saved).await?;
     let again = hospital.unless_in_the_way(losses.admit_withdrawal(&name.name), Some(&name.name)).await?;
-    let stamp = hospital.stamp(name.intent_to_withdraw()).await?;
+    let stamp = hospital.stamp(&[name.intent_to_withdraw()]).await?;
     let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name, stamp)).await?;
     let acknowledgment = agree_on(&name, receipts)?;
     match acknowledgment.receipt.fate.withdrawn {
-        Some(_) => Ok(Done::new(losses.file_for(acknowledgment, again, None), None, saved)),
+        Some(_) => {
+            let done = Done::new(losses.file_for(acknowledgment, again, None), None, saved);
+            hospital.report_if_last(again, saved).await;
+            Ok(done)
+        }
         None => Err(Failure::Tampered(format!("the receipts do not say that {name} was withdrawn"))),
     }
 }
@@ -387,10 +398,12 @@ pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment])
     list_against(profile, |_| Ok(own.cloned().map(Saved::from).collect())).await
 }
 
-/// As [`list_batches_against`] the saved `receipts`.
+/// As [`list_batches_against`] the saved `receipts`. Parties that wait to be reopened are told that those are upheld.
 pub async fn list_batches_after(profile: &Profile, receipts: &Notes) -> Result<Listing, Failure> {
     let listing = list_against(profile, |hospital| receipts::read(receipts, hospital)).await?;
-    Hospital::new(profile)?.completed(receipts).await.map(|_| listing)
+    let hospital = Hospital::with(profile, Some(receipts))?;
+    hospital.completed(receipts).await?;
+    hospital.report_upheld(receipts).await.map(|()| listing)
 }
 
 async fn list_against(
@@ -466,9 +479,9 @@ impl Hospital {
     }
 
     /// Hears from all three parties before any is asked for a change. A refusal here has changed nothing, whoever gives it.
-    async fn stamp(&self, intent: Digest) -> Result<Stamp, Failure> {
+    async fn stamp(&self, commands: &[Digest]) -> Result<Stamp, Failure> {
         let places = try_join_all(self.parties.iter().map(Conversation::places)).await;
-        Ok(verdict::stamp(&places.map_err(verdict::turned_away)?, intent))
+        Ok(verdict::stamp(&places.map_err(verdict::turned_away)?, commands))
     }
 
     /// Fails unless these are the rows of the `lost` batch.

@@ -21,7 +21,7 @@ use super::sources::Lost;
 use super::{Ledger, POLL, Pinned, seconds};
 
 /// The latest job of the merge under way, kept so that a successor can carry it on.
-const ORDER_KEY: &str = "merge/order";
+pub(super) const ORDER_KEY: &str = "merge/order";
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
@@ -238,14 +238,17 @@ impl Commit {
         ready.retain(|(.., pending)| {
             !matches!(pending, PendingChange::Resend { .. }) && !gives_way(pending, called_off)
         });
-        self.next_entry(&self.mergeable(ready).await)
+        self.next_entry(&self.mergeable(ready).await).await
     }
 
     /// As many of the `mergeable` changes as one entry takes. Hospitals are served as their changes were admitted, and
     /// each one's changes as it sent them.
-    fn next_entry(&self, mergeable: &[(Instant, Digest, PendingChange)]) -> Vec<Digest> {
+    async fn next_entry(self: &Arc<Self>, mergeable: &[(Instant, Digest, PendingChange)]) -> Vec<Digest> {
         let by_digest = BTreeMap::from_iter(mergeable.iter().map(|(_, digest, pending)| (*digest, pending)));
         let mut due = self.ledger.due_among(by_digest.keys().copied());
+        // If the schemas cannot be read, the merge says so.
+        let waiting = self.behind_a_verdict(due.clone()).await.unwrap_or_default();
+        due.retain(|digest| !waiting.contains(digest));
         let in_turn = mergeable.iter().filter_map(|(.., admitted)| {
             let next = due.iter().position(|it| by_digest[it].name().hospital == admitted.name().hospital)?;
             let digest = due.remove(next);
@@ -303,7 +306,7 @@ impl Commit {
                 (admitted(&pending_changes), is_more_to_come(&pending_changes))
             };
             let admitted = self.mergeable_first(admitted, called_off).await;
-            let (chosen, network) = (self.next_entry(&admitted), self.ledger.endpoint().network());
+            let (chosen, network) = (self.next_entry(&admitted).await, self.ledger.endpoint().network());
             let changes = || admitted.iter().map(|(.., pending)| pending);
             // Of two contents under one name an entry takes one, and is no fuller for the other.
             let has_room = chosen.len() == BTreeSet::from_iter(changes().map(PendingChange::name)).len();

@@ -11,13 +11,15 @@ use trefoil_ingest::{KeyCheck, keyed_tables};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_schema::HOSPITAL_COLUMN;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Batch, Change, Dataset, Digest, Manifest, RecordedSchema};
+use trefoil_store::{Batch, BatchName, Change, Dataset, Digest, Manifest, RecordedSchema};
 use trefoil_wire::PARTIES;
 
 use super::check::{BitShares, open};
+use super::intake::PendingChange;
 use super::merge::{Commit, MergeCommand};
 use super::parties::Request;
 use super::sources::{Input, Reader};
+use super::undoing::Undoing;
 use super::{Ledger, blocking};
 
 /// What the check of a merge reads.
@@ -26,11 +28,44 @@ struct KeySources {
     new: Vec<Input>,
     /// The place of each in its entry.
     places: Vec<usize>,
+    excused: BTreeSet<usize>,
     earlier: Vec<Input>,
     /// The hospitals whose rows are read from all their batches, and not from the timelines.
     whole: BTreeSet<u32>,
     timelines: Option<Input>,
     seeds: Option<Dataset>,
+    undoing: Undoing,
+}
+
+/// What one bit of the check is about.
+#[derive(Clone)]
+enum Judged {
+    /// The withdrawal or replacement of this batch.
+    Undoing(BatchName),
+    Rows(Arc<Batch>),
+}
+
+impl Judged {
+    fn is(&self, pending: &PendingChange) -> bool {
+        match self {
+            Self::Undoing(name) => pending.withdrawn().as_ref() == Some(name),
+            Self::Rows(batch) => pending.batch() == Some(batch),
+        }
+    }
+
+    fn refusal(&self) -> Failure {
+        Failure::Refused(match self {
+            Self::Undoing(name) => format!(
+                "{name} has deleted a row whose PRIMARY KEY or UNIQUE key another of your rows has taken since. \
+                 That row cannot come back, so nothing was changed. First withdraw the later batch, or send its rows again with --update"
+            ),
+            Self::Rows(batch) => format!(
+                "a row of {} has the PRIMARY KEY or a UNIQUE key of another of your rows, so nothing was added. \
+                 Send rows that take the place of earlier ones with --update",
+                batch.name
+            ),
+        })
+    }
 }
 
 impl KeySources {
@@ -44,8 +79,10 @@ impl KeySources {
             schema: &target.version.schema,
             batches: self.new.iter().chain(&self.earlier).map(Input::stamped).collect(),
             new: self.new.len(),
+            excused: self.excused.clone(),
             whole: self.whole.clone(),
             timelines: self.timelines.as_ref().map(Input::source),
+            guarded: self.undoing.guarded.clone(),
         };
         check.graph(if self.seeds.is_some() { Shuffles::WhereCheaper } else { Shuffles::Never })
     }
@@ -67,12 +104,14 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
         anew: bool,
     ) -> Result<Option<KeySources>, Failure> {
-        let anew = anew || self.must_rematch(parent, target, |_| true).await?;
+        let (rematched, undoing) =
+            (self.rematched(parent, target, |_| true).await?, self.undoing(change, target).await?);
         let mut reader = Reader::new(self, target);
         let added = reader.added(change).await?;
         let keyed =
             added.iter().filter(|it| keyed_tables(&target.version.schema, it.source()).next().is_some());
-        let (mut hospitals, mut whole, mut standing) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+        let mut hospitals = BTreeSet::from_iter(undoing.withdrawn.keys().copied());
+        let (mut whole, mut standing) = (hospitals.clone(), BTreeSet::new());
         for (batch, hospital) in keyed.filter_map(|it| Some((it, it.hospital()?))) {
             let history = self.log.history();
             let is_first =
@@ -83,7 +122,12 @@ impl Ledger {
             hospitals.insert(hospital);
             standing.extend(history.standing_lists(hospital).cloned());
             let withdraws = change.withdrawn.iter().any(|it| it.hospital == hospital);
-            if anew || is_first || withdraws || batch.has_keys_without_owners(target) {
+            if anew
+                || rematched.contains(&hospital)
+                || is_first
+                || withdraws
+                || batch.has_keys_without_owners(target)
+            {
                 whole.insert(hospital);
             }
         }
@@ -91,7 +135,7 @@ impl Ledger {
             return Ok(None);
         }
         let added = added.into_iter().enumerate();
-        let (places, new) =
+        let (places, new): (Vec<usize>, _) =
             added.filter(|(place, _)| hospitals.contains(&change.added[*place].name.hospital)).unzip();
         let earlier =
             reader.live(change, |it, _| whole.contains(&it.name.hospital) || standing.contains(&it.name));
@@ -100,12 +144,27 @@ impl Ledger {
         let timelines =
             if whole == hospitals { None } else { Some(reader.read(parent.clone(), None).await?) };
         let seeds = parent.datasets.iter().find(|it| !anew && it.has_secret_salts()).cloned();
-        Ok(Some(KeySources { new, places, earlier, whole, timelines, seeds }))
+        let excused = (0..places.len()).filter(|&it| change.added[places[it]].may_repeat_keys()).collect();
+        Ok(Some(KeySources { new, places, excused, earlier, whole, timelines, seeds, undoing }))
+    }
+}
+
+impl MergeCommand {
+    fn key_check_label(&self) -> Digest {
+        Digest::of("trefoil key check", &self.first_label())
     }
 }
 
 impl Commit {
-    /// Fails if a batch of this order repeats a key. That batch is refused, and the others wait for another merge.
+    /// Stops the check of a merge that is called off, unless it has ended here. Only then can a party have seen its bits.
+    pub(super) fn abandon_key_check(&self, order: &MergeCommand) {
+        if self.key_checks.result(&order.key_check_label()).is_none() {
+            self.key_verdicts.stop(&order.first_label());
+            self.key_checks.stop(&order.key_check_label());
+        }
+    }
+
+    /// Fails if a change of this order repeats a key. That change is refused, and the others wait for another merge.
     pub(super) async fn verify_keys(
         self: &Arc<Self>,
         (order, round): (&MergeCommand, u64),
@@ -116,13 +175,20 @@ impl Commit {
         let Some(sources) = self.ledger.key_sources(parent, change, target, order.anew).await? else {
             return Ok(());
         };
-        let batches = Vec::from_iter(sources.places.iter().map(|&place| change.added[place].clone()));
-        // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail.
+        let batches = sources.places.iter().map(|&place| Judged::Rows(change.added[place].clone().into()));
+        let judged =
+            Vec::from_iter(sources.undoing.withdrawn.into_values().map(Judged::Undoing).chain(batches));
+        // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail. It may then
+        // wait in vain for a party that has forgotten the order, so it takes no room from other tries.
         loop {
-            self.key_verdicts.check_room(&order.label(), |_| true)?;
-            let judging = self.clone().judge_keys(order.clone(), round, batches.clone());
+            self.key_verdicts.check_room(&order.label(), |_| false)?;
+            let judging = self.clone().judge_keys(order.clone(), round, judged.clone());
             if self.key_verdicts.poll(order.label(), round, judging).await?.is_some() {
                 return Ok(());
+            }
+            // An earlier round's verdict may have had the shares deleted that this one waits to read.
+            if !self.ledger.intake.not_passed(order.pending_changes.clone()).is_empty() {
+                return Err(Failure::Unavailable("a change of the merge no longer waits".into()));
             }
         }
     }
@@ -131,31 +197,32 @@ impl Commit {
         self: Arc<Self>,
         order: MergeCommand,
         round: u64,
-        batches: Vec<Batch>,
+        judged: Vec<Judged>,
     ) -> Result<(), Failure> {
+        let look_up = |digest: &Digest| Some((*digest, self.ledger.intake.look_up(digest)?.0));
+        let proposed = Vec::from_iter(order.pending_changes.iter().filter_map(look_up));
         let shares: [Vec<BitShares>; PARTIES] = self.ledger.poll_all(&Request::Keys { order, round }).await?;
-        if shares.iter().any(|bits| bits.len() != batches.len()) {
+        if shares.iter().any(|bits| bits.len() != judged.len()) {
             return Err(Failure::Unavailable(
                 "the parties have checked the keys of different batches".into(),
             ));
         }
         let mut verdict = Ok(());
-        for (bit, batch) in batches.iter().enumerate() {
+        for (bit, change) in judged.iter().enumerate() {
             if !open(&shares.each_ref().map(|bits| bits[bit]))? {
                 continue;
             }
-            tracing::warn!(batch = %batch.name, "a batch has failed the check of its keys");
-            let failure = Failure::Refused(format!(
-                "a row of {} has the PRIMARY KEY or a UNIQUE key of another of your rows, so nothing was added. \
-                 Send rows that take the place of earlier ones with --update",
-                batch.name
-            ));
-            let tries = self.ledger.intake.changes_of(batch.name.hospital).0;
-            for tried in tries.iter().filter(|it| it.pending.batch().is_some_and(|it| **it == *batch)) {
-                self.ledger.intake.end(&tried.digest, tried.rank.stamp, failure.clone()).await?;
+            tracing::warn!(failure = %change.refusal(), "a change has failed the check of its keys");
+            for (digest, pending) in proposed.iter().filter(|(_, it)| change.is(it)) {
+                let tries = self.ledger.intake.changes_of(pending.name().hospital).0;
+                for tried in tries.iter().filter(|it| it.digest == *digest) {
+                    self.ledger.intake.end(digest, tried.rank.stamp, change.refusal()).await?;
+                }
+                if let Some(batch) = pending.batch() {
+                    self.collector.discard(batch.folder()).await?;
+                }
             }
-            self.collector.discard(batch.folder()).await?;
-            verdict = Err(Failure::Unavailable("a batch of the merge has failed its check".into()));
+            verdict = Err(Failure::Unavailable("a change of the merge has failed its check".into()));
         }
         verdict
     }
@@ -166,7 +233,7 @@ impl Commit {
         order: MergeCommand,
         round: u64,
     ) -> Result<Option<Vec<BitShares>>, Failure> {
-        let (label, job) = (Digest::of("trefoil key check", &order.label()), order.job_name());
+        let (label, job) = (order.key_check_label(), order.job_name());
         // Only the proposer's own order sets a check going, and it may still be on its way here.
         if !self.merges.any(|it| *it == job) && !self.key_checks.any(|it| *it == label) {
             tokio::time::sleep(super::POLL / 50).await;

@@ -2,6 +2,7 @@
 
 mod hedging;
 mod transport;
+mod versioning;
 
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use reqwest::Url;
 
 pub(crate) use self::hedging::Garbled;
 pub(crate) use self::transport::direct_client;
+pub(crate) use self::versioning::has_had_versioning;
 use crate::StoreError;
 use crate::error::causes;
 

@@ -20,6 +20,7 @@ use trefoil_store::{
 };
 use trefoil_wire::{Network, PARTIES, Party, Policy, PrivateKey, Profile, PublicKey, Role};
 
+use crate::ledger::proposer::ORDER_KEY;
 use crate::ledger::{Ledger, Storage, resolve};
 use crate::testing::{Node, eventually};
 
@@ -246,7 +247,7 @@ impl Cluster {
         .await
     }
 
-    /// Sends a visit of each of `people`, for any action.
+    /// Sends a visit or a note of each of `people`, for any action.
     pub async fn correct(
         &self,
         hospital: u32,
@@ -256,8 +257,8 @@ impl Cluster {
         replaces: Option<&str>,
     ) -> Result<Acknowledgment, Failure> {
         let file = tempfile::NamedTempFile::new().unwrap();
-        let rows: String = people.iter().map(|person| format!("{person},{hospital}\n")).collect();
-        fs::write(&file, format!("person,hospital_id\n{rows}")).unwrap();
+        let rows: String = people.iter().map(|person| format!("{person},{hospital},{person}\n")).collect();
+        fs::write(&file, format!("person,hospital_id,note\n{rows}")).unwrap();
         // A replacement must name each table of the old batch.
         let no_notes = tempfile::NamedTempFile::new().unwrap();
         fs::write(&no_notes, "note\n").unwrap();
@@ -285,6 +286,12 @@ impl Cluster {
         let catalog = catalog::open(self.path(party, "catalog").to_str().unwrap()).await.unwrap();
         let entries = catalog.list("log/").await.unwrap();
         entries.iter().map(|(_, bytes)| Snapshot::clone(&decode::<Entry>(bytes).unwrap().snapshot)).collect()
+    }
+
+    /// Waits until the proposer has called off a merge that has failed.
+    pub async fn await_call_off(&self) {
+        let ledger = self.ledger(0);
+        eventually(async || matches!(ledger.parts.term.catalog().get(ORDER_KEY).await, Ok(None))).await;
     }
 
     /// All three lose their catalogs and this entry, which is not the last. Their operators accept the loss.
