@@ -1,7 +1,9 @@
-# X1842 (open). On cores that other programs fill, merges starve
+# X1842. On cores that other programs filled, merges starved
 
-- **How it shows.** `scripts/promises/run`, seeds 184021 and 184022, on a `quick` build of `bee67028`, beside a run of the whole test suite: a load of 400 to 870 on 32 cores. Uploads had not ended after 420 s (P35).
-  With no fault in force for its first 27 s, one merge took 71 s, where the one before it had taken 2.7 s. Queries took 3 to 6 s meanwhile.
-- **Cause, by reading.** A worker lowers a long job's threads by 10 or 18 steps of niceness (`worker/src/sharing.rs`), so that short queries go first. Threads of other programs then go first too: such a merge has a ninth to a fiftieth of their share.
-  It then lasts longer than the time between two faults, several of which undo it. It is [X253](X253-a-study-s-join-is-slow.md)'s other half, and does not arise on a worker's own machine.
-- **In the same run,** coordinators lost their leases with no fault in force (P37, P75), and in a switch they were away for longer than a client waits (P160).
+- **Found by** a model's runs of `scripts/promises/run`, seeds 184021 and 184022, under a load of 400 to 870 on 32 cores.
+- **How it showed.** A merge of 2.7 s took 71 s while queries took 3 to 6 s, and uploads had not ended after 420 s.
+- **Cause.** A long job's threads were lowered by 10 or 18 steps of niceness, even if no query ran. That left them a ninth to a fiftieth of the share of another program's thread.
+- **Fix.** The job that leads is not lowered, and the others by 2, 4 or 6 steps (`worker/src/sharing.rs`). The worker's own turns, which no other program takes part in, still hold a long job back for a short one.
+- **Test.** `no_job_gives_up_most_of_its_share_to_other_programs`.
+- **Cost.** A short query beside a long job gets less of a processor that both have a turn at. The busiest hour has not been measured again.
+- **Not explained by this.** In the same runs coordinators lost their leases, and were away too long in a switch. That stays with [X253](X253-a-study-s-join-is-slow.md).

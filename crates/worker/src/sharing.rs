@@ -46,13 +46,13 @@ thread_local! {
 }
 
 /// There are more turns than cores, so the operating system decides among the threads that have one. Each step costs a
-/// fifth of the share of a busy processor.
+/// fifth of the share of a busy processor, against other programs too. So the steps are few: turns do the rest.
 fn niceness(tier: Tier) -> i32 {
     match tier {
         Tier::Leader => 0,
-        Tier::Short => 3,
-        Tier::FirstLong => 10,
-        Tier::Last => 18,
+        Tier::Short => 2,
+        Tier::FirstLong => 4,
+        Tier::Last => 6,
     }
 }
 
@@ -152,7 +152,8 @@ impl JobShare {
 
     pub fn set_priority(&self, priority: &Priority) {
         self.rank.store((priority.rank as usize).min(LAST_RANK), Relaxed);
-        self.niceness.store(niceness(priority.tier), Relaxed);
+        // A job that leads would give way only to other programs.
+        self.niceness.store(if priority.rank == 0 { 0 } else { niceness(priority.tier) }, Relaxed);
         self.is_long.store(priority.is_long, Relaxed);
         self.stands_back.store(priority.stands_back, Relaxed);
         self.for_processor.freed.notify_one();
@@ -246,6 +247,30 @@ mod tests {
         assert!(resources.take_processor(0, 1) && resources.may_keep_processor(0, 1));
         assert_eq!([all_free(1, 3), all_free(0, 3), all_free(1, 3)], [5, 5, 0]);
         assert!(resources.take_processor(1, usize::MAX) && !resources.may_keep_processor(1, 3));
+    }
+
+    /// See journal/bugs/X1842.
+    #[test]
+    fn no_job_gives_up_most_of_its_share_to_other_programs() {
+        let share_of = |rank, tier| {
+            let share = JobShare::new(&Resources::new(1, None));
+            let job = Default::default();
+            share.set_priority(&Priority {
+                job,
+                rank,
+                tier,
+                is_long: true,
+                stands_back: false,
+                is_queued: false,
+            });
+            let compute = move || {
+                share.take_processor(|| false);
+                0.8_f64.powi(NICENESS.get())
+            };
+            thread::spawn(compute).join().unwrap()
+        };
+        assert!(share_of(0, Tier::FirstLong) >= 1.0);
+        assert!((0.25..share_of(1, Tier::FirstLong)).contains(&share_of(2, Tier::Last)));
     }
 
     #[test]

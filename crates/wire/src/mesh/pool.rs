@@ -31,9 +31,9 @@ const CONNECTION_BYTES: usize = 512 << 10;
 const SMALL_MESSAGE_BYTES: usize = 16 << 10;
 /// Threads share connections only with threads of like priority, in these bands of niceness. One that seldom runs
 /// on a busy machine would otherwise hold a connection that a more urgent one needs.
-const BAND_LIMITS: [i32; 2] = [5, 15];
+const BAND_LIMITS: [i32; 2] = [4, 6];
 /// Of each band's readers. One that stood far above the writers would be woken for every packet.
-const READER_NICENESS: [u8; BAND_LIMITS.len() + 1] = [0, 9, 15];
+const READER_NICENESS: [u8; BAND_LIMITS.len() + 1] = [0, 3, 5];
 
 /// All connections to one worker: for each band, a pool for long messages and one for small.
 pub(super) struct Pools([[Arc<Pool>; 2]; BAND_LIMITS.len() + 1]);
