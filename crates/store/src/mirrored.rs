@@ -271,12 +271,23 @@ async fn copies_in<T: Merge>(
         copies.entry(key[prefix.len()..].to_owned()).or_insert_with(none).in_catalog = decode(&bytes);
     }
     for (file, bytes) in bucket.get_all_checked(&folder_of(prefix)).await? {
-        let Some((name, value)) = decode::<(String, T)>(&bytes) else { continue };
+        // Its checksum is right, so it says something that no other copy may.
+        let (name, value) = decode::<(String, T)>(&bytes).ok_or_else(|| undecodable(file.as_ref()))?;
         let copies = copies.entry(name).or_insert_with(none);
         copies.in_store = Some(merged(copies.in_store.take(), value));
         copies.files.push(file);
     }
-    Ok(copies)
+    match copies.iter().find(|(_, it)| it.in_catalog.is_none() && it.in_store.is_none()) {
+        Some((name, _)) => Err(undecodable(&format!("{prefix}{name}"))),
+        None => Ok(copies),
+    }
+}
+
+/// Such a record must not pass for one that was never written.
+fn undecodable(place: &str) -> StoreError {
+    StoreError::Configuration(format!(
+        "the record {place} cannot be decoded: run the release that wrote it, or restore this party from a backup"
+    ))
 }
 
 fn merged<T: Merge>(known: Option<T>, value: T) -> T {
@@ -309,6 +320,24 @@ mod tests {
 
     fn folders<const N: usize>() -> [TempDir; N] {
         std::array::from_fn(|_| tempfile::tempdir().unwrap())
+    }
+
+    /// See journal/bugs/B3440.
+    #[tokio::test]
+    async fn a_record_that_cannot_be_decoded_does_not_pass_for_none() {
+        let [catalog, store, empty_store] = folders();
+        let sets = open(&catalog, &store).await;
+        let peek = async |store: &TempDir| {
+            Mirrored::<Set>::peek(sets.term.catalog(), store.path().to_str().unwrap(), "sets/").await
+        };
+        sets.put("a", [1].into()).await.unwrap();
+        sets.term.write(&[("sets/a", Some(&[9]))]).await.unwrap();
+        assert_eq!(peek(&store).await.unwrap()["a"], [1].into());
+        assert!(peek(&empty_store).await.unwrap_err().to_string().contains("sets/a"));
+
+        let file = Path::from(format!("{}/other", folder_of("sets/")));
+        sets.reserve.put_checked(&file, encode(&("b", 9_u8))).await.unwrap();
+        assert!(peek(&store).await.unwrap_err().to_string().contains("sets/other"));
     }
 
     #[tokio::test]

@@ -49,5 +49,25 @@ impl Inheritance {
 pub(crate) fn empty_if_absent<'a, D: serde::Deserializer<'a>, T: Default + Deserialize<'a>>(
     bytes: D,
 ) -> Result<T, D::Error> {
-    Ok(T::deserialize(bytes).unwrap_or_default())
+    match T::deserialize(bytes) {
+        // Serde shows an error's kind only by its text.
+        Err(error) if error.to_string() == postcard::Error::DeserializeUnexpectedEnd.to_string() => {
+            Ok(T::default())
+        }
+        decoded => decoded,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See journal/bugs/B3440.
+    #[test]
+    fn a_damaged_field_does_not_pass_for_an_absent_one() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Grown(u8, #[serde(deserialize_with = "empty_if_absent")] bool);
+        let decoded = [&[7][..], &[7, 1], &[7, 9]].map(trefoil_store::decode);
+        assert_eq!(decoded, [Some(Grown(7, false)), Some(Grown(7, true)), None]);
+    }
 }
