@@ -6,7 +6,8 @@ A coordinator bounds the memory of its queries' plans and results. A query needs
 
 **Waiting holds no turn.** A query gives its planner back first. It keeps its plan only within a common 64 MiB, and is otherwise planned again. It keeps its snapshot, but ends when the erasure of that is due.
 
-**The wait ends** because every holder does: an offer lasts five minutes, a job that stands still is given up, and a result waits an hour for its client.
+**An attached query waits while one in its way gets on**: that one's job runs or waits for its turn, its client takes its result, or it ends while jobs can run. After 45 s of none of these, the query exits 3 with the cause.
+A detached query waits on, since every holder ends: an offer lasts five minutes, a job that stands still is given up, and a result waits an hour for its client.
 
 **After a takeover** the parties may have chosen differently. Each has a spare room of the same size for that. Party 0 gives it to queries that have room at another party, and the others to queries that have room at party 0. What is in the spare room counts against the regular one, so it empties first.
 

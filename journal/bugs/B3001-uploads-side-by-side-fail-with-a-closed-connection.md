@@ -1,10 +1,9 @@
-# B3001. A hospital's uploads side by side exit 3 with "the connection was closed", with no fault (minor)
+# B3001. A hospital's uploads side by side exited 3 with "the connection was closed"
 
-- **Promises:** P88 (overload costs only waiting), P37. **Takes:** plain use, such as a backfill of 70 months with `&`.
-- **Seen:** 33 of 70 uploads of 20 rows exit 3, and in another run 67 of 100. With 20 at a time all pass. Repeats go in, and the count is right. The cores were busy with other runs.
-- **Cause (by reading):** a hospital gets 64 connections at each party (`wire/src/limits.rs:17`), and an upload uses several. Beyond that the node hangs up with no reason (`wire/src/endpoint.rs:341`), and `persist` gives up after 15 s (`client/src/persist.rs`).
-  Only the coordinator's README names the limit. hospitals.md and guarantees.md do not, and the message points at the network.
-- **Fix:** refuse "for now" with a reason that says "too many", and have the client wait on that reason.
-- **Script:** the `.py` beside this. It passes on a refusal that says "too many".
-
-Open. Found by a model's test of the core. Its script is not in this repository.
+- **Found by** a model's test of the core.
+- **How it showed.** With no fault, 33 of 70 small uploads failed.
+- **Cause.** A hospital's memory at a coordinator was bounded by way of its connections, 64. Beyond those the node hung up with no reason.
+- **Fix.** Its requests in progress are bounded by their bytes, 3 GiB where the old bound came to 4. It may have 1,024 connections, and a client beyond its limit is told so.
+  To wait for a connection would not do: uploads could each hold one at a party while they wait at another.
+- **Test.** `a_hospital_uploads_while_it_has_hundreds_of_other_calls_open`.
+- **Cost.** A hospital can hold more of a coordinator's file descriptors.

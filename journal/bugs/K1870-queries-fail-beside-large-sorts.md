@@ -4,6 +4,6 @@
 - **How it showed.** With no fault in force, queries exited 3 with "the audit log cannot be written".
 - **Cause.** A query gave its record 10 s to reach the disk. No write failed, but an `fsync` behind gigabytes of checkpoints takes longer than that.
 - **Fix.** The wait begins anew whenever the log gets on. It ends after 10 s only if a write has failed meanwhile, and otherwise after 100 s in which none has ended. An auditor's page keeps its bound of 10 s, and then says that it is incomplete.
-  The hour at full size has not been run again. `--detach` and `fetch` wait for their records within calls that have limits of their own, and checkpoints still share the disk's queue with the log.
+  The hour at full size has not been run again. [B3200](B3200-detaching-fails-on-a-slow-fsync.md) did the same for tables and tickets. Checkpoints still share the disk's queue with the log.
 - **Test.** `a_record_waits_for_as_long_as_the_log_gets_on` and `a_record_does_not_wait_long_for_a_log_whose_writes_fail`.
 - **Cost.** On a disk that hangs without an error, a query exits 3 after 100 s, and no longer after 10.

@@ -1,9 +1,8 @@
-# X3202. A worker that holds three large results cannot rejoin
+# X3202. A worker that held three large results could not rejoin
 
-**Found by** a model's test of the fixes of hangs.
-
-**How it shows.** After its coordinator restarts, every query exits 3 for about 144 s. 6f922d06 has it too, and X2601's spare room may make it likelier.
-
-**Cause.** By reading, the worker's `Hello` has all its results, and passes the limit of a frame.
-
-**Open.** No fix was tried. The results could follow one by one.
+- **Found by** a model's test of the fixes of hangs.
+- **How it showed.** After its coordinator had restarted, every query exited 3 for about 144 s.
+- **Cause.** The worker's `Hello` had all its results, and passed the limit of a message. Results that settled together could overflow the connection's queue too.
+- **Fix.** Results follow the hello one by one, and all news waits for room on the connection (`worker/src/outbox.rs`). A coordinator that has a result already keeps it meanwhile.
+- **Test.** `a_worker_rejoins_with_more_results_than_fit_in_a_message`.
+- **Cost.** None. No message has changed.

@@ -208,11 +208,16 @@ async fn detach_on(
             break error;
         }
     };
-    if was_admitted {
-        // What cannot be taken back now fails for want of the third party, and expires.
-        _ = retention.discard(request.ticket()).await;
+    let is_left = was_admitted && retention.discard(request.ticket()).await.is_err();
+    Err(if is_left { naming_ticket(error, request.ticket()) } else { error })
+}
+
+/// A ticket that some party may have kept takes up the researcher's room there until it expires.
+fn naming_ticket(mut error: QueryError, ticket: Ticket) -> QueryError {
+    if let QueryError::Failed(Failure::Unavailable(why) | Failure::Refused(why)) = &mut error {
+        *why += &format!("; a party may have kept the query, so run `trefoil discard {ticket}` later");
     }
-    Err(error)
+    error
 }
 
 async fn leave_to_parties(retention: &RetentionClient, mut submission: Submission) -> Result<(), QueryError> {

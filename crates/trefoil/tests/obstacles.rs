@@ -1,5 +1,10 @@
 //! What only takes time is waited for, and what is in the way is named.
 
+use std::time::Duration;
+
+use trefoil_store::upload::{Failure, Reply, Request};
+use trefoil_wire::{Endpoint, Profile, Service, rpc};
+
 use crate::support::site::Site;
 use crate::support::{Ended, Network, eventually};
 
@@ -80,4 +85,35 @@ fn a_backup_refuses_a_folder_with_other_files() {
     let mut backup = crate::support::trefoil();
     Ended::of(backup.args(["backup", "--config"]).arg(settings).arg("--to").arg(folder))
         .fails(2, &["first.txt"]);
+}
+
+/// See journal/bugs/B3001.
+#[test]
+fn a_hospital_uploads_while_it_has_hundreds_of_other_calls_open() {
+    let network = Network::loaded(&[]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _others = runtime.block_on(async {
+        let profile = Profile::load(&network.path().join("profiles/hospital-1.toml")).unwrap();
+        let (endpoint, mut others) = (Endpoint::client(&profile).unwrap(), Vec::new());
+        for _ in 0..200 {
+            let other = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 1, Service::Storage);
+            _ = other.call(&Request::Places, Duration::from_secs(60)).await.unwrap();
+            others.push(other);
+        }
+        others
+    });
+    network.upload(1, "more", "4,1,2021-03-01,a,1.00\n").succeeds();
+}
+
+/// See journal/bugs/B3442.
+#[test]
+fn a_ticket_that_cannot_be_taken_back_is_named() {
+    let network = Network::loaded(&[]);
+    for kind in ["ticket", "certified"] {
+        let folder = network.path().join("party-1/store/records");
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join(kind), "").unwrap();
+    }
+    Ended::of(network.client("query --detach", "researcher").arg("SELECT SUM(cost) FROM visits"))
+        .fails(3, &["party 1", "trefoil discard"]);
 }

@@ -24,6 +24,8 @@ struct State {
     transfer: Instant,
     /// Of all messages that have come, and that have begun to.
     read_bytes: u64,
+    /// Of the long messages that have left, or have begun to.
+    bulk_bytes_written: u64,
     /// When all that has been queued would have left at the least rate.
     sent_by: Instant,
 }
@@ -36,6 +38,7 @@ impl Activity {
             is_within_message: false,
             transfer: now,
             read_bytes: 0,
+            bulk_bytes_written: 0,
             sent_by: now,
         })))
     }
@@ -51,6 +54,14 @@ impl Activity {
 
     pub fn note_read(&self, bytes: usize) {
         self.0.lock().read_bytes += bytes as u64;
+    }
+
+    pub fn note_bulk_written(&self, bytes: usize) {
+        self.0.lock().bulk_bytes_written += bytes as u64;
+    }
+
+    pub fn bulk_bytes_written(&self) -> u64 {
+        self.0.lock().bulk_bytes_written
     }
 
     pub fn note_queued(&self, bytes: usize) {

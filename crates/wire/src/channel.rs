@@ -77,14 +77,15 @@ impl Channel {
         // Any one signal that waits does for all, so further ones are dropped.
         let (signals, to_signal) = mpsc::channel(1);
         let (revoked, stop_writing) = (WireError::Revoked(peer.clone()), watchdog.clone());
+        let (activity, own) = (Activity::new(), Allowance::of_node());
+        let writing = write_frames(write_half, to_write, to_signal, activity.clone());
         tokio::spawn(async move {
             tokio::select! {
                 biased;
                 () = stop_writing => {}
-                _ = write_frames(write_half, to_write, to_signal) => {}
+                _ = writing => {}
             }
         });
-        let (activity, own) = (Activity::new(), Allowance::of_node());
         let allowance = accepted_with.unwrap_or(&own);
         let frames = FrameReader {
             stream: Box::pin(BufReader::new(read_half)),
@@ -208,6 +209,11 @@ impl Sender {
         self.activity.heard().into_std()
     }
 
+    /// It grows while the other end takes a long message. Signs of life do not count.
+    pub fn bulk_bytes_written(&self) -> u64 {
+        self.activity.bulk_bytes_written()
+    }
+
     pub(crate) fn ping(&self) {
         _ = self.signals.try_send(PING);
     }
@@ -222,6 +228,7 @@ async fn write_frames(
     stream: impl AsyncWrite,
     mut frames: mpsc::UnboundedReceiver<Frame>,
     mut signals: mpsc::Receiver<u32>,
+    activity: Activity,
 ) -> Result<(), WireError> {
     // Frames that are queued together leave in one TLS record.
     let mut stream = std::pin::pin!(tokio::io::BufWriter::new(stream));
@@ -237,6 +244,9 @@ async fn write_frames(
         timeout(WRITE_TIMEOUT, stream.write_u32_le(header)).await??;
         for piece in frame.as_ref().map_or(&[][..], |frame| &frame.bytes).chunks(PIECE_BYTES) {
             timeout(WRITE_TIMEOUT, stream.write_all(piece)).await??;
+            if piece.len() == PIECE_BYTES {
+                activity.note_bulk_written(PIECE_BYTES);
+            }
         }
         if frames.is_empty() {
             timeout(WRITE_TIMEOUT, stream.flush()).await??;

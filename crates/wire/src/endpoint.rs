@@ -338,12 +338,23 @@ impl Endpoint {
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
         let is_invited = stream.get_ref().1.peer_certificates().is_some_and(|chain| chain.len() > 1);
-        // It is not refused, since the client should try again.
-        let allowance = guests.admit(&peer, *party).ok_or(WireError::Closed)?;
+        let (allowance, nothing) = (guests.admit(&peer, *party), Allowance::new(0, 0, 0, 0));
         let watchdog =
             self.watchdog(PeerCredentials { peer: peer.clone(), key: peer_key, certificate: None }, false);
-        let mut channel =
-            Channel::over(stream, peer, peer_key, self.shaper.clone(), watchdog, Some(&allowance));
+        let mut channel = Channel::over(
+            stream,
+            peer,
+            peer_key,
+            self.shaper.clone(),
+            watchdog,
+            allowance.as_deref().or(Some(&nothing)),
+        );
+        let Some(allowance) = allowance else {
+            let reason =
+                format!("{FOR_NOW}{} has too many connections; run fewer calls at once", channel.peer);
+            channel.refuse(reason).await;
+            return Err(WireError::Closed);
+        };
         channel.is_invited = is_invited;
         let reason = match mismatch(*party, &channel.peer, channel.receiver.recv().await?) {
             None => match channel.receiver.recv::<Service>().await? {

@@ -5,6 +5,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use crate::channel::MAX_FRAME_BYTES;
 use crate::room::Allowance;
@@ -14,6 +15,10 @@ use crate::{Held, Party, Peer, Role};
 const MAX_HANDSHAKES: usize = 1024;
 /// One for each query that a researcher may have waiting, with room for those that are being replaced.
 const MAX_RESEARCHER_CONNECTIONS: usize = 512;
+/// A hospital may send years of batches side by side, and each upload has connections of its own.
+const MAX_HOSPITAL_CONNECTIONS: usize = 1024;
+/// For the requests that are in progress on those. An upload that waits for its turn has two parts among them.
+const MAX_HOSPITAL_REQUEST_BYTES: usize = 12 * MAX_FRAME_BYTES;
 const MAX_OTHER_CLIENT_CONNECTIONS: usize = 64;
 /// The most bytes of one client's messages that arrive or wait, on all its connections together.
 const MAX_CLIENT_INCOMING_BYTES: usize = 128 << 20;
@@ -118,8 +123,12 @@ impl Guests {
             ),
             Role::Researcher(_) => (MAX_RESEARCHER_CONNECTIONS, client(READERS_TURNS)),
             Role::Hospital(_) => (
-                MAX_OTHER_CLIENT_CONNECTIONS,
-                Allowance { max_calls: MAX_HOSPITAL_CALLS, ..client(HOSPITALS_TURNS) },
+                MAX_HOSPITAL_CONNECTIONS,
+                Allowance {
+                    max_calls: MAX_HOSPITAL_CALLS,
+                    decoded: Some(Semaphore::new(MAX_HOSPITAL_REQUEST_BYTES).into()),
+                    ..client(HOSPITALS_TURNS)
+                },
             ),
             Role::Auditor(_) | Role::Steward(_) | Role::Invitee(_) => {
                 (MAX_OTHER_CLIENT_CONNECTIONS, client(READERS_TURNS))
@@ -154,7 +163,7 @@ mod tests {
         let (guests, hospital) =
             (Guests::default(), |number| Peer { party: 0, role: Role::Hospital(number) });
         let mut held: Vec<_> = std::iter::from_fn(|| guests.admit(&hospital(1), 0)).collect();
-        assert_eq!(held.len(), MAX_OTHER_CLIENT_CONNECTIONS);
+        assert_eq!(held.len(), MAX_HOSPITAL_CONNECTIONS);
         assert!(guests.admit(&hospital(2), 0).is_some());
         held.pop();
         assert!(guests.admit(&hospital(1), 0).is_some());

@@ -7,6 +7,7 @@ mod fetch;
 mod inputs;
 mod link;
 mod links;
+mod outbox;
 mod pace;
 mod seeds;
 mod settled;
@@ -26,10 +27,10 @@ use trefoil_mpc::Tape;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::traffic::{self, Traffic};
 use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
-use trefoil_protocol::job::{JobId, Plan};
+use trefoil_protocol::job::{Delivery, JobId, Plan};
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel::Parcel;
-use trefoil_protocol::schedule::{AttemptName, Capacity, Priority};
+use trefoil_protocol::schedule::{AttemptName, Capacity, Priority, Progress};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::{Scratch, StoreToken};
 use trefoil_wire::mesh::Mesh;
@@ -40,6 +41,7 @@ use self::attempt::{Attempt, Report, Reports};
 use self::cache::StoredPlanes;
 use self::fetch::Siblings;
 use self::links::Links;
+use self::outbox::Outbox;
 use self::pace::Stopwatch;
 pub use self::seeds::check_seeds;
 use self::sharing::{JobShare, Resources};
@@ -80,7 +82,7 @@ struct Worker {
 #[derive(Default)]
 struct Holdings {
     /// Under the same lock as the attempts, so that no news falls between a hello and what follows it.
-    coordinator: Option<Sender>,
+    coordinator: Option<Outbox>,
     last_heard: Option<Instant>,
     /// What the store had when it last answered.
     store: StoreToken,
@@ -169,7 +171,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         while let Some(report) = reported.recv().await {
             match report {
                 Report::State(attempt, state) => worker.record(&attempt, state),
-                Report::NoGuess(account) => worker.holdings.lock().tell(&WorkerEvent::NoGuess(account)),
+                Report::NoGuess(account) => worker.holdings.lock().tell(WorkerEvent::NoGuess(account)),
             }
         }
     };
@@ -237,7 +239,7 @@ impl Holdings {
         }
     }
 
-    fn tell(&self, event: &WorkerEvent) {
+    fn tell(&self, event: WorkerEvent) {
         if let Some(coordinator) = &self.coordinator {
             coordinator.post(event);
         }
@@ -274,7 +276,7 @@ impl Worker {
         let Ok(token) = self.scratch.token().await else { return };
         let mut holdings = self.holdings.lock();
         if std::mem::replace(&mut holdings.store, token) != token {
-            holdings.coordinator.take().inspect(Sender::close);
+            holdings.coordinator.take().inspect(Outbox::close);
         }
     }
 
@@ -290,14 +292,14 @@ impl Worker {
         let holdings = self.holdings.lock();
         let moving = holdings.attempts.values().filter(|attempt| attempt.is_moving());
         let jobs: HashSet<JobId> = moving.map(|attempt| attempt.job).collect();
-        jobs.into_iter().for_each(|job| holdings.tell(&WorkerEvent::Moving(job)));
+        jobs.into_iter().for_each(|job| holdings.tell(WorkerEvent::Moving(job)));
     }
 
     fn report_condition(&self) {
         let is_busy = self.traffic.lock().note(traffic::machine_bytes(), std::time::Instant::now());
         let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
         let link_is_busy = is_busy && !holdings.attempts.is_empty();
-        holdings.tell(&WorkerEvent::Condition { draining: self.monitor.is_draining(), pace, link_is_busy });
+        holdings.tell(WorkerEvent::Condition { draining: self.monitor.is_draining(), pace, link_is_busy });
         let has_coordinator = holdings.last_heard.is_some_and(|heard| heard.elapsed() < COORDINATOR_SILENCE);
         let (has_store, attempts) = (self.links.has_store(), holdings.attempts.len());
         self.monitor.note(Condition::Working { has_coordinator, has_store, attempts, pace });
@@ -321,29 +323,36 @@ impl Worker {
             let mut holdings = self.holdings.lock();
             if holdings.last_heard.take_if(|heard| heard.elapsed() > ORPHANED).is_some() {
                 holdings.end(|_| true);
-                holdings.coordinator.take().inspect(Sender::close);
+                holdings.coordinator.take().inspect(Outbox::close);
             }
         }
     }
 
+    /// Results follow the hello one by one, since together they may not fit in a message.
     fn introduce(&self, coordinator: Sender) {
-        let mut holdings = self.holdings.lock();
-        let attempts =
-            holdings.attempts.iter().map(|(&(job, _), held)| (job, held.placement.clone(), held.state()));
-        coordinator.post(&WorkerEvent::Hello(Hello {
+        let (mut holdings, coordinator) = (self.holdings.lock(), Outbox::new(coordinator));
+        let (mut attempts, mut results) = (Vec::new(), Vec::new());
+        let is_result = |delivery: &Delivery| matches!(delivery, Delivery::Shares(_));
+        for held in holdings.attempts.values() {
+            let mut state = held.state();
+            if matches!(&state, AttemptState::Settled(it) if it.deliveries.iter().any(is_result)) {
+                results.push(held.event(state));
+                state = AttemptState::Going(Progress::Computed);
+            }
+            attempts.push((held.job, held.placement.clone(), state));
+        }
+        coordinator.post(WorkerEvent::Hello(Hello {
             id: self.mesh.address(),
             fetch_address: self.fetch_address,
             capacity: self.capacity,
             draining: self.monitor.is_draining(),
             store: holdings.store,
             jobs: holdings.jobs.keys().copied().collect(),
-            attempts: attempts.collect(),
+            attempts,
         }));
-        coordinator.post(&WorkerEvent::Links(self.links.impaired()));
-        holdings
-            .alarms
-            .iter()
-            .for_each(|(&job, why)| coordinator.post(&WorkerEvent::Alarm(job, why.clone())));
+        coordinator.post(WorkerEvent::Links(self.links.impaired()));
+        holdings.alarms.iter().for_each(|(&job, why)| coordinator.post(WorkerEvent::Alarm(job, why.clone())));
+        results.into_iter().for_each(|result| coordinator.post(result));
         holdings.coordinator = Some(coordinator);
     }
 
@@ -374,7 +383,7 @@ impl Worker {
                 if let Some(attempt) = holdings.attempts.remove(&(job, name)) {
                     attempt.cancel();
                     // For the count of wasted bytes.
-                    holdings.tell(&attempt.event(AttemptState::Failed(Fault::broken("dropped"))));
+                    holdings.tell(attempt.event(AttemptState::Failed(Fault::broken("dropped"))));
                 }
             }
             Command::Prioritise(priorities) => {
@@ -408,9 +417,9 @@ impl Worker {
         if let AttemptState::Failed(Fault::Tampered(why)) = &state {
             tracing::error!(job = ?attempt.job, why, "ALARM: tampering detected");
             holdings.alarms.insert(attempt.job, why.clone());
-            holdings.tell(&WorkerEvent::Alarm(attempt.job, why.clone()));
+            holdings.tell(WorkerEvent::Alarm(attempt.job, why.clone()));
         } else if held {
-            holdings.tell(&attempt.event(state.clone()));
+            holdings.tell(attempt.event(state.clone()));
         }
         if held && !attempt.placement.stays_in_memory() && matches!(state, AttemptState::Settled(_)) {
             holdings.attempts.remove(&key);

@@ -218,7 +218,7 @@ impl Worker {
                 tracing::warn!("the link to {} is {}", link.to, link.impairment);
             }
             if impaired != known {
-                self.holdings.lock().tell(&WorkerEvent::Links(impaired.clone()));
+                self.holdings.lock().tell(WorkerEvent::Links(impaired.clone()));
                 known = impaired;
             }
             known.iter().for_each(|link| self.hang_up_if_dead(link));

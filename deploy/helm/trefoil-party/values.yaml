@@ -8,7 +8,7 @@ imagePullSecrets: []
 envSecrets: []
 # The lines that `trefoil party revoke` prints. A change reaches running nodes in a minute or so.
 revoked: []
-logLevel: info
+logLevel: info,object_store=warn
 drainSeconds: 60
 
 coordinator:
@@ -23,9 +23,10 @@ coordinator:
   service:
     type: LoadBalancer
     annotations: {}
+  # Its planners may take 6 GiB together, and Kubernetes ends the whole container if any process passes the limit.
   resources:
-    requests: {cpu: "2", memory: 6Gi}
-    limits: {memory: 6Gi}
+    requests: {cpu: "2", memory: 12Gi}
+    limits: {memory: 12Gi}
   nodeSelector: {}
   tolerations: []
 

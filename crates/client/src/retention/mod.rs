@@ -5,6 +5,7 @@ mod claims;
 mod leases;
 mod tables;
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join3;
@@ -23,8 +24,8 @@ use crate::query::{Answer, QueryError, SealedAnswer, alike};
 
 /// How long a party may be silent: enough for its coordinator to restart, or a standby to take over.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
-/// Enough to read the largest result from a slow store. Its time on the way is not counted.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(90);
+/// How long a party that gives signs of life may work on a request, as on a slow disk. Time on the way is not counted.
+const WORK_TIMEOUT: Duration = Duration::from_secs(90);
 /// More than honest parties grant.
 const MAX_RECOVERIES: usize = 5;
 const POLL: Duration = Duration::from_millis(200);
@@ -34,6 +35,8 @@ pub struct RetentionClient {
     profile: Profile,
     endpoint: Endpoint,
     clients: [rpc::Client<RetentionRequest, RetentionReply>; PARTIES],
+    /// Whether a party has used up its time on the last request. The one that undoes that must not take as long again.
+    is_overdue: [AtomicBool; PARTIES],
 }
 
 impl RetentionClient {
@@ -41,7 +44,7 @@ impl RetentionClient {
     pub fn new(profile: &Profile) -> Result<RetentionClient, Failure> {
         let endpoint = Endpoint::client(profile)?;
         let clients = std::array::from_fn(|party| rpc::Client::coordinator(&endpoint, party, Service::Keep));
-        Ok(RetentionClient { profile: profile.clone(), endpoint, clients })
+        Ok(RetentionClient { profile: profile.clone(), endpoint, clients, is_overdue: Default::default() })
     }
 
     /// This researcher's detached queries, oldest first, each as far as the party that is furthest behind.
@@ -175,20 +178,23 @@ impl RetentionClient {
     }
 
     async fn one<T: Message>(&self, party: Party, request: &RetentionRequest) -> Result<T, Failure> {
-        let timeout = if matches!(request, RetentionRequest::Fetch(_)) { FETCH_TIMEOUT } else { 2 * TIMEOUT };
+        let is_overdue = &self.is_overdue[party];
+        let timeout = if is_overdue.load(Ordering::Relaxed) { TIMEOUT } else { WORK_TIMEOUT };
         let (began, mut has_failed) = (Instant::now(), false);
         let reply = loop {
             // A standby may have taken over from a coordinator that fell silent, so one more try is always made.
             let is_last = has_failed && began.elapsed() >= TIMEOUT;
-            match self.clients[party].call(request, timeout).await {
+            let left = timeout.saturating_sub(began.elapsed()).max(TIMEOUT);
+            match self.clients[party].call(request, left).await {
                 Err(error) if error.is_transient() && !is_last && began.elapsed() < timeout => {
                     has_failed = true;
                     sleep(POLL).await;
                 }
-                reply => break reply??,
+                reply => break reply,
             }
         };
-        message::decode(&reply).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
+        is_overdue.store(reply.is_err() && began.elapsed() >= timeout, Ordering::Relaxed);
+        message::decode(&reply??).ok_or_else(|| Failure::Unavailable("it sent a malformed reply".into()))
     }
 }
 
@@ -219,5 +225,36 @@ fn ended_badly(error: QueryError) -> QueryError {
         }
         QueryError::TableMissing(_) => ended_badly(Failure::Unavailable(error.to_string()).into()),
         other => other,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_node::Duty;
+    use trefoil_node::dev::DevNetwork;
+    use trefoil_wire::{Policy, Role};
+
+    use super::*;
+
+    /// See journal/bugs/B3200.
+    #[tokio::test]
+    async fn a_party_that_is_slow_to_write_is_waited_for() {
+        let (keys, folder) =
+            (DevNetwork::generate(String::new(), 1, Policy::Open, 1).unwrap(), tempfile::tempdir().unwrap());
+        for party in 0..PARTIES {
+            let config = keys.coordinator(party, 0, folder.path()).unwrap();
+            let Duty::Coordinator(own) = &config.duty else { unreachable!() };
+            let listener = trefoil_node::asynchronous(trefoil_node::listen(own.listen).unwrap().0).unwrap();
+            let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
+            let write = |_: RetentionRequest| async {
+                sleep(Duration::from_secs(20)).await;
+                RetentionReply::Ok(message::encode(&()).into())
+            };
+            tokio::spawn(async move {
+                endpoint.listen(listener, move |_, channel| rpc::serve(channel, write)).await
+            });
+        }
+        let client = RetentionClient::new(&keys.profile(Role::Researcher("ada".into())).unwrap()).unwrap();
+        client.all::<()>(&RetentionRequest::Detach(Ticket(Default::default()))).await.unwrap();
     }
 }

@@ -10,9 +10,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_store::catalog::Term;
-use trefoil_store::{Digest, decode, encode};
+use trefoil_store::{Digest, encode};
 
 use super::Jobs;
+use super::membership::recall;
 use crate::audit::{DAY_S, now_s};
 
 const KEY: &str = "tries";
@@ -75,18 +76,15 @@ impl Accounts {
 }
 
 impl Jobs {
-    /// Takes over the last coordinator's accounts, and then keeps the catalog's copy true for ever.
-    pub(super) async fn keep_accounts(&self, term: &Term) {
-        let read = async |key| {
-            loop {
-                match term.catalog().get(key).await {
-                    Ok(stored) => break stored.and_then(|bytes| decode(&bytes)).unwrap_or_default(),
-                    Err(_) => tokio::time::sleep(WRITE_PERIOD).await,
-                }
-            }
-        };
-        let mut written = [read(KEY).await, read(TIMES_KEY).await];
+    /// Takes over the last coordinator's accounts. Returns them as the catalog has them.
+    pub(super) async fn resume_accounts(&self, term: &Term) -> Written {
+        let written = [recall(term, KEY).await, recall(term, TIMES_KEY).await];
         self.job_table.lock().accounts.resume(&written);
+        written
+    }
+
+    /// Keeps the catalog's copy true for ever.
+    pub(super) async fn keep_accounts(&self, term: &Term, mut written: Written) {
         loop {
             let large = self.job_table.lock().accounts.review(now_s());
             let [counts, times] = large.each_ref().map(encode);

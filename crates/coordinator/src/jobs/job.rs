@@ -90,7 +90,7 @@ impl Job {
         let needed = (0..tasks).filter(|&task| summary.is_needed(task)).count();
         Self {
             plan: prepared.plan.clone(),
-            has_scratch: matches!(parcel, Parcel::Stored(_)),
+            has_scratch: matches!(parcel, Parcel::Stored(_)) || prepared.origin.is_some(),
             parcel,
             told: HashSet::new(),
             attempts: HashMap::new(),

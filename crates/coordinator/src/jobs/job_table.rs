@@ -234,6 +234,16 @@ impl JobTable {
         self.jobs.entry(id).and_modify(|job| job.is_detached = true);
     }
 
+    pub fn gets_on(&self, id: JobId) -> bool {
+        let gets_on =
+            |job: &Job| job.is_running() && job.stalled_since.is_none() && !job.stagnation.is_notable();
+        self.jobs.get(&id).is_some_and(gets_on)
+    }
+
+    pub fn can_run_jobs(&self) -> bool {
+        self.last_ready.is_some() && !self.lacks_store
+    }
+
     pub fn plan(&self, id: JobId) -> Option<Arc<Plan>> {
         self.jobs.get(&id).map(|job| job.plan.clone())
     }
@@ -654,6 +664,10 @@ impl JobTable {
         }
         let Some(job) = self.jobs.get_mut(&id) else { return false };
         let Some(entry) = job.attempts.get(&name) else { return false };
+        if let (AttemptState::Settled(_), AttemptState::Going(_)) = (&entry.state, &state) {
+            // A hello leaves results out.
+            return true;
+        }
         if let Some(progress) = state.progress() {
             tracing::trace!(job = ?id, task = ?job.plan.summary.task(name.task), ?progress);
             job.record(entry.placement.clone(), state);

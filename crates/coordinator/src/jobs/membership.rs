@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 use trefoil_protocol::schedule::WorkerId;
 use trefoil_store::catalog::Term;
@@ -25,19 +26,29 @@ const RETURN_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Changes are written at most this often, however many workers come and go.
 const WRITE_PERIOD: Duration = Duration::from_millis(500);
 
+/// What the last coordinator has noted under `key`. It waits for a catalog that fails.
+pub(super) async fn recall<T: DeserializeOwned + Default>(term: &Term, key: &str) -> T {
+    loop {
+        match term.catalog().get(key).await {
+            Ok(stored) => return stored.and_then(|bytes| decode(&bytes)).unwrap_or_default(),
+            Err(error) => tracing::warn!(%error, key, "jobs wait for the catalog"),
+        }
+        sleep(WRITE_PERIOD).await;
+    }
+}
+
 impl Jobs {
     /// Keeps what the next coordinator must know of workers and tries, for ever.
     pub(crate) async fn keep_records(&self, term: &Term) {
-        tokio::join!(self.keep_accounts(term), self.keep_membership(term));
+        // Before any job is opened, or a takeover would give a cheat more guesses at a proof.
+        let accounts = self.resume_accounts(term).await;
+        tokio::join!(self.keep_accounts(term, accounts), self.keep_membership(term));
     }
 
     /// Lets jobs be opened once the listed workers are back or late, and then keeps the list true for ever.
     async fn keep_membership(&self, term: &Term) {
-        let stored = term.catalog().get(KEY).await.ok().flatten();
-        let mut listed: BTreeSet<WorkerId> = stored.and_then(|bytes| decode(&bytes)).unwrap_or_default();
-        let stored = term.catalog().get(LARGEST_KEY).await.ok().flatten();
-        let (mut largest, mut seen_s): (u64, u64) =
-            stored.and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        let mut listed: BTreeSet<WorkerId> = recall(term, KEY).await;
+        let (mut largest, mut seen_s): (u64, u64) = recall(term, LARGEST_KEY).await;
         if now_s().abs_diff(seen_s) < LARGEST_STANDS_S {
             let known = &mut self.job_table.lock().max_task_bytes;
             *known = Some(largest).max(*known);

@@ -12,6 +12,7 @@ mod folders;
 mod job;
 pub(crate) mod job_table;
 mod membership;
+mod saved_plans;
 mod stagnation;
 mod suspicion;
 #[cfg(test)]
@@ -66,6 +67,7 @@ pub(crate) struct Prepared {
     encoded_bytes: usize,
     result_bytes: u64,
     compressed: bytes::Bytes,
+    origin: Option<saved_plans::Origin>,
 }
 
 impl Prepared {
@@ -87,7 +89,15 @@ impl Prepared {
         let plan = Arc::new(Plan { summary: summary.into(), spec });
         let encoded = trefoil_store::encode(&plan);
         let (encoded_bytes, compressed) = (encoded.len(), parcel::compress(&encoded));
-        Self { id, planning_skew: Duration::ZERO, plan, encoded_bytes, result_bytes, compressed }
+        Self {
+            id,
+            planning_skew: Duration::ZERO,
+            plan,
+            encoded_bytes,
+            result_bytes,
+            compressed,
+            origin: None,
+        }
     }
 
     /// Drops the stages, which are nearly all of a plan's memory. Only workers run them, and unpack their own.
@@ -204,6 +214,7 @@ impl Jobs {
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
         let resumed = job.plan.spec.class == Class::Background || self.may_be_left_behind(job.id);
         let records = if resumed { self.checkpoints_of(job.id).await? } else { Vec::new() };
+        self.save_plan(job).await;
         let workers = self.job_table.lock().worker_ids().len();
         let parcel = Parcel::of(&job.compressed, workers, &self.scratch, job.id).await;
         self.job_table.lock().open(job, parcel, records)
@@ -248,6 +259,16 @@ impl Jobs {
     /// Ends a job for all who watch it.
     pub(crate) fn give_up(&self, job: JobId, why: String) {
         self.job_table.lock().close(job, Some(JobError::Unavailable(why)));
+    }
+
+    /// Whether a job is open at all three parties, and runs or waits for its turn.
+    pub(crate) fn gets_on(&self, job: JobId) -> bool {
+        self.job_table.lock().gets_on(job)
+    }
+
+    /// Whether all three parties are there with workers, and this one with its store.
+    pub(crate) fn can_run(&self) -> bool {
+        self.job_table.lock().can_run_jobs()
     }
 
     pub(crate) fn plan(&self, job: JobId) -> Option<Arc<Plan>> {

@@ -117,21 +117,29 @@ impl Queries {
     ) -> Result<(Prepared, ResultLayout, u64, Reservation), Refusal> {
         let (work, began) = (self.work_for(query, snapshot, permit).await?, Instant::now());
         let (Compiled { job, layout, charged_bits, read, made }, turn) =
-            self.plan_in_turn(query, &work, max_wait).await?;
+            self.recall_or_plan(query, &work, max_wait).await?;
+        let is_recalled = turn.is_none();
         let tables = self.claim_tables(query, (job.id, work.snapshot), read, made).await?;
-        let mut reservation = self.room.enqueue(query.label, &query.researcher, job.held_bytes());
+        let mut reservation = self.room.enqueue((query.label, job.id), &query.researcher, job.held_bytes());
         reservation.tables = tables;
 
         // A query that waits for room holds nothing that another waits for.
         let parked = self.room.park(job.plan_bytes());
         let job = (parked.is_some() || reservation.is_granted()).then_some(job);
         drop(turn);
-        reservation.granted(|| self.room_elsewhere(query.label)).await;
+        let (gets_on, can_run) = (|job| self.jobs.gets_on(job), || self.jobs.can_run());
+        tokio::select! {
+            biased;
+            () = reservation.granted(|| self.room_elsewhere(query.label)) => {}
+            failure = reservation.standstill(max_wait, gets_on, can_run) => return Err(failure.into()),
+        }
         let mut job = match job {
             Some(job) => job,
-            None => self.plan_in_turn(query, &work, max_wait).await?.0.job,
+            None => self.recall_or_plan(query, &work, max_wait).await?.0.job,
         };
-        job.planning_skew = MAX_PLANNING_SKEW.min(PLANNING_SKEW * began.elapsed());
+        // Another party may have lost its saved plan.
+        let skew = if is_recalled { MAX_PLANNING_SKEW } else { PLANNING_SKEW * began.elapsed() };
+        job.planning_skew = MAX_PLANNING_SKEW.min(skew);
         Ok((job, layout, charged_bits, reservation))
     }
 
@@ -193,6 +201,27 @@ impl Queries {
             snapshot,
             tables,
         })
+    }
+
+    /// A plan that the last coordinator has saved takes no turn.
+    async fn recall_or_plan(
+        &self,
+        query: &Query,
+        work: &Compile,
+        max_wait: Duration,
+    ) -> Result<(Compiled, Option<Turn>), Refusal> {
+        let inputs = || Digest::of("trefoil plan's inputs", &(trefoil_wire::engine(), work));
+        let is_resumed = query.times_s.is_none()
+            || query.confirmation.borrow().is_some()
+            || query.trail().is_some_and(|trail| self.audit.has_inherited(trail.question()));
+        if is_resumed
+            && let Some((job, (layout, charged_bits, read, made))) = self.jobs.saved_plan(inputs()).await
+        {
+            return Ok((Compiled { job, layout, charged_bits, read, made }, None));
+        }
+        let (mut it, turn) = self.plan_in_turn(query, work, max_wait).await?;
+        it.job.save_as(inputs, &(&it.layout, it.charged_bits, &it.read, &it.made));
+        Ok((it, Some(turn)))
     }
 
     /// If the query reads a vocabulary that cannot be read here, it waits for the repair of that.

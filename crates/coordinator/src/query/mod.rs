@@ -205,6 +205,9 @@ impl Queries {
                 tokio::time::sleep((attached.elapsed() / 20).clamp(COORDINATOR_HEARTBEAT, SLOWEST_HEARTBEAT))
                     .await;
                 channel.sender.post(&Reply::Progress(query.progress()));
+                if let Some(Ok(started)) = query.started.get() {
+                    started.room.note_sent(channel.sender.bulk_bytes_written());
+                }
             }
         };
         let refusal = tokio::select! {
@@ -534,7 +537,7 @@ mod tests {
             admission: trefoil_store::decode(&[0; 128]).unwrap(),
             view,
             _pin: AbortOnDropHandle::new(tokio::spawn(async {})),
-            room: room::Room::new(0).enqueue(Digest::default(), "ada", 0).into(),
+            room: room::Room::new(0).enqueue(Default::default(), "ada", 0).into(),
         }));
         assert!(tokio::time::timeout(MAX_OUTAGE, query.await_client(|| false)).await.is_err());
         assert!(tokio::time::timeout(2 * MAX_STALLED_LINGER, query.await_client(|| true)).await.is_ok());

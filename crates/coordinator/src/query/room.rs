@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use tokio::time::{Instant, sleep};
+use trefoil_protocol::job::JobId;
 use trefoil_scheduler::SCHEDULING_PARTY as LEADER;
 use trefoil_store::Digest;
+use trefoil_store::upload::Failure;
 use trefoil_wire::{PARTIES, Party};
 
 /// For all researchers, and for one. The largest query is not counted, so one that is larger than these can still run.
@@ -25,6 +27,8 @@ const MIN_PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(500);
 /// How long room stays unused for want of the leader's choice. That party may only be pretending to be full.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
+/// How often a query that waits looks whether those in its way get on.
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Pool {
@@ -35,8 +39,11 @@ enum Pool {
 
 struct Place {
     label: Digest,
+    job: JobId,
     researcher: String,
     bytes: u64,
+    /// How much of its result the client has taken.
+    sent_bytes: u64,
     /// `None` while it waits.
     pool: Option<Pool>,
 }
@@ -47,18 +54,21 @@ struct Places {
 }
 
 impl Places {
-    fn fits(&self, number: u64, pool: Pool) -> bool {
-        let new = &self.by_arrival[&number];
-        let counted = |is_chosen: &dyn Fn(&Place) -> bool| {
+    /// The queries that leave no room for this one, if it has none.
+    fn in_the_way_of(&self, number: u64, pool: Pool) -> Option<Vec<&Place>> {
+        let new = Some(&self.by_arrival[&number]).filter(|it| it.bytes > NEGLIGIBLE_BYTES)?;
+        let beyond = |most: u64, is_chosen: &dyn Fn(&Place) -> bool| {
             // No regular room is given out in the place of spare room, so that soon empties.
             let counts = |it: &&Place| it.pool.is_some_and(|own| pool == Pool::Regular || own == pool);
             let held = self.by_arrival.values().filter(counts).filter(|it| is_chosen(it));
-            let sizes = held.map(|it| it.bytes).chain([new.bytes]);
-            sizes.clone().sum::<u64>() - sizes.max().unwrap_or(0)
+            let sizes = held.clone().map(|it| it.bytes).chain([new.bytes]);
+            (sizes.clone().sum::<u64>() - sizes.max().unwrap_or(0) > most).then(|| held.collect())
         };
-        new.bytes <= NEGLIGIBLE_BYTES
-            || counted(&|_| true) <= MAX_BYTES
-                && counted(&|it| it.researcher == new.researcher) <= MAX_BYTES_EACH
+        beyond(MAX_BYTES_EACH, &|it| it.researcher == new.researcher).or_else(|| beyond(MAX_BYTES, &|_| true))
+    }
+
+    fn fits(&self, number: u64, pool: Pool) -> bool {
+        self.in_the_way_of(number, pool).is_none()
     }
 
     fn grant_if_it_fits(&mut self, number: u64, pool: Pool) {
@@ -90,13 +100,14 @@ impl Room {
         }
     }
 
-    pub fn enqueue(&self, label: Digest, researcher: &str, bytes: u64) -> Reservation {
+    pub fn enqueue(&self, (label, job): (Digest, JobId), researcher: &str, bytes: u64) -> Reservation {
         let mut number = 0;
         self.places.send_if_modified(|places| {
             number = places.by_arrival.last_key_value().map_or(0, |(last, _)| last + 1);
-            places
-                .by_arrival
-                .insert(number, Place { label, researcher: researcher.into(), bytes, pool: None });
+            places.by_arrival.insert(
+                number,
+                Place { label, job, researcher: researcher.into(), bytes, sent_bytes: 0, pool: None },
+            );
             if places.is_leader || bytes <= NEGLIGIBLE_BYTES {
                 places.grant_if_it_fits(number, Pool::Regular);
             }
@@ -122,9 +133,43 @@ impl Reservation {
         self.places.borrow().by_arrival[&self.number].pool.is_some()
     }
 
+    pub fn note_sent(&self, bytes: u64) {
+        self.places.send_if_modified(|places| {
+            places.by_arrival.entry(self.number).and_modify(|it| it.sent_bytes = it.sent_bytes.max(bytes));
+            false
+        });
+    }
+
+    /// Returns once none of the queries in the way has got on for `max_wait`. One gets on while its job does, while its
+    /// client takes its result, and by ending at a time when jobs `can_run`.
+    pub async fn standstill(
+        &self,
+        max_wait: Duration,
+        gets_on: impl Fn(JobId) -> bool,
+        can_run: impl Fn() -> bool,
+    ) -> Failure {
+        let holders = || {
+            let places = self.places.borrow();
+            let all = places.in_the_way_of(self.number, Pool::Regular).into_iter().flatten();
+            Vec::from_iter(all.filter(|it| it.bytes > NEGLIGIBLE_BYTES).map(|it| (it.job, it.sent_bytes)))
+        };
+        let (mut before, mut last_move) = (holders(), Instant::now());
+        while last_move.elapsed() < max_wait {
+            sleep(REVIEW_PERIOD).await;
+            let now = holders();
+            if now.iter().any(|&(job, _)| gets_on(job)) || now != before && can_run() {
+                last_move = Instant::now();
+            }
+            before = now;
+        }
+        let cause = match can_run() {
+            true => "those are stuck, as when a client is stopped or a detached result cannot be stored",
+            false => "a party is down, or lacks its workers or its store; `trefoil status` says which",
+        };
+        Failure::Unavailable(format!("the plans and results of other queries leave no room, and {cause}"))
+    }
+
     /// Waits for room. `ask` tells whether the query has room at each other party that answers.
-    ///
-    /// The wait has no limit of its own, since every holder has one for each state in which it does not get on.
     pub async fn granted<F: Future<Output = [Option<bool>; PARTIES]>>(&self, ask: impl Fn() -> F) {
         let mut changes = self.places.subscribe();
         tokio::select! {
@@ -188,17 +233,17 @@ mod tests {
 
     async fn reserve(rooms: &[Room; PARTIES], party: Party, query: u8) -> Reservation {
         let label = Digest([query; 32]);
-        let reservation = rooms[party].enqueue(label, "ada", HUGE);
+        let reservation = rooms[party].enqueue((label, label), "ada", HUGE);
         let answers =
             || std::array::from_fn(|other| (other != party).then(|| rooms[other].is_granted(label)));
         reservation.granted(|| std::future::ready(answers())).await;
         reservation
     }
 
-    #[test]
-    fn queries_together_take_no_more_than_the_room() {
+    #[tokio::test(start_paused = true)]
+    async fn queries_together_take_no_more_than_the_room() {
         let (room, large) = (Room::new(LEADER), MAX_BYTES_EACH / 2);
-        let enqueue = |researcher, bytes| room.enqueue(Digest::default(), researcher, bytes);
+        let enqueue = |researcher, bytes| room.enqueue(Default::default(), researcher, bytes);
         let fill = |researcher| {
             std::iter::repeat_with(|| enqueue(researcher, large))
                 .take_while(Reservation::is_granted)
@@ -209,8 +254,35 @@ mod tests {
         assert!(enqueue("bob", NEGLIGIBLE_BYTES).is_granted());
 
         let waiting = [(); 2].map(|()| enqueue("bob", large));
+        timeout(RUN, waiting[0].standstill(Duration::from_millis(1), |_| false, || true)).await.unwrap();
         eves.pop();
         assert_eq!(waiting.each_ref().map(Reservation::is_granted), [true, false]);
+    }
+
+    /// See journal/bugs/X3201.
+    #[tokio::test(start_paused = true)]
+    async fn a_query_waits_for_as_long_as_one_in_its_way_gets_on() {
+        let (room, patience) = (Room::new(LEADER), RUN / 10);
+        let [own, bobs, small, waiting] = [0, 1, 2, 3].map(|it| Digest([it; 32]));
+        let enqueue = |job, researcher, bytes| room.enqueue((job, job), researcher, bytes);
+        let held = [enqueue(own, "ada", HUGE), enqueue(bobs, "bob", HUGE), enqueue(small, "ada", 1)];
+        let waiting = enqueue(waiting, "ada", HUGE);
+        let beside =
+            |running, can_run| waiting.standstill(patience, move |job| job == running, move || can_run);
+        timeout(RUN, beside(own, true)).await.unwrap_err();
+        assert!(timeout(RUN, beside(bobs, true)).await.unwrap().to_string().contains("are stuck"));
+        assert!(timeout(RUN, beside(small, false)).await.unwrap().to_string().contains("is down"));
+
+        let download = async {
+            for bytes in 1..20 {
+                held[0].note_sent(bytes);
+                sleep(patience / 2).await;
+            }
+        };
+        tokio::select! {
+            () = download => {}
+            failure = beside(bobs, true) => panic!("{failure}"),
+        }
     }
 
     /// See journal/bugs/X2601 and X2602.
@@ -246,7 +318,7 @@ mod tests {
     async fn a_leader_that_lies_neither_fills_the_memory_nor_leaves_it_unused() {
         for (answer, expected) in [(Some(true), 2), (Some(false), 1), (None, 1)] {
             let room = Room::new(LEADER + 1);
-            let waiting = [(); 5].map(|()| room.enqueue(Digest::default(), "ada", HUGE));
+            let waiting = [(); 5].map(|()| room.enqueue(Default::default(), "ada", HUGE));
             let all = join_all(waiting.iter().map(|it| it.granted(|| std::future::ready([answer; PARTIES]))));
             timeout(RUN, all).await.unwrap_err();
             assert_eq!(waiting.iter().filter(|it| it.is_granted()).count(), expected);

@@ -33,7 +33,10 @@ pub async fn run(Arguments { config }: Arguments) -> Result<(), Failure> {
         pids.push(node.pid());
     }
     if pids.is_empty() {
-        return Err(Failure::bad_input(format!("no node of yours runs here with {}", config.display())));
+        return Err(Failure::bad_input(format!(
+            "no node of yours runs here with {}; under systemd, `systemctl stop` drains one",
+            config.display()
+        )));
     }
     let line = Line::new("Draining");
     while pids.iter().any(|&pid| system.process(pid).is_some_and(has_threads)) {

@@ -186,3 +186,73 @@ async fn a_new_query_is_not_refused_for_good_before_a_large_worker_is_back() {
         () = eventually(is_listed) => assert!(matches!(jobs.open(&job).await, Err(JobError::TooLarge(_)))),
     }
 }
+
+/// See journal/bugs/X3202.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_worker_rejoins_with_more_results_than_fit_in_a_message() {
+    const LONG: Shape = Shape { chunks: 1, len: 1 << 20 };
+    let mut rig = Rig::new(LONG).await.start([1; PARTIES], AMPLE_MIB);
+    let mut c = Circuit::new();
+    let plane = c.stored(0, 0, LONG);
+    // Its two shares take 16 MiB.
+    let graph = c.finish(&[(LONG, vec![plane; 64])]);
+    let mut ended = Vec::new();
+    for label in 0..17 {
+        let job = Prepared::new(rig.spec(&graph, label, Class::Query("ada".into())));
+        let views = open_everywhere(&rig, &job).await;
+        eventually(async || views.iter().all(|view| matches!(view.borrow().ended, Some(Ok(_))))).await;
+        ended.push((job, views));
+    }
+    rig.start_coordinator(1);
+    eventually(async || !rig.jobs[&1].worker_ids().is_empty()).await;
+    let (job, before) = &ended[0];
+    let after = rig.jobs[&1].open(job).await.unwrap();
+    eventually(async || !after.borrow().candidates.is_empty()).await;
+    let lineage = after.borrow().candidates[0].lineage;
+    assert!(before[1].borrow().candidates.iter().any(|it| it.lineage == lineage), "it was computed again");
+}
+
+/// Fails each read of one key, and counts those.
+struct Unreadable(Arc<dyn catalog::Catalog>, &'static str, watch::Sender<usize>);
+
+#[async_trait::async_trait]
+impl catalog::Catalog for Unreadable {
+    async fn list(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
+        self.0.list(prefix).await
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, StoreError> {
+        if key != self.1 {
+            return self.0.get(key).await;
+        }
+        self.2.send_modify(|failures| *failures += 1);
+        Err(StoreError::Catalog("it has no leader".into()))
+    }
+
+    async fn swap(
+        &self,
+        expected: &[catalog::Cell<'_>],
+        writes: &[catalog::Cell<'_>],
+    ) -> Result<bool, StoreError> {
+        self.0.swap(expected, writes).await
+    }
+}
+
+/// See journal/bugs/B3441.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_job_is_opened_before_the_counted_tries_and_the_workers_are_read() {
+    let rig = Rig::new(ROWS).await;
+    let config = rig.keys.coordinator(0, 0, &rig.party_dir(0)).unwrap();
+    for key in ["tries", "roster"] {
+        let sound = catalog::open(rig.party_dir(0).join(key).to_str().unwrap()).await.unwrap();
+        let (count, mut failures) = watch::channel(0);
+        let term = Term::win(Arc::new(Unreadable(sound, key, count)), "a", Duration::from_secs(1)).await;
+        let jobs = Jobs::new(&config.endpoint().unwrap(), &config.store).unwrap();
+        let job = product(&rig, 0);
+        tokio::select! {
+            () = jobs.keep_records(&term) => unreachable!(),
+            _ = jobs.open(&job) => panic!("a job was opened without {key}"),
+            _ = failures.wait_for(|&count| count > 3) => {}
+        }
+    }
+}
