@@ -162,16 +162,24 @@ async fn stand_and_serve(
             return Err(NodeError::Superseded(release));
         }
         let scratch = Scratch::open(&config.store)?;
-        if let Err(error) = scratch.renew_token().await {
-            tracing::warn!(%error, "the store keeps its old token for workers");
-        }
+        let renew_token = async {
+            if let Err(error) = scratch.renew_token().await {
+                tracing::warn!(%error, "the store keeps its old token for workers");
+            }
+            Ok(())
+        };
         let revocations = StoredRevocations::load(&term, endpoint).await?;
-        let keep_alarms = jobs.open_alarms(&term, &config.store).await?;
-        let audit = Audit::open(term.clone(), &config.store, own.quota.clone()).await?;
         let clock = Clock::default();
-        let records = Records::open(term.clone(), &config.store, endpoint, own, clock.clone()).await?;
-        let enrolment = Enrolment::open(term.clone(), &config.store, endpoint, own).await?;
-        let detached = Detached::open(term.clone(), &config.store, own.retention.clone()).await?;
+        // Clients wait meanwhile, and each of these takes several round trips to the catalog and the store.
+        let ((), keep_alarms, audit, records, enrolment, detached, continuity) = tokio::try_join!(
+            renew_token,
+            jobs.open_alarms(&term, &config.store),
+            Audit::open(term.clone(), &config.store, own.quota.clone()),
+            Records::open(term.clone(), &config.store, endpoint, own, clock.clone()),
+            Enrolment::open(term.clone(), &config.store, endpoint, own),
+            Detached::open(term.clone(), &config.store, own.retention.clone()),
+            Continuity::open(term.clone(), &config.store),
+        )?;
         let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
         let parts = Parts {
             finalized_format: upgrades.finalized_format(),
@@ -184,7 +192,7 @@ async fn stand_and_serve(
             timers: own.timers,
             retention: own.retention.clone(),
             records,
-            continuity: Continuity::open(term.clone(), &config.store).await?,
+            continuity,
             clock,
         };
         let storage = Storage::open(parts, &config.store).await?;

@@ -117,3 +117,26 @@ fn a_ticket_that_cannot_be_taken_back_is_named() {
     Ended::of(network.client("query --detach", "researcher").arg("SELECT SUM(cost) FROM visits"))
         .fails(3, &["party 1", "trefoil discard"]);
 }
+
+/// See journal/bugs/X1841.
+#[test]
+fn a_new_coordinator_does_not_make_a_large_plan_again() {
+    let network = Network::with_schema(
+        "CREATE TABLE t (days INT NOT NULL, event INT NOT NULL, x SMALLINT NOT NULL);",
+        &["--hospitals", "1"],
+    );
+    let rows = String::from_iter((0..40).map(|i| format!("{},{},{}\n", i * 7 % 90 + 1, i % 2, i * i % 7)));
+    network.upload_files(1, "all", &[("t", &format!("days,event,x\n{rows}"))]).succeeds();
+    // The job stays open for as long as party 1 cannot store its result.
+    let results = network.path().join("party-1/store/results");
+    std::fs::write(&results, "").unwrap();
+    let mut fit = network.client("fit --sql --model cox --table t", "researcher");
+    let sql = Ended::of(fit.arg("Surv(days, event) ~ x")).succeeds();
+    let ticket = Ended::of(network.client("query --detach", "researcher").arg(sql)).succeeds();
+    network.kill(|node| node["party"] == 1 && node["role"] == "coordinator");
+    std::fs::remove_file(results).unwrap();
+    Ended::of(&mut network.dev("up")).succeeds();
+    Ended::of(network.client("fetch", "researcher").arg(ticket.trim())).succeeds();
+    let log = std::fs::read_to_string(network.path().join("party-1/logs/coordinator-0.log")).unwrap();
+    assert!(log.contains("the last coordinator's plan is used"), "{log}");
+}

@@ -195,7 +195,7 @@ impl Jobs {
     /// A background job stays open for a minute after this has returned or been dropped. Running it again, even on
     /// a new coordinator, carries on from its finished tasks.
     pub async fn run(&self, spec: JobSpec) -> Result<Outcome, JobError> {
-        let prepare = || trefoil_worker::check_seeds(&spec).map(|()| Prepared::new(spec));
+        let prepare = || trefoil_worker::check_seeds(&spec).map(|()| Prepared::new(spec).without_programs());
         let prepared = tokio::task::spawn_blocking(prepare).await;
         let prepared = prepared.map_err(|error| JobError::Unavailable(error.to_string()))?;
         let prepared = prepared.map_err(|fault| JobError::TooLarge(fault.to_string()))?;

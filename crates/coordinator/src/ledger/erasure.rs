@@ -165,7 +165,9 @@ impl Commit {
     fn hasten(&self, list: &BatchName) {
         let history = self.ledger.log.history();
         if let Some((batch, _)) = history.batch(list) {
-            self.erasures.lists.lock().insert((list.hospital, history.turn_of(batch, 0)), Instant::now());
+            let mut lists = self.erasures.lists.lock();
+            lists.retain(|_, asked| asked.elapsed() < PATIENCE);
+            lists.insert((list.hospital, history.turn_of(batch, 0)), Instant::now());
         }
     }
 

@@ -33,9 +33,13 @@ struct Record {
     part: Part,
 }
 
-/// Two merges can be made to have one folder, but not one label.
+/// Two merges can be made to have one folder, but not one label. Another engine may put other batches into each part,
+/// so it must not find these.
 fn prefix_of(order: &MergeCommand) -> String {
-    format!("{PREFIX}{}/", order.first_label())
+    format!(
+        "{PREFIX}{}/",
+        Digest::of("trefoil merge's parts", &(order.first_label(), trefoil_wire::engine()))
+    )
 }
 
 impl Ledger {

@@ -12,7 +12,7 @@ use object_store::client::{
 };
 use object_store::{ClientConfigKey, ClientOptions};
 use reqwest::header::CONTENT_LENGTH;
-use reqwest::{Body, Client, ClientBuilder, redirect};
+use reqwest::{Body, Client, ClientBuilder, StatusCode, redirect};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -78,8 +78,19 @@ impl HttpService for Transport {
         let mut reply = HttpResponse::new(HttpResponseBody::new(StreamBody::new(frames)));
         *reply.status_mut() = status;
         *reply.headers_mut() = headers;
-        Ok(reply)
+        if status == StatusCode::NOT_FOUND { unless_bucket_is_missing(reply).await } else { Ok(reply) }
     }
+}
+
+/// The library takes every 404 for a missing file. One for the whole bucket says nothing of that, and is an outage.
+async fn unless_bucket_is_missing(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (mut head, body) = reply.into_parts();
+    let body = body.bytes().await?;
+    if String::from_utf8_lossy(&body).contains("<Code>NoSuchBucket</Code>") {
+        // Unlike a server's error, it is not tried again for long.
+        head.status = StatusCode::FORBIDDEN;
+    }
+    Ok(HttpResponse::from_parts(head, body.into()))
 }
 
 fn in_pieces(bytes: Bytes) -> impl futures::Stream<Item = Result<Bytes, HttpError>> {
@@ -110,6 +121,29 @@ mod tests {
 
     const LIMIT: Duration = Duration::from_secs(3);
     const STEPS: usize = 48;
+
+    /// See journal/bugs/B2618.
+    #[tokio::test]
+    async fn a_missing_bucket_does_not_pass_for_a_missing_file() {
+        for (code, is_lost) in [("NoSuchKey", true), ("NoSuchBucket", false)] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let location = format!("http://key:secret@{}/shares", listener.local_addr().unwrap());
+            tokio::spawn(async move {
+                while let Ok((mut stream, _)) = listener.accept().await {
+                    let mut request = Vec::new();
+                    while !request.ends_with(b"\r\n\r\n")
+                        && stream.read_buf(&mut request).await.is_ok_and(|len| len > 0)
+                    {}
+                    let head = "HTTP/1.1 404 Not Found\r\nConnection: close\r\n\r\n";
+                    _ = stream
+                        .write_all(format!("{head}<Error><Code>{code}</Code></Error>").as_bytes())
+                        .await;
+                }
+            });
+            let read = crate::Scratch::open(&location).unwrap().get_unless_lost("job", "file").await;
+            assert_eq!(matches!(read, Ok(None)), is_lost, "{read:?}");
+        }
+    }
 
     /// The server takes a MiB after each `pause`, and then gives a byte after each.
     async fn write_slowly(pause: Duration) -> Result<Bytes, HttpError> {

@@ -369,6 +369,8 @@ impl Queries {
         if admission.layout == trefoil_plan::ResultLayout::NONE {
             return Err(Failure::Refused("the making of a table cannot be detached".into()));
         }
+        // The writes may outlast a short query's own pin.
+        let _pin = self.ledger.pin_again(admission.snapshot);
         // It is never charged or recorded again.
         trail.await_written().await?;
         let left = self.ledger.time_to_erasure(admission.snapshot.number).await;

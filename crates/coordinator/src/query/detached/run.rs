@@ -31,8 +31,8 @@ use crate::query::admission::Planned;
 use crate::query::room::Reservation;
 use crate::query::{Queries, Query, progress_of};
 
-/// How long a party that knows nothing of a query may yet be told to detach it.
-const DETACH_TIMEOUT: Duration = Duration::from_secs(45);
+/// How long a party that knows nothing of a query may yet be told to detach it, or be writing that. The client waits less.
+const DETACH_TIMEOUT: Duration = Duration::from_secs(100);
 /// How long a query that does not get on waits for shares that both their holders have lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(15);
 /// For how long writes fail before a client that waits is told.
