@@ -1,7 +1,7 @@
 # B2618. The Helm chart's limits, and other mismatches with outside services
 
-**Found by** a model's reading of the services' manuals.
-
-The planners together may use all the memory that the chart gives a coordinator, and Kubernetes then ends the whole container. A missing bucket is taken for missing files, and `drain` does not find a node that systemd started from a copy of its settings. None of this was run.
-
-**Open.** No fix was tried, and it has no test.
+- **Found by** a model's reading of the services' manuals.
+- **Cause.** The planners together could use all the memory that the chart gave a coordinator. The chart's log level let the S3 client note every retry. A missing bucket was taken for missing files. `drain` did not find a node under systemd, and gave no hint.
+- **Fix.** The chart gives a coordinator 12 GiB, and has the program's own log level. `NoSuchBucket` fails a read. `drain` names `systemctl stop`.
+- **Test.** `a_missing_bucket_does_not_pass_for_a_missing_file`. The chart was not run.
+- **Left.** The quick probe of a store cannot tell a missing bucket, since its answer has no body. The test write can.

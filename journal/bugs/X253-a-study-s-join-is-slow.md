@@ -3,7 +3,7 @@
 **How it shows.** In the check of promises, with seven or more times as much work as cores, such a query took 160 s, and once exited 3 after 243 s (P35). Its tasks got on, and faults began them again.
 Alone it takes 6 s. No answer was wrong. At `74f9956c`, with seed 95005 and ten times more work than cores, one that had begun in an outage exited 3 in a later one, after 132 s (P38).
 At `aae6e307` that happened again (seed 96005, 131 s), and a merge in two parts kept four hospitals waiting for 152 s, through ten faults (seed 96002; P35, P38).
-A coordinator knows a finished part only until it restarts, so the first part was made several times.
+The first part was made several times. Parts now outlast a restart (`ledger/progress.rs`), and [long jobs keep their share of a busy machine](X1842-merges-starve-beside-other-programs.md). Those seeds have not been run again.
 
 **Cause.** The patients of both sides are counted, among all rows and among those that add to a sum, and each count took a sort. It sent 102 MB, against 63 at `8b0ad91` and 15 with no policy
 ([benchmarks](../earlier-benchmarks.md#what-the-fixes-cost)).

@@ -254,7 +254,7 @@ impl Run<'_> {
         }
         link.0.takes_turns.store(takes_turns, Ordering::Relaxed);
         link.0.give_way();
-        let gates = || session.run(&tape, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
+        let gates = || session.run(tape, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
         let has_readers = plan.summary.tasks[index].first_reader.is_some();
         if has_readers && attempt.placement.stays_in_memory() {

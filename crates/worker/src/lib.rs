@@ -116,18 +116,15 @@ impl OpenJob {
     }
 }
 
-/// A plan, and the tapes of those of its stages that have run here and have further tasks.
+/// A plan, and the tapes of those of its stages that have run here.
 struct Unpacked {
     plan: Plan,
-    tapes: Vec<OnceLock<Arc<Tape>>>,
+    tapes: Vec<OnceLock<Tape>>,
 }
 
 impl Unpacked {
-    fn tape(&self, stage: usize) -> Arc<Tape> {
-        let (kept, stage) = (&self.tapes[stage], &self.plan.spec.graph.stages[stage]);
-        let compile = || Arc::new(Tape::new(&stage.program));
-        // A merge of small batches has hundreds of stages of one task, whose tapes together dwarf its plan.
-        if stage.chunks > 1 { kept.get_or_init(compile).clone() } else { compile() }
+    fn tape(&self, stage: usize) -> &Tape {
+        self.tapes[stage].get_or_init(|| Tape::new(&self.plan.spec.graph.stages[stage].program))
     }
 }
 
