@@ -1,5 +1,10 @@
 //! What only takes time is waited for, and what is in the way is named.
 
+use std::time::Duration;
+
+use trefoil_store::upload::{Failure, Reply, Request};
+use trefoil_wire::{Endpoint, Profile, Service, rpc};
+
 use crate::support::site::Site;
 use crate::support::{Ended, Network, eventually};
 
@@ -80,4 +85,58 @@ fn a_backup_refuses_a_folder_with_other_files() {
     let mut backup = crate::support::trefoil();
     Ended::of(backup.args(["backup", "--config"]).arg(settings).arg("--to").arg(folder))
         .fails(2, &["first.txt"]);
+}
+
+/// See journal/bugs/B3001.
+#[test]
+fn a_hospital_uploads_while_it_has_hundreds_of_other_calls_open() {
+    let network = Network::loaded(&[]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _others = runtime.block_on(async {
+        let profile = Profile::load(&network.path().join("profiles/hospital-1.toml")).unwrap();
+        let (endpoint, mut others) = (Endpoint::client(&profile).unwrap(), Vec::new());
+        for _ in 0..200 {
+            let other = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 1, Service::Storage);
+            _ = other.call(&Request::Places, Duration::from_secs(60)).await.unwrap();
+            others.push(other);
+        }
+        others
+    });
+    network.upload(1, "more", "4,1,2021-03-01,a,1.00\n").succeeds();
+}
+
+/// See journal/bugs/B3442.
+#[test]
+fn a_ticket_that_cannot_be_taken_back_is_named() {
+    let network = Network::loaded(&[]);
+    for kind in ["ticket", "certified"] {
+        let folder = network.path().join("party-1/store/records");
+        std::fs::create_dir_all(&folder).unwrap();
+        std::fs::write(folder.join(kind), "").unwrap();
+    }
+    Ended::of(network.client("query --detach", "researcher").arg("SELECT SUM(cost) FROM visits"))
+        .fails(3, &["party 1", "trefoil discard"]);
+}
+
+/// See journal/bugs/X1841.
+#[test]
+fn a_new_coordinator_does_not_make_a_large_plan_again() {
+    let network = Network::with_schema(
+        "CREATE TABLE t (days INT NOT NULL, event INT NOT NULL, x SMALLINT NOT NULL);",
+        &["--hospitals", "1"],
+    );
+    let rows = String::from_iter((0..40).map(|i| format!("{},{},{}\n", i * 7 % 90 + 1, i % 2, i * i % 7)));
+    network.upload_files(1, "all", &[("t", &format!("days,event,x\n{rows}"))]).succeeds();
+    // The job stays open for as long as party 1 cannot store its result.
+    let results = network.path().join("party-1/store/results");
+    std::fs::write(&results, "").unwrap();
+    let mut fit = network.client("fit --sql --model cox --table t", "researcher");
+    let sql = Ended::of(fit.arg("Surv(days, event) ~ x")).succeeds();
+    let ticket = Ended::of(network.client("query --detach", "researcher").arg(sql)).succeeds();
+    network.kill(|node| node["party"] == 1 && node["role"] == "coordinator");
+    std::fs::remove_file(results).unwrap();
+    Ended::of(&mut network.dev("up")).succeeds();
+    Ended::of(network.client("fetch", "researcher").arg(ticket.trim())).succeeds();
+    let log = std::fs::read_to_string(network.path().join("party-1/logs/coordinator-0.log")).unwrap();
+    assert!(log.contains("the last coordinator's plan is used"), "{log}");
 }
