@@ -134,8 +134,11 @@ impl Commit {
                 let added = Reader::new(&self.ledger, &target).read(batch.manifest.clone(), None).await?;
                 judged.extend(keyed_tables(&target.version.schema, added.source()).map(|_| hospital));
             }
-            if let Some(name) = withdrawn {
-                judged.extend(self.ledger.keys_freed_by(&name, &target).await?.first().map(|_| hospital));
+            // One that undoes deletions would be judged with the lists that follow it.
+            if let Some(name) = withdrawn
+                && !self.ledger.keys_freed_by(&name, &target).await?.is_empty()
+            {
+                waiting.entry(hospital).or_default();
             }
         }
         if !waiting.is_empty() {
