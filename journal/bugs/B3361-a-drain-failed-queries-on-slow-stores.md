@@ -1,0 +1,7 @@
+# B3361 (open in part). With a slow catalog and store, draining a coordinator failed queries
+
+- **Found by** a model's test of the operator's tools.
+- **How it showed.** With 100 ms on each request, the standby listened only after 10 to 13 s, and clients wait 8.
+- **Cause.** It opened its parts one after another.
+- **Fix.** Seven independent parts are opened together. In three drains on real servers no query failed, and the slowest took 7.8 s.
+- **Left.** A still slower store brings it back, since the log is opened afterwards. No test of the project shows it.
