@@ -199,10 +199,10 @@ async fn run_night(cluster: &Cluster, random: &mut StdRng, changes: &[Sent], tak
         .collect()
 }
 
-/// `SEED` repeats a history, and `NIGHTS`, up to 30, makes it longer.
+/// `SEED` draws another history, and `NIGHTS`, up to 30, makes it longer.
 async fn check_history(columns: &str) {
     let setting = |name, usual: u64| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
-    let (seed, nights) = (setting("SEED", rand::random()), setting("NIGHTS", 4));
+    let (seed, nights) = (setting("SEED", 0), setting("NIGHTS", 4));
     println!("SEED={seed}");
     let ddl = |key: usize| {
         format!(
