@@ -22,7 +22,7 @@ use crate::records::Records;
 use crate::upgrades::Votes;
 
 /// A result may be discarded after the backup, and can be computed again. Work that was under way has lost its shares.
-const LEFT_OUT: [&str; 9] = [
+const LEFT_OUT: [&str; 10] = [
     "ticket/",
     "detached/",
     "resumable",
@@ -32,6 +32,7 @@ const LEFT_OUT: [&str; 9] = [
     "roster",
     continuity::KEY,
     continuity::ACCEPTED_KEY,
+    continuity::UPHELD_PREFIX,
 ];
 const SEIZE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -98,17 +99,20 @@ impl Operator<'_> {
         };
         let scope = Scope { left_out: &LEFT_OUT, note, accepts_loss: allowed.accepts_loss };
         let kept = async |history: &History| self.kept_snapshots(history).await;
-        backup::take(&self.disks(), location, scope, kept, ask, async |last, now| {
-            self.lost_between(last, now).await
+        backup::take(&self.disks(), location, scope, kept, ask, async |last, audit_pages, now| {
+            self.lost_between(last, audit_pages, now).await
         })
         .await
     }
 
     /// Names a record that a party never forgets, and that this one has had.
-    async fn lost_between(&self, last: &Cells<'_>, now: &Cells<'_>) -> Result<Option<String>, StoreError> {
-        let changed =
-            Cells::from_iter(last.clone().into_iter().filter(|(key, bytes)| now.get(key) != Some(bytes)));
-        for (key, bytes) in &changed {
+    async fn lost_between(
+        &self,
+        last: &Cells<'_>,
+        audit_pages: &Cells<'_>,
+        now: &Cells<'_>,
+    ) -> Result<Option<String>, StoreError> {
+        for (key, bytes) in last.iter().filter(|&(key, bytes)| now.get(key) != Some(bytes)) {
             let is_lost = match now.get(key) {
                 _ if Votes::has_gone_back(key, bytes, now.get(key).copied()) => true,
                 Some(_) => false,
@@ -118,7 +122,7 @@ impl Operator<'_> {
                 return Ok(Some(format!("the record {key}")));
             }
         }
-        let page = crate::audit::page_with_lost_record(&changed, now, &self.config.store).await?;
+        let page = crate::audit::page_with_lost_record(last, audit_pages, now, &self.config.store).await?;
         Ok(page.map(|page| format!("a record on page {page} of the audit log")))
     }
 
@@ -168,10 +172,15 @@ impl Operator<'_> {
         Ok(report)
     }
 
-    /// Returns the party's gap, if it has one. If `accepts` says so of it, the party will answer queries again.
-    pub async fn reopen(&self, accepts: impl FnOnce(Gap) -> bool) -> Result<Option<Gap>, BackupError> {
+    /// Returns the party's gap, if it has one. The party will answer queries again if `accepts` says so of it, and of
+    /// the hospitals that have not said since that their receipts are upheld.
+    pub async fn reopen(
+        &self,
+        accepts: impl FnOnce(Gap, Vec<u32>) -> bool,
+    ) -> Result<Option<Gap>, BackupError> {
         let Some(record) = self.continuity().await? else { return Ok(None) };
-        if record.open_gap().is_some_and(accepts) {
+        let silent = record.silent(&*self.catalog, &self.config.network.hospitals).await?;
+        if record.open_gap().is_some_and(|gap| accepts(gap, silent)) {
             record.accept_gaps(&*self.catalog).await?;
         }
         Ok(record.open_gap())

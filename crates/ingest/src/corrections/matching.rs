@@ -11,7 +11,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Field, Schema};
 
-use super::keys::comparable;
+use super::keys::{KeyColumn, comparable};
 use super::select;
 use crate::stored::Stored;
 
@@ -28,11 +28,11 @@ impl Stamped<'_> {
         &self,
         c: &mut Circuit,
         schema: &Schema,
-        pass: &BTreeMap<usize, Vec<usize>>,
+        pass: &BTreeMap<usize, Vec<KeyColumn>>,
         is_tombstone: Wire,
     ) -> Wire {
         let shape = self.stored.shape;
-        let of_table = |((&table, columns), number): ((&usize, &Vec<usize>), u128)| {
+        let of_table = |((&table, columns), number): ((&usize, &Vec<KeyColumn>), u128)| {
             let tag = self.stored.planes[self.stored.layout.member(table).tag];
             // The other tables' rows, and padding, have the number 0.
             let number = word::constant(number, bits_for(pass.len() as u128));
@@ -71,14 +71,16 @@ impl Stamped<'_> {
 
     /// Rows are in order of the group's key and order. So one short number stands for those, where they are in the key.
     /// But equal values with unequal padding need not lie together.
-    fn key_of(&self, c: &mut Circuit, schema: &Schema, table: usize, columns: &[usize]) -> Vec<Wire> {
+    fn key_of(&self, c: &mut Circuit, schema: &Schema, table: usize, columns: &[KeyColumn]) -> Vec<Wire> {
         let (fields, table) = (&self.stored.layout.member(table).columns, &schema.tables[table]);
         let index = [table.key_column, table.order_column].into_iter();
-        let is_sorted = |it: &usize| columns.contains(it) && !table.columns[*it].may_have_padding();
+        let is_sorted = |&number: &usize| {
+            columns.iter().any(|it| it.number == number && !it.of(table).may_have_padding())
+        };
         let (sorted, mut others) = (Vec::from_iter(index.map_while(|it| it.filter(is_sorted))), Vec::new());
-        for &column in columns.iter().filter(|column| !sorted.contains(column)) {
-            let Field { value, null, .. } = &fields[column];
-            others.extend(comparable(c, &self.stored.wires(value.clone()), &table.columns[column]));
+        for &column in columns.iter().filter(|column| !sorted.contains(&column.number)) {
+            let Field { value, null, .. } = &fields[column.number];
+            others.extend(comparable(c, &self.stored.wires(value.clone()), &column.of(table)));
             others.extend(self.stored.wires(*null));
         }
         let shape = self.stored.shape;
@@ -100,11 +102,24 @@ pub(super) fn is_followed_by_tombstone(
     time: &[Wire],
     key: &[Wire],
 ) -> Wire {
+    is_followed_by_each(c, shape, is_tombstone, Vec::new(), time, key)[0]
+}
+
+/// The same for each of some `subsets` of the tombstones, and then for all.
+pub(super) fn is_followed_by_each(
+    c: &mut Circuit,
+    shape: Shape,
+    is_tombstone: Wire,
+    subsets: Vec<Wire>,
+    time: &[Wire],
+    key: &[Wire],
+) -> Vec<Wire> {
     let key = [&[is_tombstone], time, key].concat();
-    let (sorted, origins) = sort_stably(c, &Rows { shape, key, payload: Vec::new() });
+    let (sorted, origins) = sort_stably(c, &Rows { shape, key, payload: subsets });
     let is_last = differs_from(c, shape, &sorted.key[1 + time.len()..], -1);
-    let are_named = any_so_far(c, shape, Direction::Backward, is_last, sorted.key[0]).through;
-    unsort(c, shape, &origins, &are_named)[0]
+    let is_named = |&flag: &Wire| any_so_far(c, shape, Direction::Backward, is_last, flag).through[0];
+    let are_named = Vec::from_iter(sorted.payload.iter().chain(&sorted.key[..1]).map(is_named));
+    unsort(c, shape, &origins, &are_named)
 }
 
 /// Whether a row's `word` is not that of the row so many places before it.

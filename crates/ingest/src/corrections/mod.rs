@@ -21,8 +21,8 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes, Table};
 
 pub use self::erasing::erasure_graph;
-use self::keys::Target;
-pub use self::repeats::{KeyCheck, keyed_tables};
+use self::keys::{KeyColumn, Target};
+pub use self::repeats::{KeyCheck, UniqueKeys, keyed_tables};
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
 use crate::merge::{appended, merged};
@@ -60,7 +60,7 @@ pub struct Corrections<'a> {
     /// Batches that [have lists](batch_schema). The graph reads all their datasets after those of the merge's batches.
     pub lists: Vec<(Source<'a>, Stamp)>,
     /// All batches that the old timelines have of some hospitals. The rows of those hospitals are taken out, and the
-    /// sizes shrink by these batches', which are not read.
+    /// sizes shrink by these batches', which are not read. An [ownerless table](ownerless_tables) loses all its rows or none.
     pub leaving: Vec<(Source<'a>, Stamp)>,
     /// If any leave, all other batches of the old timelines. They are not read either.
     pub staying: Vec<Source<'a>>,
@@ -88,20 +88,20 @@ pub fn can_correct_timelines(batch: Source<'_>, schema: &Schema) -> bool {
     named_columns(batch, schema).iter().all(|(table, _)| table.column(HOSPITAL_COLUMN).is_some())
 }
 
-/// The columns of a later `schema` by which the lists of this batch name rows.
-pub fn named_columns<'a>(batch: Source<'_>, schema: &'a Schema) -> Vec<(&'a Table, &'a Column)> {
+/// The columns of a later `schema` by which the lists of this batch name rows, as they are compared.
+pub fn named_columns<'a>(batch: Source<'_>, schema: &'a Schema) -> Vec<(&'a Table, Cow<'a, Column>)> {
     let lists = Entries::all(batch, Stamp { hospital: 0, turn: 0 }, 0);
     let columns = |Target { table, columns, .. }| {
         let table = &schema.tables[table];
-        columns.into_iter().map(move |column| (table, &table.columns[column]))
+        columns.into_iter().map(move |column| (table, column.of(table)))
     };
     lists.flat_map(|it| Target::all(&it.list, it.schema, schema)).flat_map(columns).collect()
 }
 
-/// Whether the rows of this batch say in a timeline which hospital sent them.
-pub fn can_leave_timelines(batch: Source<'_>) -> bool {
-    let mut tables = batch.schema.tables.iter().zip(&batch.sizes.table_rows);
-    tables.all(|(table, &rows)| rows == 0 || table.column(HOSPITAL_COLUMN).is_some())
+/// The tables in which this batch has rows that do not say, in a timeline, which hospital sent them.
+pub fn ownerless_tables(batch: Source<'_>) -> impl Iterator<Item = &str> {
+    let tables = batch.schema.tables.iter().zip(&batch.sizes.table_rows);
+    tables.filter(|&(table, &rows)| rows > 0 && table.column(HOSPITAL_COLUMN).is_none()).map(|it| &*it.0.name)
 }
 
 /// One list of one batch.
@@ -137,17 +137,22 @@ impl<'a> Entries<'a> {
 
     /// The tag, and then each column's value.
     fn planes(&self, c: &mut Circuit) -> Vec<Wire> {
-        let (table, columns) = &self.list.targets[0];
-        let bits = columns.iter().map(|&it| self.schema.tables[*table].columns[it].encoding.bits());
-        (0..=bits.sum()).map(|plane| c.stored(self.dataset, plane, self.shape())).collect()
+        (0..list_planes(self.schema, &self.list))
+            .map(|plane| c.stored(self.dataset, plane, self.shape()))
+            .collect()
     }
+}
+
+fn list_planes(schema: &Schema, list: &List) -> usize {
+    let (table, columns) = &list.targets[0];
+    1 + columns.iter().map(|&it| schema.tables[*table].columns[it].encoding.bits()).sum::<usize>()
 }
 
 /// One way in which rows are matched.
 #[derive(PartialEq)]
 enum Pass {
     /// Some tables, each by some of its columns. That takes a sort, and a table whose key has changed needs several.
-    ByColumns(BTreeMap<usize, Vec<usize>>),
+    ByColumns(BTreeMap<usize, Vec<KeyColumn>>),
     /// All tables by the table group's key, as for patients. The rows are in that order already.
     ByGroupKey,
 }
@@ -162,6 +167,8 @@ pub(crate) struct Purge<'a> {
     passes: Vec<Pass>,
     /// The hospitals whose rows leave the old timeline.
     leaving: BTreeSet<u32>,
+    /// The tags of the tables whose rows all leave it.
+    emptied: Vec<usize>,
 }
 
 impl<'a> Purge<'a> {
@@ -178,7 +185,8 @@ impl<'a> Purge<'a> {
                 let targets = entries.targets_in(schema, layout);
                 let is_by_key = |Target { table, columns, .. }: &Target| {
                     let table = &schema.tables[*table];
-                    table.key_column.as_slice() == columns && !table.columns[columns[0]].may_have_padding()
+                    columns.iter().map(|it| it.number).eq(table.key_column)
+                        && !columns[0].of(table).may_have_padding()
                 };
                 if targets.len() == layout.tables.len() && targets.iter().all(is_by_key) {
                     let pass =
@@ -205,6 +213,8 @@ impl<'a> Purge<'a> {
         };
         let leaving = corrections.leaving.iter().filter(|(batch, _)| has_rows(batch));
         let leaving = BTreeSet::from_iter(leaving.map(|(_, stamp)| stamp.hospital));
+        let emptied = BTreeSet::from_iter(corrections.leaving.iter().flat_map(|it| ownerless_tables(it.0)));
+        let emptied = layout.tables.iter().filter(|it| emptied.contains(&*schema.tables[it.table].name));
         (!lists.is_empty() || !leaving.is_empty()).then_some(Purge {
             schema,
             layout,
@@ -212,6 +222,7 @@ impl<'a> Purge<'a> {
             lists,
             passes,
             leaving,
+            emptied: emptied.map(|it| it.tag).collect(),
         })
     }
 
@@ -226,8 +237,9 @@ impl<'a> Purge<'a> {
             let mut stamp = self.stamp(batch.and_then(|batch| self.stamps[batch]), None);
             if batch.is_none() {
                 let owner = owners(c, self.schema, &run.stored);
-                let leaves =
+                let mut leaves =
                     Vec::from_iter(self.leaving.iter().map(|&it| equal_constant(c, &owner, it.into())));
+                leaves.extend(run.stored.wires(self.emptied.iter().copied()));
                 stamp.splice(..=OWNER_BITS, [c.xor_all(&leaves)].into_iter().chain(owner));
             }
             with_stamp(&wide, run, stamp)
@@ -273,7 +285,7 @@ impl<'a> Purge<'a> {
             let (is_entry, codes) = target.entries(c, self.schema, &listed);
             planes[member.tag] = is_entry;
             for (&column, code) in target.columns.iter().zip(codes) {
-                planes[member.columns[column].value.clone()].copy_from_slice(&code);
+                planes[member.columns[column.number].value.clone()].copy_from_slice(&code);
             }
             let stored = Stored { layout, shape: entries.shape(), planes };
             // A list's padding is no tombstone.

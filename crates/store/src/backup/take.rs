@@ -12,7 +12,9 @@ use super::{
     RUNS, Runs, copy_objects, folder_in_use, inventory, part_name,
 };
 use crate::bucket::Bucket;
-use crate::{Folder, History, LogCopy, ObjectId, Shares, StoreError, StoredLog, audit_tail, files, mirrored};
+use crate::{
+    BatchName, Folder, History, LogCopy, ObjectId, Shares, StoreError, StoredLog, audit_tail, files, mirrored,
+};
 
 /// The log is read again so often, if shares were replaced while they were being copied.
 const MAX_PASSES: usize = 10;
@@ -42,23 +44,26 @@ pub struct Taken {
     pub restorable: Vec<RangeInclusive<u64>>,
     /// The parties for whose backups' sake it keeps sharings that the store has erased.
     pub waits_for: Vec<usize>,
+    /// A batch that all three parties have now backed up, and that no two backups give back.
+    pub unsafe_batch: Option<BatchName>,
 }
 
 /// Replaces the backup at `location`. `kept` gives the numbers of the snapshots that researchers keep, and `ask`
-/// what another party says of its own backup. `lost_between` names a record that the first cells have for good, and the second lack.
+/// what another party says of its own backup. `lost_between` names a lasting record that the party has lost. It gets the
+/// last backup's cells, its files of the audit archive that the store no longer has, and the present cells.
 pub async fn take(
     disks: &Disks<'_>,
     location: &str,
     scope: Scope<'_>,
     kept: impl AsyncFn(&History) -> Result<BTreeSet<u64>, StoreError>,
     ask: impl AsyncFn(usize) -> PeerBackup,
-    lost_between: impl AsyncFn(&Cells<'_>, &Cells<'_>) -> Result<Option<String>, StoreError>,
+    lost_between: impl AsyncFn(&Cells<'_>, &Cells<'_>, &Cells<'_>) -> Result<Option<String>, StoreError>,
 ) -> Result<Taken, BackupError> {
     disks.owner_of(disks.store)?.require_marks(disks.catalog).await?;
     let mut run = Run::begin(disks, location, scope.accepts_loss).await?;
     let last = run.last_index().await?;
     let Cut { taken_s, history, mut objects, written_bytes } = run.copy_shares(last.as_ref(), kept).await?;
-    let waits_for = run.carry_over(last.as_ref(), &history, &mut objects, ask).await?;
+    let waits_for = run.carry_over(last.as_ref(), &history, &mut objects, &ask).await?;
 
     // The catalog is read at one instant. What leaves it later is in the store by then.
     let mut cells = disks.catalog.list("").await?;
@@ -66,14 +71,14 @@ pub async fn take(
         || scope.left_out.iter().chain(&["election/", "owner/", "log/", "vouched", inventory::KEY]);
     cells.retain(|(key, _)| !left_out().any(|prefix| key.starts_with(prefix)));
     let (parts, permanent) = run.copy_small_files(scope.left_out).await?;
-    if let Some((file, _)) = last.iter().flat_map(|last| last.permanent.difference(&permanent)).next() {
-        let why = format!("the store's file {file} is lost, or differs from the last backup's");
-        run.tolerate(BackupError::Refused, why)?;
-    }
-    if let Some(last) = &last
-        && let Some(record) = lost_between(&by_key(&last.cells), &by_key(&cells)).await?
-    {
-        run.tolerate(BackupError::Refused, format!("the last backup has {record}, which this party lacks"))?;
+    if let Some(last) = &last {
+        let replaced = run.replaced_audit_pages(last, &permanent).await?;
+        if let Some(record) = lost_between(&by_key(&last.cells), &by_key(&replaced), &by_key(&cells)).await? {
+            run.tolerate(
+                BackupError::Refused,
+                format!("the last backup has {record}, which this party lacks"),
+            )?;
+        }
     }
 
     let log = history.after(0).cloned().collect();
@@ -81,6 +86,7 @@ pub async fn take(
     run.runs.write(&run.name, INDEX, &index).await?;
     let inventory = Inventory::new(&history, disks.party, &index.objects);
     run.replace_older(&index, &inventory, &history).await?;
+    let unsafe_batch = run.unsafe_batch(&inventory, ask).await?.filter(|_| run.losses.is_empty());
     Ok(Taken {
         snapshot: history.head().number,
         objects: index.objects.len(),
@@ -88,6 +94,7 @@ pub async fn take(
         losses: run.losses,
         restorable: inventory.restorable(&history),
         waits_for,
+        unsafe_batch,
     })
 }
 
@@ -135,11 +142,7 @@ impl<'a> Run<'a> {
             }
             owner.claim_backup().await?;
         }
-        if runs.0.keeps_versions().await {
-            let why =
-                "the backup's bucket has had versioning, so it erases nothing. Give a new one that has none";
-            return Err(BackupError::Refused(why.into()));
-        }
+        runs.0.refuse_versions("backup").await?;
         let last =
             runs.list().await?.iter().filter_map(|run| run.split_once('-')?.0.parse::<u64>().ok()).max();
         let name = format!("{:010}-{:016x}", last.unwrap_or(0).saturating_add(1), rand::random::<u64>());
@@ -241,6 +244,22 @@ impl<'a> Run<'a> {
         Ok(waits_for)
     }
 
+    /// A new batch may be rewritten between its three first backups. The last of them must not then report success.
+    /// Each run asks after it has published its `own`, so the last one hears of both others.
+    async fn unsafe_batch(
+        &mut self,
+        own: &Inventory,
+        ask: impl AsyncFn(usize) -> PeerBackup,
+    ) -> Result<Option<BatchName>, BackupError> {
+        let [next, other] = [1, 2].map(|step| ask((self.disks.party + step) % 3));
+        let (PeerBackup::Known(next), PeerBackup::Known(other)) = futures::future::join(next, other).await
+        else {
+            return Ok(None);
+        };
+        Ok(Inventory::unsafe_batch([own, &next, &other], &self.read_log(None).await?)
+            .map(|it| it.name.clone()))
+    }
+
     async fn read_log(&mut self, last: Option<&Index>) -> Result<History, BackupError> {
         let copy = LogCopy::open(self.disks.store)?;
         let read = async || {
@@ -300,6 +319,39 @@ impl<'a> Run<'a> {
             }
         }
         Ok((parts, permanent))
+    }
+
+    /// The `last` backup's pages of the audit log that are not among the `present` files, by name. A repair may have put
+    /// their queries elsewhere. Any other permanent file must be there.
+    async fn replaced_audit_pages(
+        &mut self,
+        last: &Index,
+        present: &BTreeSet<(String, [u8; 32])>,
+    ) -> Result<Named, BackupError> {
+        let mut lost = BTreeSet::from_iter(last.permanent.difference(present).map(|(file, _)| file));
+        let mut pages = Named::new();
+        if !lost.is_empty()
+            && let Some(run) = self.runs.newest_finished().await?
+        {
+            for number in 0..last.parts {
+                let part: Named = match self.runs.read(&run, &part_name(number)).await {
+                    Err(BackupError::Refused(_)) => continue,
+                    part => part?,
+                };
+                for (file, bytes) in part {
+                    if let [files::AUDIT, name, _] = Vec::from_iter(file.split('/'))[..]
+                        && lost.remove(&file)
+                    {
+                        pages.push((name.to_owned(), bytes));
+                    }
+                }
+            }
+        }
+        if let Some(file) = lost.first() {
+            let why = format!("the store's file {file} is lost, or differs from the last backup's");
+            self.tolerate(BackupError::Refused, why)?;
+        }
+        Ok(pages)
     }
 
     /// A listing may miss a file that is written meanwhile, and show a later one. In the audit log that would be a gap.
