@@ -14,7 +14,7 @@ from typing import Any
 import upkeep
 from upkeep import PARTIES
 
-KINDS = ("reopen", "old backup", "late census", "late batches")
+KINDS = ("reopen", "old backup", "late census", "late batches", "confirm")
 
 
 def restore(network: Any, event: dict[str, Any], party: int, words: list[Any]) -> None:
@@ -63,6 +63,7 @@ def go_back(network: Any, snapshots: list[int]) -> None:
         with network.down(network.nodes):
             for party in PARTIES:
                 restore(network, event, party, ["--from", recorder.work / f"backups/old-{party}", "--up-to", middle])
+        recorder.until_decided(lambda: upkeep.operate(recorder, network.dice.choice(PARTIES), "reopen", upkeep.ACCEPT, is_too_early=True))
         upkeep.reopen(network, event, list(PARTIES))
         recorder.close_again()
 
@@ -73,7 +74,12 @@ def check(judge: Any) -> None:
             if began < call["began"] and call.get("ended", ended) < ended:
                 judge.require(175, call["code"] != 0, call, "it was answered before the last restored party was reopened")
     for call in judge.of("reopen", "old backup"):
-        judge.require(175, call.get("code") != 2, call, f"{call['kind']} was refused: {call.get('err')}")
+        if call.get("is_too_early"):
+            judge.require(175, call.get("code") != 0, call, "a party was reopened before any hospital had looked for losses")
+        else:
+            judge.require(175, call.get("code") != 2, call, f"{call['kind']} was refused: {call.get('err')}")
+    for call in judge.of("confirm"):
+        judge.require(175, call.get("code") in (0, 3) or call.get("code") == 4 and call["may_miss"], call, f"after a restore: {call.get('err')}")
     for number in (it["back_to"] for it in judge.faults if "back_to" in it):
         listed = {(it["hospital"], name): fate for it in judge.done("late listing") for name, fate in it["out"].items()}
         for call in (it for it in judge.of("late batches") if it.get("code") != 3):
@@ -81,15 +87,11 @@ def check(judge: Any) -> None:
                     if batch[0] == call["hospital"] and not listed.get(batch, {}).get(step)}
             due = [it for it, at in lost.items() if at <= number]
             judge.require(174, not due, call, f"the backups of snapshot {number} lack {due}")
-            undone = [batch for batch, step in lost if ("upload" if step == "added" else "withdraw", batch) in judge.acknowledged]
-            # One hospital has two profiles, each with its own receipts.
-            own = [it for it in judge.of("late batches") if it["hospital"] == call["hospital"]]
-            said = "".join(it["err"] for it in own if it["code"] == 4).replace("│", "").replace(" ", "")
-            judge.require(11, call["code"] in (0, 4) and (said or not undone), call, f"exit {call['code']}, after the loss of {undone}")
-            # A lost replacement is repeated under its own name, which withdraws the old batch again.
-            successors = {(it["hospital"], it["replaces"]): it["batch"] for it in judge.done("upload") if it.get("replaces")}
-            names = [successors.get(batch, batch[1]) if batch in listed else batch[1] for batch in undone]
-            unnamed = [name for name in names if f'"{name}"' not in said]
+            # One hospital has two profiles. Each must name the lost changes that were acknowledged to it.
+            undone = {it["batch"] for it in judge.done("upload", "withdraw") if it["is_slow"] == call["is_slow"]
+                      and ((it["hospital"], it["batch"]), "added" if it["kind"] == "upload" else "withdrawn") in lost}
+            judge.require(11, call["code"] == 4 and lost or call["code"] == 0 and not undone, call, f"exit {call['code']}, after the loss of {undone}")
+            unnamed = [name for name in sorted(undone) if f'"{name}"' not in call["err"].replace("│", "").replace(" ", "")]
             judge.require(11, not unnamed, call, f"the loss of {unnamed} is not named: {call['err']}")
         contents = [judge.contents[batch] for batch, fate in listed.items() if not fate["withdrawn"] and batch in judge.contents]
         census = judge.of("late census")[-1]

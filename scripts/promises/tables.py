@@ -17,8 +17,6 @@ DEFINITIONS = [
 ]
 READINGS = ["SELECT hospital_id, COUNT(*), SUM(y), COUNT(x) FROM saved GROUP BY 1 ORDER BY 1", "SELECT COUNT(DISTINCT patient_id), SUM(x) FROM saved"]
 MOMENTS = "SELECT regr_count(y, x), regr_intercept(y, x), regr_slope(y, x), regr_avgx(y, x), regr_sxx(y, x), regr_sxy(y, x), regr_syy(y, x) FROM saved"
-# The term for which the client has a table's snapshot kept.
-DAYS = 365
 
 
 def study(recorder: Any) -> None:

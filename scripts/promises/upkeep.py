@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 PARTIES = range(3)
+ACCEPT = ["--accept-loss", "--forgive-budgets"]
 # A party notes the others' lineages every ten seconds.
 LINEAGES_S = 15
 CLOSED_S = 12
@@ -41,9 +42,13 @@ def take_backups(recorder: Any) -> None:
 
 
 def reopen(network: Any, event: dict[str, Any], parties: list[int]) -> None:
-    """One party after another. No query may be answered until the last has. The hospitals are not waited for, so that losses show."""
-    options = ["--accept-loss", "--forgive-budgets", "--without-hospitals", "1,2,3,4,5,6,7,8,9"]
+    """The hospitals look for losses, and then one party after another reopens. No query may be answered until the last has.
+
+    Nothing is sent again, so that the losses can be judged. The operators go on without those hospitals, and those that never took part.
+    """
     recorder, began = network.recorder, time.time()
+    absent = recorder.unconfirmed_hospitals(may_miss="back_to" in event)
+    options = [*ACCEPT, "--without-hospitals", ",".join(map(str, absent))]
     for party in parties:
         time.sleep(CLOSED_S / len(parties))
         recorder.late_census()
@@ -89,12 +94,14 @@ def restore(network: Any, party: int, with_restart: bool) -> None:
 
 
 def install(recorder: Any) -> list[str]:
-    """Returns the names of this release and of a later one, which is a copy with other numbers in its stamp."""
+    """Returns the names of this release and of a later one, which by default is a copy with other numbers in its stamp."""
     def run(program: Any) -> str:
         return subprocess.run([program, "upgrade", "install"], capture_output=True, text=True, check=True).stdout.strip()
 
     os.environ["TREFOIL_RELEASES"] = str(recorder.work / "releases")
     own, later = run(recorder.options.trefoil), recorder.work / "releases/later"
+    if recorder.options.later:
+        return [own, run(recorder.options.later)]
     engine, stored = map(int, re.findall(r"-[es](\d+)", own))
     old, new = (b"trefoil's release stamp:" + struct.pack("2I", engine + more, stored + more) for more in (0, 1))
     later.write_bytes(Path(recorder.options.trefoil).read_bytes().replace(old, new))
