@@ -241,14 +241,47 @@ fn every_date_window_agrees_with_the_general_operators() {
     }
 }
 
-#[test]
-fn null_keys_null_dates_and_undated_tables_agree_with_the_general_operators() {
-    let mut rng = StdRng::seed_from_u64(2);
-    for _ in 0..12 {
-        let odd = Odd::new(&mut rng);
-        for sql in queries(include_str!("scans/odd.sql")) {
-            odd.check(sql);
+/// Twelve data sets from one seed, two to a test, so that they run side by side.
+mod null_keys_null_dates_and_undated_tables_agree_with_the_general_operators {
+    use super::*;
+
+    fn check_two_from(first: usize) {
+        let mut rng = StdRng::seed_from_u64(2);
+        for odd in std::iter::repeat_with(|| Odd::new(&mut rng)).skip(first).take(2) {
+            for sql in queries(include_str!("scans/odd.sql")) {
+                odd.check(sql);
+            }
         }
+    }
+
+    #[test]
+    fn on_data_0_and_1() {
+        check_two_from(0);
+    }
+
+    #[test]
+    fn on_data_2_and_3() {
+        check_two_from(2);
+    }
+
+    #[test]
+    fn on_data_4_and_5() {
+        check_two_from(4);
+    }
+
+    #[test]
+    fn on_data_6_and_7() {
+        check_two_from(6);
+    }
+
+    #[test]
+    fn on_data_8_and_9() {
+        check_two_from(8);
+    }
+
+    #[test]
+    fn on_data_10_and_11() {
+        check_two_from(10);
     }
 }
 

@@ -80,7 +80,7 @@ SELECT PUBLIC.PERSON.gender_concept_id, COUNT(person.person_id) FROM PUBLIC.PERS
 SELECT c.concept_name, r.relationship_id, 'to' AS direction FROM concept c, concept_relationship r WHERE c.concept_id = r.concept_id_2 AND c.concept_code = 'X3'
 AND STRPOS(LOWER(REPLACE(REPLACE(c.concept_name, ' ', ''), '-', '')), LOWER('drug')) > 0;
 
-SELECT TO_DATE('20190304', 'yyyymmdd'), CAST(visit_start_datetime AS DATE), CAST(visit_end_date AS VARCHAR(7)) FROM visit_occurrence
+SELECT TO_CHAR(visit_start_date, 'YYYYMMDD'), TO_DATE('20190304', 'yyyymmdd'), CAST(visit_start_datetime AS DATE), CAST(visit_end_date AS VARCHAR(7)) FROM visit_occurrence
 WHERE visit_start_date > '20200101' AND visit_end_date < CAST('2023-1-1' AS DATE);
 
 SELECT COUNT(*) FROM person WHERE birth_datetime > (CAST('19700101' AS DATE) + 1*INTERVAL'1 day') OR CAST(birth_datetime AS DATE) < TO_DATE(CAST(19500101 AS VARCHAR), 'yyyymmdd');
