@@ -47,6 +47,7 @@ impl Circuit {
     /// Compiles what is needed for the groups of `outputs`. One stage makes all of a group, so that
     /// one task holds a whole chunk of it.
     pub fn finish(mut self, outputs: &[(Shape, Vec<Wire>)]) -> Graph {
+        self.assert_no_shuffle_is_used_twice(outputs.iter().flat_map(|(_, wires)| wires).copied());
         let groups: Vec<(usize, Vec<usize>)> = outputs
             .iter()
             .map(|(shape, wires)| {

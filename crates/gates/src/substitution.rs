@@ -5,7 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use trefoil_budget as budget;
 
 use crate::circuit::{Definition, Op};
+use crate::rows::RowOp;
 use crate::{Circuit, Linear, Wire};
+
+/// The nodes of shuffles that [`Circuit::substituted`] has copied, each with its copy.
+#[derive(Default)]
+struct CopiedPasses(Vec<[usize; 2]>);
 
 impl Circuit {
     /// The planes of a dataset that `wires` depend on.
@@ -20,7 +25,7 @@ impl Circuit {
     /// What `wires` would be if some stored planes, each named by its dataset and number, were the given wires.
     ///
     /// A shuffle keeps its name. So **the given wires must not depend on a shuffle that `wires` depend on**, and only one of
-    /// the two results may become an output.
+    /// the two results may become an output. [`Circuit::finish`] checks both.
     pub fn substituted(&mut self, wires: &[Wire], planes: &BTreeMap<(usize, usize), Wire>) -> Vec<Wire> {
         let mut copies = vec![Wire::ZERO; self.size()];
         let copy_of = |copies: &[Wire], wire: Wire| copies[wire.node()].inverted_if(wire.is_inverted());
@@ -46,8 +51,23 @@ impl Circuit {
                 }
             };
             self.set_label(outer);
+            let is_pass = self.batch_of(node).is_some_and(|(op, ..)| matches!(**op, RowOp::Permute(_)));
+            if is_pass && copies[node].node() != node {
+                self.notes::<CopiedPasses>().0.push([node, copies[node].node()]);
+            }
         }
         wires.iter().map(|&wire| copy_of(&copies, wire)).collect()
+    }
+
+    /// A shuffle is named after its key, so only a copy can put another key in the same order. What is opened of the two
+    /// would then show how they relate.
+    pub(crate) fn assert_no_shuffle_is_used_twice(&mut self, outputs: impl Iterator<Item = Wire>) {
+        let CopiedPasses(pairs) = std::mem::take(self.notes());
+        if !pairs.is_empty() {
+            let used = self.nodes_under(&Vec::from_iter(outputs));
+            let is_used = |node: &usize| used.binary_search(node).is_ok();
+            assert!(!pairs.iter().any(|pair| pair.iter().all(is_used)), "a shuffle is used twice");
+        }
     }
 
     /// For each of `wires` that is, row by row, a function of the wires that have `images`: that function of those images.

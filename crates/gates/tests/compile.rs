@@ -187,3 +187,27 @@ fn a_stage_of_many_rounds_is_cut_into_pieces_that_compute_the_same() {
         assert_eq!(&(0..shape.rows()).map(|i| got[0].get(i)).collect::<Bits>(), want);
     }
 }
+
+#[test]
+#[should_panic(expected = "a shuffle is used twice")]
+fn two_keys_under_one_shuffle_are_noticed() {
+    let (mut c, shape) = (trefoil_gates::Circuit::new(), Shape::single(64));
+    let [key, other] = [0, 1].map(|plane| c.stored(0, plane, shape));
+    let shuffled = c.shuffle(shape, &[key], &[]);
+    let copy = c.substituted(&shuffled, &[((0, 0), other)].into());
+    c.finish(&[(shape, shuffled), (shape, copy)]);
+}
+
+#[test]
+#[should_panic(expected = "the opened places are no permutation")]
+fn two_rows_that_are_sent_to_one_place_are_noticed() {
+    use trefoil_gates::rows::{PLACE_BITS, Steer};
+
+    let (mut bench, shape) = (trefoil_gates::plain::Bench::default(), Shape::single(2));
+    let (place, c) = (bench.bit(shape, |_| true), &mut bench.circuit);
+    let controls = [(Wire::ZERO, shape.with_len(2 * PLACE_BITS)), (c.open(shape, place), shape)];
+    let numbers = c.steer(Steer::Advance { by: 1 }, &controls);
+    let places = c.steer(Steer::Place { len: 2 }, &[numbers]);
+    let placed = c.pick(places, 0, shape, &[place]);
+    bench.run(&[(shape, placed)]);
+}
