@@ -106,6 +106,18 @@ impl Drop for Network {
         if let Err(error) = self.dev("down", &[]) {
             eprintln!("the network in {} may still be running: {error}", self.dir.display());
         }
+        (0..3).for_each(|party| assert_no_panic(&self.disk(party, "logs")));
+    }
+}
+
+/// Fails if one of the logs in `folder` tells of a panic. A node outlives most, so the answers alone would not show one.
+pub fn assert_no_panic(folder: &Path) {
+    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
+    for path in paths.filter(|path| path.is_file() && path.extension().is_some_and(|it| it == "log")) {
+        let log = fs::read(&path).unwrap_or_default();
+        if let Some((_, rest)) = String::from_utf8_lossy(&log).split_once("panicked at") {
+            assert!(std::thread::panicking(), "{}: a node has panicked at{rest:.500}", path.display());
+        }
     }
 }
 

@@ -1,11 +1,14 @@
 //! What the tests of whole nodes share.
 
+use std::sync::{Once, OnceLock};
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
 use trefoil_node::{Config, Duty, Monitor};
 
 /// A node on a runtime of its own, so that dropping it stops all its tasks at once, like a crash.
+///
+/// Dropping it fails the test if any node has panicked.
 pub struct Node(Option<Runtime>);
 
 impl Node {
@@ -22,8 +25,9 @@ impl Node {
     }
 
     pub fn running(node: impl Future<Output: Send> + Send + 'static) -> Self {
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+        note_panics();
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let runtime = builder.thread_name("node").worker_threads(2).enable_all().build().unwrap();
         runtime.spawn(node);
         Self(Some(runtime))
     }
@@ -33,7 +37,39 @@ impl Drop for Node {
     fn drop(&mut self) {
         let runtime = self.0.take();
         std::thread::spawn(move || drop(runtime)).join().unwrap();
+        if let Some(panic) = FIRST_PANIC.get().filter(|_| !std::thread::panicking()) {
+            panic!("a node has {panic}");
+        }
     }
+}
+
+/// Each test has a process of its own.
+static FIRST_PANIC: OnceLock<String> = OnceLock::new();
+
+/// A node outlives most panics and tries again, so the answers alone would not show one.
+fn note_panics() {
+    static HOOKED: Once = Once::new();
+    HOOKED.call_once(|| {
+        let print = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            let text = panic.to_string();
+            // Unlike a real crash, a drop leaves threads running, which then miss their runtime.
+            let is_dropped =
+                ["it is being shutdown", "JoinError::Cancelled"].iter().any(|it| text.contains(it));
+            if matches!(std::thread::current().name(), Some("node" | "attempt")) && !is_dropped {
+                _ = FIRST_PANIC.set(text);
+            }
+            print(panic);
+        }));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a node has panicked")]
+fn a_panic_in_a_node_fails_its_test() {
+    let (alive, ended) = std::sync::mpsc::channel::<()>();
+    let _node = Node::running(async move { assert!(alive.send(()).is_err()) });
+    ended.iter().for_each(drop);
 }
 
 pub async fn eventually(condition: impl AsyncFn() -> bool) {

@@ -731,6 +731,7 @@ fn is_running(site: &mut Site, node: &str) -> bool {
 #[test]
 fn a_node_panics_in_an_attempt_or_a_request() {
     let (mut site, _) = aged();
+    site.expects_panics = true;
     let relays = Relays::around_worker(&mut site, 1);
     relays.alter_once(Role::Coordinator, |command| {
         let Command::Start(_, assignment) = command else { return false };
@@ -763,6 +764,7 @@ fn a_node_panics_in_an_attempt_or_a_request() {
 #[test]
 fn a_node_panics_in_its_own_long_running_work() {
     let (mut site, _) = aged();
+    site.expects_panics = true;
     let relays = Relays::around_worker(&mut site, 1);
     let await_panic_and_restart = |site: &mut Site, node: &str| {
         let shared = RefCell::new(&mut *site);

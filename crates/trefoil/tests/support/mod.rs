@@ -168,5 +168,8 @@ impl Network {
 impl Drop for Network {
     fn drop(&mut self) {
         _ = self.dev("down").output();
+        (0..3).for_each(|party| {
+            trefoil_chaos::assert_no_panic(&self.path().join(format!("party-{party}/logs")))
+        });
     }
 }

@@ -21,6 +21,8 @@ pub struct Site {
     pub uses_earlier_keys: bool,
     /// Variables that every node and client is given.
     pub environment: Vec<(&'static str, String)>,
+    /// Otherwise a panic in any node's log fails the test.
+    pub expects_panics: bool,
 }
 
 impl Drop for Site {
@@ -33,6 +35,9 @@ impl Drop for Site {
             let log = fs::read_to_string(self.folder.path().join(format!("{name}.log"))).unwrap_or_default();
             let lines: Vec<_> = log.lines().collect();
             eprintln!("The end of {name}'s log:\n{}", lines[lines.len().saturating_sub(15)..].join("\n"));
+        }
+        if !self.expects_panics {
+            trefoil_chaos::assert_no_panic(self.folder.path());
         }
     }
 }
@@ -54,6 +59,7 @@ impl Site {
             fingerprints,
             uses_earlier_keys: false,
             environment,
+            expects_panics: false,
         };
         site.write(
             "schema.sql",
