@@ -250,6 +250,15 @@ fn forgery(way: usize, target: Slot, bit: usize, seen: &[(Slot, Vec<u8>)]) -> Fo
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes minutes"]
 async fn ten_thousand_forgeries_release_nothing_wrong() {
+    forge_at_random(10_000, 48).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hundred_forgeries_release_nothing_wrong() {
+    forge_at_random(100, 8).await;
+}
+
+async fn forge_at_random(trials: usize, lanes: usize) {
     let scheduler = Puppeteer::new(ROWS).await;
     let (duel, seen) = (Duel::new(&scheduler).await, Arc::new(Mutex::new(Vec::new())));
     let log = seen.clone();
@@ -270,7 +279,7 @@ async fn ten_thousand_forgeries_release_nothing_wrong() {
         (way, ending)
     };
     let mut counts = [[0; 3]; WAYS.len()];
-    let mut endings = futures::stream::iter(0..10_000).map(trial).buffer_unordered(48);
+    let mut endings = futures::stream::iter(0..trials).map(trial).buffer_unordered(lanes);
     while let Some((way, Ending { released, alarmed })) = endings.next().await {
         counts[way][if alarmed > 0 {
             0

@@ -102,10 +102,15 @@ impl Run {
             acknowledged.unwrap();
             transcripts.push((format!("upload {hospital}"), transcript));
         }
+        // Self-service may not ask all of the workload.
+        let mut researcher = network.researcher.clone();
+        if !matches!(self.policy, Policy::Open) {
+            researcher.approvals = network.cluster.keys.approved("ada").unwrap().approvals;
+        }
         for path in &self.queries {
             let sql = std::fs::read_to_string(path).unwrap();
             let (answer, transcript) =
-                watched(&network, self.fault, query::run(&network.researcher, &sql, None, drop)).await;
+                watched(&network, self.fault, query::run(&researcher, &sql, None, drop)).await;
             answers.push(match answer {
                 Ok(answer) => format!("{:?}", answer.rows.rows),
                 Err(QueryError::Data(error)) => error.to_string(),
@@ -178,6 +183,18 @@ async fn assert_equal_traffic(rows: [usize; 3], policy: Policy, fault: Fault, qu
 async fn the_workload_makes_the_same_traffic_on_other_data() {
     let queries = workload(&["queries/cohort", "queries/general"]);
     assert_equal_traffic([16, 96, 16], Policy::Open, Fault::Break, &queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn withheld_answers_make_the_same_traffic_as_others() {
+    let queries = &workload(&["queries/cohort"])[..3];
+    assert_equal_traffic([128, 1024, 128], Policy::guarded(11), Fault::Break, queries).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn some_queries_of_the_analysts_make_the_same_traffic_on_other_data() {
+    let queries = Vec::from_iter(workload(&["more"]).into_iter().step_by(16));
+    assert_equal_traffic([16, 96, 16], Policy::Open, Fault::None, &queries).await;
 }
 
 /// The leak is a hospital that pads less, and so gives away how many rows it has.

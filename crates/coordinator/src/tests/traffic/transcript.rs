@@ -135,7 +135,10 @@ impl Transcript {
     /// of the researcher's record, whose bytes are random, only their number is left.
     pub fn of_certifying(mut self) -> Self {
         let timeless = |line: String| match line.split_once(", errand") {
-            Some((link, _)) if link.matches("coordinator").count() == 2 => None,
+            Some((_, request)) if request.starts_with(": Ballots") => None,
+            Some((link, reply)) if link.matches("coordinator").count() == 2 && !reply.starts_with(':') => {
+                None
+            }
             Some((link, request)) if request.starts_with(':') => {
                 Some(format!("{link}{}{} items", request.split('{').next()?, request.split(',').count()))
             }
