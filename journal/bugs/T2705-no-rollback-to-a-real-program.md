@@ -4,4 +4,6 @@
 
 CI switches between copies of one build. A tester has since made six rollbacks to 6f922d06 under load, by hand.
 
-**Open.** No fix was tried, and it has no test.
+**Fix.** `scripts/promises/run --upgrade-from OLDER --faults switch` begins on a real older program, switches back and forth under load, and finalizes. It needs both programs, so CI does not run it.
+
+From 6f922d06 to 613f0580, seed 630102 made four upgrades and three rollbacks, five of them amid another fault. Every promise that was met held, with 668 answers.
