@@ -10,4 +10,6 @@
 
 **Test.** `a_subtotal_rests_on_the_rows_that_having_drops_by_their_cells` in `judge/tests/policy/dropped_rows.rs`.
 
-**Still open.** A `HAVING` on keys alone moves below the aggregate, where it looks like a `WHERE`. It must stay above the union until the policy has run. `known_issue_having_on_a_key_unmasks_a_subtotal` shows it.
+**A second cause.** A `HAVING` on keys alone moved below the aggregate, where it looked like a `WHERE`. `sql/src/normalize/push_down.rs` now keeps conditions above the aggregates of grouping sets. A subtotal is also recognised if the query does not read the finer key.
+
+**Tests.** `a_subtotal_rests_on_the_rows_that_having_drops_by_their_keys` and `a_subtotal_is_masked_whatever_the_query_reads_of_its_groups` in the same file.
