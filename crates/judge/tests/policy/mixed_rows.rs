@@ -174,6 +174,24 @@ fn a_join_on_a_label_or_of_rollups_drops_no_large_row() {
     }
 }
 
+/// See journal/bugs/W3430.
+#[test]
+#[should_panic(expected = "Ok(")]
+fn known_issue_a_join_with_one_relabelled_side_drops_a_large_row() {
+    for label in ["CASE WHEN sex = 'M' THEN 'M' ELSE 'F' END", "UPPER(LOWER(sex))"] {
+        let join = |who| {
+            format!(
+                "SELECT sex, n FROM {ALL} JOIN (SELECT {label} AS sex FROM {}) AS c USING (sex)",
+                some(who)
+            )
+        };
+        for network in both_researchers() {
+            network.loses_no_row(&[&join("birth_year = 1951")]);
+            network.shows(&[(&format!("{} ORDER BY 1", join("TRUE")), "F 29; M 11")]);
+        }
+    }
+}
+
 #[test]
 fn neither_a_further_term_nor_a_second_list_covers_a_step() {
     let from = "FROM patients, generate_series(229, 233) AS s (k)";
