@@ -37,6 +37,7 @@ pub use bind::{array_elements, is_reserved};
 use convert::Converter;
 pub use convert::{Parameter, TableColumn, ZoneUse};
 pub use error::SqlError;
+pub use failing_constants::FailingConstant;
 pub use normalize::{Name, normalize, simplify};
 pub use places::Places;
 pub use regex::Regex;
@@ -65,7 +66,7 @@ pub struct Statement {
     /// How PostgreSQL's answer may depend on the session's time zone.
     pub zone_use: ZoneUse,
     /// Constants that only a circuit can work out. If one fails, so does the query, though no row reach it.
-    pub constants: Vec<Scalar>,
+    pub constants: Vec<FailingConstant>,
     /// Where its expressions stand in the text.
     pub places: Places,
     /// The `fields` that hold codes, for which the client shows what the vocabulary has.
@@ -170,18 +171,12 @@ fn on_large_stack<T: Send>(work: impl FnOnce() -> Result<T, SqlError> + Send) ->
 }
 
 fn normalized(typed: Statement, schema: &Schema) -> Result<Statement, SqlError> {
-    let Statement { rel, fields, implied_order, mut ids, zone_use, places, sources, .. } = typed;
+    let Statement { rel, fields, implied_order, mut ids, zone_use, constants, places, sources, .. } = typed;
     let wanted = |fields: &[Field]| fields.iter().map(|field| field.column).collect();
-    let written = failing_constants::list(&rel);
     let rel = break_ties(rel, &wanted(&fields), Ties::OfCopies, &mut ids);
     let (rel, fields, names) = normalize::resolve(rel, fields, schema, &mut ids)?;
     let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
     let rel = normalize(rel, &wanted(&fields), schema, &mut ids);
-    // The normal form has dropped what nothing reads, but has made more constants than PostgreSQL sees.
-    let constants = Vec::from_iter(&written & &failing_constants::list(&rel));
-    if let Some(error) = constants.iter().find_map(failing_constants::error) {
-        return Err(SqlError::new(error));
-    }
     let reads_shares = reads_shares(&rel, schema);
     Ok(Statement {
         rel,

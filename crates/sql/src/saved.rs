@@ -181,6 +181,8 @@ impl<'a> Reader<'a> {
             };
             let source = SharedRel::stored(normalize(rows, &outputs, self.schema, ids), stored);
             (*rel, sources.stored) = (source.read_whole(), vec![source]);
+            // Its readers do not work them out again.
+            relation.constants = Default::default();
         }
         Ok(Definition { name, relation })
     }

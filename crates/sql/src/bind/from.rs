@@ -203,6 +203,7 @@ impl Binder<'_> {
     ) -> Result<(String, Vec<String>)> {
         if let Some(cte) = self.ctes.iter_mut().rfind(|cte| may_be_common && cte.name == name) {
             let (found, weight) = ((cte.bound.clone(), cte.columns.clone()), cte.weight);
+            self.materialized.extend(cte.is_used.then(|| cte.bound.clone()));
             cte.is_used = true;
             if cte.is_list {
                 self.weight -= TABLE_WEIGHT - TABLE_WEIGHT / LIST_DISCOUNT;

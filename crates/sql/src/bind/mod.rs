@@ -68,6 +68,8 @@ pub(crate) const LATE_CALLS: [&str; 8] =
 pub(crate) struct BoundQuery {
     /// The headings of its columns.
     pub headings: Vec<String>,
+    /// What DataFusion calls the CTEs that PostgreSQL plans apart: those that are `MATERIALIZED`, or are used twice.
+    pub materialized: BTreeSet<String>,
 }
 
 /// How a column that USING merges gets the common type, where the one that it would keep is narrower.
@@ -102,12 +104,13 @@ pub(crate) fn bind(
         spellings: Spellings::new(),
         scopes,
         ctes,
+        materialized: BTreeSet::new(),
         shared_uses: 0,
         other_uses: 0,
         depth: 0,
         weight: 0,
     };
-    Ok(BoundQuery { headings: binder.query(query)? })
+    Ok(BoundQuery { headings: binder.query(query)?, materialized: binder.materialized })
 }
 
 struct Binder<'a> {
@@ -125,6 +128,8 @@ struct Binder<'a> {
     /// One for each enclosing SELECT, the innermost last.
     scopes: Vec<Scope>,
     ctes: Vec<CommonTable>,
+    /// See [`BoundQuery::materialized`].
+    materialized: BTreeSet<String>,
     /// How often a shared CTE has been named so far.
     shared_uses: usize,
     /// How often a table has been named that is neither the vocabulary's nor a list.
@@ -333,6 +338,7 @@ impl Binder<'_> {
         // Each use of it is then a leaf of DataFusion's plan.
         cte.materialized = is_shared.then_some(CteAsMaterialized::Materialized);
         cte.alias.name = quoted(&bound, cte.alias.name.span);
+        self.materialized.extend(is_materialized.then(|| bound.clone()));
         self.ctes.push(CommonTable {
             name,
             bound,

@@ -19,6 +19,7 @@ const MAX_PATTERNS: usize = 500;
 impl Converter<'_> {
     /// The value of `expr` in each row of `input`. Its subqueries are joined to `input`.
     pub(super) fn expr(&mut self, expr: &Expr, input: &mut Input) -> Result<Typed> {
+        let (mark, branches) = (self.folding.mark(), self.folding.branches.len());
         let value = match expr {
             Expr::Alias(alias) => self.expr(&alias.expr, input),
             Expr::Column(column) => lookup([&input.row], column),
@@ -65,13 +66,12 @@ impl Converter<'_> {
                     let is_text = |it: &Typed| !it.is_untyped() && it.scalar.ty() == Type::Text;
                     let reads_text =
                         CASTS_OF_NO_TEXT.contains(&name) && arguments.first().is_some_and(is_text);
-                    let value = calls::call(name, arguments).map_err(|error| match reads_text {
+                    calls::call(name, arguments).map_err(|error| match reads_text {
                         true if error.message.ends_with("but found text") => {
                             SqlError::unsupported("this cast of a text that is no quoted literal")
                         }
                         _ => error,
-                    })?;
-                    self.check_constant(call, &value).map(|()| value)
+                    })
                 }),
             },
             Expr::AggregateFunction(_) | Expr::WindowFunction(_) => {
@@ -79,6 +79,7 @@ impl Converter<'_> {
             }
             other => Err(SqlError::unsupported(other.variant_name())),
         };
+        self.folding.branches.truncate(branches);
         if let (Expr::ScalarFunction(call), Ok(value)) = (expr, &value)
             && ["case", "case of", "coalesce", "greatest", "least", "widened"].contains(&call.name())
         {
@@ -94,6 +95,11 @@ impl Converter<'_> {
                 literal(&ScalarValue::Null)
             }
             Ok(value) => {
+                match expr {
+                    Expr::ScalarFunction(_) => self.folding.note_call(expr, &value, mark),
+                    Expr::Column(_) | Expr::OuterReferenceColumn(..) => self.folding.read(std::slice::from_ref(&value)),
+                    _ => {}
+                }
                 self.zone_use.note_value(&value);
                 self.note_place(&value.scalar, expr);
                 Ok(value)
@@ -121,7 +127,8 @@ impl Converter<'_> {
     }
 
     /// As [`Self::exprs`], but one output may be a constant key of grouping sets, which nothing else may read.
-    pub(super) fn outputs(&mut self, exprs: &[Expr], input: &mut Input) -> Result<Vec<Typed>> {
+    /// Each comes with the constants in it that may fail.
+    pub(super) fn outputs(&mut self, exprs: &[Expr], input: &mut Input) -> Result<Vec<(Typed, Vec<folding::Found>)>> {
         fn unwrapped(expr: &Expr) -> &Expr {
             match expr {
                 Expr::Alias(alias) => unwrapped(&alias.expr),
@@ -138,9 +145,10 @@ impl Converter<'_> {
                 && self.derived_keys.contains(&value.scalar)
                 && value.scalar.as_column().is_some_and(|id| shown.insert(id))
             {
-                return Ok(value);
+                return Ok((value, Vec::new()));
             }
-            self.expr(expr, input)
+            let mark = self.folding.mark();
+            Ok((self.expr(expr, input)?, self.folding.take(mark)))
         };
         exprs.iter().map(output).collect()
     }
@@ -149,20 +157,13 @@ impl Converter<'_> {
         exprs.iter().map(|expr| self.expr(expr, input)).collect()
     }
 
-    /// The arguments of a call. Those of `AND`, `OR` and `COALESCE` are dead once a constant has decided.
     fn arguments(&mut self, name: &str, exprs: &[Expr], input: &mut Input) -> Result<Vec<Typed>> {
-        let (was_dead, mut values) = (self.is_dead, Vec::new());
+        let mut values = Vec::new();
         for expr in exprs {
             let value = self.expr(expr, input)?;
-            let constant = || overflow::folded(expr, &value.scalar);
-            self.is_dead |= match name {
-                "and" | "or" => constant() == Some(Constant::Number((name == "or").into())),
-                "coalesce" => constant().is_some_and(|constant| constant != Constant::Null),
-                _ => false,
-            };
+            self.folding.after_operand(name, expr, &value.scalar);
             values.push(value);
         }
-        self.is_dead = was_dead;
         Ok(values)
     }
 
@@ -185,7 +186,7 @@ impl Converter<'_> {
     /// `arguments` are `when, then, when, then, ..., otherwise`.
     fn case(&mut self, operand: Option<&Expr>, arguments: &[Expr], input: &mut Input) -> Result<Typed> {
         let (outer_guards, mut conditions, mut values) = (self.guards.len(), Vec::new(), Vec::new());
-        let (can_fold, was_dead) = (operand.is_none_or(overflow::is_folded), self.is_dead);
+        let written = operand;
         // An untyped operand is a text, whatever it is compared with.
         let operand = operand.map(|operand| self.expr(operand, input)).transpose()?.map(Typed::settled);
         for branch in arguments.chunks(2) {
@@ -197,19 +198,18 @@ impl Converter<'_> {
                 Some(operand) => compare(Comparison::Eq, operand.clone(), self.expr(when, input)?)?,
                 None => self.condition(when, input)?,
             };
-            let holds =
-                overflow::folded(when, &test).filter(|_| can_fold).map(|it| it == Constant::Number(1));
-            let (when, is_passed) = (test, self.is_dead);
+            let (made_of, when) = (Vec::from_iter(written.into_iter().chain([when])), test);
+            let branches = self.folding.branches.len();
             self.guards.push(when.clone());
-            self.is_dead = is_passed || holds == Some(false);
+            self.folding.branch(&made_of, &when, true);
             values.push(self.expr(then, input)?);
-            self.is_dead = is_passed || holds == Some(true);
+            self.folding.branches.truncate(branches);
+            self.folding.branch(&made_of, &when, false);
             self.guards.pop();
             self.guards.push(when.clone().choose(Scalar::FALSE, Scalar::TRUE));
             conditions.push(when);
         }
         self.guards.truncate(outer_guards);
-        self.is_dead = was_dead;
         let (mut values, kind) = unify(values)?;
         let otherwise = Box::new(values.pop().expect("a respelled CASE has an ELSE"));
         Ok(Typed {
@@ -224,6 +224,7 @@ impl Converter<'_> {
         for argument in arguments {
             let value = self.expr(argument, input)?;
             self.guards.push(value.scalar.clone().is_null());
+            self.folding.after_operand("coalesce", argument, &value.scalar);
             values.push(value);
         }
         self.guards.truncate(outer_guards);
@@ -241,6 +242,7 @@ impl Converter<'_> {
                 let decides = if name == "or" { value.clone() } else { !value.clone() };
                 self.guards.push(decides.choose(Scalar::FALSE, Scalar::TRUE));
             }
+            self.folding.after_operand(name, term, &value);
             values.push(value.into());
         }
         self.guards.truncate(outer_guards);

@@ -34,15 +34,21 @@ impl Converter<'_> {
         let definitions: Vec<Scalar> = values.iter().map(|value| value.scalar.clone()).collect();
         let columns = Some(self.keys(&mut input.rel, &mut values)?).filter(|_| sets.is_none());
         let calls = node.aggr_expr.iter().map(|call| {
-            self.call(call, &keys, columns.as_deref(), &mut input).map_err(|e| self.locate(e, call))
+            let mark = self.folding.mark();
+            let made = self.call(call, &keys, columns.as_deref(), &mut input);
+            Ok((made.map_err(|e| self.locate(e, call))?, self.folding.take(mark)))
         });
-        let calls: Vec<Call> = calls.collect::<Result<_>>()?;
+        let (calls, constants): (Vec<Call>, Vec<_>) = calls.collect::<Result<_>>()?;
+        let wait_for = |folding: &mut Folding, values: &[Typed]| {
+            values[keys.len()..].iter().zip(&constants).for_each(|(total, own)| folding.wait_for(total, own))
+        };
         let Some(sets) = sets else {
             let (mut rel, mut values) = self.group(input.rel, values, &vec![true; keys.len()], &calls);
             // `GROUPING` is zero, but in a list PostgreSQL takes it for a column.
             for value in values.iter_mut().filter(|value| value.scalar.as_number().is_some()) {
                 self.materialize(&mut rel, std::slice::from_mut(value));
             }
+            wait_for(&mut self.folding, &values);
             return Ok((rel, values));
         };
 
@@ -58,6 +64,7 @@ impl Converter<'_> {
             self.ids.check_budget()?;
         }
         let (rel, mut values) = self.union_of(branches)?;
+        wait_for(&mut self.folding, &values);
         self.note_derived_keys(&keys, definitions, &values)?;
         // DataFusion has a column of its own here, which nothing reads.
         values.insert(keys.len(), Scalar::null(Type::Integer).into());

@@ -3,11 +3,11 @@
 mod calls;
 mod dates;
 mod expr;
+mod folding;
 mod grouping;
 mod intervals;
 mod null_constants;
 mod numbers;
-mod overflow;
 mod padded;
 mod parameters;
 mod real;
@@ -36,6 +36,7 @@ use crate::bind::{BoundQuery, Merge, Merges};
 use crate::decorrelate::{apply, limit_each, only_for};
 use crate::saved::Definition;
 use crate::*;
+use folding::Folding;
 use grouping::Formula;
 use numbers::{Number, NumberType};
 use padded::Padding;
@@ -55,8 +56,10 @@ pub(crate) fn convert(
     bound: BoundQuery,
     mut converter: Converter<'_>,
 ) -> Result<Statement> {
+    converter.materialized = bound.materialized;
     let Input { mut rel, row, order } = converter.plan(plan)?;
     converter.last_error.take().map_or(Ok(()), Err)?;
+    let constants = converter.folding.finish(&row.values)?;
     let mut fields = Vec::new();
     for (name, value) in bound.headings.into_iter().zip(row.values) {
         let named = |error| SqlError { message: format!("{name}: {error}"), ..error };
@@ -80,7 +83,7 @@ pub(crate) fn convert(
         implied_order,
         ids: converter.ids,
         zone_use,
-        constants: Vec::new(),
+        constants,
         names: Vec::new(),
         reads_shares: true,
         places: converter.places,
@@ -100,8 +103,9 @@ pub(crate) struct Converter<'a> {
     outer: Vec<Row>,
     /// What holds whenever the expression in hand is evaluated, since it is in a branch of a CASE or the like.
     guards: Vec<Scalar>,
-    /// Whether PostgreSQL drops the expression in hand once it has typed it, as it does after `WHEN false`.
-    is_dead: bool,
+    folding: Folding,
+    /// See [`BoundQuery::materialized`].
+    materialized: BTreeSet<String>,
     /// The values of each public column of text, and of each that is always NULL.
     texts: BTreeMap<ColumnId, BTreeSet<Constant>>,
     /// The keys of grouping sets that can be computed from other keys, in terms of those; and the negation of each
@@ -159,7 +163,8 @@ impl<'a> Converter<'a> {
             ids: ColumnIds::default(),
             outer: Vec::new(),
             guards: Vec::new(),
-            is_dead: false,
+            folding: Folding::default(),
+            materialized: BTreeSet::new(),
             texts: BTreeMap::new(),
             derived_keys: BTreeSet::new(),
             implied_order: ColumnSet::new(),
@@ -191,6 +196,11 @@ impl<'a> Converter<'a> {
                 let derived_keys = std::mem::take(&mut self.derived_keys);
                 let mut output: Output = self.plan(input)?.into();
                 self.derived_keys = derived_keys;
+                if !folding::is_merged(input)
+                    || matches!(plan, LogicalPlan::SubqueryAlias(it) if self.materialized.contains(it.alias.table()))
+                {
+                    self.folding.set_apart(&output.values);
+                }
                 // Only an operand of a set operation keeps a bare NULL, and DataFusion may name that so.
                 if !matches!(plan, LogicalPlan::SubqueryAlias(it) if ["left", "right"].contains(&it.alias.table()))
                 {
@@ -287,9 +297,14 @@ impl<'a> Converter<'a> {
     }
 
     fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<Output> {
-        let mut values = self.outputs(exprs, &mut input)?;
+        let (mut values, constants): (Vec<_>, Vec<_>) = self.outputs(exprs, &mut input)?.into_iter().unzip();
+        let literals = Vec::from_iter(exprs.iter().zip(&values).map(|(x, value)| self.folding.literal(x, value)));
         // Columns that are not selected stay, unnamed. Pruning removes them.
         self.materialize_with_days(&mut input.rel, &mut values);
+        for ((value, constants), literal) in values.iter().zip(constants).zip(literals) {
+            self.folding.wait_for(value, &constants);
+            self.folding.note_literal(value, literal);
+        }
         Ok(Output { rel: input.rel, values, order: input.order })
     }
 
@@ -335,6 +350,7 @@ impl<'a> Converter<'a> {
     /// Makes each value a column of `rel`, and returns those columns, each once.
     fn keys(&mut self, rel: &mut Rel, values: &mut [Typed]) -> Result<Vec<ColumnId>> {
         values.iter().try_for_each(Typed::check_comparable)?;
+        self.folding.read(values);
         values.iter_mut().filter(|value| value.kind == Kind::Null).for_each(|value| value.kind = Kind::Plain);
         self.materialize(rel, values);
         let mut seen = ColumnSet::new();
@@ -387,6 +403,7 @@ impl<'a> Converter<'a> {
     fn filter(&mut self, mut input: Input, predicate: &Expr) -> Result<Input> {
         let (nested, plain): (Vec<_>, Vec<_>) =
             expr::conjuncts(predicate).into_iter().partition(|x| expr::has_subquery(x));
+        let branches = self.folding.branches.len();
         let plain: Vec<_> = plain.into_iter().map(|x| self.term(x, &mut input)).collect::<Result<_>>()?;
         let rows = only_for(input.rel, Scalar::all(plain.clone()), &mut self.ids);
         input.rel = plain.into_iter().fold(rows, Rel::filter);
@@ -394,11 +411,13 @@ impl<'a> Converter<'a> {
             let term = self.term(term, &mut input)?;
             input.rel = input.rel.filter(term);
         }
+        self.folding.branches.truncate(branches);
         Ok(input)
     }
 
-    fn term(&mut self, term: &Expr, input: &mut Input) -> Result<Scalar> {
-        let term = self.condition(term, input)?;
+    fn term(&mut self, expr: &Expr, input: &mut Input) -> Result<Scalar> {
+        let term = self.condition(expr, input)?;
+        self.folding.after_operand("and", expr, &term);
         if self.is_derived_condition(&term) { Err(grouping::respelled_key()) } else { Ok(term) }
     }
 
@@ -406,6 +425,7 @@ impl<'a> Converter<'a> {
         let left = self.plan(&join.left)?;
         // The right side may be LATERAL.
         let right = self.within(&left.row, |this| this.plan(&join.right))?;
+        let width = left.row.values.len();
         let row = Row { names: join.schema.clone(), values: [left.row.values, right.row.values].concat() };
         // SQL promises no order after a join. PostgreSQL mostly keeps one, as in a join with a row of totals.
         let (kind, left, right, order) = match join.join_type {
@@ -424,6 +444,11 @@ impl<'a> Converter<'a> {
         // A subquery in ON joins the right side, to which the left's columns are outer ones.
         let mut right = Input { rel: right, row, order };
         let on = join.filter.as_ref().map_or(Ok(Scalar::TRUE), |on| self.condition(on, &mut right))?;
+        self.folding.set_apart(match join.join_type {
+            JoinType::Left => &right.row.values[width..],
+            JoinType::Right => &right.row.values[..width],
+            _ => &right.row.values,
+        });
         Ok(Input { rel: apply(left, kind, right.rel, on, &mut self.ids)?, ..right })
     }
 

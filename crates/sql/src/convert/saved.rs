@@ -9,6 +9,7 @@ pub(crate) struct Relation {
     pub headings: Vec<String>,
     pub ids: ColumnIds,
     pub sources: Sources,
+    pub constants: folding::OfQuery,
     values: Vec<Typed>,
 }
 
@@ -27,14 +28,17 @@ pub(crate) fn relation(
     bound: BoundQuery,
     mut converter: Converter<'_>,
 ) -> Result<Relation> {
+    converter.materialized = bound.materialized;
     let Input { rel, row, .. } = converter.plan(plan)?;
     converter.last_error.take().map_or(Ok(()), Err)?;
     if rel.depth() > MAX_DEPTH {
         return Err(SqlError::too_complex());
     }
+    let constants = converter.folding.take_query(0, &row.values);
+    constants.check_ranges()?;
     let mut values = Vec::from_iter(row.values.into_iter().map(Typed::settled));
     let rel = converter.with_scales(rel, &mut values);
-    Ok(Relation { rel, headings: bound.headings, ids: converter.ids, sources: converter.sources, values })
+    Ok(Relation { rel, headings: bound.headings, ids: converter.ids, sources: converter.sources, constants, values })
 }
 
 impl Relation {
@@ -72,6 +76,7 @@ impl Converter<'_> {
         let renamed = |value: &Typed| Typed { scalar: value.scalar.clone().rename(&names), kind: value.kind };
         let mut values = Vec::from_iter(relation.values.iter().map(renamed));
         self.materialize_with_days(&mut rel, &mut values);
+        self.folding.use_query(&relation.constants, &values);
         Some((rel, values))
     }
 }

@@ -52,7 +52,15 @@ impl Converter<'_> {
 
     pub(super) fn union(&mut self, inputs: &[Arc<LogicalPlan>]) -> Result<(Rel, Vec<Typed>)> {
         let operands = self.operands(inputs)?;
-        self.union_of(operands)
+        let rows = Vec::from_iter(operands.iter().map(|(_, row)| row.clone()));
+        let (rel, values) = self.union_of(operands)?;
+        let pairs = || rows.iter().flat_map(|row| row.iter().zip(&values));
+        pairs().for_each(|(own, united)| self.folding.wait_for(united, &self.folding.of(own)));
+        // PostgreSQL keeps all outputs of a union that has to convert one.
+        if pairs().any(|(own, united)| !own.is_untyped() && own.type_name() != united.type_name()) {
+            self.folding.read(&values);
+        }
+        Ok((rel, values))
     }
 
     /// The inputs of a union, and of the unions among them. PostgreSQL types each by itself, so two NULLs make a text.
@@ -126,6 +134,7 @@ impl Converter<'_> {
             other => (other, false),
         };
         let sides = vec![self.plan(left)?.into_parts(), self.plan(&join.right)?.into_parts()];
+        sides.iter().for_each(|(_, values)| self.folding.read(values));
         let (mut sides, mut columns) = self.align(sides)?;
         let values: Vec<Typed> = columns.iter().map(|(pair, kind)| column_of(pair[0], *kind)).collect();
         values.iter().try_for_each(Typed::check_comparable)?;

@@ -16,6 +16,7 @@ pub(super) struct Converted {
     source: Arc<SharedRel>,
     values: Vec<Typed>,
     order: Vec<SortKey>,
+    constants: folding::OfQuery,
 }
 
 impl Converter<'_> {
@@ -24,7 +25,6 @@ impl Converter<'_> {
         let (mut merges, shared_plans) = (Merges::new(), self.shared_plans.clone());
         let mut apart = Converter::new(self.schema, self.text, self.definitions, &mut merges);
         (apart.outer, apart.ids, apart.shared_plans) = (self.outer.clone(), self.ids.clone(), shared_plans);
-        apart.is_dead = true;
         match apart.plan(cte) {
             // Its types are not yet right where USING has to widen one.
             Err(error) if !error.is_our_limit() && merges.is_empty() => Err(error),
@@ -49,16 +49,18 @@ impl Converter<'_> {
     pub(super) fn shared(&mut self, id: u64) -> Result<Output> {
         if !self.shared.contains_key(&id) {
             let plan = self.shared_plans[&id].clone();
-            let context = (std::mem::take(&mut self.guards), std::mem::take(&mut self.is_dead));
+            let context = (std::mem::take(&mut self.guards), std::mem::take(&mut self.folding.branches));
+            let mark = self.folding.mark();
             let Input { rel, mut row, order } = self.plan(&plan)?;
-            (self.guards, self.is_dead) = context;
+            (self.guards, self.folding.branches) = context;
+            let constants = self.folding.take_query(mark, &row.values);
             let rel = self.with_scales(rel, &mut row.values);
             let read = row.values.iter().flat_map(|value| value.scalar.columns());
             let outputs = read.chain(order.iter().map(|key| key.column)).collect();
             let source = SharedRel::new(self.shared.len(), rel, outputs);
-            self.shared.insert(id, Converted { source, values: row.values, order });
+            self.shared.insert(id, Converted { source, values: row.values, order, constants });
         }
-        let Converted { source, values, order } = &self.shared[&id];
+        let Converted { source, values, order, .. } = &self.shared[&id];
         let names: BTreeMap<_, _> =
             source.outputs.iter().map(|&own| (own, self.ids.fresh(own.ty()))).collect();
         let columns = names.iter().map(|(&own, &id)| (id, own)).collect();
@@ -69,6 +71,7 @@ impl Converter<'_> {
             order: order.iter().map(|key| SortKey { column: names[&key.column], ..*key }).collect(),
         };
         self.materialize_with_days(&mut output.rel, &mut output.values);
+        self.folding.use_query(&self.shared[&id].constants, &output.values);
         Ok(output)
     }
 }

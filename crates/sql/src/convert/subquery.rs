@@ -14,7 +14,13 @@ impl Converter<'_> {
         only_truth: bool,
     ) -> Result<Typed> {
         let operands = self.exprs(operands, input)?;
+        let mark = self.folding.mark();
         let (rel, values) = self.within(&input.row, |this| this.plan(plan))?.into_parts();
+        self.folding.set_apart(&values);
+        if name != "exists" || folding::keeps_outputs(plan) {
+            self.folding.read(&values);
+        }
+        self.folding.end_subquery(mark);
         let mut values = Vec::from_iter(values.into_iter().map(Typed::settled));
         let guard = Scalar::all(self.guards.clone());
         let rel = crate::decorrelate::only_where(

@@ -20,7 +20,7 @@ struct Over {
 impl Converter<'_> {
     pub(super) fn window(&mut self, node: &df::Window) -> Result<Output> {
         let mut input = self.plan(&node.input)?;
-        let mut values = input.row.values.clone();
+        let (mut values, mut constants) = (input.row.values.clone(), Vec::new());
         let mut windows: Vec<(&WindowFunctionParams, Over)> = Vec::new();
         for expr in &node.window_expr {
             let Expr::WindowFunction(call) = expr else { return Err(SqlError::unsupported("this window")) };
@@ -35,8 +35,10 @@ impl Converter<'_> {
                 let order = self.sort_keys(&ours.order_by, &mut input)?;
                 windows.push((ours, Over { partition, order, functions: Vec::new() }));
             }
+            let mark = self.folding.mark();
             let value = self.window_call(&call.fun, ours, &mut windows[place].1, &mut input);
             values.push(value.map_err(|error| self.locate(error, expr))?);
+            constants.push(self.folding.take(mark));
         }
         let (mut rel, mut order) = (input.rel, input.order.clone());
         for (_, over) in windows {
@@ -48,6 +50,9 @@ impl Converter<'_> {
             rel = over.apply(rel, &input.order, &mut self.ids);
         }
         self.materialize_with_days(&mut rel, &mut values);
+        for (value, constants) in values[input.row.values.len()..].iter().zip(constants) {
+            self.folding.wait_for(value, &constants);
+        }
         Ok(Output { rel, values, order })
     }
 

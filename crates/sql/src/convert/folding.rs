@@ -1,0 +1,239 @@
+//! Finds the constants that PostgreSQL works out while it plans, and that may fail.
+//!
+//! It works out every call of constants, but for those in a branch that a constant has decided against, and those in
+//! an output that nothing reads. So the constants of an output wait with its column, and count wherever that is read.
+
+use datafusion_common::ScalarValue;
+use datafusion_common::tree_node::TreeNode;
+
+use super::*;
+use crate::bind::LATE_CALLS;
+use crate::failing_constants::plain_error;
+
+/// What has been found in a query so far.
+#[derive(Default)]
+pub(super) struct Folding {
+    /// The conditions on constants under which the expression in hand is kept.
+    pub branches: Vec<Scalar>,
+    found: Vec<Found>,
+    /// Those that count once a column is read.
+    waiting: BTreeMap<ColumnId, BTreeSet<Found>>,
+    /// The literals that PostgreSQL puts in the place of columns, since it merges their subquery into its reader.
+    literals: BTreeMap<ColumnId, Scalar>,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Found {
+    constant: FailingConstant,
+    /// Whether it is in a subquery that is planned apart, and only if the expression around it still needs that.
+    is_apart: bool,
+}
+
+/// The constants of a query that is converted once for all its uses.
+#[derive(Default)]
+pub(crate) struct OfQuery {
+    of_rows: Vec<Found>,
+    of_outputs: Vec<Vec<Found>>,
+}
+
+impl Folding {
+    /// Stands for the present, so that what is found from now on can be told apart.
+    pub fn mark(&self) -> usize {
+        self.found.len()
+    }
+
+    /// Takes away what has been found since the `mark`.
+    pub fn take(&mut self, mark: usize) -> Vec<Found> {
+        self.found.split_off(mark)
+    }
+
+    /// Lets these constants count only where `output` is read.
+    pub fn wait_for(&mut self, output: &Typed, found: &[Found]) {
+        for column in found.first().map(|_| output.scalar.columns()).unwrap_or_default() {
+            self.waiting.entry(column).or_default().extend(found.iter().cloned());
+        }
+    }
+
+    /// The constants that wait for `output`.
+    pub fn of(&self, output: &Typed) -> Vec<Found> {
+        output.scalar.columns().iter().filter_map(|id| self.waiting.get(id)).flatten().cloned().collect()
+    }
+
+    pub fn read(&mut self, outputs: &[Typed]) {
+        outputs.iter().for_each(|output| self.add(self.of(output)));
+    }
+
+    fn add(&mut self, all: impl IntoIterator<Item = Found>) {
+        for mut found in all {
+            let FailingConstant { only_if, value } = &mut found.constant;
+            *only_if = simplify(Scalar::all(self.branches.iter().chain([&*only_if]).cloned()));
+            trefoil_budget::spend(value.as_ref().map_or(1, Scalar::size));
+            if *only_if != Scalar::FALSE {
+                self.found.push(found);
+            }
+        }
+    }
+
+    /// Notes the `value` of a call, whose operands were begun at the `mark`.
+    pub fn note_call(&mut self, expr: &Expr, value: &Typed, mark: usize) {
+        let has_subquery = self.found[mark..].iter().any(|found| found.is_apart);
+        let known = (has_subquery || value.scalar.can_fail()).then(|| self.known(&[expr], &value.scalar));
+        let mut values = Vec::new();
+        if let Some(known) = known.flatten() {
+            let operands = self.take(mark);
+            self.found.extend(operands.into_iter().filter(|found| !found.is_apart));
+            values.extend(failing_parts(&simplify(known)).into_iter().cloned().map(Some));
+        }
+        values.extend(self.overflows(expr, value).then_some(None));
+        let constants = values.into_iter().map(|value| FailingConstant { only_if: Scalar::TRUE, value });
+        self.add(constants.map(|constant| Found { constant, is_apart: false }));
+    }
+
+    /// Whether the `value` of a call is a constant that is too large for its integer type or its declared digits.
+    fn overflows(&self, expr: &Expr, value: &Typed) -> bool {
+        let (Expr::ScalarFunction(call), Kind::Number(ty)) = (expr, value.kind) else { return false };
+        let range = match (call.name(), &call.args[..]) {
+            ("of width", [_, Expr::Literal(ScalarValue::Int64(Some(digits)), _)]) => {
+                10_i128.checked_pow(*digits as u32).map(|limit| 1 - limit..limit)
+            }
+            _ => ty.range(),
+        };
+        let units = || simplify(self.folded(value.scalar.clone())).as_number();
+        range.is_some_and(|range| {
+            value.scalar.columns().iter().all(|id| self.literals.contains_key(id))
+                && units().is_some_and(|units| !range.contains(&units))
+        })
+    }
+
+    /// What follows is dropped, if it is known while planning whether `condition` is true, and that is not as `wanted`.
+    pub fn branch(&mut self, made_of: &[&Expr], condition: &Scalar, wanted: bool) {
+        let holds = |known: Scalar| simplify(known.choose(Scalar::boolean(wanted), Scalar::boolean(!wanted)));
+        self.branches.extend(self.known(made_of, condition).map(holds).filter(|it| *it != Scalar::TRUE));
+    }
+
+    /// The later operands of `AND`, `OR` and `COALESCE` are dropped once a constant has decided.
+    pub fn after_operand(&mut self, name: &str, operand: &Expr, value: &Scalar) {
+        match (name, value.ty()) {
+            ("or", Type::Boolean) => self.branch(&[operand], value, false),
+            ("and", Type::Boolean) => self.branch(&[operand], &!value.clone(), false),
+            ("coalesce", _) => self.branch(&[operand], &value.clone().is_null(), true),
+            _ => {}
+        }
+    }
+
+    /// `value` as a constant, if it is one to PostgreSQL's planner.
+    fn known(&self, made_of: &[&Expr], value: &Scalar) -> Option<Scalar> {
+        let known = Some(self.folded(value.clone())).filter(|known| known.columns().is_empty())?;
+        // The text of a date depends on a setting.
+        let mut spells_date = false;
+        value.walk(&mut |part| {
+            spells_date |= matches!(part, Scalar::Cast(from, Type::Text) if from.ty() == Type::Date)
+        });
+        let is_late = |part: &Expr| {
+            matches!(part, Expr::ScalarFunction(call) if LATE_CALLS.contains(&call.name())
+                && (spells_date || !["||", "as text"].contains(&call.name())))
+        };
+        made_of.iter().all(|expr| matches!(expr.exists(|part| Ok(is_late(part))), Ok(false))).then_some(known)
+    }
+
+    /// Simplifies only what has a literal operand. `CASE WHEN n > 0 THEN 0 ELSE 0 END` is no constant to PostgreSQL.
+    fn folded(&self, value: Scalar) -> Scalar {
+        let value = value.map_children(&mut |child| self.folded(child));
+        let is_literal = |it: &Scalar| matches!(it, Scalar::Literal(..));
+        let can_fold = match &value {
+            Scalar::Column(id) => return self.literals.get(id).cloned().unwrap_or(value),
+            Scalar::Call(Function::ScaleOf, of) if of[0].columns().is_empty() => return scales::of(&of[0]),
+            Scalar::Case { branches, .. } => branches.iter().any(|(when, _)| is_literal(when)),
+            _ => value.children().into_iter().any(is_literal),
+        };
+        if can_fold { normalize::step(value) } else { value }
+    }
+
+    /// The literal that an output comes to, if a copy of it is cheap and means the same.
+    pub fn literal(&self, expr: &Expr, value: &Typed) -> Option<Scalar> {
+        let is_plain = matches!(value.kind, Kind::Plain | Kind::Literal)
+            || matches!(value.kind, Kind::Number(ty) if ty <= NumberType::Numeric);
+        self.known(&[expr], &value.scalar).filter(|known| is_plain && matches!(known, Scalar::Literal(..)))
+    }
+
+    pub fn note_literal(&mut self, output: &Typed, literal: Option<Scalar>) {
+        self.literals.extend(output.scalar.as_column().zip(literal));
+    }
+
+    /// To what reads these `outputs`, they are mere columns.
+    pub fn set_apart(&mut self, outputs: &[Typed]) {
+        for id in outputs.iter().flat_map(|output| output.scalar.columns()) {
+            self.literals.remove(&id);
+            if let Some(waiting) = self.waiting.get_mut(&id) {
+                *waiting = std::mem::take(waiting).into_iter().map(|it| Found { is_apart: true, ..it }).collect();
+            }
+        }
+    }
+
+    /// What has been found since the `mark` is in a subquery of an expression.
+    pub fn end_subquery(&mut self, mark: usize) {
+        self.found[mark..].iter_mut().for_each(|found| found.is_apart = true);
+    }
+
+    /// Takes away the constants of the query that was begun at the `mark`.
+    pub fn take_query(&mut self, mark: usize, outputs: &[Typed]) -> OfQuery {
+        let of_rows = Vec::from_iter(BTreeSet::from_iter(self.take(mark)));
+        OfQuery { of_rows, of_outputs: outputs.iter().map(|output| self.of(output)).collect() }
+    }
+
+    /// Notes a use of that query.
+    pub fn use_query(&mut self, query: &OfQuery, outputs: &[Typed]) {
+        self.add(query.of_rows.iter().cloned());
+        outputs.iter().zip(&query.of_outputs).for_each(|(output, found)| self.wait_for(output, found));
+    }
+
+    /// Raises the errors that are plain, in a query with these `outputs`. Returns the constants that need a circuit.
+    pub fn finish(&mut self, outputs: &[Typed]) -> Result<Vec<FailingConstant>> {
+        self.read(outputs);
+        let mut seen = BTreeSet::new();
+        let constants = self.found.iter().map(|found| &found.constant).filter(|&constant| seen.insert(constant));
+        let checked = |constant: &FailingConstant| match constant.error(plain_error) {
+            Some(error) => Err(SqlError::new(error)),
+            None => Ok(constant.clone()),
+        };
+        constants.map(checked).collect()
+    }
+}
+
+impl OfQuery {
+    /// No table may hold a constant that is too large for its type.
+    pub(super) fn check_ranges(&self) -> Result<()> {
+        let all = self.of_rows.iter().chain(self.of_outputs.iter().flatten()).map(|found| &found.constant);
+        let error = all.filter(|it| it.value.is_none()).find_map(|it| it.error(plain_error));
+        error.map_or(Ok(()), |error| Err(SqlError::new(error)))
+    }
+}
+
+/// The parts of a constant that may fail, operands first. One that chooses among its operands stays whole.
+fn failing_parts(value: &Scalar) -> Vec<&Scalar> {
+    if !value.is_strict() {
+        return Vec::from_iter(value.can_fail().then_some(value));
+    }
+    let operands = value.arguments().into_iter().flat_map(failing_parts);
+    operands.chain(value.can_fail_itself().then_some(value)).collect()
+}
+
+/// Whether PostgreSQL merges this subquery of `FROM` into the query that reads it.
+pub(super) fn is_merged(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::*;
+    match plan {
+        Projection(_) | Filter(_) => is_merged(plan.inputs()[0]),
+        Join(join) => !matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti),
+        _ => matches!(plan, TableScan(_) | EmptyRelation(_) | SubqueryAlias(_) | Subquery(_)),
+    }
+}
+
+/// Whether PostgreSQL keeps the outputs of this subquery, though it is only asked whether there is a row.
+pub(super) fn keeps_outputs(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::*;
+    match plan {
+        Projection(_) | Filter(_) | Distinct(_) | Sort(_) | Limit(_) => keeps_outputs(plan.inputs()[0]),
+        Aggregate(aggregate) => !aggregate.aggr_expr.is_empty(),
+        _ => matches!(plan, Window(_) | Union(_)),
+    }
+}
