@@ -10,4 +10,7 @@
 
 **Still open.** Grouping a left join by the vocabulary's key, where all unknown codes are one group, and an `OFFSET` under an inner join, where the client would not see an unknown code among the skipped rows.
 
+Both were worked through, and neither was built. A client could fetch the skipped rows too, and skip them itself. But a suppressed row keeps its place on a page and is not sent, so the client would count wrongly.
+And with a smaller vocabulary, where the parties now do the join, an unknown code would turn an answer into an error. Nor can a client merge the groups of unknown codes: it sees one page, and a median does not add up.
+
 **Test.** `judge/tests/omop/names.sql`, and `known_issue_some_names_are_not_left_to_the_client`.

@@ -1,4 +1,4 @@
-# B2427. Formulas and functions refused everyday forms (open in part)
+# B2427. Formulas and functions refused everyday forms
 
 **Found by** a model's reviews of studies and of the planner.
 
@@ -8,6 +8,6 @@
 
 **Fix.** A formula casts each operand as its operator needs, and takes longer and falling ranges. `RIGHT` takes a negative count. A column's months may come first in a sum, or be added to a truncated date.
 
-**Still open.** A negative number in `LEFT` or `SPLIT_PART`, and `TRIM` of other characters, need new circuits. The parser rejects `TRIM(LEADING FROM s)`.
+`LEFT` and `SPLIT_PART` take negative numbers, and `TRIM` any constant characters, each by a circuit of its own. `TRIM(LEADING FROM s)` is given its space before the parser reads it.
 
-**Test.** `conditions_and_numbers_stand_for_each_other`, `everyday.slt`, and `known_issue_some_forms_of_text_functions_are_refused`.
+**Test.** `conditions_and_numbers_stand_for_each_other`, `everyday.slt`, and the random expressions of `operators/tests/values`.

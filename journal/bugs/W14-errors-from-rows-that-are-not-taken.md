@@ -1,4 +1,4 @@
-# W14: errors from rows that the query did not take
+# W14 (open in part): errors from rows that the query did not take
 
 **How it showed.** A subquery failed on a patient whom the outer `WHERE` excluded, a join's `SUM(a / b)` on a row without a match, and a window's `ORDER BY` in spite of its guard.
 
@@ -13,10 +13,19 @@
 
 A divisor under `NULLIF(x, 0)` or `CASE WHEN x > 0` cannot fail, and is planned as before.
 
-**Test.** `a_row_that_the_query_does_not_take_raises_no_error` in `judge/tests/planner.rs`. In `judge random --class failing`, about one query in 120 still fails where PostgreSQL answers.
-In those that were read, a condition on one table, or a grouped subquery, meets a zero, and PostgreSQL's plan happens never to read that row: another side of the join is empty, say.
+PostgreSQL also leaves one side of a join unread if the other is empty. So each operator that can fail, and each side that a condition can fail on, gets its rows only if the other side has one
+(`sql/src/decorrelate/unreached.rs`). The guard counts a copy of as much of that side as cannot fail and has no open ties. No answer changes, since the join is empty whenever a guard closes.
+
+**Test.** `a_row_that_the_query_does_not_take_raises_no_error` and `a_side_of_a_join_raises_no_error_if_the_other_is_empty`, in `judge/tests/planner.rs`.
 
 **Cost.** A value that can fail takes one more scan or semi-join. A subquery with such a value under its own `GROUP BY` or `ORDER BY` may sort, and list pairs.
+Beside such a value, the other side of a join is computed once more, to count it. Where PostgreSQL's plan happens to read the failing side first, it has an error and Trefoil the answer.
 
-**Still open.** Of 1,000 queries from the seed 27010800, 6 fail where PostgreSQL answers. In each, shrunk, one side of a join or an `EXCEPT` is empty, and PostgreSQL never reads the other.
-One has a condition on a single table. In five the error comes from inside a grouped subquery or a set operation, which moving a condition cannot mend. `known_issue_a_grouped_side_of_an_empty_join_raises_its_error` shows it.
+**Still open.** Of 2,000 queries of `judge random --class failing --seed 27010800`, 12 failed where PostgreSQL answers. The guards mend 9 of those. The error is still raised
+
+- by a condition on one table, or a grouped subquery, on a row that then finds no match. PostgreSQL does the same under a hash join, and not under a merge join that stops early
+  (`postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error`). A guard by the join's key would only swap which of the two plans we differ from;
+- if the other side is emptied only by something that can fail too, or the guards would read over 48 tables, or the error is inside a CTE that is too large to copy;
+- in self-service, which takes the guards out, as [W74](W74-subquery-that-no-row-reaches.md) explains.
+
+`known_issue_a_join_whose_sides_can_both_fail_reads_both` shows it.

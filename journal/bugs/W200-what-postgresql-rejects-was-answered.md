@@ -14,24 +14,27 @@ Then some 200,000 queries were tried that are a few words away from a valid one.
 a name in the wrong schema, `x!=-1`, `INT 1`, and half a `FILTER` or `FETCH` (`sql/src/tokens.rs`); see also [W560](W560-end-cut-a-query-short.md). Every unused CTE is typed, also one that reads an outer column.
 A constant such as `1 / LN(1.0)` is worked out by a circuit while planning. A quoted literal in a list must suit each column. An unused window with a key that can fail, and an ambiguous `xmin`, are refused.
 
+The last slips that were known are rejected too: `NUMERIC(9, +1)`, `INTERVAL DAY '2 days'`, and tests that do not chain, such as `a IS DISTINCT FROM b NOTNULL` or `a < b = ANY (...)`.
+Every pair of 23 tests and of 10 operators was compared, which found [W3450](W3450-concatenation-after-a-match.md). Only PostgreSQL's own grammar could show that no slip is left.
+A second `WITH`, as in `WITH a AS (...) (WITH b AS (...) ...)`, is taken on purpose: the proxy writes its views so.
+
+Failing constants are now noted while they are typed ([W393](W393-constants-that-are-errors.md)). So `NULL + 1 / 0` fails, and so does `1 / k` of `SELECT 0 AS k`, where PostgreSQL merges that subquery into its reader.
+Only a column that comes to an exact literal is followed so, and not through a `UNION ALL`.
+
 **No bug.** DuckDB's spellings, which `workload/` needs, and a `FULL JOIN` on any condition. docs/sql.md has listed both as supported since before `8b0ad91`.
 
-**Still open.** Each gets the answer that it plainly means.
+**Still open.** This gets the answer that it plainly means.
 
 - *Overflow in a row.* docs/sql.md at `8b0ad91` says that arithmetic and casts do not overflow a type, and they still do not. A check was built around each integer operation and cast, and taken out again.
   Known to the planner and the policy as a term that can fail, it left 23 of the analysts' 26 queries in self-service: `2024 - birth_year < 18` was refused. Known only to the circuit, where the public ranges
   drop most checks, it left 25: `ABS(a - b) <= 30` lost its scan. Ranges in the front end might save those, and were not tried. They could not help on an `INTEGER` with no `CHECK`. There one row can make
   `2024 - year` fail, so self-service must either refuse that ([S10](S10-one-row-raised-an-error.md)) or answer it.
-- *A few slips of syntax* that leave no trace in the parser's tree: `NUMERIC(9, +1)`, `INTERVAL DAY '2 days'`, `a IS DISTINCT FROM b NOTNULL`. Only PostgreSQL's own grammar would find all.
-  A second `WITH`, as in `WITH a AS (...) (WITH b AS (...) ...)`, was rejected and is taken again: the proxy writes its views so.
-- *A failing constant that no row reaches,* if simplifying drops it (`NULL + 1 / 0`), if it is made from a subquery's column (`1 / k`, of `SELECT 0 AS k`), or if a quotient or the like decides whether it is worked out.
-  A constant counts only if both the written tree and the normal form have it. The first alone has outputs that PostgreSQL drops; the second alone makes `1 / 0` of `1 / n ... WHERE n = 0`.
 
 The proxy now refuses ill-typed queries of the catalog and parameters whose places PostgreSQL calls inconsistent ([C303](C303-proxy-answered-what-postgresql-rejects.md)).
 
 **Test.** `judge/tests/behaviour/rejected.slt`, `slips.slt` and `unreached.slt`, against PostgreSQL.
 
-**Test of the rest.** `known_issue_some_queries_that_postgresql_rejects_are_answered`, in `judge/tests/behaviour.rs`.
+**Test of the rest.** `known_issue_an_overflow_in_a_row_gets_its_exact_answer`, in `judge/tests/behaviour.rs`.
 
 **Cost.** Those errors. `day - ROW_NUMBER() OVER (...)` and `MAKE_DATE(EXTRACT(YEAR FROM day), 1, 1)` now need a cast to `int`, as in PostgreSQL. So does a bare `NULL` in a subquery that is then
 used as a number or a date. A column named by a reserved word needs double quotes. What we take for an error of types in an unused CTE is one; see also [W393](W393-constants-that-are-errors.md).

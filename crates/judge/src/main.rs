@@ -118,7 +118,11 @@ fn report(trials: &Trials, mut summary: Summary, show: usize, show_sorted: usize
         }
     }
     println!("{summary}");
-    Ok(summary.failures.is_empty())
+    let has_enough = summary.right >= trials.least_right();
+    if !has_enough {
+        println!("too few are right: {} must be", trials.least_right());
+    }
+    Ok(has_enough && summary.failures.is_empty())
 }
 
 fn try_cohorts(cohorts: &omop::Cohorts) -> Result<bool> {

@@ -47,7 +47,9 @@ pub enum Verdict {
     Refused(String),
     /// The disclosure policy refused it, or withheld its answer.
     Declined(String),
-    /// PostgreSQL gave an error, and the engine gave one too or need not.
+    /// Both gave an error, and of one kind.
+    Rejected(String),
+    /// PostgreSQL gave an error that the engine need not give.
     Unjudged(String),
 }
 
@@ -69,6 +71,8 @@ pub struct Summary {
     pub empty: usize,
     /// How many the disclosure policy declined, for each reason.
     pub declined: BTreeMap<String, usize>,
+    /// How many ended in the same kind of error on both sides.
+    pub rejected: usize,
     pub unjudged: Vec<(u64, String)>,
     pub failures: Vec<Case>,
 }
@@ -128,12 +132,12 @@ impl Oracle {
                 let difference = columns.or_else(|| answer.difference(&run.rows, is_ordered(sql)));
                 difference.map_or(Verdict::Right { method: run.method, rows: run.rows.len() }, Verdict::Wrong)
             }
-            (Ok(_), Err(error)) if error.contains("the disclosure policy") => Verdict::Declined(error),
+            (_, Err(error)) if error.contains("the disclosure policy") => Verdict::Declined(error),
             (Ok(_), Err(error)) => Verdict::Refused(error),
-            (Err(error), Ok(_)) if !is_only_postgresqls(&error) => {
-                Verdict::Wrong(format!("is an answer, where PostgreSQL says {error}"))
-            }
-            (Err(error), _) => Verdict::Unjudged(error),
+            (Err(error), _) if is_only_postgresqls(&error) => Verdict::Unjudged(error),
+            (Err(error), Ok(_)) => Verdict::Wrong(format!("is an answer, where PostgreSQL says {error}")),
+            (Err(theirs), Err(ours)) if fault(&theirs) == fault(&ours) => Verdict::Rejected(theirs),
+            (Err(theirs), Err(ours)) => Verdict::Refused(format!("{ours}, where PostgreSQL says {theirs}")),
         })
     }
 
@@ -197,6 +201,21 @@ fn is_only_postgresqls(error: &str) -> bool {
             .any(|end| error.ends_with(end))
 }
 
+/// Which fault of a value an error tells of. `None` for a fault of the query's text.
+fn fault(error: &str) -> Option<&'static str> {
+    let faults = [
+        "division by zero",
+        "logarithm of zero",
+        "logarithm of a negative number",
+        "square root of a negative number",
+        "zero raised to a negative power",
+        "yields a complex result",
+        "field value out of range",
+        "more than one row",
+    ];
+    faults.into_iter().find(|fault| error.contains(fault))
+}
+
 fn alike(a: &Verdict, b: &Verdict) -> bool {
     std::mem::discriminant(a) == std::mem::discriminant(b)
 }
@@ -236,6 +255,18 @@ impl Trials {
     /// The seeds of the queries.
     pub fn seeds(&self) -> Range<u64> {
         self.seed..self.seed + self.count
+    }
+
+    /// How many must get the right answer. Errors and refusals agree too easily.
+    pub fn least_right(&self) -> usize {
+        let percent = match (self.min_cell, self.class.can_fail()) {
+            // Some shapes only return rows, which the policy refuses.
+            (Some(_), _) if matches!(self.class, Class::Shape(..)) => 0,
+            (Some(_), _) => 10,
+            (None, true) => 60,
+            (None, false) => 95,
+        };
+        self.count as usize * percent / 100
     }
 
     /// Tries them on plain bits, on so many threads. The first `shrunk` failures are shrunk.
@@ -332,6 +363,7 @@ impl Summary {
             Verdict::Declined(why) => {
                 *self.declined.entry(why.split('.').take(1).collect()).or_default() += 1
             }
+            Verdict::Rejected(_) => self.rejected += 1,
             Verdict::Unjudged(error) => self.unjudged.push((case.seed, error)),
             _ => self.failures.push(case),
         }
@@ -345,7 +377,7 @@ impl std::fmt::Display for Summary {
         let (to_join, to_group) = (count(Method::SortsToJoin), count(Method::SortsToGroup));
         write!(f, "{} right ({to_join} sort to join, {to_group} more to group, ", self.right)?;
         write!(f, "{} have no rows), {} failed, ", self.empty, self.failures.len())?;
-        write!(f, "{} that PostgreSQL could not answer", self.unjudged.len())
+        write!(f, "{} errors on both sides, {} of PostgreSQL alone", self.rejected, self.unjudged.len())
     }
 }
 

@@ -45,7 +45,7 @@ fn every_cohort_query_of_the_analysts_is_answered_rightly() {
             match oracle.judge(&sql).unwrap() {
                 Verdict::Right { .. } => true,
                 // PostgreSQL itself fails on some data.
-                Verdict::Unjudged(error)
+                Verdict::Rejected(error) | Verdict::Unjudged(error)
                     if error.contains("logarithm of zero") || error.contains("division by zero") =>
                 {
                     false

@@ -108,22 +108,11 @@ fn a_date_with_a_tab_among_its_digits_is_an_error() {
     assert_eq!(outcome.map(|run| run.rows).ok(), None);
 }
 
-/// See journal/bugs/W200. There is a query for each kind that it leaves open.
+/// See journal/bugs/W200.
 #[test]
-#[should_panic(expected = "4 of 4 are answered")]
-fn known_issue_some_queries_that_postgresql_rejects_are_answered() {
-    let mut database = with_one_row();
-    let rejected = [
-        "SELECT n * n FROM t",
-        "SELECT n::numeric(9, +1) FROM t",
-        "SELECT NULL + 1 / 0",
-        "SELECT 1 / k FROM (SELECT 0 AS k, n FROM t) u WHERE n < 0",
-    ];
-    for sql in rejected {
-        assert!(database.postgres.run(sql).unwrap().is_err(), "PostgreSQL answers {sql}");
-    }
-    let answered = Vec::from_iter(rejected.iter().filter(|sql| database.query(sql).is_ok()));
-    assert!(answered.is_empty(), "{} of {} are answered: {answered:#?}", answered.len(), rejected.len());
+#[should_panic(expected = "PostgreSQL says integer out of range")]
+fn known_issue_an_overflow_in_a_row_gets_its_exact_answer() {
+    with_one_row().judged("SELECT n * n FROM t").unwrap_err();
 }
 
 #[test]
@@ -150,35 +139,6 @@ fn postgresql_ignores_the_order_of_a_grouping_key_that_it_takes_for_constant() {
     assert_eq!(sorted, [[None], [Some("a".to_owned())]]);
     assert_eq!(database.query(&direct).unwrap().rows, sorted);
     assert!(database.postgres.run(&direct).unwrap().unwrap().difference(&sorted, true).is_some());
-}
-
-/// See journal/bugs/W393.
-#[test]
-#[should_panic(expected = "4 of 4 are refused")]
-fn known_issue_some_constants_are_errors_where_postgresql_answers() {
-    let mut database = with_one_row();
-    let answered = [
-        "SELECT 1 FROM (SELECT 2147483647 + 1) u",
-        "SELECT 1 FROM t WHERE n < 0 AND n > 1 / CASE WHEN n > 0 THEN 0 ELSE 0 END",
-        "SELECT CASE WHEN n < 0 THEN TO_DATE('2020-02-30', 'YYYY-MM-DD') END FROM t",
-        "SELECT CASE WHEN LN(1.0) <> 0 THEN (SELECT 1 / LN(1.0)) END",
-    ];
-    for sql in answered {
-        assert!(database.postgres.run(sql).unwrap().is_ok(), "PostgreSQL rejects {sql}");
-    }
-    let refused = Vec::from_iter(answered.iter().filter(|sql| database.query(sql).is_err()));
-    assert!(refused.is_empty(), "{} of {} are refused: {refused:#?}", refused.len(), answered.len());
-}
-
-/// See journal/bugs/B2427.
-#[test]
-#[should_panic(expected = "4 of 4 are refused")]
-fn known_issue_some_forms_of_text_functions_are_refused() {
-    let database = with_one_row();
-    let forms = ["LEFT(s, -2)", "SPLIT_PART(s, '0', -1)", "TRIM(LEADING '2' FROM s)", "TRIM(LEADING FROM s)"];
-    let refused =
-        forms.iter().filter(|form| database.query(&format!("SELECT {form} FROM t")).is_err()).count();
-    assert!(refused == 0, "{refused} of {} are refused", forms.len());
 }
 
 macro_rules! files {

@@ -14,7 +14,7 @@ fn check(file: &str) {
         for (sql, is_judged) in queries.iter().zip(&mut is_judged) {
             match oracle.judge(sql).unwrap() {
                 Verdict::Right { .. } => *is_judged = true,
-                Verdict::Unjudged(_) => {}
+                Verdict::Rejected(_) | Verdict::Unjudged(_) => {}
                 verdict => failures.push(format!("{verdict:?} on data {seed}: {sql}")),
             }
         }

@@ -71,7 +71,11 @@ fn random_relations_that_are_read_twice_have_one_value() {
         let trials = Trials { class: Class::Ties, seed: 0, count, scale, padding, min_cell: None };
         let summary = trials.run(4, 0).unwrap();
         assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
-        assert!(summary.unjudged.len() * 10 <= summary.right, "{summary}: {:?}", summary.unjudged[0]);
+        assert!(
+            (summary.unjudged.len() + summary.rejected) * 10 <= summary.right,
+            "{summary}: {:?}",
+            summary.unjudged
+        );
     }
 }
 
@@ -180,7 +184,7 @@ fn a_row_that_the_query_takes_raises_its_error() {
         for sql in queries(include_str!("planner/rows_taken.sql")) {
             let error = oracle.plain.run(sql).err().map(|error| error.to_string());
             assert!(error.as_ref().is_some_and(|it| it.contains("division by zero")), "{error:?}: {sql}");
-            assert!(matches!(oracle.judge(sql).unwrap(), Verdict::Unjudged(_)), "{sql}");
+            assert!(matches!(oracle.judge(sql).unwrap(), Verdict::Rejected(_)), "{sql}");
         }
     });
 }
@@ -219,12 +223,11 @@ fn nor_does_a_subquery_whose_rows_an_enclosing_query_drops() {
     for_each_method(&mut with_one_zero(), |oracle| assert_all_right(oracle, file));
 }
 
-/// See journal/bugs/W74.
 #[test]
-#[should_panic(expected = "Refused(\"division by zero\")")]
-fn known_issue_a_subquery_whose_rows_are_dropped_later_raises_its_error() {
-    let sql = "SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients LIMIT 0";
-    assert_all_right(&mut with_one_zero(), sql);
+fn nor_does_a_subquery_whose_rows_are_dropped_later() {
+    for_each_method(&mut with_one_zero(), |oracle| {
+        assert_all_right(oracle, include_str!("planner/dropped_later.sql"))
+    });
 }
 
 #[test]
@@ -344,11 +347,34 @@ fn pairs_are_listed_rightly_where_they_lie_in_the_timeline() {
     }
 }
 
+#[test]
+fn a_side_of_a_join_raises_no_error_if_the_other_is_empty() {
+    for_each_method(&mut with_one_zero(), |oracle| {
+        assert_all_right(oracle, include_str!("planner/empty_sides.sql"))
+    });
+}
+
+#[test]
+fn the_judge_tells_errors_apart() {
+    let mut oracle = with_one_zero();
+    let verdict = oracle.judge("SELECT LPAD('a', 2), 1 / length_of_stay FROM encounters").unwrap();
+    assert!(matches!(&verdict, Verdict::Refused(why) if why.ends_with("division by zero")), "{verdict:?}");
+    assert!(matches!(oracle.judge("SELECT nothing FROM encounters").unwrap(), Verdict::Rejected(_)));
+}
+
 /// See journal/bugs/W14.
 #[test]
 #[should_panic(expected = "Refused(\"division by zero\")")]
-fn known_issue_a_grouped_side_of_an_empty_join_raises_its_error() {
-    let sql = "SELECT MAX(n) FROM (SELECT patient_id FROM patients GROUP BY 1 HAVING COUNT(*) > 99) p
-               LEFT JOIN (SELECT patient_id, SUM(100 / length_of_stay) AS n FROM encounters GROUP BY 1) e USING (patient_id)";
+fn known_issue_a_join_whose_sides_can_both_fail_reads_both() {
+    let sql = "SELECT COUNT(*) FROM patients WHERE 100 / birth_year > 5
+               AND patient_id NOT IN (SELECT patient_id FROM encounters GROUP BY 1 HAVING SUM(100 / length_of_stay) > 0)";
+    assert_all_right(&mut with_one_zero(), sql);
+}
+
+/// See journal/bugs/W74.
+#[test]
+#[should_panic(expected = "Refused(\"division by zero\")")]
+fn known_issue_a_quotient_by_a_count_fails_though_no_row_reads_it() {
+    let sql = "SELECT (SELECT 100 / COUNT(*) FROM encounters WHERE dx_group = 99) FROM patients WHERE birth_year = 2020";
     assert_all_right(&mut with_one_zero(), sql);
 }

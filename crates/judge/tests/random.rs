@@ -9,11 +9,17 @@ fn check(class: Class, count: u64, scale: usize) {
 }
 
 fn check_under(min_cell: Option<u32>, class: Class, count: u64, scale: usize) {
-    let summary = Trials { class, seed: 0, count, scale, padding: None, min_cell }.run(8, 1).unwrap();
+    let trials = Trials { class, seed: 0, count, scale, padding: None, min_cell };
+    let summary = trials.run(8, 1).unwrap();
     let schema = Oracle::open().unwrap().schema;
     println!("{class:?}: {summary}");
     assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
-    assert!(summary.unjudged.len() * 100 <= summary.right, "{summary}: {:?}", summary.unjudged[0]);
+    assert!(
+        (summary.unjudged.len() + summary.rejected) * 100 <= summary.right,
+        "{summary}: {:?}",
+        summary.unjudged
+    );
+    assert!(summary.right >= trials.least_right(), "too few are right: {summary}");
 }
 
 #[test]
@@ -30,6 +36,12 @@ fn random_general_queries_are_answered_as_postgresql_answers_them() {
 #[test]
 fn random_queries_of_the_rules_shapes_are_answered_as_postgresql_answers_them() {
     check(Class::Shapes, 60, 1);
+}
+
+#[test]
+fn the_policy_lets_a_share_of_random_queries_be_answered() {
+    check_under(Some(2), Class::Shapes, 40, 1);
+    check_under(Some(2), Class::Cohort, 80, 2);
 }
 
 /// These shapes are too few among the others to be met often.

@@ -128,7 +128,7 @@ fn check(ddl: &str, seeds: std::ops::Range<u64>) {
         for sql in generated(&mut StdRng::seed_from_u64(seed)).into_iter().chain(cohorts) {
             let verdict = oracle.judge(&sql).unwrap();
             assert!(
-                matches!(verdict, Verdict::Right { .. } | Verdict::Unjudged(_)),
+                matches!(verdict, Verdict::Right { .. } | Verdict::Rejected(_) | Verdict::Unjudged(_)),
                 "{verdict:?} on data {seed}:\n{sql}"
             );
             on_sets[usize::from(seed % 4 == 0)] +=

@@ -43,7 +43,7 @@ fn check_random(class: Class) {
         let queries = (10 * seed..10 * seed + 10).map(|seed| query(&mut Choices::random(seed), class));
         for (verdict, sql) in verdicts(&mut oracle, seed, false, queries) {
             assert!(
-                matches!(verdict, Verdict::Right { .. } | Verdict::Unjudged(_)),
+                matches!(verdict, Verdict::Right { .. } | Verdict::Rejected(_) | Verdict::Unjudged(_)),
                 "data {seed}: {verdict:?}\n{sql}"
             );
         }

@@ -95,7 +95,7 @@ fn judge_generated(class: Class, seeds: std::ops::Range<u64>, respelled: impl Fn
             match oracle.judge(&sql).unwrap() {
                 Verdict::Right { .. } => right += 1,
                 Verdict::Refused(why) if is_limit(&why) => {}
-                Verdict::Unjudged(_) => {}
+                Verdict::Rejected(_) | Verdict::Unjudged(_) => {}
                 verdict => panic!("seed {seed}: {sql}: {verdict:?}"),
             }
         }

@@ -36,6 +36,7 @@ use trefoil_schema::Schema;
 pub use bind::{array_elements, is_reserved};
 use convert::Converter;
 pub use convert::{Parameter, TableColumn, ZoneUse};
+use decorrelate::normalize_guarded;
 pub use error::SqlError;
 pub use failing_constants::FailingConstant;
 pub use normalize::{Name, normalize, simplify};
@@ -175,8 +176,8 @@ fn normalized(typed: Statement, schema: &Schema) -> Result<Statement, SqlError> 
     let wanted = |fields: &[Field]| fields.iter().map(|field| field.column).collect();
     let rel = break_ties(rel, &wanted(&fields), Ties::OfCopies, &mut ids);
     let (rel, fields, names) = normalize::resolve(rel, fields, schema, &mut ids)?;
-    let rel = rel.map_shared(&mut |shared, outputs| normalize(shared, outputs, schema, &mut ids));
-    let rel = normalize(rel, &wanted(&fields), schema, &mut ids);
+    let rel = rel.map_shared(&mut |shared, outputs| normalize_guarded(shared, outputs, schema, &mut ids));
+    let rel = normalize_guarded(rel, &wanted(&fields), schema, &mut ids);
     let reads_shares = reads_shares(&rel, schema);
     Ok(Statement {
         rel,

@@ -150,6 +150,7 @@ impl Rel {
     pub(crate) fn has_no_rows(&self) -> bool {
         self.fold(&|node, inputs| match node {
             Rel::Scan { .. } => false,
+            Rel::Sort { limit: Some(0), .. } => true,
             Rel::Values { rows, .. } => rows.is_empty(),
             Rel::Filter { predicate, .. } => inputs[0] || *predicate == Scalar::FALSE,
             Rel::Aggregate { keys, .. } => inputs[0] && !keys.is_empty(),

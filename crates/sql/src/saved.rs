@@ -179,7 +179,7 @@ impl<'a> Reader<'a> {
                 columns,
                 made_from: sources.stored.clone(),
             };
-            let source = SharedRel::stored(normalize(rows, &outputs, self.schema, ids), stored);
+            let source = SharedRel::stored(normalize_guarded(rows, &outputs, self.schema, ids), stored);
             (*rel, sources.stored) = (source.read_whole(), vec![source]);
             // Its readers do not work them out again.
             relation.constants = Default::default();

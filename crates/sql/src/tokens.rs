@@ -23,6 +23,7 @@ const BEFORE_NOT: [Keyword; 16] = {
 #[derive(PartialEq)]
 enum Opened {
     Position,
+    Trim,
     NotExists,
     Other,
 }
@@ -69,6 +70,14 @@ pub(crate) fn read(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
                 earlier = [Keyword::LIMIT, Keyword::NULL];
                 continue;
             }
+            // The parser wants to be told what to trim.
+            Token::Word(word)
+                if word.keyword == Keyword::FROM
+                    && open.last() == Some(&Opened::Trim)
+                    && lacks_characters(&prepared) =>
+            {
+                prepared.push(like(Token::SingleQuotedString(" ".to_owned())));
+            }
             Token::Word(word) => keyword = word.keyword,
             Token::Number(digits, _) if digits.contains('_') => {
                 return Err(SqlError::new("a number runs into a name here").at(token.span, text));
@@ -98,12 +107,13 @@ pub(crate) fn read(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
                     prepared.insert(exists.expect("it was just read"), like(Token::LParen));
                     Opened::NotExists
                 }
+                [_, Keyword::TRIM] => Opened::Trim,
                 _ => Opened::Other,
             }),
             Token::RParen => match open.pop() {
                 Some(Opened::Position) => positions -= 1,
                 Some(Opened::NotExists) => prepared.push(like(Token::RParen)),
-                Some(Opened::Other) | None => {}
+                Some(Opened::Trim | Opened::Other) | None => {}
             },
             _ => {}
         }
@@ -114,6 +124,13 @@ pub(crate) fn read(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
         prepared.push(token);
     }
     Ok(prepared)
+}
+
+/// Whether the `tokens` end where the characters of a `TRIM` would begin.
+fn lacks_characters(tokens: &[TokenWithSpan]) -> bool {
+    let mut last = tokens.iter().rev().filter(|it| !matches!(it.token, Token::Whitespace(_)));
+    last.find(|it| !matches!(keyword(it), Keyword::LEADING | Keyword::TRAILING | Keyword::BOTH))
+        .is_some_and(|it| it.token == Token::LParen)
 }
 
 fn comparison_and_sign(symbol: &str) -> Option<[Token; 2]> {
@@ -178,6 +195,12 @@ pub(crate) fn check_slips(words: &[TokenWithSpan], text: &str) -> Result<(), Sql
                 let unit = after.iter().position(|it| matches!(keyword(it), ROW | ROWS | ONLY));
                 !matches!(next(0), FIRST | NEXT)
                     || !unit.is_some_and(|unit| matches!(next(unit + 1), ONLY | WITH))
+            }
+            (NUMERIC | DECIMAL | DEC, _) => {
+                matches!(after, [open, _, _, sign, ..] if open.token == Token::LParen && sign.token == Token::Plus && after[2].token == Token::Comma)
+            }
+            (YEAR | MONTH | DAY | HOUR | MINUTE | SECOND, _) if keyword(before) == INTERVAL => {
+                after.first().is_some_and(|it| matches!(it.token, Token::SingleQuotedString(_)))
             }
             (NOT, Token::Word(_)) if next(0) == NULL => match before.token {
                 Token::Word(_) => !BEFORE_NOT.contains(&keyword(before)),

@@ -82,12 +82,20 @@ impl Text {
             .collect()
     }
 
-    pub fn right(self, c: &mut Circuit, characters: u32) -> Text {
+    /// For each byte, from the last to the first, whether it comes before the last so many characters.
+    fn before_last(&self, c: &mut Circuit, characters: u32) -> Vec<Wire> {
         let after = [Wire::ZERO].into_iter().chain(self.starts(c).into_iter().rev());
         let starts: Vec<Wire> = after.take(self.0.len()).collect();
-        let later = running_counts(c, &starts);
-        let is_dropped = |later: &Number| !later.is_below(c, &characters.into());
-        let dropped: Vec<Wire> = later.iter().map(is_dropped).collect();
+        have_reached(c, &starts, characters)
+    }
+
+    pub fn without_last(self, c: &mut Circuit, characters: u32) -> Text {
+        let kept = Vec::from_iter(self.before_last(c, characters).into_iter().rev());
+        self.masked(c, &kept)
+    }
+
+    pub fn right(self, c: &mut Circuit, characters: u32) -> Text {
+        let dropped = self.before_last(c, characters);
         let dropped = count(c, &dropped);
         let mut text = self.without_first(c, &dropped);
         text.0.truncate(MAX_CHARACTER_BYTES * characters as usize);
@@ -162,6 +170,11 @@ pub(super) fn count(c: &mut Circuit, flags: &[Wire]) -> Number {
         .iter()
         .fold(Sum::default(), |sum, &flag| sum.plus(&Number::unsigned(&[flag]).narrowed(), 1))
         .finish(c)
+}
+
+/// For each flag, whether `least` are set up to it.
+pub(super) fn have_reached(c: &mut Circuit, flags: &[Wire], least: u32) -> Vec<Wire> {
+    running_counts(c, flags).iter().map(|seen| !seen.is_below(c, &least.into())).collect()
 }
 
 fn running_counts(c: &mut Circuit, flags: &[Wire]) -> Vec<Number> {

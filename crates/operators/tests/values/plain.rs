@@ -256,10 +256,26 @@ fn on_text(function: Function, operands: &[Cell]) -> Result<Cell, Stop> {
         Function::ReadInteger => {
             return text.trim_matches(' ').parse::<i128>().map(Cell::whole).or(Err(Stop::Fault));
         }
-        Function::Replace | Function::Field { skip: 0 } if second().is_empty() => text.into(),
+        Function::Replace | Function::Field { skip: 0 } | Function::FieldFromEnd { skip: 0 }
+            if second().is_empty() =>
+        {
+            text.into()
+        }
         Function::Replace => text.replace(second(), operands[2].text()),
-        Function::Field { .. } if second().is_empty() => String::new(),
+        Function::Field { .. } | Function::FieldFromEnd { .. } if second().is_empty() => String::new(),
         Function::Field { skip } => text.split(second()).nth(skip as usize).unwrap_or_default().into(),
+        Function::FieldFromEnd { skip } => Vec::from_iter(text.split(second()))
+            .into_iter()
+            .nth_back(skip as usize)
+            .unwrap_or_default()
+            .into(),
+        Function::WithoutLast(count) => characters.take(length.saturating_sub(count as usize)).collect(),
+        Function::TrimListed { leading, trailing } => {
+            let is_listed = |x| operands[1..].iter().any(|listed| listed.text().contains(x));
+            text.trim_start_matches(|x: char| leading && is_listed(x))
+                .trim_end_matches(|x| trailing && is_listed(x))
+                .into()
+        }
         Function::Upper => text.to_ascii_uppercase(),
         Function::Lower => text.to_ascii_lowercase(),
         Function::Substring { skip, take } => {

@@ -188,10 +188,13 @@ impl World {
     fn text(&mut self, depth: usize) -> Scalar {
         let (count, ty) =
             (self.random.random_range(0..4), self.pick(&[Type::Boolean, Type::Integer, CENTS, Type::Date]));
-        let function = match self.random.random_range(0..9) {
+        let function = match self.random.random_range(0..10) {
             7 | 8 => {
-                let (function, literals) =
-                    self.pick(&[(Function::Replace, 2), (Function::Field { skip: count }, 1)]);
+                let (function, literals) = self.pick(&[
+                    (Function::Replace, 2),
+                    (Function::Field { skip: count }, 1),
+                    (Function::FieldFromEnd { skip: count }, 1),
+                ]);
                 let text = self.expression(Type::Text, depth);
                 let literal =
                     |_| Scalar::Literal(Constant::Text(world::text(&mut self.random, 2)), Type::Text);
@@ -203,7 +206,14 @@ impl World {
             0 => return self.expression(ty, depth).cast(Type::Text),
             1 => return self.call(Function::Concat, &[Type::Text; 2], depth),
             2 => self.pick(&[Function::Upper, Function::Lower]),
-            3 => Function::Right(count),
+            3 => self.pick(&[Function::Right(count), Function::WithoutLast(count)]),
+            9 => {
+                let (text, listed) = (self.expression(Type::Text, depth), world::text(&mut self.random, 4));
+                let literals =
+                    listed.chars().map(|it| Scalar::Literal(Constant::Text(it.into()), Type::Text));
+                let function = Function::TrimListed { leading: count != 0, trailing: count != 1 };
+                return Scalar::Call(function, [text].into_iter().chain(literals).collect());
+            }
             4 => Function::Trim { leading: count != 0, trailing: count != 1 },
             _ => Function::Substring { skip: count, take: self.pick(&[None, Some(0), Some(1), Some(3)]) },
         };

@@ -4,6 +4,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use super::*;
 
+const CHAINED_COMPARISONS: &str = "one comparison follows another; write parentheses or AND";
+
 /// `name(arguments)`.
 pub(super) fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     let args = arguments.into_iter().map(|argument| FunctionArg::Unnamed(argument.into())).collect();
@@ -164,8 +166,10 @@ impl Binder<'_> {
                 let arguments = [*expr, from].into_iter().chain(substring_for.map(|length| *length));
                 self.call(if shorthand { "substr" } else { "substring" }, arguments)
             }
-            Expr::Trim { expr, trim_where, trim_what: None, trim_characters: None } => {
-                self.call(trim_function(trim_where), [*expr])
+            Expr::Trim { expr, trim_where, trim_what, trim_characters } => {
+                let characters =
+                    trim_what.map(|what| *what).into_iter().chain(trim_characters.into_iter().flatten());
+                self.call(trim_function(trim_where), [*expr].into_iter().chain(characters))
             }
             Expr::Position { expr, r#in } => self.call("strpos", [*r#in, *expr]),
             Expr::Subquery(query) => self.subquery("scalar", *query, Vec::new()),
@@ -186,6 +190,9 @@ impl Binder<'_> {
     }
 
     fn predicate(&mut self, expr: Expr) -> Result<Expr> {
+        if is_chain_of_tests(&expr) {
+            return self.reject("syntax error: one test follows another; write parentheses", expr.span());
+        }
         let truth = |value| Expr::value(Value::Boolean(value));
         let (negated, positive) = match expr {
             Expr::IsNull(x) => (false, self.call("is null", [*x])),
@@ -245,18 +252,17 @@ impl Binder<'_> {
                     [left].into_iter().chain(terms.into_iter().rev()),
                 )
             }
-            Eq | NotEq | Lt | LtEq | Gt | GtEq
-                if matches!(
-                    left,
-                    Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, left: _, right: _ }
-                ) =>
-            {
-                self.reject("one comparison follows another; write parentheses or AND", left.span())
+            Eq | NotEq | Lt | LtEq | Gt | GtEq if is_comparison(&left) => {
+                self.reject(CHAINED_COMPARISONS, left.span())
             }
             Eq | NotEq if matches!(left, Expr::Tuple(_)) => {
                 Ok(not_if(op == NotEq, self.in_list(left, vec![right])?))
             }
             PGRegexMatch | PGRegexIMatch | PGRegexNotMatch | PGRegexNotIMatch => {
+                // The parser takes `a ~ b || c` for `a ~ (b || c)`, and PostgreSQL for `(a ~ b) || c`.
+                if matches!(right, Expr::BinaryOp { op: StringConcat, .. }) {
+                    return self.refuse("|| after ~ with no parentheses", right.span());
+                }
                 let flags = text(if matches!(op, PGRegexIMatch | PGRegexNotIMatch) { "i" } else { "c" });
                 let is_negated = matches!(op, PGRegexNotMatch | PGRegexNotIMatch);
                 Ok(not_if(is_negated, self.call("regexp", [left, right, flags])?))
@@ -297,6 +303,7 @@ impl Binder<'_> {
 
     fn any(&mut self, left: Expr, op: &BinaryOperator, right: Expr) -> Result<Expr> {
         match right {
+            _ if is_comparison(&left) => self.reject(CHAINED_COMPARISONS, left.span()),
             Expr::Subquery(query) => self.subquery(&format!("any {op}"), *query, row(left)),
             _ if *op == BinaryOperator::Eq
                 && let Some(elem) = arrays::elements(&right) =>
@@ -393,6 +400,35 @@ impl Binder<'_> {
         let cast = self.call(name, [value].into_iter().chain(parameter))?;
         Ok(width.into_iter().fold(cast, |cast, width| call("of width", [cast, number(width)])))
     }
+}
+
+fn is_comparison(expr: &Expr) -> bool {
+    use BinaryOperator::*;
+    matches!(expr, Expr::BinaryOp { op: Eq | NotEq | Lt | LtEq | Gt | GtEq, .. })
+}
+
+/// Whether a test that ends in an operand is followed by another of its precedence. PostgreSQL does not choose between
+/// the two ways to read that.
+fn is_chain_of_tests(expr: &Expr) -> bool {
+    /// Whether it is spelled with `IS`, its first operand, and the one that it ends in.
+    fn parts(expr: &Expr) -> Option<(bool, &Expr, Option<&Expr>)> {
+        use Expr::*;
+        Some(match expr {
+            IsNull(x) | IsNotNull(x) | IsUnknown(x) | IsNotUnknown(x) => (true, x, None),
+            IsTrue(x) | IsNotTrue(x) | IsFalse(x) | IsNotFalse(x) => (true, x, None),
+            IsDistinctFrom(x, last) | IsNotDistinctFrom(x, last) => (true, x, Some(last)),
+            InList { expr, .. } | InSubquery { expr, .. } => (false, expr, None),
+            Between { expr, high: last, .. }
+            | Like { expr, pattern: last, any: false, .. }
+            | ILike { expr, pattern: last, any: false, .. }
+            | SimilarTo { expr, pattern: last, .. } => (false, expr, Some(last)),
+            _ => return None,
+        })
+    }
+    parts(expr).is_some_and(|(level, first, last)| {
+        parts(first).is_some_and(|(its, _, end)| its == level && end.is_some())
+            || last.and_then(parts).is_some_and(|(its, ..)| its == level)
+    })
 }
 
 pub(super) fn bare(expr: &Expr) -> &Expr {

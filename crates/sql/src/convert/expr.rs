@@ -97,7 +97,9 @@ impl Converter<'_> {
             Ok(value) => {
                 match expr {
                     Expr::ScalarFunction(_) => self.folding.note_call(expr, &value, mark),
-                    Expr::Column(_) | Expr::OuterReferenceColumn(..) => self.folding.read(std::slice::from_ref(&value)),
+                    Expr::Column(_) | Expr::OuterReferenceColumn(..) => {
+                        self.folding.read(std::slice::from_ref(&value))
+                    }
                     _ => {}
                 }
                 self.zone_use.note_value(&value);
@@ -128,7 +130,11 @@ impl Converter<'_> {
 
     /// As [`Self::exprs`], but one output may be a constant key of grouping sets, which nothing else may read.
     /// Each comes with the constants in it that may fail.
-    pub(super) fn outputs(&mut self, exprs: &[Expr], input: &mut Input) -> Result<Vec<(Typed, Vec<folding::Found>)>> {
+    pub(super) fn outputs(
+        &mut self,
+        exprs: &[Expr],
+        input: &mut Input,
+    ) -> Result<Vec<(Typed, Vec<folding::Found>)>> {
         fn unwrapped(expr: &Expr) -> &Expr {
             match expr {
                 Expr::Alias(alias) => unwrapped(&alias.expr),

@@ -107,6 +107,10 @@ impl Folding {
 
     /// What follows is dropped, if it is known while planning whether `condition` is true, and that is not as `wanted`.
     pub fn branch(&mut self, made_of: &[&Expr], condition: &Scalar, wanted: bool) {
+        // One term is enough to decide against it.
+        if let (Scalar::And(terms), true) | (Scalar::Or(terms), false) = (condition, wanted) {
+            return terms.iter().for_each(|term| self.branch(made_of, term, wanted));
+        }
         let holds = |known: Scalar| simplify(known.choose(Scalar::boolean(wanted), Scalar::boolean(!wanted)));
         self.branches.extend(self.known(made_of, condition).map(holds).filter(|it| *it != Scalar::TRUE));
     }
@@ -165,7 +169,8 @@ impl Folding {
         for id in outputs.iter().flat_map(|output| output.scalar.columns()) {
             self.literals.remove(&id);
             if let Some(waiting) = self.waiting.get_mut(&id) {
-                *waiting = std::mem::take(waiting).into_iter().map(|it| Found { is_apart: true, ..it }).collect();
+                *waiting =
+                    std::mem::take(waiting).into_iter().map(|it| Found { is_apart: true, ..it }).collect();
             }
         }
     }
@@ -191,7 +196,8 @@ impl Folding {
     pub fn finish(&mut self, outputs: &[Typed]) -> Result<Vec<FailingConstant>> {
         self.read(outputs);
         let mut seen = BTreeSet::new();
-        let constants = self.found.iter().map(|found| &found.constant).filter(|&constant| seen.insert(constant));
+        let constants =
+            self.found.iter().map(|found| &found.constant).filter(|&constant| seen.insert(constant));
         let checked = |constant: &FailingConstant| match constant.error(plain_error) {
             Some(error) => Err(SqlError::new(error)),
             None => Ok(constant.clone()),

@@ -33,7 +33,7 @@ use datafusion_expr::{self as df, Expr, FetchType, JoinType, LogicalPlan, SkipTy
 use trefoil_schema::{self as schema, Datum, Schema};
 
 use crate::bind::{BoundQuery, Merge, Merges};
-use crate::decorrelate::{apply, limit_each, only_for};
+use crate::decorrelate::{apply, limit_each};
 use crate::saved::Definition;
 use crate::*;
 use folding::Folding;
@@ -298,7 +298,8 @@ impl<'a> Converter<'a> {
 
     fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<Output> {
         let (mut values, constants): (Vec<_>, Vec<_>) = self.outputs(exprs, &mut input)?.into_iter().unzip();
-        let literals = Vec::from_iter(exprs.iter().zip(&values).map(|(x, value)| self.folding.literal(x, value)));
+        let literals =
+            Vec::from_iter(exprs.iter().zip(&values).map(|(x, value)| self.folding.literal(x, value)));
         // Columns that are not selected stay, unnamed. Pruning removes them.
         self.materialize_with_days(&mut input.rel, &mut values);
         for ((value, constants), literal) in values.iter().zip(constants).zip(literals) {
@@ -404,10 +405,7 @@ impl<'a> Converter<'a> {
         let (nested, plain): (Vec<_>, Vec<_>) =
             expr::conjuncts(predicate).into_iter().partition(|x| expr::has_subquery(x));
         let branches = self.folding.branches.len();
-        let plain: Vec<_> = plain.into_iter().map(|x| self.term(x, &mut input)).collect::<Result<_>>()?;
-        let rows = only_for(input.rel, Scalar::all(plain.clone()), &mut self.ids);
-        input.rel = plain.into_iter().fold(rows, Rel::filter);
-        for term in nested {
+        for term in plain.into_iter().chain(nested) {
             let term = self.term(term, &mut input)?;
             input.rel = input.rel.filter(term);
         }

@@ -20,7 +20,7 @@ pub(super) fn replace(name: &str, arguments: &mut [Typed]) -> bool {
             ("to_char" | "to_date", 1) => text("YYYY"),
             ("regexp" | "regexp_like", 1 | 2) => text("c"),
             ("replace", 1 | 2)
-            | ("split_part" | "starts_with" | "ends_with", 1)
+            | ("split_part" | "starts_with" | "ends_with" | "btrim" | "ltrim" | "rtrim", 1)
             | ("like" | "ilike" | "similar", 1 | 2) => text(if place == 1 { "a" } else { "b" }),
             _ => continue,
         };

@@ -38,7 +38,14 @@ pub(crate) fn relation(
     constants.check_ranges()?;
     let mut values = Vec::from_iter(row.values.into_iter().map(Typed::settled));
     let rel = converter.with_scales(rel, &mut values);
-    Ok(Relation { rel, headings: bound.headings, ids: converter.ids, sources: converter.sources, constants, values })
+    Ok(Relation {
+        rel,
+        headings: bound.headings,
+        ids: converter.ids,
+        sources: converter.sources,
+        constants,
+        values,
+    })
 }
 
 impl Relation {

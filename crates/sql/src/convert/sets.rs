@@ -69,7 +69,14 @@ impl Converter<'_> {
         for input in inputs {
             match &**input {
                 LogicalPlan::Union(union) => operands.extend(self.operands(&union.inputs)?),
-                other => operands.push(self.plan(other)?.into_parts()),
+                other => {
+                    let (rel, values) = self.plan(other)?.into_parts();
+                    // PostgreSQL works out even the unread outputs of a plain operand.
+                    if folding::is_merged(other) {
+                        self.folding.read(&values);
+                    }
+                    operands.push((rel, values));
+                }
             }
         }
         for place in 0..operands[0].1.len() {

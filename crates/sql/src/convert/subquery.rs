@@ -22,14 +22,10 @@ impl Converter<'_> {
         }
         self.folding.end_subquery(mark);
         let mut values = Vec::from_iter(values.into_iter().map(Typed::settled));
-        let guard = Scalar::all(self.guards.clone());
-        let rel = crate::decorrelate::only_where(
-            rel,
-            &guard,
-            &input.rel,
-            only_truth && name != "scalar",
-            &mut self.ids,
-        );
+        let rel = match Scalar::all(self.guards.clone()) {
+            guard if guard == Scalar::TRUE => rel,
+            guard => crate::decorrelate::only_where(rel, &guard, &input.rel, &mut self.ids),
+        };
         match name {
             "exists" => Ok(self.mark(input, rel, Scalar::TRUE)?.into()),
             "scalar" => {

@@ -116,10 +116,13 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
             return Ok(Scalar::Call(Function::Replace, vec![text, literal(old)?, literal(new)?]));
         }
         ("split_part", [separator, field]) => {
-            let field: u32 = field.clone().constant()?;
-            let skip =
-                field.checked_sub(1).ok_or_else(|| SqlError::new("field position must not be zero"))?;
-            return Ok(Scalar::Call(Function::Field { skip }, vec![text, literal(separator)?]));
+            let field: i32 = field.clone().constant()?;
+            let skip = field
+                .unsigned_abs()
+                .checked_sub(1)
+                .ok_or_else(|| SqlError::new("field position must not be zero"))?;
+            let function = if field < 0 { Function::FieldFromEnd { skip } } else { Function::Field { skip } };
+            return Ok(Scalar::Call(function, vec![text, literal(separator)?]));
         }
         ("length" | "char_length" | "character_length", []) => Function::Length,
         ("upper", []) => Function::Upper,
@@ -127,9 +130,18 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
         ("btrim" | "ltrim" | "rtrim", []) => {
             Function::Trim { leading: name != "rtrim", trailing: name != "ltrim" }
         }
-        ("left" | "as text", [count]) => {
-            Function::Substring { skip: 0, take: Some(count.clone().constant()?) }
+        ("btrim" | "ltrim" | "rtrim", [characters]) => {
+            let function = Function::TrimListed { leading: name != "rtrim", trailing: name != "ltrim" };
+            let listed = BTreeSet::from_iter(constant(characters)?.chars());
+            return Ok(Scalar::Call(
+                function,
+                [text].into_iter().chain(listed.into_iter().map(text_literal)).collect(),
+            ));
         }
+        ("left" | "as text", [count]) => match count.clone().constant::<i32>()? {
+            count @ 0.. => Function::Substring { skip: 0, take: Some(count.unsigned_abs()) },
+            count => Function::WithoutLast(count.unsigned_abs()),
+        },
         ("right", [count]) => match count.clone().constant::<i32>()? {
             count @ 0.. => Function::Right(count.unsigned_abs()),
             count => Function::Substring { skip: count.unsigned_abs(), take: None },

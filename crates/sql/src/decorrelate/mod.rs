@@ -6,9 +6,11 @@
 mod domain;
 mod lift;
 mod nearest;
+mod unreached;
 
 use crate::*;
 use lift::Outer;
+pub(crate) use unreached::normalize_guarded;
 
 /// `left` joined with `right`, which may read the columns of `left`, and is evaluated for each of its rows.
 pub(crate) fn apply(
@@ -82,37 +84,16 @@ fn can_fail_for(rel: &Rel, outer: &ColumnSet) -> bool {
         || rel.inputs().into_iter().any(|input| can_fail_for(input, outer))
 }
 
-/// A subquery that raises no error for the `enclosing` rows of which `guard` is not true. Its rows are then of no use.
-///
-/// Nor does one that reads no outer column raise any if there are no such rows, unless PostgreSQL makes it a join.
-pub(crate) fn only_where(
-    subquery: Rel,
-    guard: &Scalar,
-    enclosing: &Rel,
-    is_join: bool,
-    ids: &mut ColumnIds,
-) -> Rel {
+/// A subquery that raises no error unless `guard` is true of an `enclosing` row. Its rows are otherwise of no use.
+pub(crate) fn only_where(subquery: Rel, guard: &Scalar, enclosing: &Rel, ids: &mut ColumnIds) -> Rel {
     if !can_fail(&subquery) {
         return subquery;
     }
-    let asking = if *guard != Scalar::TRUE && guard.reads_only(&enclosing.columns()) {
-        Some((source_of(enclosing, &guard.columns()), guard))
-    } else {
-        let rows = source_of(enclosing, &ColumnSet::new());
-        let has_a_row =
-            matches!(rows, Rel::Aggregate { keys, .. } if keys.is_empty()) || *rows == Rel::one_row();
-        let is_wanted = !is_join && !has_a_row && subquery.free_columns().is_empty() && is_harmless(rows);
-        is_wanted.then_some((rows, &Scalar::TRUE))
-    };
+    let asking = guard.reads_only(&enclosing.columns()).then(|| source_of(enclosing, &guard.columns()));
     // It is the same for all rows, and is computed if any of them asks for it.
-    let mut if_asked = |input: Rel| {
-        let Some((rows, guard)) = asking.filter(|_| ids.check_budget().is_ok()) else { return input };
-        // The count keeps the mark of a guard, though no column of the rows be read.
-        let count = ids.fresh(Type::Integer);
-        let counted =
-            rows.clone().filter(guard.clone()).aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
-        let any = counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)));
-        input.join(JoinKind::Semi, any.duplicate_as(true, ids).0, Scalar::TRUE)
+    let mut if_asked = |input: Rel| match asking.filter(|_| ids.check_budget().is_ok()) {
+        Some(rows) => if_any(input, rows.clone().filter(guard.clone()), ids),
+        None => input,
     };
     let may_empty_totals = *guard == Scalar::TRUE && !fails_without_rows(&subquery);
     subquery.rewrite(&mut |node| {
@@ -133,6 +114,15 @@ pub(crate) fn only_where(
             _ => input,
         })
     })
+}
+
+/// The rows of `input`, behind a guard: none pass unless there are any `rows`.
+fn if_any(input: Rel, rows: Rel, ids: &mut ColumnIds) -> Rel {
+    // The count keeps the mark of a guard, though no column of the rows be read.
+    let count = ids.fresh(Type::Integer);
+    let counted = rows.aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
+    let any = counted.filter(Scalar::from(count).compare(Comparison::Gt, Scalar::integer(0)));
+    input.join(JoinKind::Semi, any.duplicate_as(true, ids).0, Scalar::TRUE)
 }
 
 /// Whether `node` can fail where the totals that it reads are as `total` says. If it reads anything else, any of its errors counts.
@@ -162,48 +152,6 @@ fn has_total(rel: &Rel) -> bool {
     let own_inputs = if rel.is_guard() { 1 } else { usize::MAX };
     matches!(rel, Rel::Aggregate { keys, .. } if keys.is_empty())
         || rel.inputs().into_iter().take(own_inputs).any(has_total)
-}
-
-/// `rel`, of which only the rows that pass `condition` are kept. Its subqueries that read no outer column raise no
-/// error if there are no such rows.
-pub(crate) fn only_for(rel: Rel, condition: Scalar, ids: &mut ColumnIds) -> Rel {
-    // Where its guard empties a subquery, whatever reads it meets another value, and must not fail on that.
-    let is_blind = matches!(&rel, Rel::Join { on, .. } if *on == Scalar::TRUE);
-    if condition == Scalar::TRUE
-        || condition.can_fail()
-        || rel.can_fail_itself() && !is_blind
-        || !can_fail(&rel)
-    {
-        return rel;
-    }
-    let about = |rows: &Rel| {
-        let columns = rows.columns();
-        Scalar::all(condition.conjuncts().iter().filter(|it| it.reads_only(&columns)).cloned())
-    };
-    match rel {
-        Rel::Project { input, columns } if condition.inlines_cheaply(&columns) => {
-            only_for(*input, condition.inline(&columns), ids).project(columns)
-        }
-        Rel::Filter { input, predicate } => {
-            only_for(*input, Scalar::all([predicate.clone(), condition]), ids).filter(predicate)
-        }
-        // PostgreSQL may test a condition on the subquery before any other.
-        Rel::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark(_)), left, mut right, on }
-            if about(&left) == condition =>
-        {
-            let is_uncorrelated = on.reads_only(&left.columns()) && right.free_columns().is_empty();
-            if is_uncorrelated && is_harmless_guard(&condition, &left) && !fails_without_rows(&right) {
-                let asking = source_of(&left, &condition.columns()).clone().filter(condition.clone());
-                *right = only_where(right.take(), &Scalar::TRUE, &asking, false, ids);
-            }
-            only_for(*left, condition, ids).join(kind, *right, on)
-        }
-        Rel::Join { kind: JoinKind::Inner, left, right, on } => {
-            let (ours, theirs) = (about(&left), about(&right));
-            only_for(*left, ours, ids).join(JoinKind::Inner, only_for(*right, theirs, ids), on)
-        }
-        other => other,
-    }
 }
 
 /// Whether a subquery can test `guard` on a copy of the `enclosing` rows at no risk. Rows that can fail may do so in the copy

@@ -38,6 +38,24 @@ pub(super) fn evaluate(node: &Scalar) -> Option<Constant> {
         {
             Some(Constant::Text(text.split(separator).nth(*skip as usize).unwrap_or_default().to_owned()))
         }
+        (
+            Scalar::Call(Function::FieldFromEnd { skip }, _),
+            [Constant::Text(text), Constant::Text(separator)],
+        ) if !separator.is_empty() => {
+            let field = Vec::from_iter(text.split(separator)).into_iter().nth_back(*skip as usize);
+            Some(Constant::Text(field.unwrap_or_default().to_owned()))
+        }
+        (
+            &Scalar::Call(Function::TrimListed { leading, trailing }, _),
+            [Constant::Text(text), listed @ ..],
+        ) => {
+            let is_listed = |symbol: char| {
+                trefoil_budget::spend(listed.len());
+                listed.contains(&&Constant::Text(symbol.into()))
+            };
+            let text = text.trim_start_matches(|symbol| leading && is_listed(symbol));
+            Some(Constant::Text(text.trim_end_matches(|symbol| trailing && is_listed(symbol)).to_owned()))
+        }
         (Scalar::Call(Function::Digits(fewest), _), [Constant::Number(number)]) => {
             Some(Constant::Text(format!("{:01$}", number.unsigned_abs(), usize::from(*fewest))))
         }
@@ -128,6 +146,7 @@ fn of_text(function: Function, text: &str) -> Option<Constant> {
             text.chars().skip(skip as usize).take(take.map_or(length, |take| take as usize)).collect()
         }
         Function::Right(count) => text.chars().skip(length.saturating_sub(count as usize)).collect(),
+        Function::WithoutLast(count) => text.chars().take(length.saturating_sub(count as usize)).collect(),
         Function::Trim { leading, trailing } => {
             let text = if leading { text.trim_start_matches(' ') } else { text };
             if trailing { text.trim_end_matches(' ') } else { text }.to_owned()

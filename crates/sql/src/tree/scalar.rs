@@ -187,6 +187,13 @@ pub enum Function {
     },
     /// The last so many characters of a text.
     Right(u32),
+    /// A text without its last so many characters.
+    WithoutLast(u32),
+    /// A text without certain characters at the chosen ends. Each is a further argument, and a literal.
+    TrimListed {
+        leading: bool,
+        trailing: bool,
+    },
     /// A text without the spaces at the chosen ends.
     Trim {
         leading: bool,
@@ -200,6 +207,10 @@ pub enum Function {
     Replace,
     /// The part of a text between two occurrences of a literal, after `skip` of them.
     Field {
+        skip: u32,
+    },
+    /// The same, before the last `skip` of them.
+    FieldFromEnd {
         skip: u32,
     },
     /// The integer that a text spells. Any other text is an error.
