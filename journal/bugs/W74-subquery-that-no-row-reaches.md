@@ -27,4 +27,4 @@ Under an `OR` or a `FILTER`, as under a `CASE`, a quotient of totals can make a 
 For `IN` and `EXISTS` as terms of a `WHERE`, and for the order of its terms, PostgreSQL itself fails or not by its plan. So it does for a condition on one table or a grouped subquery:
 see `postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error`.
 
-**Test of the rest.** `known_issue_a_quotient_by_a_count_fails_though_no_row_reads_it`, in `judge/tests/planner.rs`.
+**Test of the rest.** `known_issue_a_condition_that_can_fail_guards_no_subquery`, in `judge/tests/planner.rs`.

@@ -366,15 +366,16 @@ fn the_judge_tells_errors_apart() {
 #[test]
 #[should_panic(expected = "Refused(\"division by zero\")")]
 fn known_issue_a_join_whose_sides_can_both_fail_reads_both() {
-    let sql = "SELECT COUNT(*) FROM patients WHERE 100 / birth_year > 5
-               AND patient_id NOT IN (SELECT patient_id FROM encounters GROUP BY 1 HAVING SUM(100 / length_of_stay) > 0)";
+    let sql = "SELECT MAX(n) FROM (SELECT patient_id FROM patients GROUP BY 1 HAVING SUM(100 / birth_year) > 99) p
+               LEFT JOIN (SELECT patient_id, SUM(100 / length_of_stay) AS n FROM encounters GROUP BY 1) e USING (patient_id)";
     assert_all_right(&mut with_one_zero(), sql);
 }
 
 /// See journal/bugs/W74.
 #[test]
 #[should_panic(expected = "Refused(\"division by zero\")")]
-fn known_issue_a_quotient_by_a_count_fails_though_no_row_reads_it() {
-    let sql = "SELECT (SELECT 100 / COUNT(*) FROM encounters WHERE dx_group = 99) FROM patients WHERE birth_year = 2020";
+fn known_issue_a_condition_that_can_fail_guards_no_subquery() {
+    let sql =
+        "SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE 100 / birth_year > 5";
     assert_all_right(&mut with_one_zero(), sql);
 }
