@@ -15,7 +15,7 @@ later: by a join, by `LIMIT 0`, or by a `WHERE` beyond a grouping, a window or a
 **Cost.** The enclosing rows are counted once more for each operator of such a subquery that can fail. For `charge > (SELECT SUM(charge) / SUM(length_of_stay) ...)` that is 7 gates a row in 1,082.
 Under an `OR` or a `FILTER`, as under a `CASE`, a quotient of totals can make a scan into a join (see below).
 
-**Still open.** The error is still raised, though PostgreSQL answers,
+**Still open.** The error can still be raised, though PostgreSQL answers,
 
 - if the rows are dropped only by a condition that can fail, or that cannot move below the subquery, or for want of a match in a table that has other rows. A guard would then make a scan into a join of pairs, raise errors of its own, or double
   the query with each subquery. For the same reasons an `AND`, an `OR` or a `FILTER` guards nothing if its own rows can fail ([W270](W270-guards-broke-queries.md));
