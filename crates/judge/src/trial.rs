@@ -264,6 +264,8 @@ impl Trials {
             (Some(_), _) if matches!(self.class, Class::Shape(..)) => 0,
             (Some(_), _) => 10,
             (None, true) => 60,
+            // Some of its queries do not suit their random types.
+            (None, false) if self.class == Class::Schemas => 85,
             (None, false) => 95,
         };
         self.count as usize * percent / 100
