@@ -4,4 +4,13 @@
 
 Two of the four failed on 6f922d06. Nothing noticed, since CI leaves them out.
 
-**Open.** No fix was tried, and it has no test.
+**Cause.** One asked self-service for a query that needs a study. The other met a real panic in merges, which its short form did not count.
+Since then a third had begun to fail on `TicketNames`, which the parties ask each other on a timer.
+
+**Fix.** The guarded workload runs under a study, and transcripts count that errand among the polls. Each of the four has a short form in CI.
+A panic in a node fails its test, whether the node runs in the test's process (`testing::Node`) or in its own (`Network`, `Site`, the fault suite).
+The plain evaluator fails if opened places are no permutation, and `Circuit::finish` if a shuffle and its copy are both used.
+
+**Tests.** `a_panic_in_a_node_fails_its_test`, `two_rows_that_are_sent_to_one_place_are_noticed` and `two_keys_under_one_shuffle_are_noticed`.
+
+**Left.** `ten_thousand_cheats_give_no_wrong_answer` passed when limited to five minutes, which was 274 trials, and has not been run in full. Nothing reads the logs of the judge's network, or of nodes that a test starts by itself.

@@ -11,7 +11,7 @@ use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 22] = [
+const UNTIMED: [&str; 24] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
@@ -23,6 +23,8 @@ const UNTIMED: [&str; 22] = [
     "errand's reply: Summary",
     "errand: Lineage",
     "errand's reply: Lineage",
+    "errand: TicketNames",
+    "errand's reply: TicketNames",
     "request: NewestHeld",
     "reply: NewestHeld",
     "request: Learn",
