@@ -27,6 +27,7 @@ use trefoil_wire::Party;
 use self::pages::Pages;
 pub(crate) use self::pages::page_with_lost_record;
 pub(crate) use self::restore::keep_restoring;
+pub(crate) use self::usage::SetAside;
 use self::usage::Usage;
 
 pub(crate) const DAY_S: u64 = 24 * 3600;
@@ -446,9 +447,10 @@ impl Trail {
         self.progress.lock().proof = proof;
     }
 
-    /// Checks that `output` is within its researcher's `budget_bits` for any 24 hours.
-    pub fn check_budget(&self, output: &Output, budget_bits: Option<u64>) -> Result<(), Failure> {
-        self.usage(&mut self.audit.state.lock()).check_output(&self.question, output, budget_bits)
+    /// Checks that `output` is within its researcher's `budget_bits` for any 24 hours, and sets it aside unless other offers
+    /// have those bits.
+    pub fn set_aside(&self, output: &Output, budget_bits: Option<u64>) -> Result<Option<SetAside>, Failure> {
+        self.usage(&mut self.audit.state.lock()).set_aside((self.asked, &self.question), output, budget_bits)
     }
 
     /// Records what the query gives out, if that is still within the budget.

@@ -359,15 +359,19 @@ async fn a_query_that_is_charged_has_one_proof_on_record() {
     assert_eq!(Vec::from_iter(proofs), [charged]);
 }
 
-/// See journal/bugs/B2520.
 #[tokio::test]
-#[should_panic(expected = "offers more than it can charge")]
-async fn known_issue_a_party_offers_more_than_the_rest_of_a_budget() {
+async fn a_party_offers_no_more_than_the_rest_of_a_budget() {
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
-    let trails = [0, 1].map(|nonce| audit.admit(question(&ada, nonce)).unwrap());
-    let is_refused = |trail: &Trail| trail.check_budget(&bits(6), BUDGET).is_err();
-    assert!(trails.iter().any(is_refused), "it offers more than it can charge");
+    let [first, again, second] = [0, 0, 1].map(|nonce| audit.admit(question(&ada, nonce)).unwrap());
+    let offer = |trail: &Trail, count| trail.set_aside(&bits(count), BUDGET).unwrap();
+    let offered = offer(&first, 6).unwrap();
+    assert!(offer(&second, 6).is_none(), "it offers more than it can charge");
+    assert!(offer(&again, 6).is_some());
+    drop(offered);
+    let _offered = offer(&second, 6).unwrap();
+    second.charge(bits(6), None, BUDGET).unwrap();
+    assert!(offer(&first, BUDGET.unwrap() - 6).is_some(), "a charged offer counts twice");
 }
 
 #[tokio::test]
@@ -375,7 +379,7 @@ async fn two_offers_cannot_both_be_charged_to_the_rest_of_a_budget() {
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
     let trails = [0, 1].map(|nonce| audit.admit(question(&ada, nonce)).unwrap());
-    assert!(trails.iter().all(|trail| trail.check_budget(&bits(6), BUDGET).is_ok()));
+    assert!(trails.iter().all(|trail| trail.set_aside(&bits(6), BUDGET).is_ok()));
     assert_eq!(trails.map(|trail| trail.charge(bits(6), None, BUDGET).is_ok()), [true, false]);
 }
 
@@ -435,7 +439,7 @@ async fn nor_does_one_that_was_ahead_at_the_start() {
         () = crate::testing::eventually(async || audit.has_charged(&question(&ada, 0))) => {}
         never = audit.keep_counting() => match never {},
     }
-    assert!(audit.admit(question(&ada, 1)).unwrap().check_budget(&bits(1), BUDGET).is_err());
+    assert!(audit.admit(question(&ada, 1)).unwrap().set_aside(&bits(1), BUDGET).is_err());
 }
 
 #[tokio::test]
@@ -450,7 +454,7 @@ async fn one_party_s_copy_is_charged_only_with_the_researcher_s_proof() {
         let copy =
             Entry { question, time_s: now_s(), output, ending: None, restored_from: vec![2], evidence };
         audit.add_copy(&mut audit.state.lock(), copy);
-        assert_eq!(trail.check_budget(&bits(6), BUDGET).is_err(), is_proved);
+        assert_eq!(trail.set_aside(&bits(6), BUDGET).is_err(), is_proved);
     }
 }
 

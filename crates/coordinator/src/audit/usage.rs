@@ -1,6 +1,7 @@
 //! What one researcher has used in the last 24 hours, and the limits on it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
 use std::time::Instant;
 
 use trefoil_protocol::audit::{Entry, Output, Question};
@@ -26,6 +27,11 @@ pub(super) struct Usage {
     lone_copies: [Vec<(u64, usize)>; PARTIES],
 }
 
+/// Bits of a budget that no other query is offered, until this is dropped.
+pub(crate) struct SetAside {
+    _output: Arc<Output>,
+}
+
 struct Asking {
     submission: Digest,
     identity: Digest,
@@ -33,6 +39,8 @@ struct Asking {
     time_s: u64,
     text_bytes: usize,
     output: Option<Output>,
+    /// What its offer has set aside, while that stands.
+    offered: Weak<Output>,
     /// The time at which it was first seen to lie in the future, while it does. Its day then runs from that.
     early_s: Option<u64>,
     /// Whether it was within its day when the clock was last read. The clock may be wrong, so that can come back.
@@ -67,6 +75,7 @@ impl Usage {
             time_s,
             text_bytes,
             output: None,
+            offered: Weak::new(),
             early_s: None,
             counts: true,
             added,
@@ -145,6 +154,26 @@ impl Usage {
 
     fn text_bytes(&self) -> usize {
         self.askings().map(|asking| asking.text_bytes).sum()
+    }
+
+    /// Sets `output` aside for the asking with this `number`. Gives `None` while other offers have the bits that it needs.
+    pub fn set_aside(
+        &mut self,
+        (number, question): (u64, &Question),
+        output: &Output,
+        budget_bits: Option<u64>,
+    ) -> Result<Option<SetAside>, Failure> {
+        self.check_output(question, output, budget_bits)?;
+        let own = question.submission();
+        let uncharged = self.askings().filter(|it| it.output.is_none() && it.submission != own);
+        let offers = uncharged.filter_map(|it| it.offered.upgrade()).filter(|it| it.study == output.study);
+        let free = budget_bits.map(|budget| offers.map(|it| it.bits).fold(budget, u64::saturating_sub));
+        if self.check_output(question, output, free).is_err() {
+            return Ok(None);
+        }
+        let output = Arc::new(output.clone());
+        self.askings.entry(number).and_modify(|asking| asking.offered = Arc::downgrade(&output));
+        Ok(Some(SetAside { _output: output }))
     }
 
     /// Checks that `output` is within `budget_bits`. A request that is sent again after a failover has the same answer,

@@ -3,7 +3,7 @@
 //! The charge comes before the job is opened, since any two parties can answer a query that has run.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Output, Proof, Question, charge_id};
 use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
@@ -13,17 +13,20 @@ use trefoil_records::SignedVote;
 use trefoil_sandbox::permit::Permit;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
+use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{PARTIES, Role};
 
 use super::room::Reservation;
 use super::turns::MAX_WAIT;
 use super::{Queries, Query, Started};
-use crate::audit::now_s;
+use crate::audit::{SetAside, Trail, now_s};
 use crate::jobs::Prepared;
 use crate::ledger::Pinned;
 
 /// How long an offer keeps its snapshot and its plan. The other parties may be that much slower at planning.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(300);
+/// A query waits from once to twice so long for bits that other offers have. An offer whose client has left ends sooner.
+const BUDGET_WAIT: Duration = Duration::from_secs(5);
 
 /// A query that is ready to be charged and run.
 pub(super) struct Planned {
@@ -32,6 +35,24 @@ pub(super) struct Planned {
     pub room: Arc<Reservation>,
     snapshot: Pinned,
     pub budget_bits: Option<u64>,
+}
+
+impl Planned {
+    /// Queries can wait for each other at different parties. Their waits differ, so the first to give up frees the others.
+    async fn await_budget(&self, trail: &Trail) -> Result<SetAside, Failure> {
+        let deadline = Instant::now() + BUDGET_WAIT.mul_f64(1.0 + rand::random::<f64>());
+        loop {
+            match trail.set_aside(&self.offer.output, self.budget_bits)? {
+                Some(bits) => return Ok(bits),
+                None if Instant::now() < deadline => tokio::time::sleep(COORDINATOR_HEARTBEAT).await,
+                None => {
+                    let why =
+                        "the rest of the budget is set aside for other queries of yours that are starting";
+                    return Err(Failure::Unavailable(why.into()));
+                }
+            }
+        }
+    }
 }
 
 impl Queries {
@@ -47,13 +68,13 @@ impl Queries {
         if query.is_outdated() {
             return Err(Refusal::Switched);
         }
-        let mut planned = self.record_and_plan(query).await?;
+        let (mut planned, mut _bits) = self.record_and_plan(query).await?;
         query.offer.send_replace(Some(planned.offer.clone()));
         let Confirmation { snapshot, job, proof, votes, .. } = query.await_confirmation().await?;
         if snapshot != planned.snapshot.position {
             // It is an earlier coordinator's offer that was confirmed.
             drop(planned);
-            planned = self.record_and_plan(query).await?;
+            (planned, _bits) = self.record_and_plan(query).await?;
         }
         let (Planned { offer, budget_bits, .. }, trail) = (&planned, query.trail().expect("it is recorded"));
         if job != planned.job.id {
@@ -98,7 +119,7 @@ impl Queries {
             || self.in_charge_since.elapsed() < MAX_OUTAGE && self.audit.has_inherited(question)
     }
 
-    async fn record_and_plan(&self, query: &Query) -> Result<Planned, Refusal> {
+    async fn record_and_plan(&self, query: &Query) -> Result<(Planned, SetAside), Refusal> {
         self.ledger.continuity().await_no_gap().await?;
         let snapshot = self.snapshot_for(query).await?;
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
@@ -114,8 +135,8 @@ impl Queries {
             () = self.ledger.await_erasure_due(number) => return Err(Refusal::SnapshotGone(number)),
         };
         // One party's refusal then costs nothing at the others.
-        trail.check_budget(&planned.offer.output, planned.budget_bits)?;
-        Ok(planned)
+        let bits = planned.await_budget(&trail).await?;
+        Ok((planned, bits))
     }
 
     async fn permit_for(&self, query: &Query, snapshot: &Pinned) -> Result<Permit, Failure> {
