@@ -53,6 +53,11 @@ impl Proposal {
         Record::from_bytes(&self.bytes).filter(|record| record.is_inherited() == self.authorship.is_none())
     }
 
+    /// The key that it names as its author's. [`Proposal::verify_authorship`] says whether that has signed.
+    pub fn key(&self) -> Option<PublicKey> {
+        self.authorship.as_ref().map(|it| it.key)
+    }
+
     /// The key that has signed it, if one has. Its certificates are not checked here.
     pub fn verify_authorship(&self) -> Option<&Authorship> {
         self.authorship.as_ref().filter(|it| {

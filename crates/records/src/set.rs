@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use trefoil_wire::{PARTIES, Party};
+use trefoil_wire::{PARTIES, Party, PublicKey};
 
 use crate::{Author, Body, Lease, Record, RecordId, State};
 
-/// An author with so many records can only end what they have.
+/// A key that has signed so many records can only end what its holder has.
 pub const MAX_RECORDS_EACH: usize = 10_000;
 /// The most inherited leases that are taken on one party's vote.
 const MAX_CLAIMS: usize = 4096;
@@ -72,13 +72,16 @@ pub enum AuthorKey {
     InForce,
 }
 
+/// An author, one of their keys, and whether the records will be forgotten. So a key's thief takes no room from the next key.
+type Account = (Author, Option<PublicKey>, bool);
+
 /// One party's records, each with the votes that it has seen.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct RecordSet {
     pub(crate) party: Party,
     pub(crate) records: BTreeMap<RecordId, (Record, Votes)>,
-    /// By author, and by whether they will be forgotten.
-    counts: BTreeMap<(Author, bool), usize>,
+    /// The records that use up each account's room.
+    accounts: BTreeMap<Account, BTreeSet<RecordId>>,
     horizon_s: u64,
     max_claimed_snapshots: usize,
 }
@@ -86,13 +89,19 @@ pub struct RecordSet {
 impl RecordSet {
     /// An empty set at `party`. Another party's inherited leases alone can save so many snapshots here.
     pub fn new(party: Party, max_claimed_snapshots: usize) -> Self {
-        Self { party, records: BTreeMap::new(), counts: BTreeMap::new(), horizon_s: 0, max_claimed_snapshots }
+        Self {
+            party,
+            records: BTreeMap::new(),
+            accounts: BTreeMap::new(),
+            horizon_s: 0,
+            max_claimed_snapshots,
+        }
     }
 
-    /// Adds a record, or votes for it: from this party's own disks or vote, or as [`RecordSet::judge`] allows.
-    pub fn insert(&mut self, id: RecordId, record: Record, votes: Votes) {
-        if !record.is_inherited() && !self.records.contains_key(&id) {
-            *self.counts.entry(account_of(&record)).or_default() += 1;
+    /// Adds a record that a `key` has signed, or votes for it: from this party's own disks or vote, or as [`RecordSet::judge`] allows.
+    pub fn insert(&mut self, id: RecordId, (record, key): (Record, Option<PublicKey>), votes: Votes) {
+        if !record.is_inherited() {
+            self.accounts.entry(account_of(&record, key)).or_default().insert(id);
         }
         let (_, known) = self.records.entry(id).or_insert((record, votes));
         *known = known.with(votes);
@@ -102,11 +111,11 @@ impl RecordSet {
     pub fn forget_before(&mut self, horizon_s: u64) -> Vec<RecordId> {
         self.horizon_s = horizon_s;
         let old = self.records.extract_if(.., |_, (record, _)| is_before(record, horizon_s));
-        let count_out = |(id, (record, _))| {
-            self.counts.entry(account_of(&record)).and_modify(|count| *count -= 1);
-            id
-        };
-        old.map(count_out).collect()
+        let old = BTreeSet::from_iter(old.map(|(id, _)| id));
+        if !old.is_empty() {
+            self.accounts.values_mut().for_each(|ids| ids.retain(|id| !old.contains(id)));
+        }
+        Vec::from_iter(old)
     }
 
     /// The votes for a record, if it is here.
@@ -125,7 +134,7 @@ impl RecordSet {
     pub fn judge(
         &self,
         id: RecordId,
-        record: &Record,
+        (record, key): (&Record, Option<PublicKey>),
         shown: Votes,
         author_key: impl FnOnce() -> AuthorKey,
     ) -> Option<Votes> {
@@ -144,7 +153,7 @@ impl RecordSet {
             (true, false) => is_convincing || self.has_room_for_claim(record, votes),
             (false, false) => votes.has(self.party) && author_key() != AuthorKey::Unproved,
             (false, true) => match author_key() {
-                AuthorKey::InForce => is_convincing || self.has_room_for(record),
+                AuthorKey::InForce => is_convincing || self.has_room_for(record, key),
                 AuthorKey::Lapsed => is_convincing,
                 AuthorKey::Unproved => false,
             },
@@ -152,9 +161,9 @@ impl RecordSet {
         is_taken.then_some(votes)
     }
 
-    /// Whether its author may add this record.
-    pub fn has_room_for(&self, record: &Record) -> bool {
-        self.counts.get(&account_of(record)).is_none_or(|&count| count < MAX_RECORDS_EACH)
+    /// Whether its author may add this record with this `key`.
+    pub fn has_room_for(&self, record: &Record, key: Option<PublicKey>) -> bool {
+        self.accounts.get(&account_of(record, key)).is_none_or(|ids| ids.len() < MAX_RECORDS_EACH)
             || State::of(self).is_reduced_by(record)
     }
 
@@ -204,8 +213,8 @@ impl RecordSet {
     }
 }
 
-fn account_of(record: &Record) -> (Author, bool) {
-    (record.author.clone(), record.time_s().is_some())
+fn account_of(record: &Record, key: Option<PublicKey>) -> Account {
+    (record.author.clone(), key, record.time_s().is_some())
 }
 
 fn is_before(record: &Record, horizon_s: u64) -> bool {
@@ -227,13 +236,14 @@ mod tests {
 
     fn full_of(record: &Record) -> RecordSet {
         let mut set = RecordSet::new(0, 0);
-        (0..MAX_RECORDS_EACH)
-            .for_each(|number| set.insert(id(number), record.clone(), Votes([Vote::Present; PARTIES])));
+        (0..MAX_RECORDS_EACH).for_each(|number| {
+            set.insert(id(number), (record.clone(), None), Votes([Vote::Present; PARTIES]))
+        });
         set
     }
 
     fn takes(set: &RecordSet, record: &Record) -> bool {
-        set.judge(id(usize::MAX), record, Votes::default(), || AuthorKey::InForce).is_some()
+        set.judge(id(usize::MAX), (record, None), Votes::default(), || AuthorKey::InForce).is_some()
     }
 
     #[test]
@@ -241,11 +251,23 @@ mod tests {
         let snapshot = SnapshotName { number: 1, digest: None, made_s: 0 };
         let keep = by("ada", Body::Keep { snapshot, until_s: 1, replaces: vec![] });
         let (set, end) = (full_of(&keep), |lease| Body::EndLeases { snapshot: 1, leases: vec![id(lease)] });
-        assert!(!set.has_room_for(&keep) && !takes(&set, &by("ada", end(MAX_RECORDS_EACH))));
+        assert!(!set.has_room_for(&keep, None) && !takes(&set, &by("ada", end(MAX_RECORDS_EACH))));
         for record in
             [by("ada", end(0)), by("bob", end(0)), by("ada", Body::Discard { ticket: 1, time_s: 0 })]
         {
             assert!(takes(&set, &record));
+        }
+    }
+
+    #[test]
+    fn a_thief_takes_no_room_from_the_next_key() {
+        let [stolen, next] = [(); 2].map(|()| Some(trefoil_wire::PrivateKey::generate().public()));
+        for body in [Body::EndLeases { snapshot: 1, leases: vec![] }, Body::Discard { ticket: 1, time_s: 0 }]
+        {
+            let (mut set, record) = (RecordSet::new(0, 0), by("ada", body));
+            (0..MAX_RECORDS_EACH)
+                .for_each(|at| set.insert(id(at), (record.clone(), stolen), Votes::default()));
+            assert_eq!([stolen, next].map(|key| set.has_room_for(&record, key)), [false, true]);
         }
     }
 

@@ -88,7 +88,9 @@ impl Scenario {
     fn set(&self, world: &World, party: usize) -> RecordSet {
         let mut set = RecordSet::new(party, 0);
         for (number, record) in self.records.iter().enumerate() {
-            world.disks[party][number].into_iter().for_each(|it| set.insert(id(number), record.clone(), it));
+            world.disks[party][number]
+                .into_iter()
+                .for_each(|it| set.insert(id(number), (record.clone(), None), it));
         }
         set
     }
@@ -111,7 +113,9 @@ impl Scenario {
             false if record < self.genuine => AuthorKey::InForce,
             false => AuthorKey::Unproved,
         };
-        if let Some(taken) = self.set(world, party).judge(id(record), &self.records[record], votes, || key) {
+        if let Some(taken) =
+            self.set(world, party).judge(id(record), (&self.records[record], None), votes, || key)
+        {
             let known = world.disks[party][record].get_or_insert_default();
             *known = known.with(taken);
             self.cast_owed_votes(world, party);

@@ -115,7 +115,11 @@ impl Records {
     ) -> Result<State, StoreError> {
         let mut set = RecordSet::new(party, MAX_CLAIMED_SNAPSHOTS);
         for StoredBallot(ballot) in Mirrored::peek(catalog, store, PREFIX).await?.into_values() {
-            set.insert(ballot.proposal.id(), record_of(&ballot)?, ballot.votes(network));
+            set.insert(
+                ballot.proposal.id(),
+                (record_of(&ballot)?, ballot.proposal.key()),
+                ballot.votes(network),
+            );
         }
         Ok(State::of(&set))
     }
@@ -171,8 +175,9 @@ impl Records {
         {
             let known = &mut *self.known.lock();
             if !known.set.votes(id).is_some_and(|votes| votes.has(self.endpoint.party())) {
-                if !known.set.has_room_for(&record) {
-                    let why = format!("you have made {MAX_RECORDS_EACH} such requests, which is the most");
+                if !known.set.has_room_for(&record, proposal.key()) {
+                    let why =
+                        format!("your key has made {MAX_RECORDS_EACH} such requests, which is the most");
                     return Err(Failure::Refused(why));
                 }
                 check(&known.state)?;
@@ -211,7 +216,7 @@ impl Records {
                 AuthorKey::InForce if !judges_keys => AuthorKey::Lapsed,
                 worth => worth,
             };
-            let taken = known.set.judge(id, &record, shown, author_key);
+            let taken = known.set.judge(id, (&record, proposal.key()), shown, author_key);
             if let Some(votes) = taken.filter(|votes| votes.add_to(known.set.votes(id))) {
                 self.insert(known, record, ballot.limited_to(votes, network));
                 has_changed = true;
@@ -252,7 +257,7 @@ impl Records {
     /// [`Records::settle`] must follow.
     fn insert(&self, known: &mut Known, record: Record, ballot: Ballot) {
         let id = ballot.proposal.id();
-        known.set.insert(id, record, ballot.votes(self.endpoint.network()));
+        known.set.insert(id, (record, ballot.proposal.key()), ballot.votes(self.endpoint.network()));
         known.ballots.entry(id).or_insert_with(|| ballot.clone()).merge(ballot);
         known.unstored.insert(id);
     }

@@ -131,7 +131,7 @@ pub async fn show(cluster: &Cluster, ballots: Vec<Ballot>) {
     let cover = Record { author: Author::Parties, nonce: None, body };
     for ballot in ballots {
         let (known, id) = (&mut *liar.known.lock(), RecordId(random_bytes()));
-        known.set.insert(id, cover.clone(), Votes([Vote::Present; PARTIES]));
+        known.set.insert(id, (cover.clone(), None), Votes([Vote::Present; PARTIES]));
         known.ballots.insert(id, ballot);
     }
     liar.settle(&mut liar.known.lock());
