@@ -1,11 +1,19 @@
-# S2513 (open). A model tells of a few patients
+# S2513 (partly open). A model tells of a few patients
 
 **Found by** a model's review of models.
 
-**How it showed.** Under a study, two terms that differ in three patients give their mean. crates/models/README.md lists the other forms.
+**How it showed.** Under a study, two terms that differed in three patients gave their mean. Dummies made in SQL, or `z + I(z^2)`, gave the five events of a cell that no term named. `PROPENSITY` gave the rate of five patients.
 
-**Cause.** Each term is checked by itself, and combinations only by leverage, which stops one or two patients.
+**Cause.** Each term was checked by itself, and combinations only by leverage, which stops one or two patients.
 
-**Why it is open.** No fix has been tried. `PROPENSITY` and `MATCHED_PAIR` are still untested in this way.
+**Fix.** `models/src/contrasts.rs` leaves out the patients of high leverage, and checks that every combination of the terms is still there: in the model's information, and among the rows of each outcome.
+[The argument](../../crates/models/README.md#what-a-model-can-disclose) has the rules. A bound on the sum of the ten highest leverages would be a proof, but it withholds a level of 11 patients beside nearly any covariate.
 
-**Test.** `known_issue_two_terms_give_the_mean_of_three_patients` in `judge/tests/models/attacks.rs`.
+**Cost.** With five 32-bit covariates on 640 rows, a linear model sends 1.9 times the bytes, a logistic one 1.4 and Cox 1.15. A Cox model of 39 such covariates no longer plans at 8 steps, and one of 35 does.
+A model now needs over 10 patients for each coefficient. Of 80 random models, the 62 that passed the other checks all passed this one.
+
+**What stays open.** A variable that adds one patient's value to numbers that the researcher knows still tells that value: a constant in one arm, or a log-rank test against made-up times.
+A check for a constant would only move the researcher to other known numbers, and the circuit cannot tell those from unknown ones. `AVG` has the same limit under a study.
+A curve's standard errors still tell roughly how many were censored. That is a count of those outside a large cell, which a study sees in any table, and hiding it would blank a whole curve for three early losses.
+
+**Tests**, in `judge/tests/models/attacks.rs`: `two_terms_may_not_differ_in_a_few_patients` and the three after it. `known_issue_known_numbers_pad_an_arm` shows what is open.

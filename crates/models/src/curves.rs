@@ -8,7 +8,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::WITHHELD;
 use crate::data::{Amount, Data};
-use crate::disclosure::{Evidence, Limits};
+use crate::disclosure::{Evidence, Limits, Patients};
 use crate::fixed::{EXACT, Fixed};
 use crate::float::{Float, of_fraction, square_root};
 use crate::matrix::Space;
@@ -55,9 +55,8 @@ impl Groups {
         };
         let mut errors = Errors::new();
         if let Some(limits) = limits {
-            let patient = limits.patient.map(|id| data.table.columns[&id].equality_key(c));
-            let each =
-                Evidence { sets: vec![valid], shares: vec![Fixed::flag(valid)] }.by_patient(c, rows, patient);
+            let evidence = Evidence { sets: vec![valid], shares: vec![Fixed::flag(valid)] };
+            let each = Patients::new(c, &data.table, limits.patient).gather(c, evidence);
             let (is_small, has_two) = (limits.any_is_few(c, rows, &each.sets), each.shares[0].exceeds(c, 1));
             errors
                 .push((format!("{WITHHELD}the table has fewer than {} patients", limits.min_cell), is_small));

@@ -19,6 +19,7 @@ use crate::rows::Rows;
 const WEIGHT_BITS: i32 = 36;
 
 /// An amount as `(units - origin) * 2^exponent`.
+#[derive(Clone)]
 pub struct Scaled {
     /// Zero in the rows that are left out.
     pub values: Fixed,
@@ -74,6 +75,7 @@ fn greatest(c: &mut Circuit, rows: Rows, valid: Wire, bits: &[Wire]) -> Vec<Wire
 }
 
 /// What has one coefficient.
+#[derive(Clone)]
 pub struct Column {
     pub name: String,
     pub scaled: Scaled,
@@ -82,12 +84,14 @@ pub struct Column {
 }
 
 /// Sets of rows that a term tells from the others.
+#[derive(Clone)]
 pub struct Cells {
     pub term: String,
     pub rows: Vec<Wire>,
 }
 
 /// All of a model that does not depend on its response.
+#[derive(Clone)]
 pub struct Design {
     pub rows: Rows,
     pub valid: Wire,

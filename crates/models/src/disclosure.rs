@@ -3,9 +3,10 @@
 use trefoil_circuits::compare::{equal, less_than_constant};
 use trefoil_circuits::reduce::count_rows;
 use trefoil_circuits::scan::{Direction, segmented, sum_so_far};
-use trefoil_circuits::sort::{Rows as Keyed, sort};
+use trefoil_circuits::sort::{Origins, Rows as Keyed, sort, sort_stably, unsort};
 use trefoil_circuits::word;
-use trefoil_gates::{Circuit, Wire};
+use trefoil_gates::{Circuit, Shape, Wire};
+use trefoil_operators::Table;
 use trefoil_sql::ColumnId;
 
 use crate::fixed::{EXACT, Fixed};
@@ -26,32 +27,68 @@ pub struct Limits {
     pub patient: Option<ColumnId>,
 }
 
+/// Between a table's rows and a table of the same shape with one row for each patient.
+pub struct Patients(Option<Runs>);
+
+/// The rows in the order of their patients.
+struct Runs {
+    shape: Shape,
+    key: Vec<Wire>,
+    origins: Origins,
+    is_first: Wire,
+    is_last: Wire,
+}
+
+impl Patients {
+    pub fn new(c: &mut Circuit, table: &Table, patient: Option<ColumnId>) -> Patients {
+        let key = patient.map(|id| table.columns[&id].equality_key(c));
+        Patients::by_key(c, table.shape, key)
+    }
+
+    /// Without a `key`, no patient has two rows.
+    pub fn by_key(c: &mut Circuit, shape: Shape, key: Option<Vec<Wire>>) -> Patients {
+        Patients(key.map(|key| {
+            let (sorted, origins) = sort_stably(c, &Keyed { shape, key: key.clone(), payload: Vec::new() });
+            let previous = Vec::from_iter(sorted.key.iter().map(|&bit| c.shift_rows(shape, bit, 1)));
+            let goes_on = equal(c, &sorted.key, &previous);
+            Runs { shape, key, origins, is_first: !goes_on, is_last: !c.shift_rows(shape, goes_on, -1) }
+        }))
+    }
+
+    /// A patient is in all the sets, and has all the shares, of their rows.
+    pub fn gather(&self, c: &mut Circuit, evidence: Evidence) -> Evidence {
+        let Some(&Runs { shape, ref key, is_first, is_last, .. }) = self.0.as_ref() else { return evidence };
+        let digits = evidence.shares.iter().flat_map(Fixed::digits);
+        let payload = evidence.sets.iter().chain(digits).copied().collect();
+        let payload = sort(c, &Keyed { shape, key: key.clone(), payload }).payload;
+        let (sets, mut rest) = payload.split_at(evidence.sets.len());
+        let sets = segmented(c, shape, Direction::Forward, is_first, sets, &word::or).through;
+        let total = |share: &Fixed| {
+            let own = rest.split_off(..share.digits().len()).expect("the sort has kept every wire");
+            let width = own.len() + word::bits_for(shape.rows() as u128);
+            let total = sum_so_far(c, shape, Direction::Forward, is_first, own, width).through;
+            Fixed::unsigned(&total, share.point).only(c, is_last)
+        };
+        Evidence { shares: evidence.shares.iter().map(total).collect(), sets: word::mask(c, is_last, &sets) }
+    }
+
+    /// Each patient's sum of `amounts`, none of which is negative.
+    pub fn total(&self, c: &mut Circuit, amounts: &Fixed) -> Fixed {
+        self.gather(c, Evidence { sets: Vec::new(), shares: vec![amounts.clone()] }).shares.remove(0)
+    }
+
+    /// All rows of some `patients`.
+    pub fn rows_of(&self, c: &mut Circuit, patients: Wire) -> Wire {
+        let Some(Runs { shape, origins, is_last, .. }) = &self.0 else { return patients };
+        let sorted = segmented(c, *shape, Direction::Backward, *is_last, &[patients], &word::or).through;
+        unsort(c, *shape, origins, &sorted)[0]
+    }
+}
+
 /// Sets of rows, and each row's share in some totals.
 pub struct Evidence {
     pub sets: Vec<Wire>,
     pub shares: Vec<Fixed>,
-}
-
-impl Evidence {
-    /// The same with one row for each `patient`, who is in all the sets and has all the shares of their rows.
-    pub fn by_patient(self, c: &mut Circuit, Rows(shape): Rows, patient: Option<Vec<Wire>>) -> Evidence {
-        let Some(key) = patient else { return self };
-        let digits = self.shares.iter().flat_map(Fixed::digits);
-        let Keyed { key, payload, .. } =
-            sort(c, &Keyed { shape, key, payload: self.sets.iter().chain(digits).copied().collect() });
-        let previous = Vec::from_iter(key.iter().map(|&bit| c.shift_rows(shape, bit, 1)));
-        let goes_on = equal(c, &key, &previous);
-        let is_last = !c.shift_rows(shape, goes_on, -1);
-        let (sets, mut rest) = payload.split_at(self.sets.len());
-        let sets = segmented(c, shape, Direction::Forward, !goes_on, sets, &word::or).through;
-        let total = |share: &Fixed| {
-            let own = rest.split_off(..share.digits().len()).expect("the sort has kept every wire");
-            let width = own.len() + word::bits_for(shape.rows() as u128);
-            let total = sum_so_far(c, shape, Direction::Forward, !goes_on, own, width).through;
-            Fixed::unsigned(&total, share.point).only(c, is_last)
-        };
-        Evidence { shares: self.shares.iter().map(total).collect(), sets: word::mask(c, is_last, &sets) }
-    }
 }
 
 /// Each row's part of the sum of `amounts`, none of which is negative.

@@ -3,6 +3,7 @@
 //! A [`Request`] stands before the query of its rows. A [`Model`] adds its variables to that query, which is planned like
 //! any other, and then turns the rows into a result. All steps are in the one circuit, so nothing else is opened.
 
+mod contrasts;
 mod cox;
 mod curves;
 mod data;

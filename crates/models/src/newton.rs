@@ -57,6 +57,10 @@ pub struct Maximum {
     pub previous: Fixed,
     pub covariance: Fixed,
     pub weights: Fixed,
+    /// As in [`Derivatives`], but with 1 for each column that `is_unused`, since it is zero in all rows.
+    pub information: Fixed,
+    pub sizes: Fixed,
+    pub is_unused: Wire,
     /// These have one row.
     pub is_collinear: Wire,
     pub has_converged: Wire,
@@ -96,7 +100,17 @@ fn step(
         [space.total(c, &length).exceeds(c, CONVERGED_TOP), is_singular, design.rows.any(c, overflows)];
     let (coefficients, has_converged) = (previous.plus(c, &taken), !word::any(c, &failures));
     let coefficients = coefficients.cut(COEFFICIENT_TOP + 1, point);
-    Maximum { coefficients, previous, covariance, weights, is_collinear: is_singular, has_converged }
+    Maximum {
+        coefficients,
+        previous,
+        covariance,
+        weights,
+        information,
+        sizes,
+        is_unused: is_zero,
+        is_collinear: is_singular,
+        has_converged,
+    }
 }
 
 /// A whole step towards a ratio of 20 would go to `e^19`. So the first steps are halved until no effect changes by more

@@ -4,10 +4,11 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::Number;
 
+use crate::contrasts::Contrasts;
 use crate::cox::Cox;
 use crate::data::Data;
 use crate::design::{Design, Scaled};
-use crate::disclosure::{Evidence, Limits, shares};
+use crate::disclosure::{Evidence, Limits, Patients, shares};
 use crate::estimates::{Estimates, Spread};
 use crate::fixed::{EXACT, Fixed};
 use crate::glm::{Glm, LINEAR_POINT, Link, MEAN_POINT, binary_offset};
@@ -34,10 +35,17 @@ struct Fit {
     outcomes: Vec<Wire>,
     /// The columns, from the point at which a row has no leverage.
     levers: Vec<Fixed>,
-    /// Each row's leverage within its own risk sets.
-    leverages: Option<Fixed>,
+    survival: Option<Survival>,
     /// Each row's part in a total that the answer gives away.
     amounts: Option<Fixed>,
+}
+
+/// What only a Cox model has.
+struct Survival {
+    sets: RiskSets,
+    offset: Fixed,
+    /// Each row's leverage within its own risk sets.
+    leverages: Fixed,
 }
 
 pub fn report(
@@ -101,7 +109,7 @@ fn linear(c: &mut Circuit, data: &mut Data<'_>, request: &Request) -> Result<Fit
         (spread(c, &glm, &maximum, request, usual), [&response.sides[..], &[contributors]].concat());
     Ok(Fit {
         levers: design.values(),
-        leverages: None,
+        survival: None,
         design,
         maximum,
         spread,
@@ -131,7 +139,7 @@ fn generalized(c: &mut Circuit, data: &mut Data<'_>, request: &Request) -> Resul
     let spread = spread(c, &glm, &maximum, request, Spread::Information);
     Ok(Fit {
         levers: design.values(),
-        leverages: None,
+        survival: None,
         design,
         maximum,
         spread,
@@ -148,7 +156,7 @@ fn cox(c: &mut Circuit, data: &mut Data<'_>, request: &Request, time: usize) -> 
     let cox = Cox::new(c, &design, sets, event, &offset);
     let maximum = maximize(c, &design, &cox, request.iterations);
     let (spread, levers) = (spread(c, &cox, &maximum, request, Spread::Information), cox.centred_columns(c));
-    let leverages = Some(cox.leverages(c, &maximum));
+    let survival = Some(Survival { sets, offset, leverages: cox.leverages(c, &maximum) });
     Ok(Fit {
         design,
         maximum,
@@ -156,7 +164,7 @@ fn cox(c: &mut Circuit, data: &mut Data<'_>, request: &Request, time: usize) -> 
         response: None,
         outcomes: vec![event],
         levers,
-        leverages,
+        survival,
         amounts: None,
     })
 }
@@ -185,8 +193,10 @@ impl Fit {
         let all_cells = [valid].into_iter().chain(cells.iter().flat_map(|cells| &cells.rows));
         let sets = all_cells.flat_map(|&cell| word::mask(c, cell, &outcomes)).collect();
         let distance = rows.quadratic(c, &self.levers, covariance, weights.top().max(0) + 24);
+        let from_centre = distance.times(c, weights, 28);
+        let in_risk_sets = self.survival.as_ref().map(|it| &it.leverages);
         // Two patients who share a contrast have a half each, less rounding. So 4/9 counts as a half.
-        let leverages = [distance.times(c, weights, 28)].into_iter().chain(self.leverages.clone());
+        let leverages = [&from_centre].into_iter().chain(in_risk_sets);
         let leverages =
             Vec::from_iter(leverages.map(|it| it.size(c).clamped(c, 0).times(c, &Fixed::of_units(9, 3), 28)));
         let own = data.formula.weights.map(|_| &self.design.weights.values);
@@ -194,8 +204,8 @@ impl Fit {
         let weights = Vec::from_iter(of_outcomes.chain([weights.clone()]));
         let parts = weights.iter().chain(&self.amounts).map(|amounts| shares(c, *rows, amounts));
         let evidence = Evidence { sets, shares: parts.chain(leverages).collect() };
-        let patient = limits.patient.map(|id| data.table.columns[&id].equality_key(c));
-        let Evidence { sets, shares } = evidence.by_patient(c, *rows, patient);
+        let patients = Patients::new(c, &data.table, limits.patient);
+        let Evidence { sets, shares } = patients.gather(c, evidence);
 
         let (min_cell, (whole, mut rest)) = (limits.min_cell, sets.split_at(outcomes.len()));
         let is_small = limits.any_is_few(c, *rows, whole);
@@ -222,6 +232,39 @@ impl Fit {
              Cap those, or take their logarithm"
         );
         errors.push((message, c.and(is_decided, self.maximum.has_converged)));
+        let contrasts = Contrasts { rows: *rows, patients: &patients, limits };
+        let is_narrow = self.has_narrow_contrast(c, &contrasts, in_risk_sets.unwrap_or(&from_centre));
+        let message = format!(
+            "{WITHHELD}some combination of the terms rests on a few patients, in all or of one outcome. \
+             Use fewer terms, merge levels, or cap extreme values"
+        );
+        errors.push((message, c.and(is_narrow, self.maximum.has_converged)));
         errors
+    }
+
+    fn has_narrow_contrast(&self, c: &mut Circuit, contrasts: &Contrasts<'_>, leverages: &Fixed) -> Wire {
+        let fitted = (self.design.space(), &self.maximum);
+        let mut ways =
+            vec![contrasts.any_is_narrow(c, fitted, leverages, |c, rows| self.information_of(c, rows))];
+        let baseline = self.survival.as_ref().map(|_| Fixed::flag(self.design.valid));
+        let columns = Vec::from_iter(baseline.into_iter().chain(self.design.values()));
+        // The cells of one column are all counted by name.
+        if self.design.columns.len() > 1 + usize::from(self.design.has_intercept) {
+            // A linear model's third outcome is there for its offsets alone.
+            ways.extend(self.outcomes.iter().take(2).map(|&it| contrasts.any_marks_a_few(c, &columns, it)));
+        }
+        word::any(c, &ways)
+    }
+
+    /// The information that some `rows` have without the others, at the coefficients of all.
+    fn information_of(&self, c: &mut Circuit, rows: Wire) -> Fixed {
+        let Some(Survival { sets, offset, .. }) = &self.survival else {
+            let weights = self.maximum.weights.only(c, rows);
+            return self.design.rows.gram(c, &self.design.values(), &weights);
+        };
+        let mut design = self.design.clone();
+        design.weights.values = design.weights.values.only(c, rows);
+        let cox = Cox::new(c, &design, *sets, self.outcomes[0], offset);
+        cox.derivatives(c, &self.maximum.previous, true).information
     }
 }

@@ -6,10 +6,11 @@ use trefoil_operators::{Faults, Number, Table, Value};
 use trefoil_sql::{Adjustment, ColumnId, ColumnIds, SCORE_DIGITS, Scalar, SortKey, SqlError, Type};
 
 use crate::data::Data;
+use crate::disclosure::{Evidence, Patients};
 use crate::fixed::Fixed;
 use crate::formula::Formula;
 use crate::matching::{Candidates, Pairs};
-use crate::rows::ONE_ROW;
+use crate::rows::{ONE_ROW, Rows};
 use crate::{Limits, on_complete_rows, refusal, regression};
 
 /// The rows of a window.
@@ -35,7 +36,7 @@ impl Window<'_> {
             }
             Adjustment::MatchedPair(arguments) => {
                 let arguments = values(&arguments[..]);
-                self.matched_pair(c, &arguments[0], &arguments[1], &arguments[2])
+                self.matched_pair(c, &arguments[0], &arguments[1], &arguments[2], arguments.get(3))
             }
         }
         .map_err(refusal)
@@ -77,6 +78,7 @@ impl Window<'_> {
         arm: &Value,
         score: &Value,
         caliper: &Value,
+        patient: Option<&Value>,
     ) -> Result<Value, String> {
         let (Table { shape, valid, columns }, is_known) = (self.table, !caliper.null);
         let valid = word::all(c, &[*valid, !arm.null, !score.null, is_known]);
@@ -97,6 +99,15 @@ impl Window<'_> {
         let candidates = Candidates { shape: *shape, valid, is_treated, partition, score: score.bits, order };
         let Pairs { is_matched, number, is_unfinished } = candidates.matched(c, &caliper);
         self.faults.raise(*shape, is_unfinished, "MATCHED_PAIR has not finished: use a narrower caliper");
+        // One patient's many rows would pick as many others, whose scores tell that patient's.
+        if let (Some(limits), Some(patient)) = (self.limits, patient) {
+            let (key, sets) = (patient.equality_key(c), word::mask(c, is_matched, &[is_treated, is_other]));
+            let arms =
+                Patients::by_key(c, *shape, Some(key)).gather(c, Evidence { sets, shares: Vec::new() });
+            let message =
+                format!("MATCHED_PAIR has matched fewer than {} patients of some arm", limits.min_cell);
+            self.faults.raise(ONE_ROW, limits.any_is_small(c, Rows(*shape), &arms.sets), &message);
+        }
         Ok(Value::exact(Type::Integer, Number::unsigned(&number)).with_null(!is_matched))
     }
 }

@@ -72,8 +72,8 @@ impl Guard<'_> {
         Ok((Some(patient).filter(|&id| !rel.is_unique_on(&[id].into())), cells))
     }
 
-    /// What the adjustment `id` of a `window` rests on. That is its own row: a score's model counts its patients for itself,
-    /// and a pair is like a rank.
+    /// What the adjustment `id` of a `window` rests on. That is its own row: a score's model and a matching count
+    /// their patients for themselves.
     pub(crate) fn adjusted(&mut self, window: &mut Rel, id: ColumnId, rows: &Supports) -> Set {
         let Rel::Window { input, functions, .. } = window else { unreachable!("it is a window") };
         let Some((_, WindowFunction::Adjustment(function))) = functions.iter_mut().find(|it| it.0 == id)
@@ -88,7 +88,9 @@ impl Guard<'_> {
                 self.findings.refusal = Some(refusal(why, "use each patient's own values"));
             }
             (Ok((own, _)), Adjustment::Propensity { patient, .. }) => *patient = own.map(Scalar::from),
-            (Ok(_), Adjustment::MatchedPair(_)) => {}
+            (Ok((own, _)), Adjustment::MatchedPair(all)) => {
+                *all = all[..3].iter().cloned().chain(own.map(Scalar::from)).collect();
+            }
         }
         rows.of(&read)
     }

@@ -1,6 +1,9 @@
 //! More ways to one patient, and to a wrong estimate: see journal/review-of-models.md.
 
-use super::{assert_errors, distance, fit, small_cohort};
+use rayon::prelude::*;
+
+use super::against_r::TABLE;
+use super::{assert_errors, distance, engine, fit, run_r, small_cohort};
 
 #[test]
 fn copies_neighbours_and_filters_bring_no_patient_out() {
@@ -64,12 +67,80 @@ fn two_terms_may_not_differ_in_two_patients() {
     assert_errors(&small_cohort(1).guarded(Some(11)), &[(text, "would decide")]);
 }
 
-/// See journal/bugs/S2513.
+const NARROW: &str = "some combination of the terms";
+
 #[test]
-#[should_panic(expected = "three patients' mean is shown")]
-fn known_issue_two_terms_give_the_mean_of_three_patients() {
-    let text = "FIT linear 'cost ~ x + I(x == 1 | k == 4 | k == 6 | k == 8)'; SELECT * FROM t";
-    assert!(fit(&small_cohort(1).guarded(Some(11)), text).is_err(), "three patients' mean is shown");
+fn two_terms_may_not_differ_in_a_few_patients() {
+    let differ = |patients: usize| format!("x + I(x == 1 | k < {})", 2 * patients);
+    let linear = |patients| format!("FIT linear 'cost ~ {}'; SELECT * FROM t", differ(patients));
+    for visits in [1, 3] {
+        let engine = small_cohort(visits).guarded(Some(11));
+        assert_errors(&engine, &[(&linear(3), NARROW), (&linear(10), NARROW)]);
+        fit(&engine, &linear(if visits == 1 { 12 } else { 22 })).unwrap();
+    }
+}
+
+/// Thirty patients of whom five have the event, and which no term names.
+const DUMMIES: &str = "SELECT *, (z = 0)::integer AS a, (z = 2)::integer AS b FROM (
+    SELECT *, CASE WHEN k < 15 OR y = 0 AND k < 35 THEN 1 ELSE 2 * x END AS z FROM t) AS s";
+
+#[test]
+fn a_cell_that_no_term_names_needs_enough_events() {
+    let texts = [
+        "logistic 'y ~ a + b'",
+        "poisson 'y ~ z + I(z^2)'",
+        "linear 'y ~ a + b'",
+        "cox 'Surv(cost, y) ~ a + b'",
+    ]
+    .map(|model| format!("FIT {model}; {DUMMIES}"));
+    assert_errors(&small_cohort(1).guarded(Some(11)), &texts.each_ref().map(|text| (&text[..], NARROW)));
+}
+
+#[test]
+fn strata_leave_no_term_to_a_few_patients() {
+    let text = "FIT cox 'Surv(cost, y) ~ I(k < 10 | k >= 300) + strata(k >= 300)'; SELECT * FROM t";
+    assert_errors(&small_cohort(1).guarded(Some(11)), &[(text, NARROW)]);
+}
+
+#[test]
+fn a_score_is_not_the_rate_of_a_few_patients() {
+    let few =
+        "SELECT MAX(p) FROM (SELECT PROPENSITY(y, x, x = 1 OR k IN (0, 2, 4, 8, 14)) OVER () AS p FROM t) s";
+    let events = format!("SELECT MIN(p) FROM (SELECT PROPENSITY(y, a, b) OVER () AS p FROM ({DUMMIES}) d) s");
+    let failed = "PROPENSITY has failed";
+    assert_errors(&small_cohort(1).guarded(Some(11)), &[(few, failed), (&events, failed)]);
+}
+
+#[test]
+fn one_patient_s_rows_pick_no_cell_of_partners() {
+    let partners = |treated: &str| {
+        format!(
+            "SELECT 'cost', AVG(cost), COUNT(*) FROM (SELECT *, MATCHED_PAIR({treated}, cost, 50) OVER (ORDER BY k) AS pair FROM t) s
+             WHERE pair IS NOT NULL AND NOT {treated}"
+        )
+    };
+    let engine = small_cohort(20).guarded(Some(11));
+    assert_errors(&engine, &[(&partners("k = 5"), "matched fewer than 11 patients")]);
+    assert_eq!(
+        fit(&engine, &partners("k < 11")).unwrap(),
+        fit(&small_cohort(20), &partners("k < 11")).unwrap()
+    );
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn few_ordinary_models_are_withheld_for_their_contrasts() {
+    let folder = tempfile::tempdir().unwrap();
+    run_r("cases.R", folder.path(), &[1000, 1079, 3000]);
+    let is_narrow = |seed: &usize| {
+        let read =
+            |kind: &str| std::fs::read_to_string(folder.path().join(format!("{seed}.{kind}"))).unwrap();
+        let engine = engine(TABLE, read("rows").lines().map(str::to_owned)).guarded(Some(11));
+        let error = fit(&engine, &format!("{} SELECT * FROM t", read("request"))).err();
+        println!("{seed} {} {error:?}", read("request").trim());
+        error.is_some_and(|error| error.contains(NARROW))
+    };
+    assert!((1000..1080).into_par_iter().filter(is_narrow).count() <= 4);
 }
 
 #[test]
@@ -97,6 +168,14 @@ fn small_rates_and_weights_keep_their_digits_or_are_an_error() {
             distance(&scaled[1..], &plain.unwrap()[1..]).unwrap();
         }
     }
+}
+
+/// See journal/bugs/S2513.
+#[test]
+#[should_panic(expected = "one patient's value is shown")]
+fn known_issue_known_numbers_pad_an_arm() {
+    let text = "FIT linear 'ifelse(x == 0 | k == 5, cost, 150) ~ x'; SELECT * FROM t";
+    assert!(fit(&small_cohort(1).guarded(Some(11)), text).is_err(), "one patient's value is shown");
 }
 
 #[test]

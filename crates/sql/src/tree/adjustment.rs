@@ -12,7 +12,8 @@ pub enum Adjustment {
     /// patient can have two.
     Propensity { variables: Vec<Scalar>, patient: Option<Scalar> },
     /// The number of a row's pair, given its arm, its score and a caliper. The window's order breaks ties.
-    MatchedPair(Box<[Scalar; 3]>),
+    /// The policy adds the patient after these three, as for a score.
+    MatchedPair(Box<[Scalar]>),
 }
 
 impl Adjustment {
@@ -41,7 +42,7 @@ impl Adjustment {
     pub fn arguments(&self) -> &[Scalar] {
         match self {
             Adjustment::Propensity { variables, .. } => variables,
-            Adjustment::MatchedPair(arguments) => &arguments[..],
+            Adjustment::MatchedPair(arguments) => &arguments[..3],
         }
     }
 }
