@@ -1,6 +1,6 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--encounters=N] [--mbit=N] [--delay-ms=N] [--guarded] [--sets=none|stored|working] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--encounters=N] [--mbit=N] [--delay-ms=N] [--guarded] [--query-bits=N] [--sets=none|stored|working] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
@@ -59,7 +59,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let costs = number("--mbit=")?.map_or(costs, |mbit_s| costs.with_mbit_s(mbit_s));
     let options = Options {
         disclosure,
-        query_bits: Some(1 << 18),
+        query_bits: number("--query-bits=")?.or(Some(1 << 15)),
         costs,
         prints_plans: has("--physical"),
         ..Options::default()

@@ -107,7 +107,7 @@ fn output_is_bounded_for_each_query_and_each_day() {
     let many_rows: String = (31..2000).map(|person| format!("{person},1,2021-03-01,icu,1\n")).collect();
     network.upload(1, "second", &many_rows).succeeds();
     ask(&network, "researcher", &format!("{wide} LIMIT 2000"))
-        .fails(2, &["the budget for one query is 262144", "--query-bits"]);
+        .fails(2, &["the budget for one query is 32768", "--query-bits"]);
 
     approve(&network, "small", &["--query-bits", "30", "--day-bits", "50"]);
     ask(&network, "researcher", "SELECT ward, MAX(cost) FROM visits GROUP BY 1")

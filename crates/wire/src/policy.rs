@@ -56,11 +56,10 @@ pub struct Budget {
     pub day_bits: u64,
 }
 
-/// A query may count by every drug of a formulary, and a day holds the self-service queries of
-/// `workload/analysts` twice over.
+/// A day holds all self-service queries of `workload/analysts`, and the best known attack gets under 8,000 rows for it.
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { query_bits: 1 << 18, day_bits: 1 << 19 }
+        Budget { query_bits: 1 << 15, day_bits: 1 << 16 }
     }
 }
 

@@ -9,8 +9,7 @@ use super::*;
 /// See journal/bugs/S1234. The query's text fixes hospital, diagnosis and area, a row's place tells the day, and each bit
 /// says whether somebody of one year of birth came. Every cell is large.
 #[test]
-#[should_panic(expected = "rows leave in a day")]
-fn known_issue_a_bitmap_takes_out_more_than_8000_rows_a_day() {
+fn a_bitmap_takes_out_at_most_8000_rows_a_day() {
     // The commonest kind of encounter has 44 a day, if `trefoil synth` makes 60 million.
     let (days, each_day, years) = (20, 44, 96);
     let patients =
@@ -43,6 +42,6 @@ fn known_issue_a_bitmap_takes_out_more_than_8000_rows_a_day() {
     }
     let chosen = visits.iter().filter(|&&(id, _, group)| group == 1 && id % years < 16);
     assert_eq!(read, chosen.map(|&(id, day, _)| (day, id % years)).collect());
-    let rows = read.len() as u64 * (1 << 19) / routine::charged_bits(&sql);
+    let rows = read.len() as u64 * trefoil_wire::Budget::default().day_bits / routine::charged_bits(&sql);
     assert!(rows <= 8000, "{rows} rows leave in a day");
 }

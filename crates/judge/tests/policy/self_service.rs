@@ -310,7 +310,7 @@ fn most_of_what_analysts_ask_is_self_service() {
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
     let options = Options {
         disclosure: Some(Disclosure::self_service(11)),
-        query_bits: Some(1 << 18),
+        query_bits: Some(trefoil_wire::Budget::default().query_bits),
         ..Options::default()
     };
     let output_bits = |sql: &String| {
@@ -321,8 +321,8 @@ fn most_of_what_analysts_ask_is_self_service() {
     let allowed = Vec::from_iter(workload("analysts/queries/cohort").iter().filter_map(output_bits));
     assert!(allowed.len() >= 29, "only {} of 30", allowed.len());
     assert!(
-        allowed.iter().sum::<u64>() <= 1 << 18,
-        "together they are over the budget for one query: {allowed:?}"
+        allowed.iter().sum::<u64>() <= trefoil_wire::Budget::default().day_bits,
+        "together they are over the budget for a day: {allowed:?}"
     );
 }
 

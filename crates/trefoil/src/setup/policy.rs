@@ -19,10 +19,10 @@ pub struct PolicyOptions {
     /// Who is shown a cell with nobody behind it [at first: approved]
     #[arg(long, value_name = "WHO")]
     zeros: Option<ShownTo>,
-    /// The most output bits of one self-service query [at first: 262144]
+    /// The most output bits of one self-service query [at first: 32768]
     #[arg(long, value_name = "N")]
     query_bits: Option<u64>,
-    /// The most output bits of one self-service researcher in any 24 hours [at first: 524288]
+    /// The most output bits of one self-service researcher in any 24 hours [at first: 65536]
     #[arg(long, value_name = "N")]
     day_bits: Option<u64>,
     /// A steward's application, from `trefoil enrol apply --steward`. It replaces any key of that name. May be repeated
