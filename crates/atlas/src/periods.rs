@@ -14,12 +14,13 @@ pub enum Periods {
 }
 
 impl Periods {
-    /// Counts the people of whom [`Periods::Disjoint`] is untrue.
-    pub const OVERLAPPING: &str = "SELECT COUNT(DISTINCT person_id) AS people FROM (
+    /// Counts the people of whom [`Periods::Disjoint`] is untrue, in the group 1. With a filter in place of the groups,
+    /// the policy would also mask a count of nearly everybody.
+    pub const OVERLAPPING: &str = "SELECT CASE WHEN reached >= first_day THEN 1 ELSE 0 END, COUNT(DISTINCT person_id) FROM (
   SELECT person_id, observation_period_start_date AS first_day,
     LAG(observation_period_end_date) OVER (PARTITION BY person_id ORDER BY observation_period_start_date) AS reached
   FROM observation_period
-) o WHERE reached >= first_day";
+) o GROUP BY 1";
 }
 
 /// The furthest `last_day` of the `spans` that the person of `e` has begun by `day`.

@@ -70,11 +70,11 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
 async fn check_disjoint(profile: &ProfileOption, snapshot: Option<u64>) -> Result<(), Failure> {
     let sql = format!("{SUPPRESS}{}", Periods::OVERLAPPING);
     let answer = ask(&profile.load()?, &sql, snapshot, |error| failure(error, false)).await?;
-    match answer.rows.rows.concat()[..] {
-        [Datum::Integer(people @ 1..)] => Err(Failure::bad_input(format!(
-            "the observation periods of {people} people overlap; leave out --disjoint-periods"
-        ))),
-        _ => Ok(()),
+    match answer.rows.rows.iter().any(|group| group[0] == Datum::Integer(1)) {
+        true => Err(Failure::bad_input(
+            "the observation periods of some people overlap; leave out --disjoint-periods",
+        )),
+        false => Ok(()),
     }
 }
 

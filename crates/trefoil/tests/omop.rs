@@ -227,6 +227,10 @@ fn periods_that_are_said_to_be_disjoint_are_counted_first() {
         call("cohort --profile net/profiles/researcher.toml --disjoint-periods nested.json")
     };
     after_upload("once").unwrap();
+    // All but a few overlap: see journal/bugs/W3540.
+    let file = network.folder().join("data/hospital-1/night-0/observation_period.csv");
+    let text = fs::read_to_string(&file).unwrap();
+    fs::write(file, String::from_iter(text.split_inclusive('\n').take(text.lines().count() - 4))).unwrap();
     let error = format!("{:?}", after_upload("twice").unwrap_err());
     assert!(error.contains("people overlap"), "{error}");
 }

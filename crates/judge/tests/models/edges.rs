@@ -142,6 +142,7 @@ fn a_text_in_a_formula_stays_a_text() {
         let error = by(term).unwrap_err();
         assert!(error.contains("leave out its quotes"), "{term}: {error}");
     }
+    assert!(by(r#"I((x == 1) == "true")"#).unwrap_err().contains("write TRUE or FALSE"));
     let slope = |term: &str| by(term).unwrap()[1].1;
     for term in
         [r#"I(x == "0")"#, r#"ifelse(x == 1, "1", "2")"#, r#"relevel(ward, ref = "7")"#, r#"I(ward > "8")"#]

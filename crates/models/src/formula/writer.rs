@@ -71,7 +71,11 @@ impl Writer<'_> {
         let is_plain =
             |text: &str| text.len() <= 5 && text.parse().is_ok_and(|it: i32| it.to_string() == text);
         let has_condition = operands.iter().any(|it| self.is_condition(it));
-        self.check_quoted_numbers(&Vec::from_iter(operands), |text| is_plain(text) && !has_condition)?;
+        let is_other_text = |it| matches!(bare(it), Expr::Text(text) if text != "TRUE" && text != "FALSE");
+        if has_condition && operands.iter().any(is_other_text) {
+            return Err("a condition is compared with a text: write TRUE or FALSE".to_owned());
+        }
+        self.check_quoted_numbers(&Vec::from_iter(operands), is_plain)?;
         let has_text = operands.iter().any(|it| matches!(it, Expr::Text(_)));
         operands.iter().map(|it| if has_text { self.sql(it) } else { self.value(it) }).collect()
     }

@@ -31,7 +31,7 @@ def command(member: str, *words: object) -> list[str]:
 
 def call(member: str, *words: object, unless: str | None = None) -> str | None:
     """Its output, or None if it was refused in the words `unless`."""
-    ended = subprocess.run(command(member, *words), capture_output=True, text=True)
+    ended = subprocess.run(command(member, *words), check=False, capture_output=True, text=True)
     assert ended.returncode == 0 or unless and unless in ended.stderr, ended
     return None if ended.returncode else ended.stdout
 

@@ -10,6 +10,8 @@ use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, DigitallySignedStruct, Error, RootCertStore, SignatureScheme};
 use x509_cert::der::Decode;
+use x509_cert::der::oid::db::rfc5280::ID_KP_SERVER_AUTH;
+use x509_cert::ext::pkix::ExtendedKeyUsage;
 
 #[derive(Debug)]
 pub(super) struct Verifier {
@@ -45,10 +47,15 @@ impl ServerCertVerifier for Verifier {
         let (term, subject) =
             (certificate.tbs_certificate().validity(), certificate.tbs_certificate().subject());
         let [first, last] = [term.not_before, term.not_after].map(|it| it.to_unix_duration().as_secs());
-        let is_common_name = subject
-            .to_string()
-            .split(',')
-            .any(|it| it.eq_ignore_ascii_case(&format!("CN={}", host.to_str())));
+        let common_name = subject.common_name().or(Err(CertificateError::BadEncoding))?;
+        let is_common_name = common_name.is_some_and(|it| it.value().eq_ignore_ascii_case(&host.to_str()));
+        let purposes = certificate
+            .tbs_certificate()
+            .get_extension::<ExtendedKeyUsage>()
+            .or(Err(CertificateError::BadEncoding))?;
+        if purposes.is_some_and(|(_, it)| !it.0.contains(&ID_KP_SERVER_AUTH)) {
+            return Err(CertificateError::InvalidPurpose.into());
+        }
         match verify_server_name(&shown.try_into()?, host) {
             _ if now.as_secs() < first => Err(CertificateError::NotValidYet.into()),
             _ if now.as_secs() > last => Err(CertificateError::Expired.into()),
@@ -93,6 +100,7 @@ mod tests {
         let mut terms =
             CertificateParams::new(Vec::from_iter(other_names.iter().map(|it| it.to_string()))).unwrap();
         terms.distinguished_name.push(DnType::CommonName, "warehouse");
+        terms.distinguished_name.push(DnType::OrganizationName, "x,CN=depot");
         (terms.is_ca, terms.not_after) =
             (IsCa::Ca(BasicConstraints::Unconstrained), rcgen::date_time_ymd(last_year, 1, 1));
         terms.self_signed(&KeyPair::generate().unwrap()).unwrap().into()
