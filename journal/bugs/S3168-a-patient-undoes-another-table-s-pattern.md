@@ -10,6 +10,6 @@
 
 **Test.** `the_patient_of_one_table_leaves_another_table_sensitive` in `schema/tests/restrictions.rs`.
 
-**A second cause.** `sensitive` on a patient's column that was not also declared `patient` took that role from it, so no withdrawal reached its table. Stored batches depend on that reading. So the tools that take `--schema` add a line to such a text, under which the column stays the patient (`Schema::keeping_patients`). A network that has already lost the role keeps its reading until the column is declared `patient`, since its values were stored without a token key. `identifier` still says that a column is not the patient: otherwise a withdrawal could erase the rows of another kind of key that has the same name.
+**Still open.** A restriction on a patient's column that is not also declared `patient` takes that role from it, in every table if the patient is presumed. `withdraw --patients` is then refused. Stored batches depend on that reading. `known_issue_a_restriction_on_the_patient_s_column_takes_its_role` shows it.
 
-**Test.** `sensitive_takes_no_patient_column_from_a_new_schema` in the same file.
+**A fix that was undone.** See [S3584](S3584-an-old-client-ignored-the-schema-s-mark.md).

@@ -109,7 +109,7 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     if tables.is_empty() {
         return Err(SchemaError("there is no CREATE TABLE in it for hospitals to fill".to_owned()));
     }
-    privacy::complete(&mut tables, &words, ddl).map_err(SchemaError)?;
+    privacy::complete(&mut tables, &words).map_err(SchemaError)?;
     unheeded.extend(references.iter().filter_map(|reference| reference.unknown.clone()));
     unheeded.extend(privacy::declare_tables(&statements, &mut tables, &references));
     unheeded.extend(partition::restricted(&tables));

@@ -10,8 +10,6 @@ use crate::{Column, Domain, Reference, Schema, SchemaError, Table, Type, ddl, se
 
 pub(crate) const PREFIX: &str = "trefoil:";
 pub(crate) const SENSITIVE: &str = "sensitive";
-/// In a stored schema without this line, `sensitive` takes the patient's role from a column that is not declared `patient`.
-const KEEPS_PATIENTS: &str = "\n-- Added by Trefoil: a sensitive column can be the patient by its name.\n";
 /// An integer with more values than a `SMALLINT` could tell patients apart.
 const MAX_PLAIN_VALUES: u128 = 1 << 16;
 /// An integer with more values than an `INTEGER` is hardly an amount.
@@ -78,20 +76,6 @@ impl Schema {
     /// for unknown.
     pub fn check_declarations(&self) -> Result<(), SchemaError> {
         if self.unheeded.is_empty() { Ok(()) } else { Err(SchemaError::new(self.unheeded.join("; "))) }
-    }
-
-    /// The text to store for a `ddl` that follows the one `before`, so that `sensitive` takes no column of patients away.
-    /// A network that has already lost one keeps its reading, since the values in that column were stored without a token key.
-    pub fn keeping_patients(ddl: String, before: &str) -> String {
-        let loses_one = |ddl: &str| {
-            let patients = |ddl: &str| {
-                Schema::parse(ddl, 1)
-                    .ok()
-                    .map(|it| Vec::from_iter(it.tables.iter().map(Table::patient_column)))
-            };
-            patients(ddl) != patients(&format!("{ddl}{KEEPS_PATIENTS}"))
-        };
-        if loses_one(&ddl) && !loses_one(before) { ddl + KEEPS_PATIENTS } else { ddl }
     }
 
     /// The same tables, with whatever a `later` version declares more strictly of them.
@@ -296,9 +280,8 @@ pub(crate) fn commented_column<'t>(
 /// Settles the patient columns by each column's one comment. Then adds the further `words` of patterns and renamings, and
 /// extends each restriction to the columns of the same name.
 ///
-/// The order matters: stored batches depend on the patient columns, so the second step never moves one, and adds one only if
-/// the `ddl` has [`KEEPS_PATIENTS`].
-pub(crate) fn complete(tables: &mut [Table], words: &BTreeSet<Declared>, ddl: &str) -> Result<(), String> {
+/// The order matters: stored batches depend on the patient columns, so the second step never moves one.
+pub(crate) fn complete(tables: &mut [Table], words: &BTreeSet<Declared>) -> Result<(), String> {
     let mut patients = names(tables, |it| it.privacy == Privacy::Patient);
     let presumed = commonest_key(tables).filter(|_| patients.is_empty());
     patients.extend(words.iter().filter(|it| it.word == Privacy::Patient.name()).map(|it| it.column.clone()));
@@ -318,13 +301,7 @@ pub(crate) fn complete(tables: &mut [Table], words: &BTreeSet<Declared>, ddl: &s
     }
     // A patient who is presumed although a pattern names another needs a study.
     sensitive.extend(presumed.clone().filter(|it| !patients.contains(it)));
-    let declared_identifiers = names(tables, |it| it.privacy == Privacy::Identifier);
-    let keeps_patients = ddl.contains(KEEPS_PATIENTS.trim());
-    let role = |name: &String| match keeps_patients && !declared_identifiers.contains(name) {
-        true => Privacy::Patient,
-        false => Privacy::Counted,
-    };
-    let mut identifiers = &declared_identifiers | &patients;
+    let mut identifiers = &names(tables, |it| it.privacy == Privacy::Identifier) | &patients;
     identifiers.extend(presumed);
     for table in tables {
         let mut is_counted =
@@ -333,7 +310,7 @@ pub(crate) fn complete(tables: &mut [Table], words: &BTreeSet<Declared>, ddl: &s
             column.is_sensitive |= sensitive.contains(&column.name);
             match (column.privacy, patients.contains(&column.name)) {
                 (Privacy::Patient, _) => {}
-                (_, true) if !is_counted => (column.privacy, is_counted) = (role(&column.name), true),
+                (_, true) if !is_counted => (column.privacy, is_counted) = (Privacy::Counted, true),
                 _ if identifiers.contains(&column.name) => column.privacy = Privacy::Identifier,
                 _ => {}
             }

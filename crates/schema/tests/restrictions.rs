@@ -19,11 +19,6 @@ fn parse(comments: &str) -> Option<Schema> {
     Schema::parse(&format!("{TABLES} {comments}"), 1).ok()
 }
 
-/// As a new network reads them.
-fn drafted(comments: &str) -> Option<Schema> {
-    Schema::parse(&Schema::keeping_patients(format!("{TABLES} {comments}"), ""), 1).ok()
-}
-
 fn needs_study(table: &Table) -> bool {
     table.patient_column().is_none_or(|it| table.columns[it].is_sensitive)
 }
@@ -127,26 +122,11 @@ fn the_patient_of_one_table_leaves_another_table_sensitive() {
     }
 }
 
+/// See journal/bugs/S3168.
 #[test]
-fn sensitive_takes_no_patient_column_from_a_new_schema() {
-    for first in comments("who", &["patient", "sensitive", "ordinary"]) {
-        let Some(old) = drafted(&first) else { continue };
-        for more in comments("who", &["sensitive"]) {
-            for all in [format!("{first}{more}"), format!("{more}{first}")] {
-                let new = drafted(&all).unwrap();
-                assert!(keeps_patients(&new, &old), "{more} takes a patient column from {all}");
-                assert!(is_as_strict(&new, &parse(&all).unwrap()), "{all}");
-            }
-        }
-    }
-}
-
-#[test]
-fn drafting_a_stored_schema_again_changes_nothing() {
-    let ddl = format!("{TABLES} COMMENT ON COLUMN b.who IS 'trefoil: sensitive';");
-    let new = Schema::keeping_patients(ddl.clone(), TABLES);
-    for stored in [&ddl, &new] {
-        assert_eq!(Schema::keeping_patients(ddl.clone(), stored), *stored);
-        assert_eq!(Schema::keeping_patients(stored.clone(), stored), *stored);
+#[should_panic(expected = "takes a patient column")]
+fn known_issue_a_restriction_on_the_patient_s_column_takes_its_role() {
+    for more in comments("who", &["identifier", "sensitive"]) {
+        assert!(keeps_patients(&parse(&more).unwrap(), &parse("").unwrap()), "{more} takes a patient column");
     }
 }

@@ -86,7 +86,7 @@ pub fn next_schema(
     let ddl = schema
         .map(files::read_text)
         .transpose()?
-        .map_or_else(|| before.to_owned(), |ddl| inheriting(Schema::keeping_patients(ddl, before), before));
+        .map_or_else(|| before.to_owned(), |ddl| inheriting(ddl, before));
     let Some(path) = vocabulary else { return Ok(ddl) };
     let schema = Schema::parse(&ddl, 1).or_bad_input("the schema")?;
     VocabularyFile::open_unnamed(path).and_then(|file| file.check(&schema)).or_bad_input(path.display())?;
