@@ -141,7 +141,8 @@ async fn a_fork_raises_an_alarm_and_is_resolved_by_a_receipt() {
     eventually(|| Ended::of(&mut network.client("status", "researcher")).code == Some(4));
 
     let notes = network.path().join("profiles/hospital-2.notes");
-    let receipt = std::fs::read_dir(notes).unwrap().next().unwrap().unwrap().path();
+    let mut notes = std::fs::read_dir(notes).unwrap().map(Result::unwrap);
+    let receipt = notes.find(|it| it.file_name().to_string_lossy().starts_with("receipt")).unwrap().path();
     let log = |verb: &str, party| {
         Ended::of(trefoil().args(["log", verb, "--config"]).arg(settings_file(&network, party)).arg(&receipt))
     };

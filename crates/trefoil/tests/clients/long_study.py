@@ -29,11 +29,11 @@ def command(member: str, *words: object) -> list[str]:
     return [str(word) for word in [program, *words, *place]]
 
 
-def call(member: str, *words: object, unless: str | None = None) -> str | None:
-    """Its output, or None if it was refused in the words `unless`."""
+def call(member: str, *words: object, unless: str | None = None) -> str:
+    """Its output, or nothing if it was refused in the words `unless`."""
     ended = subprocess.run(command(member, *words), check=False, capture_output=True, text=True)
     assert ended.returncode == 0 or unless and unless in ended.stderr, ended
-    return None if ended.returncode else ended.stdout
+    return "" if ended.returncode else ended.stdout
 
 
 @dataclass
@@ -57,6 +57,7 @@ class Study:
     def start_proxy(self) -> None:
         environment = {**os.environ, "TREFOIL_PROXY_PASSWORD": "secret"}
         self.proxy = subprocess.Popen(command("researcher", "proxy", "--port", 0), env=environment, stderr=subprocess.PIPE)
+        assert self.proxy.stderr
         self.url = f"host=127.0.0.1 port={int(self.proxy.stderr.readline().split(b':')[-1])} user=ada password=secret"
         self.reader = psycopg.connect(self.url, autocommit=True)
         self.sessions = [Session(psycopg.connect(self.url)) for _ in range(3)]

@@ -7,7 +7,7 @@ use crate::ledger::tests::cluster::KEYED_SCHEMA;
 
 /// Hospital 1 has the people below 32, and its lists name 32 people from `first` on.
 async fn record(first: u64) -> (Vec<Transcript>, Vec<u64>) {
-    let (network, mut transcripts) = (Tapped::start(KEYED_SCHEMA, Policy::Open).await, Vec::new());
+    let (network, mut transcripts) = (Tapped::start_untimed(KEYED_SCHEMA, Policy::Open).await, Vec::new());
     let (cluster, [stored, listed]) =
         (&network.cluster, [0, first].map(|first| Vec::from_iter(first..first + 32)));
     cluster.upload_tables(2, "others", [&Vec::from_iter(200..400), &[]]).await.unwrap();
@@ -51,7 +51,7 @@ async fn watched_refusal<T>(network: &Tapped, command: impl Future<Output = T>) 
 /// Hospital 1 has the people below 32. It sends 32 from `repeating` on, and then 32 from `fresh` on.
 async fn record_keys(repeating: u64, fresh: u64) -> [Transcript; 2] {
     let ddl = KEYED_SCHEMA.replace("person INT NOT NULL", "person INT PRIMARY KEY");
-    let network = Tapped::start(&ddl, Policy::Open).await;
+    let network = Tapped::start_untimed(&ddl, Policy::Open).await;
     let send = async |hospital, name, first| {
         network.cluster.upload_tables(hospital, name, [&Vec::from_iter(first..first + 32), &[]]).await
     };
@@ -73,7 +73,7 @@ async fn no_traffic_shows_which_keys_repeat_or_that_another_hospital_has_them() 
 /// Hospital 1 deletes its people below 32, sends 32 from `first` on, and then tries to withdraw the deletion.
 async fn record_undoing(first: u64) -> Transcript {
     let ddl = KEYED_SCHEMA.replace("person INT NOT NULL", "person INT PRIMARY KEY");
-    let network = Tapped::start(&ddl, Policy::Open).await;
+    let network = Tapped::start_untimed(&ddl, Policy::Open).await;
     for (name, action, first) in [
         ("old", Action::Insert as fn(_) -> _, 0),
         ("gone", Action::Delete, 0),

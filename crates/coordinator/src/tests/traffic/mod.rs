@@ -79,7 +79,7 @@ impl Run {
     /// A transcript of each upload and each query, and what the researcher got.
     async fn record(&self) -> (Vec<(String, Transcript)>, Vec<String>) {
         let (network, folder) =
-            (Tapped::start(SCHEMA, self.policy.clone()).await, tempfile::tempdir().unwrap());
+            (Tapped::start_untimed(SCHEMA, self.policy.clone()).await, tempfile::tempdir().unwrap());
         let (mut transcripts, mut answers) = (Vec::new(), Vec::new());
         for hospital in [1, 2] {
             let write = |(number, table): (usize, &trefoil_schema::Table)| {

@@ -98,7 +98,7 @@ async fn assert_right(network: &Tapped, batches: &[Rows]) -> Vec<Transcript> {
 #[tokio::test(flavor = "multi_thread")]
 async fn sets_make_the_same_traffic_on_other_rows_with_the_same_counts() {
     let record = async |rows: Rows| {
-        let network = Tapped::start(SCHEMA, Policy::Open).await;
+        let network = Tapped::start_untimed(SCHEMA, Policy::Open).await;
         let (uploaded, transcript) = watched(&network, Fault::None, rows.upload(&network, 1)).await;
         uploaded.unwrap();
         assert_right(&network, &[rows]).await.into_iter().chain([transcript])
@@ -109,7 +109,7 @@ async fn sets_make_the_same_traffic_on_other_rows_with_the_same_counts() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn sets_follow_a_night_and_a_withdrawal_and_no_party_can_alter_a_cut() {
-    let network = Tapped::start(SCHEMA, Policy::Open).await;
+    let network = Tapped::start_untimed(SCHEMA, Policy::Open).await;
     MANY.upload(&network, 1).await.unwrap();
     let sizes = async || network.cluster.newest(0).await.manifest.sizes;
     let before = sizes().await;

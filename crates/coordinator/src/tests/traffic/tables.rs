@@ -8,7 +8,7 @@ const SQL: &str =
 
 /// Stores and counts a table of so many `rows`, and counts it again.
 async fn record(rows: u64) -> (Vec<Transcript>, String) {
-    let (network, mut transcripts) = (Tapped::start(SCHEMA, Policy::Open).await, Vec::new());
+    let (network, mut transcripts) = (Tapped::start_untimed(SCHEMA, Policy::Open).await, Vec::new());
     let people = Vec::from_iter((0..2000).map(|row| row % 500 + if row < rows { 0 } else { 500 }));
     network.cluster.upload(1, "first", &people).await.unwrap();
     network.ready().await;
