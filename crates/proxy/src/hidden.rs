@@ -63,6 +63,8 @@ pub fn with_aliases(views: &[View], query: String) -> String {
         let has_own_alias =
             !text.word(at + 3).is_empty() && !text.is_any_of(at + 3, RESERVED_FOR_TABLE_ALIAS);
         let reference = match rest.starts_with('.') {
+            // The bare name could mean another table. The planner refuses the one with a schema.
+            true if text.alone(&name).next().is_some() => continue,
             true => quoted(&name),
             false if has_own_alias => quoted(&hidden.name),
             false => format!("{} AS {}", quoted(&hidden.name), quoted(&name)),

@@ -214,6 +214,12 @@ impl<'a> Text<'a> {
         (0..self.tokens.len()).any(|at| self.word(at) == name && (at < 2 || self.after_schema(at - 2) != at))
     }
 
+    /// The numbers of the tokens that are this name, with no dot on either side.
+    pub(crate) fn alone(&self, name: &str) -> impl Iterator<Item = usize> {
+        let is_dot = |at| self.token(at) == Some(&Token::Period);
+        (1..self.tokens.len()).filter(move |&at| self.word(at) == name && !is_dot(at - 1) && !is_dot(at + 1))
+    }
+
     /// The place of each `DATE '...'`.
     pub(crate) fn date_literals(&self) -> impl DoubleEndedIterator<Item = Range<usize>> {
         let is_one = |&at: &usize| {
@@ -274,7 +280,7 @@ impl<'a> Text<'a> {
         (1..self.tokens.len()).filter(move |&at| self.is_any_of(at, &[Keyword::CURRENT_DATE]) && !is_name(at))
     }
 
-    /// The text with spaces for the schema before each view's name, unless a CTE may have that name too.
+    /// The text with spaces for the schema before each view's name, unless a CTE or an alias may have that name too.
     pub(crate) fn without_schema(&self, is_view: impl Fn(&str) -> bool) -> String {
         let (mut text, words) = (self.text.to_owned(), self.words());
         let opens = |at| {
@@ -285,8 +291,14 @@ impl<'a> Text<'a> {
             .filter(|at| opens(at + 1) || self.word(at + 1) == "as" && opens(at + 2))
             .map(|at| &words[at])
             .collect();
+        let may_be_alias = |at: usize| {
+            matches!(self.token(at - 1), Some(Token::Word(_) | Token::RParen))
+                && !self.is_any_of(at - 1, &[Keyword::SELECT, Keyword::FROM, Keyword::JOIN, Keyword::WHERE])
+        };
         for at in (0..words.len().saturating_sub(2)).filter(|&at| self.after_schema(at) > at) {
-            if is_view(&words[at + 2]) && !defined.contains(&&words[at + 2]) {
+            let (name, has_column) = (&words[at + 2], self.token(at + 3) == Some(&Token::Period));
+            let is_ambiguous = || defined.contains(&name) || has_column && self.alone(name).any(may_be_alias);
+            if is_view(name) && !is_ambiguous() {
                 let schema = self.tokens[at].1.start..self.tokens[at + 2].1.start;
                 text.replace_range(schema.clone(), &" ".repeat(schema.len()));
             }

@@ -63,14 +63,16 @@ pub fn read(notes: &Notes) -> io::Result<Vec<View>> {
 
 /// Those that an earlier client has written back unchanged get their fields again.
 fn in_full(notes: &Notes, entries: Vec<Entry>) -> io::Result<Vec<View>> {
+    let is_earlier = Vec::from_iter(entries.iter().map(|entry| match entry {
+        Entry::Table(..) => false,
+        Entry::View(view) => view.sources.lacks_types() || view.table.iter().any(Table::lacks_digest),
+    }));
     let mut views = Vec::from_iter(entries.into_iter().map(View::from));
-    let is_earlier = |view: &View| view.sources.lacks_types() || view.table.iter().any(Table::lacks_digest);
-    if views.iter().any(is_earlier) {
-        for copy in notes.read::<Vec<View>>(COPY)? {
-            let is_its = |it: &&mut View| it.is_same(&copy) && it.sources.names() == copy.sources.names();
-            if let Some(view) = views.iter_mut().filter(|view| is_earlier(view)).find(is_its) {
-                *view = copy;
-            }
+    let copies: Vec<View> = if is_earlier.contains(&true) { notes.read(COPY)? } else { Vec::new() };
+    for (view, _) in views.iter_mut().zip(is_earlier).filter(|&(_, is_earlier)| is_earlier) {
+        let is_its = |copy: &&View| view.is_same(copy) && view.sources.names() == copy.sources.names();
+        if let Some(copy) = copies.iter().find(is_its) {
+            *view = copy.clone();
         }
     }
     Ok(views)

@@ -240,6 +240,16 @@ fn any_query_gives_an_earlier_release_s_table_its_lease() {
 }
 
 #[test]
+fn an_earlier_release_s_table_gets_its_lease_though_a_view_is_made_first() {
+    let network = with_an_earlier_table();
+    shell(&network, "sed -i s/column_types/unnoted/ profiles/researcher.notes/views.json");
+    sql(&network, DESK, "CREATE VIEW v AS SELECT * FROM visits").succeeds();
+    count(&network, DESK, "cohort").succeeds();
+    snapshots(&network, LAPTOP, "release 2").succeeds();
+    assert_eq!(count(&network, DESK, "cohort").succeeds(), "n\n4\n");
+}
+
+#[test]
 fn an_earlier_release_s_lease_stays_but_takes_no_room() {
     let network = with_an_earlier_table();
     let profile = trefoil_wire::Profile::load(&network.path().join("profiles/researcher.toml")).unwrap();

@@ -220,7 +220,10 @@ fn periods_that_are_said_to_be_disjoint_are_counted_first() {
     fs::write(network.folder().join("nested.json"), definition).unwrap();
     let after_upload = |batch: &str| {
         let file = "observation_period=data/hospital-1/night-0/observation_period.csv";
-        call(&format!("upload --profile net/profiles/hospital-1.toml --allow-duplicates --batch {batch} {file}")).unwrap();
+        call(&format!(
+            "upload --profile net/profiles/hospital-1.toml --allow-duplicates --batch {batch} {file}"
+        ))
+        .unwrap();
         call("cohort --profile net/profiles/researcher.toml --disjoint-periods nested.json")
     };
     after_upload("once").unwrap();

@@ -106,6 +106,21 @@ fn a_lasting_table_is_read_while_it_is_hidden() {
 }
 
 #[test]
+fn a_column_with_a_schema_is_not_read_from_another_table_of_that_name() {
+    let network = Network::loaded(&[]);
+    run(&network, "CREATE TABLE t (n INT); INSERT INTO t VALUES (1), (2), (3)").succeeds();
+    let others = |alias: &str, column: &str| {
+        let query =
+            format!("SELECT n FROM public.t {alias} WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.n = {column})");
+        run(&network, &format!("CREATE TEMP TABLE t AS SELECT 2 AS n; {query} ORDER BY 1"))
+    };
+    assert_eq!(others("o", "o.n").succeeds(), "n\n1\n3\n");
+    others("", "public.t.n").fails(2, &["schema"]);
+    run(&network, "SELECT (SELECT public.t.n FROM (SELECT 5 AS n) t) FROM t").fails(2, &["schema"]);
+    assert_eq!(run(&network, "SELECT public.t.n FROM t WHERE public.t.n = 1").succeeds(), "n\n1\n");
+}
+
+#[test]
 fn a_view_over_a_replaced_view_notices_new_padding() {
     let ddl = |width| format!("CREATE TABLE s (id BIGINT NOT NULL, code CHAR({width}));");
     let network = Network::with_schema(&ddl(2), &["--hospitals", "1"]);
