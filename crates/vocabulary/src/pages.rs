@@ -96,7 +96,9 @@ impl Pages {
         let pages = read(&self.file, PAGE_BYTES)?;
         let digests = match &self.digests {
             Digests::Beside(file) => read(file, DIGEST_BYTES)?,
-            Digests::Surveyed(all) => all.as_chunks::<DIGEST_BYTES>().0.get(numbers).unwrap_or_default().concat(),
+            Digests::Surveyed(all) => {
+                all.as_chunks::<DIGEST_BYTES>().0.get(numbers).unwrap_or_default().concat()
+            }
         };
         if !pages.chunks(PAGE_BYTES).flat_map(digest).eq(digests) {
             return Err(io::Error::other("a page is damaged"));

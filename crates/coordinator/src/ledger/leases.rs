@@ -334,6 +334,11 @@ impl Leases {
         let newest = self.ledger.pin_newest().await?;
         let refusal = match self.pin_retained(number).await {
             Err(refusal @ Failure::Refused(_)) => refusal,
+            Ok(_pinned) if self.is_lost(number).await? => {
+                return Err(Failure::Unavailable(format!(
+                    "both holders of a share of snapshot {number} have lost it; see `trefoil status`"
+                )));
+            }
             pinned => return pinned,
         };
         let timelines = self.ledger.timelines_of([number]);
@@ -349,6 +354,12 @@ impl Leases {
             && !self.has_deleted(&timelines).await?
             && self.repair.restore(&timelines).await.unwrap_or(false);
         if is_whole { Ok(pinned) } else { Err(refusal) }
+    }
+
+    /// Whether a share of this snapshot is missing or known to be damaged, and its other holder cannot lend it.
+    async fn is_lost(self: &Arc<Self>, number: u64) -> Result<bool, Failure> {
+        let timelines = self.ledger.timelines_of([number]);
+        Ok(!self.repair.restore(&timelines).await? || self.repair.has_still_lost(&timelines).await)
     }
 
     /// Fetches what this party lacks of a ticket's snapshot, unless the parties have deleted that.

@@ -136,12 +136,16 @@ fn a_text_in_a_formula_stays_a_text() {
     let engine = small_cohort(1);
     let rows = "SELECT *, CASE x WHEN 1 THEN '7  ' ELSE 'ICU' END AS ward FROM t";
     let by = |term: &str| fit(&engine, &format!("FIT linear 'cost ~ {term}'; {rows}"));
-    for term in [r#"ifelse(age > 50, "3", x)"#, r#"I(age > ("50"))"#, r#"I(x == "01")"#, r#"I(x %in% c("1.0"))"#] {
+    for term in
+        [r#"ifelse(age > 50, "3", x)"#, r#"I(age > ("50"))"#, r#"I(x == "01")"#, r#"I(x %in% c("1.0"))"#]
+    {
         let error = by(term).unwrap_err();
         assert!(error.contains("leave out its quotes"), "{term}: {error}");
     }
     let slope = |term: &str| by(term).unwrap()[1].1;
-    for term in [r#"I(x == "0")"#, r#"ifelse(x == 1, "1", "2")"#, r#"relevel(ward, ref = "7")"#, r#"I(ward > "8")"#] {
+    for term in
+        [r#"I(x == "0")"#, r#"ifelse(x == 1, "1", "2")"#, r#"relevel(ward, ref = "7")"#, r#"I(ward > "8")"#]
+    {
         assert!((slope(term) + slope("x")).abs() < 1e-4, "{term}");
     }
 }

@@ -68,7 +68,8 @@ impl Writer<'_> {
     /// Beside a text a condition stays one, so that it can equal `"TRUE"`.
     fn compared(&self, operands: &[Expr]) -> Result<Vec<String>, String> {
         // R writes the number as a text. Only a short whole one is then equal just if its number is.
-        let is_plain = |text: &str| text.len() <= 5 && text.parse().is_ok_and(|it: i32| it.to_string() == text);
+        let is_plain =
+            |text: &str| text.len() <= 5 && text.parse().is_ok_and(|it: i32| it.to_string() == text);
         let has_condition = operands.iter().any(|it| self.is_condition(it));
         self.check_quoted_numbers(&Vec::from_iter(operands), |text| is_plain(text) && !has_condition)?;
         let has_text = operands.iter().any(|it| matches!(it, Expr::Text(_)));
@@ -76,13 +77,19 @@ impl Writer<'_> {
     }
 
     /// Beside a number, SQL reads `'3'` as a number, where R makes texts of both.
-    fn check_quoted_numbers(&self, operands: &[&Expr], is_harmless: impl Fn(&str) -> bool) -> Result<(), String> {
+    fn check_quoted_numbers(
+        &self,
+        operands: &[&Expr],
+        is_harmless: impl Fn(&str) -> bool,
+    ) -> Result<(), String> {
         let quoted = operands.iter().find_map(|it| match bare(it) {
             Expr::Text(text) if text.trim().parse::<f64>().is_ok() && !is_harmless(text) => Some(text),
             _ => None,
         });
         match quoted.filter(|_| !operands.iter().all(|it| self.may_be_text(it))) {
-            Some(text) => Err(format!("\"{text}\" is a text beside a number: leave out its quotes, or use `factor()`")),
+            Some(text) => {
+                Err(format!("\"{text}\" is a text beside a number: leave out its quotes, or use `factor()`"))
+            }
             None => Ok(()),
         }
     }
@@ -90,7 +97,9 @@ impl Writer<'_> {
     fn may_be_text(&self, expr: &Expr) -> bool {
         match bare(expr) {
             Expr::Name(name) => (self.type_of)(name).is_none_or(|it| it == Type::Text),
-            Expr::Call(function, arguments) if function == "ifelse" => arguments.iter().skip(1).any(|it| self.may_be_text(&it.1)),
+            Expr::Call(function, arguments) if function == "ifelse" => {
+                arguments.iter().skip(1).any(|it| self.may_be_text(&it.1))
+            }
             other => matches!(other, Expr::Text(_)),
         }
     }
@@ -107,7 +116,9 @@ impl Writer<'_> {
 
     fn is_condition(&self, expr: &Expr) -> bool {
         match expr {
-            Expr::Name(name) => name == "TRUE" || name == "FALSE" || (self.type_of)(name) == Some(Type::Boolean),
+            Expr::Name(name) => {
+                name == "TRUE" || name == "FALSE" || (self.type_of)(name) == Some(Type::Boolean)
+            }
             Expr::Number(_) | Expr::Text(_) => false,
             Expr::Group(inner) => self.is_condition(inner),
             Expr::Prefix(operator, _) => *operator == "!",

@@ -23,7 +23,8 @@ impl Verifier {
     pub fn new(roots: Vec<CertificateDer<'static>>) -> Option<Self> {
         let (mut store, provider) = (RootCertStore::empty(), rustls::crypto::aws_lc_rs::default_provider());
         store.add_parsable_certificates(roots.clone());
-        let of_the_web = WebPkiServerVerifier::builder_with_provider(store.into(), provider.into()).build().ok()?;
+        let of_the_web =
+            WebPkiServerVerifier::builder_with_provider(store.into(), provider.into()).build().ok()?;
         Some(Self { roots, of_the_web })
     }
 }
@@ -41,14 +42,19 @@ impl ServerCertVerifier for Verifier {
             return self.of_the_web.verify_server_cert(shown, intermediates, host, ocsp, now);
         }
         let certificate = x509_cert::Certificate::from_der(shown).or(Err(CertificateError::BadEncoding))?;
-        let (term, subject) = (certificate.tbs_certificate().validity(), certificate.tbs_certificate().subject());
+        let (term, subject) =
+            (certificate.tbs_certificate().validity(), certificate.tbs_certificate().subject());
         let [first, last] = [term.not_before, term.not_after].map(|it| it.to_unix_duration().as_secs());
-        let is_common_name = subject.to_string().split(',').any(|it| it.eq_ignore_ascii_case(&format!("CN={}", host.to_str())));
+        let is_common_name = subject
+            .to_string()
+            .split(',')
+            .any(|it| it.eq_ignore_ascii_case(&format!("CN={}", host.to_str())));
         match verify_server_name(&shown.try_into()?, host) {
             _ if now.as_secs() < first => Err(CertificateError::NotValidYet.into()),
             _ if now.as_secs() > last => Err(CertificateError::Expired.into()),
-            Err(Error::InvalidCertificate(CertificateError::NotValidForNameContext { presented, .. }))
-                if presented.is_empty() && is_common_name => Ok(()),
+            Err(Error::InvalidCertificate(CertificateError::NotValidForNameContext {
+                presented, ..
+            })) if presented.is_empty() && is_common_name => Ok(()),
             outcome => outcome,
         }?;
         Ok(ServerCertVerified::assertion())
@@ -84,9 +90,11 @@ mod tests {
     use super::*;
 
     fn self_signed(other_names: &[&str], last_year: i32) -> CertificateDer<'static> {
-        let mut terms = CertificateParams::new(Vec::from_iter(other_names.iter().map(|it| it.to_string()))).unwrap();
+        let mut terms =
+            CertificateParams::new(Vec::from_iter(other_names.iter().map(|it| it.to_string()))).unwrap();
         terms.distinguished_name.push(DnType::CommonName, "warehouse");
-        (terms.is_ca, terms.not_after) = (IsCa::Ca(BasicConstraints::Unconstrained), rcgen::date_time_ymd(last_year, 1, 1));
+        (terms.is_ca, terms.not_after) =
+            (IsCa::Ca(BasicConstraints::Unconstrained), rcgen::date_time_ymd(last_year, 1, 1));
         terms.self_signed(&KeyPair::generate().unwrap()).unwrap().into()
     }
 

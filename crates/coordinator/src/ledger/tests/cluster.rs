@@ -58,6 +58,15 @@ pub async fn delay_deletion(ledger: &Ledger) {
     }
 }
 
+/// Likewise of those that are slow to read a result, in order to sign for it.
+pub static SLOW_TO_READ: parking_lot::Mutex<Vec<PublicKey>> = parking_lot::Mutex::new(Vec::new());
+
+pub async fn delay_receipt(ledger: &Ledger) {
+    if SLOW_TO_READ.lock().contains(&ledger.parts.signing_key.public()) {
+        tokio::time::sleep(Duration::from_secs(8)).await;
+    }
+}
+
 pub struct Cluster {
     nodes: parking_lot::Mutex<BTreeMap<(Party, &'static str), Node>>,
     pub keys: DevNetwork,

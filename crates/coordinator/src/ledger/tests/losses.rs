@@ -81,6 +81,21 @@ async fn hospitals_bring_a_network_back_one_by_one_from_backups_of_different_age
 }
 
 #[tokio::test]
+async fn a_lost_snapshot_gets_no_lease_though_it_is_the_newest() {
+    let cluster = Cluster::start();
+    let batch = upload_raw(&cluster, 1, 1).await;
+    let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    lose(&cluster, &[batch.folder(), cluster.newest(0).await.manifest.datasets[0].folder]);
+    cluster.await_first_coordinators();
+    let retention = RetentionClient::new(&ada).unwrap();
+    eventually(async || {
+        retention.keep(1, 1).await.err().expect("it is kept").to_string().contains("have lost it")
+    })
+    .await;
+    assert!(retention.leases().await.unwrap().is_empty());
+}
+
+#[tokio::test]
 async fn a_detached_query_on_a_lost_snapshot_ends() {
     let cluster = Cluster::start();
     upload_raw(&cluster, 1, 1).await;

@@ -101,6 +101,8 @@ impl Queries {
         name: &str,
         lineage: Digest,
     ) -> Result<Option<Receipt>, StoreError> {
+        #[cfg(test)]
+        crate::ledger::tests::cluster::delay_receipt(&self.ledger).await;
         let (party, mut slot) =
             (self.ledger.endpoint().party(), self.detached.slots.get(name).unwrap_or_default());
         slot.lineages.retain(|&stored| stored == lineage);
@@ -140,7 +142,8 @@ impl Queries {
         let count_before = receipts.iter().flatten().count();
         if count_before < 2 {
             let request = RetentionRequest::Receipt(name.into(), file.outcome.lineage);
-            let [next, previous] = Peers::new(endpoint).call(request).await.map(Option::flatten);
+            let [next, previous] =
+                Peers::new(endpoint).call_within(request, READ_TIMEOUT).await.map(Option::flatten);
             for (own, given) in receipts.iter_mut().zip(verified([previous, next])) {
                 *own = own.take().or(given);
             }

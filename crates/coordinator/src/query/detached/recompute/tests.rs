@@ -14,7 +14,7 @@ use super::super::ResultFile;
 use super::super::restore::Finished;
 use super::*;
 use crate::audit::DAY_S;
-use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+use crate::ledger::tests::cluster::{Cluster, SCHEMA, SLOW_TO_READ};
 use crate::testing::{eventually, take_away};
 
 const SQL: &str = "SELECT COUNT(*) FROM visits";
@@ -265,6 +265,16 @@ async fn a_result_outlasts_each_party_s_disks_after_a_withdrawal_from_its_snapsh
         scene.await_receipts().await;
     }
     assert_eq!(scene.endings().await, [Account::Ended(Ending::Answered)]);
+}
+
+#[tokio::test]
+async fn a_result_outlasts_the_disks_of_a_party_that_is_slow_to_read_it() {
+    let scene = Scene::new().await;
+    SLOW_TO_READ.lock().push(scene.cluster.network.parties[0].signing_key);
+    let ticket = scene.finished().await;
+    trefoil_client::upload::withdraw(&scene.cluster.hospitals[&1], "first").await.unwrap();
+    scene.offline(0, LOSE_RESULTS);
+    scene.fetch(ticket).await.unwrap();
 }
 
 #[tokio::test]
