@@ -173,6 +173,11 @@ impl Repair {
         blocking(move || Object::verify(&id, bytes.into())).await
     }
 
+    pub(crate) fn count_loan(&self, borrower: Party) {
+        count(&EVENTS.lent_objects, &borrower.to_string());
+        self.lent.lock()[borrower] += 1;
+    }
+
     /// Gives a peer part of an object, or `None` if this party's copy is damaged too.
     pub(super) async fn lend(
         self: &Arc<Self>,
@@ -191,8 +196,7 @@ impl Repair {
                 let start = offset.min(object.bytes().len());
                 let part = object.bytes().slice(start..object.bytes().len().min(start + PART_BYTES));
                 tracing::warn!(to = asker, %id, share = id.share, offset, bytes = part.len(), "lent a share");
-                count(&EVENTS.lent_objects, &asker.to_string());
-                self.lent.lock()[asker] += 1;
+                self.count_loan(asker);
                 Ok(Some(part))
             }
             Err(StoreError::Damaged(_)) => {

@@ -59,7 +59,7 @@ impl Queries {
                         receipt.map(|it| encode_for_party(&it).into()).map_err(Failure::from)
                     }
                     RetentionRequest::Lend(name) => {
-                        let loan = self.lend(peer.party, &name).await;
+                        let loan = self.lend(peer.party, peer_key, &name).await;
                         loan.map(|it| encode_for_party(&it).into()).map_err(Failure::from)
                     }
                     RetentionRequest::TicketNames => Ok(encode_for_party(&self.detached.live_names()).into()),

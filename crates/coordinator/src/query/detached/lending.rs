@@ -11,7 +11,7 @@ use trefoil_protocol::query::Admission;
 use trefoil_protocol::retention::{RetentionRequest, Standing};
 use trefoil_records::{RecordId, SignedVote, SignedVotes, Vote};
 use trefoil_store::{Digest, StoreError, encode, shares_of};
-use trefoil_wire::{PARTIES, Party};
+use trefoil_wire::{PARTIES, Party, PublicKey};
 
 use super::in_force::Checked;
 use super::run::Peers;
@@ -113,12 +113,15 @@ impl Queries {
         }))
     }
 
-    /// The share that `holder` has had too.
-    pub async fn lend(&self, holder: Party, name: &str) -> Result<Option<Loan>, StoreError> {
+    /// The share that `holder` has had too. The log names the `key` that asked for it.
+    pub async fn lend(&self, holder: Party, key: PublicKey, name: &str) -> Result<Option<Loan>, StoreError> {
         let slot = self.detached.slots.get(name).unwrap_or_default();
         Ok(self.detached.shares(name, &slot).await?.and_then(|file| {
             let side = self.side_of(holder)?;
-            Some(Loan(file.share(self.ledger.endpoint().party(), side)?, file.receipts[side].clone()?))
+            let (share, receipt) = (file.share(self.ledger.endpoint().party(), side)?, file.receipts[side].clone()?);
+            tracing::warn!(to = holder, key = String::from(key), query = ?share.label, share = share.number, "lent a share of a result");
+            self.repair.count_loan(holder);
+            Some(Loan(share, receipt))
         }))
     }
 

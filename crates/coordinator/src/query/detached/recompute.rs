@@ -59,7 +59,7 @@ impl Recomputation {
 impl Slot {
     /// One job always gives one answer. Another plan may break ties or mask cells in another way.
     pub(super) fn check_same_answer(&self, job: JobId) -> Result<(), Failure> {
-        if self.is_fetched && self.recomputation.job.is_some_and(|fetched| fetched != job) {
+        if self.is_fetched && self.recomputation.job != Some(job) {
             let why = "its result was fetched and then lost, and under the present release and policy the answer could differ; ask it again";
             return Err(Failure::Refused(why.into()));
         }

@@ -1,14 +1,16 @@
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use trefoil_client::audit::{Account, Seen, audit};
 use trefoil_client::query::detach;
 use trefoil_client::retention::{RetentionClient, Stage};
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::Ending;
+use trefoil_protocol::status::Status;
 use trefoil_schema::Datum;
 use trefoil_store::{Files, decode, encode};
-use trefoil_wire::{PARTIES, Party, Policy, Profile, Role};
+use trefoil_wire::{Endpoint, PARTIES, Party, Policy, Profile, Role};
 
 use super::super::ResultFile;
 use super::super::restore::Finished;
@@ -92,6 +94,24 @@ impl Scene {
         assert!(ended.unwrap().success());
         self.cluster.start_node(party, "coordinator");
         self.cluster.await_first_coordinators();
+    }
+
+    /// Changes the only ticket at each party, while its coordinator is down.
+    async fn edit_slots(&self, change: fn(&mut Slot)) {
+        for party in 0..PARTIES {
+            self.cluster.kill_node(party, "coordinator");
+            let [catalog, store] = ["catalog", "store"].map(|folder| self.cluster.path(party, folder));
+            let detached = super::super::tests::open(&catalog, &store).await;
+            let (name, record) = detached.records().next().unwrap();
+            detached.update(&name, record.label, change).await.unwrap();
+            self.cluster.start_node(party, "coordinator");
+        }
+    }
+
+    fn lose_all_results_and_raise_min_cell(&mut self) {
+        self.offline_at_two(LOSE_RESULTS);
+        self.offline(2, LOSE_RESULTS);
+        self.set_min_cell(3, "true");
     }
 
     fn results(&self, party: Party) -> Files {
@@ -332,6 +352,46 @@ async fn a_ticket_gives_no_other_answer_under_another_policy() {
     scene.assert_refused(ticket, "the answer could differ").await;
 }
 
+#[tokio::test]
+async fn nor_does_one_that_was_fetched_under_an_earlier_release() {
+    let mut scene = Scene::new().await;
+    let ticket = scene.finished().await;
+    scene.edit_slots(|slot| slot.recomputation.job = None).await;
+    scene.lose_all_results_and_raise_min_cell();
+    scene.assert_refused(ticket, "the answer could differ").await;
+}
+
+/// See journal/bugs/W3524.
+#[tokio::test]
+#[should_panic(expected = "on an `Ok` value")]
+async fn known_issue_a_ticket_that_every_party_has_restored_counts_as_not_fetched() {
+    let mut scene = Scene::new().await;
+    let ticket = scene.finished().await;
+    for party in 0..PARTIES {
+        scene.await_receipts().await;
+        scene.offline(party, "rm -r store/* catalog");
+        let timelines = scene.cluster.newest((party + 1) % PARTIES).await.manifest.datasets.clone();
+        eventually(async || scene.cluster.ledger(party).missing(&timelines).await.unwrap().is_empty()).await;
+    }
+    scene.await_receipts().await;
+    scene.lose_all_results_and_raise_min_cell();
+    scene.assert_refused(ticket, "the answer could differ").await;
+}
+
+#[tokio::test]
+async fn the_loan_of_a_result_s_share_is_counted() {
+    let scene = Scene::new().await;
+    let ticket = scene.finished().await;
+    scene.await_receipts().await;
+    scene.offline(0, LOSE_RESULTS);
+    scene.fetch(ticket).await.unwrap();
+    let endpoint = Endpoint::client(&scene.cluster.hospitals[&1]).unwrap();
+    for lender in [1, 2] {
+        let status = Status::ask(&endpoint, lender, Duration::from_secs(60)).await.unwrap();
+        assert!(status.lent_objects[0] > 0);
+    }
+}
+
 /// As K1682.
 #[tokio::test]
 async fn a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now_in_force() {
@@ -352,14 +412,7 @@ async fn a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now
 async fn but_not_if_that_gives_out_more_than_was_charged_and_shares_that_turn_up_again_are_good() {
     let scene = Scene::new().await;
     let ticket = scene.finished().await;
-    for party in 0..PARTIES {
-        scene.cluster.kill_node(party, "coordinator");
-        let [catalog, store] = ["catalog", "store"].map(|folder| scene.cluster.path(party, folder));
-        let detached = super::super::tests::open(&catalog, &store).await;
-        let (name, record) = detached.records().next().unwrap();
-        detached.update(&name, record.label, |slot| slot.edit(|it| it.output_bits -= 1)).await.unwrap();
-        scene.cluster.start_node(party, "coordinator");
-    }
+    scene.edit_slots(|slot| slot.edit(|it| it.output_bits -= 1)).await;
     scene.offline_at_two("mv store/results aside");
     scene.assert_refused(ticket, "larger than what was charged").await;
     scene.offline_at_two("mv -T aside store/results");
