@@ -89,7 +89,7 @@ async fn a_lost_snapshot_gets_no_lease_though_it_is_the_newest() {
     cluster.await_first_coordinators();
     let retention = RetentionClient::new(&ada).unwrap();
     eventually(async || {
-        retention.keep(1, 1).await.err().expect("it is kept").to_string().contains("have lost it")
+        retention.keep(1, 1).await.expect_err("it is kept").to_string().contains("have lost it")
     })
     .await;
     assert!(retention.leases().await.unwrap().is_empty());
