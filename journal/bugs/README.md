@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-197 are fixed, 22 are open in part, and 47 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+260 are fixed, 30 are open in part, and 8 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -86,7 +86,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W2109 | fixed | After a restore, a saved table has another snapshot's rows |
 | W2110 | fixed | A kept snapshot takes the newest schema and code lists when a patient leaves: 75 for 25 |
 | S2111 | fixed | An erased patient returns when two parties are restored |
-| S2112 | open | `reopen` takes the operator's word that withdrawals were repeated |
+| S2112 | fixed | `reopen` takes the operator's word that withdrawals were repeated |
 | S2113 | fixed | `--wait` says "erased" while checkpoints stay |
 | S2114 | fixed | Half-written shares outlast an erasure, in stores and backups |
 | S2115 | fixed | An interrupted backup keeps a withdrawn batch |
@@ -120,10 +120,10 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | L2212 | fixed | `READ ONLY` is ignored |
 | L2213 | fixed | Ctrl-C does not fail the shell's transaction, and a script can miss it |
 | L2214 | fixed | R's `dbWriteTable(overwrite = TRUE)` empties the table, and then fails |
-| L2215 | open in part | A finished result is lost with one party's disk (N31) |
+| L2215 | fixed | A finished result is lost with one party's disk (N31) |
 | L2216 | fixed | A detached query on a saved table is lost in one party's fault |
 | L2217 | fixed | A rebuilt party does not get its tickets back |
-| W2218 | open in part | A temporary table takes over a lasting one, and cannot hide one of the schema's |
+| W2218 | fixed | A temporary table takes over a lasting one, and cannot hide one of the schema's |
 | W2219 | fixed | The client of e31de846 turns saved tables into views of the newest data |
 | W2220 | fixed | A view changes its meaning with a column's type |
 | W2221 | fixed | A script's last query ignores the time zone and the timeout |
@@ -148,16 +148,16 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | --- | --- | --- |
 | S2301 | open in part | A list without the token key, or with another, reports an erasure that did not happen |
 | S2302 | fixed | A no-break space, or `.00`, gives another token, so the patient is not withdrawn |
-| S2303 | open in part | `--token-key` sends record numbers unhashed |
+| S2303 | fixed | `--token-key` sends record numbers unhashed |
 | S2304 | fixed | `--postgresql` reads rows in the clear despite `PGSSLMODE` |
 | L2305 | fixed | `--postgresql` uploads a table as empty while the warehouse reloads it |
 | W2306 | fixed | Rounded identifiers are taken for exact: 5,000 patients become 6 |
 | W2307 | fixed | Quoted codes become NULL, and marks for NULL are stored as values |
 | W2308 | fixed | `--time-zone` has outdated rules, and none after 2099 |
 | W2309 | fixed | `--time-zone` shifts times that have no zone, and is ignored after a pattern |
-| W2310 | open in part | A folder's leftover part is uploaded |
+| W2310 | fixed | A folder's leftover part is uploaded |
 | W2311 | fixed | pandas' index column is stored as NULL, on the program's own advice |
-| W2312 | open in part | Backslash escapes are stored as they are spelled |
+| W2312 | fixed | Backslash escapes are stored as they are spelled |
 | W2313 | fixed | A UTF-16 file that is cut short is taken |
 | X2314 | fixed | An upload hangs on a database that does not answer, and exits 2 if it is down |
 | B2315 | fixed | Six ordinary files are refused, and no option settles them |
@@ -182,21 +182,21 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W2414 | fixed | A chart hides the column that tells its rows apart |
 | W2415 | fixed | A flipped bit in the client's vocabulary gives a wrong name |
 | W2416 | fixed | A date that is looked up ignores its cast |
-| W2417 | open in part | One ticket can give two answers, and `totals` can mix snapshots |
-| W2418 | open | OMOP cohorts rest on ids that nothing checks |
+| W2417 | fixed | One ticket can give two answers, and `totals` can mix snapshots |
+| W2418 | open in part | OMOP cohorts rest on ids that nothing checks |
 | X2419 | fixed | `STRING_AGG` of a vocabulary's text panics the planner |
 | B2420 | fixed | One party's damaged vocabulary is called tampering, and is not repaired |
-| W14 | open | Rows that a join drops raise "division by zero": 6 of 1,000 |
+| W14 | open in part | Rows that a join drops raise "division by zero": 6 of 1,000 |
 | B2421 | fixed | `STRING_AGG` fails on rows that its `FILTER` drops |
 | B2422 | fixed | A date plus a column's months fails after the year 9999 |
-| W74 | open | A subquery that no row reaches raises its error |
-| W393 | open | Odd constants are errors where PostgreSQL answers |
-| W200 | open | Slips of syntax, failing constants and overflows are answered |
+| W74 | open in part | A subquery that no row reaches raises its error |
+| W393 | fixed | Odd constants are errors where PostgreSQL answers |
+| W200 | open in part | Slips of syntax, failing constants and overflows are answered |
 | B2423 | open in part | Long ATLAS definitions and scripts are refused |
 | B2424 | open | Definitions are refused, or need a study, though the manual does not say so |
 | B2425 | open in part | The manual's query for names is refused with `LEFT JOIN` or `OFFSET` |
 | B2426 | fixed | `PROPENSITY` fails on a skewed covariate |
-| B2427 | open in part | Formulas and listed functions refuse everyday forms |
+| B2427 | fixed | Formulas and listed functions refuse everyday forms |
 | B2428 | fixed | The console calls a survival of 100% "masked" |
 
 ## The policy, and what parties learn
@@ -215,15 +215,15 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S2510 | fixed | A `ROLLUP` shows a total over a small row |
 | S2511 | open in part | With hidden zeros, a few patients fail a query that none do not |
 | S2512 | fixed | A finished ticket is fetched after the policy has been tightened, even with raw rows |
-| S1234 | open | A day of self-service takes out 58,000 rows, where 8,000 were promised |
-| S2513 | open | A model tells of a few patients |
+| S1234 | fixed | A day of self-service takes out 58,000 rows, where 8,000 were promised |
+| S2513 | open in part | A model tells of a few patients |
 | S2514 | fixed | A core dump has the signing key |
-| S2515 | open | A key's thief can fill its holder's records; smaller holes |
+| S2515 | fixed | A key's thief can fill its holder's records; smaller holes |
 | W2516 | fixed | In JSON, `masked_cells` names the wrong column |
 | W2517 | fixed | A masked name puts its row in the wrong place |
 | B2518 | fixed | `steward release` exits 2, and yet releases |
 | B2519 | fixed | A template does not allow its own query |
-| B2520 | open | Refused queries use up the budget |
+| B2520 | fixed | Refused queries use up the budget |
 | B2521 | fixed | Withdrawing the study "for release" ends all releases for good |
 | B2522 | fixed | Two shapes that the page allows fail |
 
@@ -241,9 +241,9 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | X2607 | fixed | One slow deletion blocks all tickets (N21) |
 | X2608 | fixed | A query on a lost timeline stalls, and blames the store (N22) |
 | X2609 | fixed | A worker in a crash loop fails sorts, beside a sound worker |
-| X1842 | open | Merges starve beside other programs, and begin again at each takeover |
+| X1842 | fixed | Merges starve beside other programs, and begin again at each takeover |
 | X253 | open | A study's join passes 120 s under faults, since its planning begins again at each takeover |
-| X1841 | open | So does a model |
+| X1841 | open in part | So does a model |
 | X2610 | open | A merge of 42,000 rows takes 4 GB on a worker of 1 GB |
 | B2611 | fixed | A long query loses its checkpoints if their listing fails |
 | B2612 | fixed | `log resolve` exits 0 without dropping a page that it cannot read |
@@ -252,19 +252,19 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B2615 | fixed | A rebuilt party forgets its invited members |
 | B2616 | fixed | A node cannot start over once its program's file is replaced |
 | B2617 | fixed | Three small faults of the operators' commands |
-| B2618 | open | The Helm chart's limits, and other mismatches with outside services |
-| K1845 | open | After a rollback, a rebuilt party lacks newer tickets |
+| B2618 | fixed | The Helm chart's limits, and other mismatches with outside services |
+| K1845 | fixed | After a rollback, a rebuilt party lacks newer tickets |
 
 ## The tests
 
 | | state | the bug |
 | --- | --- | --- |
-| T2701 | open | Two of the four long tests of cheating and traffic fail, and CI runs none of them (N40) |
-| T2702 | open | The outside check raises a false alarm on a cell that really is small (seed 610108) |
-| T2703 | open | Checks were loosened with no second reader |
-| T2704 | open | The judge passes if every query is declined, takes any error for any other, and mostly tests an old layout |
-| T2705 | open | No test rolls back to a real older program |
-| T2706 | open | CI never runs the outside check, nor any node on a timeline of the present format |
+| T2701 | open in part | Two of the four long tests of cheating and traffic fail, and CI runs none of them (N40) |
+| T2702 | fixed | The outside check raises a false alarm on a cell that really is small (seed 610108) |
+| T2703 | open in part | Checks were loosened with no second reader |
+| T2704 | fixed | The judge passes if every query is declined, takes any error for any other, and mostly tests an old layout |
+| T2705 | fixed | No test rolls back to a real older program |
+| T2706 | fixed | CI never runs the outside check, nor any node on a timeline of the present format |
 | T203 | open | About 53 guards fail no test when they are taken out |
 
 ## Found by later tests
@@ -272,7 +272,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | | state | the bug |
 | --- | --- | --- |
 | L3000 | fixed | A list of patients that exited 3 goes in after a restart, and erases later rows |
-| B3001 | open | Some of 70 uploads side by side exit 3 with no fault |
+| B3001 | fixed | Some of 70 uploads side by side exit 3 with no fault |
 | W3020 | fixed | `EXECUTE` drops a `timestamptz` parameter's offset |
 | W3021 | fixed | `CURRENT_DATE` hides a column named `date` |
 | L3022 | fixed | Ctrl-D in the shell runs a half-typed statement |
@@ -300,14 +300,14 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | L3084 | fixed | After `--give-up`, `batches` says to withdraw a new batch of that name |
 | W3085 | fixed | A lost update is repeated after later ones, and undoes them |
 | L3100 | fixed | `REVERT TABLE` after a `DELETE` of nothing takes back the `INSERT` before it |
-| B3101 | open | A table's lease from 6f922d06 never gives way to its `REFRESH` |
-| B3102 | open | At the limit of leases, a transaction cannot replace a table |
+| B3101 | fixed | A table's lease from 6f922d06 never gives way to its `REFRESH` |
+| B3102 | fixed | At the limit of leases, a transaction cannot replace a table |
 | L3103 | fixed | Reading a table from 6f922d06 takes no lease for it |
-| B3104 | open | An old table without a lease is refused |
+| B3104 | fixed | An old table without a lease is refused |
 | L3105 | fixed | An old client's table rests on a lease that a new client ends |
 | L3106 | fixed | The console says "Done" of a transaction that it rolled back |
-| L3107 | open | R's overwrite with too large a frame empties the table |
-| B3099 | open | A lost batch cannot be repeated if its record of the schema is lost too |
+| L3107 | open in part | R's overwrite with too large a frame empties the table |
+| B3099 | fixed | A lost batch cannot be repeated if its record of the schema is lost too |
 | L3120 | fixed | A view or partition that was swapped was read as empty |
 | S3121 | fixed | One mistaken list settled the token key |
 | W3122 | fixed | `--backslashes escape` misread the text format |
@@ -319,37 +319,69 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W3140 | fixed | The console left out patients who had no row for a trait |
 | W3141 | fixed | The console treated each event of an undated table as a death |
 | B3142 | fixed | A formula could not compare a Boolean with a text |
-| W3143 | open | The logarithm of a very narrow column is off |
-| B3144 | open | A vocabulary in a read-only folder no longer opened |
+| W3143 | fixed | The logarithm of a very narrow column is off |
+| B3144 | fixed | A vocabulary in a read-only folder no longer opened |
 | W3160 | fixed | A join of groups on a label drops a large row |
 | S3161 | open in part | `HAVING` unmasks a subtotal |
 | S3162 | fixed | A join's own condition excludes one patient |
 | S3163 | fixed | A score, or two lists, read one patient's value |
 | B3164 | fixed | A count of other rows is masked as a subtotal |
-| S3165 | open | A default in the first branch pads a sum |
+| S3165 | fixed | A default in the first branch pads a sum |
 | B3166 | open in part | Counting dropped rows refuses ordinary queries |
 | B3167 | open | Medians and lists are dear in self-service |
 | S3168 | open in part | Declaring the patient undoes another table's `sensitive` pattern |
 | S3180 | fixed | A batch that repeated a key left its shares behind |
-| L3181 | open | A lost batch that repeats a key cannot come again as it was |
-| S3182 | open | A missed patient stays if their column has become a `VARCHAR` |
-| S3183 | open | The resume token of a refused try stays after a change of schema |
+| L3181 | fixed | A lost batch that repeats a key cannot come again as it was |
+| S3182 | fixed | A missed patient stays if their column has become a `VARCHAR` |
+| S3183 | fixed | The resume token of a refused try stays after a change of schema |
 | B3184 | fixed | `--wait` exited 2 for a list that had gone in |
-| B3185 | open | After `finalize`, one lost batch can block every hospital |
-| B3200 | open | `CREATE TABLE` and `--detach` exit 3 on a slow `fsync` |
-| X3201 | open | A query waits for room behind a stuck one, and is not told |
-| X3202 | open | A worker that holds three large results cannot rejoin |
+| B3185 | open in part | After `finalize`, one lost batch can block every hospital |
+| B3200 | fixed | `CREATE TABLE` and `--detach` exit 3 on a slow `fsync` |
+| X3201 | fixed | A query waits for room behind a stuck one, and is not told |
+| X3202 | fixed | A worker that holds three large results cannot rejoin |
 | B3220 | fixed | A refresh was refused for a column that it did not read |
 | W3221 | fixed | A table with its source's name was refreshed unchecked |
 | W3222 | fixed | A view changed its rows with a scale or a padded width |
 | L3223 | fixed | `DROP TABLE t, t` dropped a hidden table too |
-| W3224 | open | Views and tables of 6f922d06 keep W2220 and W2225 |
-| B3225 | open | No client could query once the parties had gone back |
-| W3226 | open | Five small differences from PostgreSQL in the proxy |
-| B3240 | open | Backups keep failing after a party has gone back to a disk image and is repaired |
+| W3224 | open in part | Views and tables of 6f922d06 keep W2220 and W2225 |
+| B3225 | fixed | No client could query once the parties had gone back |
+| W3226 | fixed | Five small differences from PostgreSQL in the proxy |
+| B3240 | fixed | Backups keep failing after a party has gone back to a disk image and is repaired |
 | X3300 | fixed | A process that the simulator had killed kept its locks on files |
 | X3601 | fixed | On busy cores a long result was encoded again and again |
 | S3241 | fixed | The replacement of a given-up batch brings back deleted rows and withdrawn patients |
 | L3242 | fixed | Repeating a withdrawn list erases a later batch's rows |
 | L3260 | fixed | A stale `--update` takes a row of a shared key |
-| W3261 | open | `--backslashes escape` stores pandas' missing texts as empty texts |
+| W3261 | fixed | `--backslashes escape` stores pandas' missing texts as empty texts |
+| L3320 | fixed | A refused batch kept its place, and an earlier deletion took its rows |
+| L3321 | fixed | A repeat under a new schema undid the correction behind it |
+| S3322 | fixed | An interrupted try's token stayed after a change of schema |
+| L3323 | fixed | A lease was granted on a lost snapshot |
+| W3340 | fixed | A category of INT96 times was moved to another zone |
+| W3341 | fixed | A formula read a quoted number as a number |
+| B3342 | fixed | `relevel` missed a padded level |
+| W3343 | open in part | A text with a syntax error was committed in part |
+| B3344 | fixed | A warehouse's self-signed certificate was refused |
+| B3360 | fixed | `withdraw --wait` failed for many batches on a slow store |
+| B3361 | open in part | With a slow catalog and store, draining a coordinator failed queries |
+| W3400 | fixed | Withdrawing a deletion left two rows of one `PRIMARY KEY` |
+| X3401 | fixed | Checks of keys held up all uploads for minutes |
+| X3402 | open in part | The check of keys passed a worker's memory |
+| B3410 | fixed | A batch with lost shares waited behind the uploads that it blocked |
+| W3420 | fixed | A view over a replaced view missed a wider CHAR |
+| W3430 | open | A join with one relabelled side drops a large row |
+| B3440 | fixed | A record that could not be decoded counted as none |
+| B3441 | fixed | A new coordinator opened jobs before it had read the counted tries |
+| B3442 | fixed | A failed `--detach` hid the ticket that it left behind |
+| W3450 | fixed | `a ~ b || c` had another answer than in PostgreSQL |
+| S3470 | fixed | One patient's rows picked a cell of partners |
+| L3520 | fixed | An earlier release's table never got its lease |
+| W3521 | fixed | `public.t.n` was read from another `t` |
+| L3522 | fixed | A large result on a slow store got no receipts |
+| S3523 | fixed | The loan of a result's share left no trace |
+| W3524 | open in part | A ticket that was fetched under 6f922d06 could give two answers |
+| W3540 | fixed | Overlapping periods passed if nearly everybody had them |
+| W3541 | fixed | A formula's condition equalled "true" |
+| B3542 | fixed | The warehouse's verifier took two odd roots |
+| S3583 | open | A little noise hides a small cell from a model's checks |
+| S3584 | fixed | An earlier client stored identifiers beside a newer one's tokens |

@@ -7,3 +7,5 @@
 **Cause.** `any_marks_a_few` in `models/src/contrasts.rs` asks only whether the other rows are singular.
 
 **Open.** It could ask whether they keep a fixed part of the information, as `any_is_narrow` does. Nobody has measured how many honest models that would withhold.
+
+**Test.** `known_issue_noise_hides_a_cell_of_one_event`.

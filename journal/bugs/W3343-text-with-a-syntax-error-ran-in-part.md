@@ -5,3 +5,4 @@
 - **Cause.** Each statement was read only when its turn came.
 - **Fix.** The statements after a text's first commit are read before any runs. Those of cursors, `PREPARE`, `COPY` and `SET` are not.
 - **Test.** `statements` in `transactions.py`.
+- **Still open.** The early check passes `DROP TABL u`, `INSERT t VALUES (1)` and a bad `DECLARE`, which fail only in their turn.

@@ -45,6 +45,8 @@ impl Drop for Node {
 
 /// Each test has a process of its own.
 static FIRST_PANIC: OnceLock<String> = OnceLock::new();
+/// Whether one counts on any thread, and not only on those that a node has named.
+pub static COUNTS_EVERY_PANIC: OnceLock<()> = OnceLock::new();
 
 /// A node outlives most panics and tries again, so the answers alone would not show one.
 fn note_panics() {
@@ -56,7 +58,8 @@ fn note_panics() {
             // Unlike a real crash, a drop leaves threads running, which then miss their runtime.
             let is_dropped =
                 ["it is being shutdown", "JoinError::Cancelled"].iter().any(|it| text.contains(it));
-            if matches!(std::thread::current().name(), Some("node" | "attempt")) && !is_dropped {
+            let is_in_a_node = matches!(std::thread::current().name(), Some("node" | "attempt"));
+            if (is_in_a_node || COUNTS_EVERY_PANIC.get().is_some()) && !is_dropped {
                 _ = FIRST_PANIC.set(text);
             }
             print(panic);

@@ -184,3 +184,11 @@ fn zeros_do_not_pad_an_arm() {
         "FIT linear 'cost ~ x + offset(ifelse(x == 0, 150, ifelse(k == 5, 0, cost)))'; SELECT * FROM t";
     assert_errors(&small_cohort(1).guarded(Some(11)), &[(text, "`x` has fewer")]);
 }
+
+/// See journal/bugs/S3583.
+#[test]
+#[should_panic(expected = "one event is shown")]
+fn known_issue_noise_hides_a_cell_of_one_event() {
+    let text = "FIT logistic 'I(k == 0 | k >= 100 & y == 1) ~ I((k >= 100 & k < 300) * 100 + x) + I(k >= 300)'; SELECT * FROM t";
+    assert!(fit(&small_cohort(1).guarded(Some(11)), text).is_err(), "one event is shown");
+}

@@ -39,6 +39,7 @@ fn backups_go_on_once_the_audit_log_is_repaired() {
         shell(&network, "mv image/* party-1");
         operate(&network, 1, BACK_UP).fails(2, &["audit"]);
         start(&network);
+        eventually(|| run(&network, "auditor", "audit", &[]).code == Some(0));
         eventually(|| operate(&network, 1, BACK_UP).code == Some(0));
     }
 }

@@ -231,6 +231,7 @@ async fn no_false_gate_gets_past_the_check_of_keys_or_a_standing_list() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes a quarter of an hour"]
 async fn ten_thousand_cheats_give_no_wrong_answer() {
+    _ = crate::testing::COUNTS_EVERY_PANIC.set(());
     let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
     let cases = cases().await;
     println!("{} cases", cases.len());
