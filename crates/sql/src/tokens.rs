@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use datafusion_sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion_sql::sqlparser::keywords::Keyword;
-use datafusion_sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
+use datafusion_sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer, Whitespace};
 
 use crate::SqlError;
 
@@ -23,7 +23,8 @@ const BEFORE_NOT: [Keyword; 16] = {
 #[derive(PartialEq)]
 enum Opened {
     Position,
-    Trim,
+    /// With the parenthesis' place among the tokens.
+    Trim(usize),
     NotExists,
     Other,
 }
@@ -73,7 +74,7 @@ pub(crate) fn read(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
             // The parser wants to be told what to trim.
             Token::Word(word)
                 if word.keyword == Keyword::FROM
-                    && open.last() == Some(&Opened::Trim)
+                    && matches!(open.last(), Some(Opened::Trim(_)))
                     && lacks_characters(&prepared) =>
             {
                 prepared.push(like(Token::SingleQuotedString(" ".to_owned())));
@@ -107,13 +108,20 @@ pub(crate) fn read(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
                     prepared.insert(exists.expect("it was just read"), like(Token::LParen));
                     Opened::NotExists
                 }
-                [_, Keyword::TRIM] => Opened::Trim,
+                [_, Keyword::TRIM] => Opened::Trim(prepared.len()),
                 _ => Opened::Other,
             }),
+            // The parser would forget which side to trim.
+            Token::Comma
+                if let Some(Opened::Trim(place)) = open.pop_if(|it| matches!(it, Opened::Trim(_))) =>
+            {
+                respell_trim(&mut prepared, place);
+                open.push(Opened::Other);
+            }
             Token::RParen => match open.pop() {
                 Some(Opened::Position) => positions -= 1,
                 Some(Opened::NotExists) => prepared.push(like(Token::RParen)),
-                Some(Opened::Trim | Opened::Other) | None => {}
+                Some(Opened::Trim(_) | Opened::Other) | None => {}
             },
             _ => {}
         }
@@ -131,6 +139,27 @@ fn lacks_characters(tokens: &[TokenWithSpan]) -> bool {
     let mut last = tokens.iter().rev().filter(|it| !matches!(it.token, Token::Whitespace(_)));
     last.find(|it| !matches!(keyword(it), Keyword::LEADING | Keyword::TRAILING | Keyword::BOTH))
         .is_some_and(|it| it.token == Token::LParen)
+}
+
+/// Makes `LTRIM(` of `TRIM(LEADING` or `TRIM(LEADING FROM`, and so on. The parenthesis is at `place`.
+fn respell_trim(tokens: &mut [TokenWithSpan], place: usize) {
+    let (before, after) = tokens.split_at_mut(place + 1);
+    let mut words =
+        Vec::from_iter(after.iter_mut().filter(|it| !matches!(it.token, Token::Whitespace(_))).take(3));
+    let (function, mut dropped) = match words.first().map(|it| keyword(it)) {
+        Some(Keyword::LEADING) => ("ltrim", 1),
+        Some(Keyword::TRAILING) => ("rtrim", 1),
+        Some(Keyword::BOTH) => ("btrim", 1),
+        _ => ("btrim", 0),
+    };
+    // The space that `read` puts before a bare `FROM` has its span.
+    if matches!(&words[dropped..], [space, from, ..] if keyword(from) == Keyword::FROM && space.span == from.span)
+    {
+        dropped += 2;
+    }
+    words[..dropped].iter_mut().for_each(|it| it.token = Token::Whitespace(Whitespace::Space));
+    let name = before.iter_mut().rfind(|it| keyword(it) == Keyword::TRIM);
+    name.expect("it opened the parenthesis").token = Token::make_word(function, None);
 }
 
 fn comparison_and_sign(symbol: &str) -> Option<[Token; 2]> {
