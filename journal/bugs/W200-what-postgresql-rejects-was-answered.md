@@ -18,13 +18,14 @@ The last slips that were known are rejected too: `NUMERIC(9, +1)`, `INTERVAL DAY
 Every pair of 23 tests and of 10 operators was compared, which found [W3450](W3450-concatenation-after-a-match.md). Only PostgreSQL's own grammar could show that no slip is left.
 A second `WITH`, as in `WITH a AS (...) (WITH b AS (...) ...)`, is taken on purpose: the proxy writes its views so.
 
-Failing constants are now noted while they are typed ([W393](W393-constants-that-are-errors.md)). So `NULL + 1 / 0` fails, and so does `1 / k` of `SELECT 0 AS k`, where PostgreSQL merges that subquery into its reader.
-Only a column that comes to an exact literal is followed so, and not through a `UNION ALL`.
+Failing constants are now noted while they are typed ([W393](W393-constants-that-are-errors.md)). So `NULL + 1 / 0` fails.
 
 **No bug.** DuckDB's spellings, which `workload/` needs, and a `FULL JOIN` on any condition. docs/sql.md has listed both as supported since before `8b0ad91`.
 
-**Still open.** This gets the answer that it plainly means.
+**Still open.** These get the answers that they plainly mean.
 
+- *A failing constant that no row reaches*, where it is in doubt whether PostgreSQL works it out: `1 / k` of `SELECT 0 AS k`, or `false AND n IN (SELECT 1 / 0)`.
+  Following such columns was tried, and failed queries that PostgreSQL answers ([B3561](B3561-a-guarded-quotient-failed.md)).
 - *Overflow in a row.* docs/sql.md at `8b0ad91` says that arithmetic and casts do not overflow a type, and they still do not. A check was built around each integer operation and cast, and taken out again.
   Known to the planner and the policy as a term that can fail, it left 23 of the analysts' 26 queries in self-service: `2024 - birth_year < 18` was refused. Known only to the circuit, where the public ranges
   drop most checks, it left 25: `ABS(a - b) <= 30` lost its scan. Ranges in the front end might save those, and were not tried. They could not help on an `INTEGER` with no `CHECK`. There one row can make
@@ -34,7 +35,7 @@ The proxy now refuses ill-typed queries of the catalog and parameters whose plac
 
 **Test.** `judge/tests/behaviour/rejected.slt`, `slips.slt` and `unreached.slt`, against PostgreSQL.
 
-**Test of the rest.** `known_issue_an_overflow_in_a_row_gets_its_exact_answer`, in `judge/tests/behaviour.rs`.
+**Test of the rest.** `known_issue_an_overflow_in_a_row_gets_its_exact_answer` and `known_issue_a_quotient_of_a_constant_column_waits_for_a_row`, in `judge/tests/behaviour.rs`.
 
 **Cost.** Those errors. `day - ROW_NUMBER() OVER (...)` and `MAKE_DATE(EXTRACT(YEAR FROM day), 1, 1)` now need a cast to `int`, as in PostgreSQL. So does a bare `NULL` in a subquery that is then
 used as a number or a date. A column named by a reserved word needs double quotes. What we take for an error of types in an unused CTE is one; see also [W393](W393-constants-that-are-errors.md).

@@ -115,6 +115,13 @@ fn known_issue_an_overflow_in_a_row_gets_its_exact_answer() {
     with_one_row().judged("SELECT n * n FROM t").unwrap_err();
 }
 
+/// See journal/bugs/W200.
+#[test]
+#[should_panic(expected = "PostgreSQL says division by zero")]
+fn known_issue_a_quotient_of_a_constant_column_waits_for_a_row() {
+    with_one_row().judged("WITH p AS (SELECT 0 AS k) SELECT 1 / k FROM t, p WHERE n < 0").unwrap_err();
+}
+
 #[test]
 fn a_full_join_on_an_inequality_alone_has_the_rows_of_its_two_halves() {
     let mut database = with_one_row();

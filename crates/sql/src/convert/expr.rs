@@ -169,6 +169,11 @@ impl Converter<'_> {
             let value = self.expr(expr, input)?;
             self.folding.after_operand(name, expr, &value.scalar);
             values.push(value);
+            if let ("between", [tested, low]) = (name, &values[..])
+                && let Ok(is_above) = compare(Comparison::Ge, tested.clone(), low.clone())
+            {
+                self.folding.branch(&[], &!is_above, false);
+            }
         }
         Ok(values)
     }

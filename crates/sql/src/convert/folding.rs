@@ -2,6 +2,8 @@
 //!
 //! It works out every call of constants, but for those in a branch that a constant has decided against, and those in
 //! an output that nothing reads. So the constants of an output wait with its column, and count wherever that is read.
+//!
+//! In doubt, the query is answered. So a constant column of a subquery may decide against a branch, but makes none fail.
 
 use datafusion_common::ScalarValue;
 use datafusion_common::tree_node::TreeNode;
@@ -19,7 +21,8 @@ pub(super) struct Folding {
     /// Those that count once a column is read.
     waiting: BTreeMap<ColumnId, BTreeSet<Found>>,
     /// The literals that PostgreSQL puts in the place of columns, since it merges their subquery into its reader.
-    literals: BTreeMap<ColumnId, Scalar>,
+    /// `None` is for a constant whose value is not followed.
+    literals: BTreeMap<ColumnId, Option<Scalar>>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,11 +80,15 @@ impl Folding {
     /// Notes the `value` of a call, whose operands were begun at the `mark`.
     pub fn note_call(&mut self, expr: &Expr, value: &Typed, mark: usize) {
         let has_subquery = self.found[mark..].iter().any(|found| found.is_apart);
-        let known = (has_subquery || value.scalar.can_fail()).then(|| self.known(&[expr], &value.scalar));
-        let mut values = Vec::new();
-        if let Some(known) = known.flatten() {
+        if has_subquery && self.known(&[expr], &value.scalar).is_some() {
             let operands = self.take(mark);
             self.found.extend(operands.into_iter().filter(|found| !found.is_apart));
+        }
+        let mut values = Vec::new();
+        // No column stands for its literal here.
+        if (has_subquery || value.scalar.can_fail())
+            && let Some(known) = Folding::default().known(&[expr], &value.scalar)
+        {
             values.extend(failing_parts(&simplify(known)).into_iter().cloned().map(Some));
         }
         values.extend(self.overflows(expr, value).then_some(None));
@@ -100,8 +107,7 @@ impl Folding {
         };
         let units = || simplify(self.folded(value.scalar.clone())).as_number();
         range.is_some_and(|range| {
-            value.scalar.columns().iter().all(|id| self.literals.contains_key(id))
-                && units().is_some_and(|units| !range.contains(&units))
+            value.scalar.columns().is_empty() && units().is_some_and(|units| !range.contains(&units))
         })
     }
 
@@ -111,6 +117,18 @@ impl Folding {
         if let (Scalar::And(terms), true) | (Scalar::Or(terms), false) = (condition, wanted) {
             return terms.iter().for_each(|term| self.branch(made_of, term, wanted));
         }
+        let columns = self.folded(condition.clone()).columns();
+        if !columns.is_empty() && columns.iter().all(|id| self.literals.contains_key(id)) {
+            return self.branches.push(Scalar::FALSE);
+        }
+        // A call that is left for later may be in an operand that another has decided against.
+        let chooses = |part: &Expr| {
+            Ok(matches!(part, Expr::ScalarFunction(call)
+                if ["and", "or", "between", "case", "case of", "coalesce"].contains(&call.name())))
+        };
+        let is_whole = condition.columns().is_empty()
+            && made_of.iter().all(|it| matches!(it.exists(chooses), Ok(false)));
+        let made_of = if is_whole { made_of } else { &[] };
         let holds = |known: Scalar| simplify(known.choose(Scalar::boolean(wanted), Scalar::boolean(!wanted)));
         self.branches.extend(self.known(made_of, condition).map(holds).filter(|it| *it != Scalar::TRUE));
     }
@@ -145,7 +163,7 @@ impl Folding {
         let value = value.map_children(&mut |child| self.folded(child));
         let is_literal = |it: &Scalar| matches!(it, Scalar::Literal(..));
         let can_fold = match &value {
-            Scalar::Column(id) => return self.literals.get(id).cloned().unwrap_or(value),
+            Scalar::Column(id) => return self.literals.get(id).cloned().flatten().unwrap_or(value),
             Scalar::Call(Function::ScaleOf, of) if of[0].columns().is_empty() => return scales::of(&of[0]),
             Scalar::Case { branches, .. } => branches.iter().any(|(when, _)| is_literal(when)),
             _ => value.children().into_iter().any(is_literal),
@@ -153,15 +171,22 @@ impl Folding {
         if can_fold { normalize::step(value) } else { value }
     }
 
-    /// The literal that an output comes to, if a copy of it is cheap and means the same.
-    pub fn literal(&self, expr: &Expr, value: &Typed) -> Option<Scalar> {
+    /// `Some` for a constant output, with its literal if a copy of it is cheap and means the same.
+    pub fn literal(&self, value: &Typed) -> Option<Option<Scalar>> {
         let is_plain = matches!(value.kind, Kind::Plain | Kind::Literal)
             || matches!(value.kind, Kind::Number(ty) if ty <= NumberType::Numeric);
-        self.known(&[expr], &value.scalar).filter(|known| is_plain && matches!(known, Scalar::Literal(..)))
+        let folded = self.folded(value.scalar.clone());
+        let is_constant = folded.columns().iter().all(|id| self.literals.contains_key(id));
+        is_constant.then(|| Some(folded).filter(|it| is_plain && matches!(it, Scalar::Literal(..))))
     }
 
     pub fn note_literal(&mut self, output: &Typed, literal: Option<Scalar>) {
-        self.literals.extend(output.scalar.as_column().zip(literal));
+        match output.scalar.as_column() {
+            Some(id) => _ = self.literals.insert(id, literal),
+            None => {
+                output.scalar.columns().into_iter().for_each(|id| _ = self.literals.entry(id).or_default())
+            }
+        }
     }
 
     /// To what reads these `outputs`, they are mere columns.
@@ -229,6 +254,7 @@ pub(super) fn is_merged(plan: &LogicalPlan) -> bool {
     use LogicalPlan::*;
     match plan {
         Projection(_) | Filter(_) => is_merged(plan.inputs()[0]),
+        Values(rows) => rows.values.len() == 1,
         Join(join) => !matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti),
         _ => matches!(plan, TableScan(_) | EmptyRelation(_) | SubqueryAlias(_) | Subquery(_)),
     }

@@ -182,7 +182,13 @@ impl<'a> Converter<'a> {
         let Output { rel, values, mut order } = match plan {
             LogicalPlan::TableScan(scan) => self.scan(scan.table_name.table())?.into(),
             LogicalPlan::EmptyRelation(_) => (Rel::one_row(), Vec::new()).into(),
-            LogicalPlan::Values(values) => self.values(&values.values)?.into(),
+            LogicalPlan::Values(values) => {
+                let output: Output = self.values(&values.values)?.into();
+                if values.values.len() == 1 {
+                    output.values.iter().for_each(|value| self.folding.note_literal(value, None));
+                }
+                output
+            }
             LogicalPlan::MaterializedCte(df::MaterializedCtePlan::Cte(with)) => {
                 self.shared_plans.insert(with.id.as_u64(), with.cte.clone());
                 self.plan(&with.continuation)?.into()
@@ -298,13 +304,14 @@ impl<'a> Converter<'a> {
 
     fn project(&mut self, mut input: Input, exprs: &[Expr]) -> Result<Output> {
         let (mut values, constants): (Vec<_>, Vec<_>) = self.outputs(exprs, &mut input)?.into_iter().unzip();
-        let literals =
-            Vec::from_iter(exprs.iter().zip(&values).map(|(x, value)| self.folding.literal(x, value)));
+        let literals = Vec::from_iter(values.iter().map(|value| self.folding.literal(value)));
         // Columns that are not selected stay, unnamed. Pruning removes them.
         self.materialize_with_days(&mut input.rel, &mut values);
         for ((value, constants), literal) in values.iter().zip(constants).zip(literals) {
             self.folding.wait_for(value, &constants);
-            self.folding.note_literal(value, literal);
+            if let Some(literal) = literal {
+                self.folding.note_literal(value, literal);
+            }
         }
         Ok(Output { rel: input.rel, values, order: input.order })
     }
