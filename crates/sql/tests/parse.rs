@@ -247,3 +247,16 @@ fn texts_that_libraries_would_take_long_over_are_refused_by_counting() {
         assert!(trefoil_budget::within(1 << 28, || parse(&sql)).unwrap().is_err(), "{sql:.80}");
     }
 }
+
+#[test]
+fn a_parameter_is_typed_beside_an_unused_cte_and_in_one() {
+    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18).unwrap();
+    for sql in [
+        "WITH x AS (SELECT 1) SELECT COUNT(*) FROM patients WHERE 1 = $1",
+        "WITH x AS (SELECT 1 = $1) VALUES (1)",
+        "SELECT (WITH x AS (SELECT sex), y AS (SELECT 2) SELECT 1 UNION SELECT $1) FROM patients",
+    ] {
+        let parameters = trefoil_sql::parameters(&schema, sql, &Default::default()).unwrap();
+        assert_eq!(parameters[&1].ty.as_deref(), Some("int4"), "{sql}");
+    }
+}

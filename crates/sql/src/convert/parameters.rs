@@ -287,6 +287,8 @@ impl<'a> Walk<'a> {
         };
         let arguments: Vec<&ast::Expr> = list.args.iter().filter_map(plain_argument).collect();
         let value = match (name.value.as_str(), &arguments[..]) {
+            // It only names a CTE, which has been walked where it is defined.
+            ("unused", _) => self.column_like(Value::of("bool")),
             (name, [ast::Expr::Exists { subquery, .. }, rest @ ..]) => {
                 let mut columns = self.subquery(subquery)?;
                 for (operand, column) in self.exprs(rest.iter().skip(1).copied())?.into_iter().zip(&columns) {
