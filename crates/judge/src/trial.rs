@@ -132,7 +132,9 @@ impl Oracle {
                 let difference = columns.or_else(|| answer.difference(&run.rows, is_ordered(sql)));
                 difference.map_or(Verdict::Right { method: run.method, rows: run.rows.len() }, Verdict::Wrong)
             }
-            (_, Err(error)) if error.contains("the disclosure policy") => Verdict::Declined(error),
+            (theirs, Err(ours)) if ours.contains("the disclosure policy") => {
+                theirs.map_or_else(Verdict::Unjudged, |_| Verdict::Declined(ours))
+            }
             (Ok(_), Err(error)) => Verdict::Refused(error),
             (Err(error), _) if is_only_postgresqls(&error) => Verdict::Unjudged(error),
             (Err(error), Ok(_)) => Verdict::Wrong(format!("is an answer, where PostgreSQL says {error}")),

@@ -223,3 +223,14 @@ fn damaged_queries_do_not_crash_the_planner() {
         assert!(!crashes(&schema, &sql), "{sql}");
     }
 }
+
+#[test]
+fn a_refusal_by_the_policy_does_not_hide_that_postgresql_failed() {
+    let mut oracle = Oracle::open().unwrap();
+    oracle.load(&Data::hostile(&oracle.schema, 1, 1)).unwrap();
+    oracle.plain = oracle.plain.guarded(Some(2));
+    let verdict = oracle.judge("SELECT birth_year FROM patients").unwrap();
+    assert!(matches!(verdict, Verdict::Declined(_)), "{verdict:?}");
+    let verdict = oracle.judge("SELECT birth_year / 0 FROM patients").unwrap();
+    assert!(matches!(verdict, Verdict::Unjudged(_)), "{verdict:?}");
+}
