@@ -10,4 +10,8 @@
 
 **Test.** `a_subtotal_rests_on_the_rows_that_having_drops_by_their_cells` in `judge/tests/policy/dropped_rows.rs`.
 
-**Still open.** A `HAVING` on keys alone moves below the aggregate, where it looks like a `WHERE`. It must stay above the union until the policy has run. `known_issue_having_on_a_key_unmasks_a_subtotal` shows it.
+**A second cause.** A `HAVING` on keys alone moved below the aggregate, where it looked like a `WHERE`. `sql/src/normalize/push_down.rs` now keeps conditions above the aggregates of grouping sets.
+
+**Test.** `a_subtotal_rests_on_the_rows_that_having_drops_by_their_keys` in the same file.
+
+**Still open.** With `HAVING sex = 'M'` and the finer key unread, the subtotal does not come out masked, although `subtotals.rs` counts unread keys. `known_issue_a_subtotal_with_an_unread_key_has_the_wrong_mask` shows it.

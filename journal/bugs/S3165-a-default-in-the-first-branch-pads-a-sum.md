@@ -4,8 +4,8 @@
 
 **How it showed.** Under a study, `SUM(CASE WHEN los <= 30 THEN -(dx < 50)::int ELSE charge END)` showed one patient's charge less 400. `SUM(EXTRACT(YEAR FROM day) - 2020)` also rested on one patient.
 
-**Cause.** `policy/src/constants.rs` takes only the last branch for such a default, and `lineage.rs` takes a difference for an amount.
+**Cause.** `policy/src/constants.rs` took only the last branch for such a default, and `lineage.rs` took a difference for an amount.
 
-**Fix.** None yet. A choice among constants should be a default in any branch.
+**Fix.** A choice among constants is a default in any branch. The zeros of a difference are computed zeros, unless it is the days between two dates of the row.
 
-**Test.** `known_issue_a_default_in_the_first_branch_pads_a_sum` in `judge/tests/policy/dropped_rows.rs`.
+**Tests.** `computed_zeros_pad_no_sum_under_a_study` and `a_difference_that_is_zero_for_all_but_a_few_pads_no_sum` in `judge/tests/policy/dropped_rows.rs`.

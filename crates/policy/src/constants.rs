@@ -150,12 +150,11 @@ impl Guard<'_> {
     }
 
     /// What can stand in for each of some alternatives. A choice among constants that takes the place of an
-    /// amount is a constant too. Under a study, only if it is the last.
+    /// amount is a constant too.
     fn in_each(&self, values: &[&Scalar]) -> Vec<StandIn> {
         let has_amount = !self.are_constants(values);
         let in_one = |value: &&Scalar| {
-            let is_default = self.is_self_service() || values.last() == Some(value);
-            if has_amount && is_default && !value.columns().is_empty() && self.are_constants(&[value]) {
+            if has_amount && !value.columns().is_empty() && self.are_constants(&[value]) {
                 return StandIn::Constant { is_own: Scalar::FALSE, varies: true };
             }
             self.stand_in(value)

@@ -21,7 +21,7 @@ pub(crate) struct Origin<'a> {
     pub is_amount: bool,
     /// A condition has helped to make it, by a `CASE` or as a number.
     pub has_condition: bool,
-    /// It can be capped, so that its difference from the value itself is zero for most.
+    /// It can be capped, so that its distance from the value itself is zero for most.
     pub is_capped: bool,
     pub gaps: Gaps,
 }
@@ -142,7 +142,13 @@ impl<'a> Lineage<'a> {
         origin.is_capped |=
             matches!(value, Scalar::Case { .. } | Scalar::Call(Function::Least | Function::Greatest, _));
         origin.is_amount &= match value {
-            Scalar::Arithmetic(Arithmetic::Subtract, ..) => !origin.is_capped,
+            // Taking away the commonest value makes a zero of it. Only the days between two dates are measured so.
+            Scalar::Arithmetic(Arithmetic::Subtract, a, b) if value.ty().is_number() => {
+                !origin.is_capped && [a, b].iter().all(|it| is_a_date_of_the_row(it))
+            }
+            Scalar::Arithmetic(Arithmetic::Add, a, b) if value.ty().is_number() => {
+                [a, b].iter().all(|it| !it.columns().is_empty() || it.as_number().is_some_and(|it| it > 0))
+            }
             // Rounding makes a zero of all that is small.
             Scalar::Arithmetic(Arithmetic::Divide, ..) => value.ty() == Type::Double,
             Scalar::Call(Function::Floor | Function::RoundHalfToEven, _) => false,
@@ -223,6 +229,10 @@ impl<'a> Lineage<'a> {
 
 pub(crate) fn is_declared(column: &Column) -> bool {
     column.privacy != trefoil_schema::Privacy::Undeclared
+}
+
+fn is_a_date_of_the_row(value: &Scalar) -> bool {
+    value.ty() == Type::Date && !value.columns().is_empty()
 }
 
 fn keeps_digits(from: Type, to: Type) -> bool {

@@ -1,7 +1,7 @@
 //! Rule 4 for inner joins of cells. A side that has at most one match for each row of the other only decides whether that
 //! row is there. So a small match must not leave a large row out.
 
-use trefoil_sql::{Function, JoinKind, Rel, Scalar};
+use trefoil_sql::{ColumnSet, Function, JoinKind, Rel, Scalar};
 
 use crate::counting::least;
 use crate::joins::can_repeat;
@@ -28,7 +28,7 @@ impl Guard<'_> {
         for at in owners {
             let ((ours, rows), (theirs, matches)) = (&sides[at], &sides[1 - at]);
             let on = if is_looked_up(theirs, &on_keys) { &on_keys } else { on };
-            let large = unfiltered(theirs.clone()).filter(!self.is_left_out(matches));
+            let large = unfiltered(theirs.clone(), &theirs.columns()).filter(!self.is_left_out(matches));
             let unmatched = ours.clone().join(JoinKind::Anti, large, on.clone());
             self.withhold_if_any(&unmatched, !self.is_left_out(rows));
         }
@@ -63,12 +63,17 @@ fn is_looked_up(cells: &Rel, on: &Scalar) -> bool {
     !can_repeat(cells, on) || matches_once(cells, on)
 }
 
-/// Some groups with those that a `HAVING` has dropped. A large group may decide on a row by its cells.
-pub(crate) fn unfiltered(cells: Rel) -> Rel {
+/// Some groups with those that a `HAVING` has dropped, unless a column that is `read` could fail for them. A large group may
+/// decide on a row by its cells.
+pub(crate) fn unfiltered(cells: Rel, read: &ColumnSet) -> Rel {
     match cells {
-        Rel::Filter { input, .. } => unfiltered(*input),
-        Rel::Project { input, columns } if columns.iter().all(|(_, value)| !value.can_fail()) => {
-            unfiltered(*input).project(columns)
+        Rel::Filter { input, .. } => unfiltered(*input, read),
+        Rel::Project { input, columns }
+            if columns.iter().all(|(id, value)| !read.contains(id) || !value.can_fail()) =>
+        {
+            let read =
+                columns.iter().filter(|it| read.contains(&it.0)).flat_map(|it| it.1.columns()).collect();
+            unfiltered(*input, &read).project(columns)
         }
         cells => cells,
     }

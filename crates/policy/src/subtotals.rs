@@ -31,6 +31,7 @@ impl Guard<'_> {
                         constant => constant == Scalar::null(id.ty()) && set.nulls.insert(id),
                     };
                 }
+                set.unread_keys = rel.group_keys().map_or(0, |all| all.len().saturating_sub(set.keys.len()));
                 set
             }));
         let rels = union.inputs();
@@ -42,9 +43,10 @@ impl Guard<'_> {
         if parts.iter().all(Vec::is_empty) {
             return;
         }
-        let before_having = Vec::from_iter(
-            rels.into_iter().map(|rel| Some(unfiltered(rel.clone())).filter(|all| all != rel)),
-        );
+        let before_having = Vec::from_iter(rels.into_iter().enumerate().map(|(at, rel)| {
+            let cells = columns.iter().filter(|it| sets[at].cells.contains(&it.0)).map(|it| it.1[at]);
+            Some(unfiltered(rel.clone(), &(&rel.columns() - &cells.collect()))).filter(|all| all != rel)
+        }));
         let number = |at: usize| Scalar::integer(at as i128);
         let input = self.add_to_union(union, (0..sets.len()).map(number).collect());
         let is_from = |at: usize| Scalar::from(input).compare(Comparison::Eq, number(at));
@@ -115,12 +117,14 @@ struct GroupingSet {
     keys: ColumnSet,
     nulls: ColumnSet,
     cells: ColumnSet,
+    /// The number of its further keys, which the union lacks.
+    unread_keys: usize,
 }
 
 impl GroupingSet {
     fn sums_up(&self, finer: &GroupingSet) -> bool {
         self.keys.is_subset(&finer.keys)
-            && !self.nulls.is_disjoint(&finer.keys)
+            && (!self.nulls.is_disjoint(&finer.keys) || self.unread_keys < finer.unread_keys)
             && !self.cells.is_disjoint(&finer.cells)
     }
 }

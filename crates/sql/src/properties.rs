@@ -146,6 +146,15 @@ impl Scalar {
 }
 
 impl Rel {
+    /// The keys of the groups that its rows are, if they come from aggregates through filters and projections alone.
+    pub fn group_keys(&self) -> Option<&[ColumnId]> {
+        match self {
+            Rel::Filter { input, .. } | Rel::Project { input, .. } => input.group_keys(),
+            Rel::Aggregate { keys, aggregates, .. } if !aggregates.is_empty() => Some(keys),
+            _ => None,
+        }
+    }
+
     /// Whether it plainly has no rows, whatever the tables hold.
     pub(crate) fn has_no_rows(&self) -> bool {
         self.fold(&|node, inputs| match node {

@@ -58,6 +58,8 @@ fn computed_zeros_pad_no_sum_under_a_study() {
         "(? / 60.0)::integer",
         "ROUND(? / 60.0::float8)",
         "CASE WHEN ? > 30 THEN charge ELSE -(dx_group < 50)::integer END",
+        "CASE WHEN ? <= 30 THEN -(dx_group < 50)::integer ELSE charge END",
+        "ABS(? - 30) + ? - 30",
     ] {
         let [few, many] = ["dx_group", "charge::integer"]
             .map(|it| format!("SELECT SUM({}) FROM encounters", value.replace('?', it)));
@@ -154,15 +156,22 @@ fn a_subtotal_rests_on_the_rows_that_having_drops_by_their_cells() {
     assert_subtotal_is_masked("COUNT(DISTINCT patient_id) >= 11");
 }
 
+#[test]
+fn a_subtotal_rests_on_the_rows_that_having_drops_by_their_keys() {
+    assert_subtotal_is_masked("sex = 'F' OR birth_year IS NULL");
+    assert_subtotal_is_masked("sex = 'F' OR GROUPING(birth_year) = 1 AND COUNT(DISTINCT patient_id) >= 11");
+}
+
 /// See journal/bugs/S3161.
 #[test]
-#[should_panic(expected = "M ? 11")]
-fn known_issue_having_on_a_key_unmasks_a_subtotal() {
-    Network::new(Disclosure::self_service(11)).shows(&[(
-        "SELECT sex, birth_year, COUNT(*) FROM patients GROUP BY sex, ROLLUP (birth_year)
-         HAVING sex = 'F' OR birth_year IS NULL ORDER BY 1, 2",
-        "F 1950 14; F 1951 15; F ? 29; M ? ?",
-    )]);
+#[should_panic(expected = "right: \"M ?\"")]
+fn known_issue_a_subtotal_with_an_unread_key_has_the_wrong_mask() {
+    let from = "FROM patients GROUP BY sex, ROLLUP (birth_year)";
+    Network::new(Disclosure::self_service(11)).shows(&[
+        (&format!("SELECT sex, COUNT(*) {from} HAVING sex = 'M'"), "M ?"),
+        (&format!("SELECT sex, GROUPING(birth_year), AVG(zip3), STDDEV(zip3) {from} HAVING sex = 'M'"), "M 1 ? ?"),
+        (&format!("SELECT * FROM (SELECT sex, birth_year, COUNT(*) {from}) AS t WHERE sex = 'M' AND COALESCE(birth_year, 0) < 9"), "M ? ?"),
+    ]);
 }
 
 #[test]
@@ -180,11 +189,11 @@ fn a_few_are_not_excluded_by_the_condition_of_a_join() {
     }
 }
 
-/// See journal/bugs/S3165.
 #[test]
-#[should_panic(expected = "Ok(")]
-fn known_issue_a_default_in_the_first_branch_pads_a_sum() {
-    Network::new(Disclosure::approved(11)).hides(&[
-        "SELECT SUM(CASE WHEN dx_group <= 30 THEN -(dx_group < 50)::integer ELSE charge END) FROM encounters",
-    ]);
+fn a_difference_that_is_zero_for_all_but_a_few_pads_no_sum() {
+    let mut network = Network::new(Disclosure::approved(11));
+    for value in ["zip3 - ?", "? - zip3", "zip3 + -?", "zip3::float8 + -?", "ABS(zip3 - ?)"] {
+        network.hides(&[&format!("SELECT SUM({}) FROM patients", value.replace('?', "230"))]);
+        network.answers(&[&format!("SELECT SUM({}) FROM patients", value.replace('?', "231"))]);
+    }
 }

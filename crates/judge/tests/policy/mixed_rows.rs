@@ -174,18 +174,6 @@ fn a_join_on_a_label_or_of_rollups_drops_no_large_row() {
     }
 }
 
-#[test]
-fn neither_a_further_term_nor_a_second_list_covers_a_step() {
-    let from = "FROM patients, generate_series(229, 233) AS s (k)";
-    Network::new(Disclosure::self_service(11)).hides(&[
-        &format!("SELECT SUM((birth_year = 1951 OR VICTIM AND zip3 > k)::integer + (sex = 'M')::integer) {from} GROUP BY k"),
-        &format!(
-            "SELECT COUNT(*) FILTER (WHERE sex = 'F' AND (birth_year = 1951 OR j = 0) OR VICTIM AND (zip3 > k) = (j = 1))
-             {from}, generate_series(0, 1) AS u (j) GROUP BY k, j"
-        ),
-    ]);
-}
-
 /// See journal/bugs/W3430.
 #[test]
 #[should_panic(expected = "Ok(")]
@@ -202,4 +190,16 @@ fn known_issue_a_join_with_one_relabelled_side_drops_a_large_row() {
             network.shows(&[(&format!("{} ORDER BY 1", join("TRUE")), "F 29; M 11")]);
         }
     }
+}
+
+#[test]
+fn neither_a_further_term_nor_a_second_list_covers_a_step() {
+    let from = "FROM patients, generate_series(229, 233) AS s (k)";
+    Network::new(Disclosure::self_service(11)).hides(&[
+        &format!("SELECT SUM((birth_year = 1951 OR VICTIM AND zip3 > k)::integer + (sex = 'M')::integer) {from} GROUP BY k"),
+        &format!(
+            "SELECT COUNT(*) FILTER (WHERE sex = 'F' AND (birth_year = 1951 OR j = 0) OR VICTIM AND (zip3 > k) = (j = 1))
+             {from}, generate_series(0, 1) AS u (j) GROUP BY k, j"
+        ),
+    ]);
 }

@@ -1,8 +1,9 @@
 //! Moves each condition as far down as it can go, and lets it simplify the joins that it passes.
 //!
-//! A condition that can fail never moves to where it would meet more rows.
+//! A condition that can fail never moves to where it would meet more rows. One on grouping sets stays above their
+//! aggregates, since the disclosure policy must see every group that a subtotal sums up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_schema::Schema;
 
@@ -23,17 +24,15 @@ pub(super) fn push_down(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema, ids: 
         }
         Rel::UnionAll { columns, .. } => {
             let columns = columns.clone();
+            let push = if are_grouping_sets(&rel.inputs()) { down_to_groups } else { push_down };
             let mut place = 0..;
             return rel.map_inputs(&mut |input| {
                 let place = place.next().unwrap_or_default();
                 let names = columns.iter().map(|(id, sources)| (*id, sources[place])).collect();
-                push_down(input, terms.iter().map(|term| term.clone().rename(&names)).collect(), schema, ids)
+                push(input, terms.iter().map(|term| term.clone().rename(&names)).collect(), schema, ids)
             });
         }
-        Rel::Project { columns, .. } => {
-            let movable = terms.extract_if(.., |term| !term.can_fail() && term.inlines_cheaply(columns));
-            condition(Scalar::all(movable).inline(columns)).into_conjuncts()
-        }
+        Rel::Project { columns, .. } => take_inlined(&mut terms, columns),
         Rel::Window { functions, .. } if !functions.iter().all(|it| it.1.is_local()) => Vec::new(),
         Rel::Aggregate { keys, .. } | Rel::Window { partition: keys, .. } if !keys.is_empty() => {
             take_about(&mut terms, &keys.iter().copied().collect())
@@ -41,6 +40,41 @@ pub(super) fn push_down(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema, ids: 
         _ => Vec::new(),
     };
     rel.map_inputs(&mut |input| push_down(input, below.clone(), schema, ids)).filter(Scalar::all(terms))
+}
+
+/// Whether the `inputs` of a union sum up one table, by different numbers of keys.
+fn are_grouping_sets(inputs: &[&Rel]) -> bool {
+    let shape = |input: &&Rel| {
+        let keys = input.group_keys()?.len();
+        let table = input.fold(&|node, inputs| match node {
+            Rel::Scan { table, .. } => Some(*table),
+            _ => inputs.iter().copied().flatten().min(),
+        });
+        Some((table, keys))
+    };
+    let shapes = BTreeSet::from_iter(inputs.iter().filter_map(shape));
+    shapes.iter().zip(shapes.iter().skip(1)).any(|(a, b)| a.0 == b.0)
+}
+
+/// As [`push_down`], but the `terms` pass only projections.
+fn down_to_groups(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema, ids: &mut ColumnIds) -> Rel {
+    match rel {
+        _ if rel.group_keys().is_none() => push_down(rel, terms, schema, ids),
+        Rel::Filter { input, predicate } => {
+            down_to_groups(*input, [predicate.into_conjuncts(), terms].concat(), schema, ids)
+        }
+        Rel::Project { input, columns } => {
+            let below = take_inlined(&mut terms, &columns);
+            down_to_groups(*input, below, schema, ids).project(columns).filter(Scalar::all(terms))
+        }
+        groups => push_down(groups, Vec::new(), schema, ids).filter(Scalar::all(terms)),
+    }
+}
+
+/// Removes the terms that can be tested before a projection of these `columns`, and returns them as they read there.
+fn take_inlined(terms: &mut Vec<Scalar>, columns: &[(ColumnId, Scalar)]) -> Vec<Scalar> {
+    let movable = terms.extract_if(.., |term| !term.can_fail() && term.inlines_cheaply(columns));
+    condition(Scalar::all(movable).inline(columns)).into_conjuncts()
 }
 
 /// Removes and returns the terms that can be tested wherever `columns` are.
