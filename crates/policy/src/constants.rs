@@ -150,11 +150,16 @@ impl Guard<'_> {
     }
 
     /// What can stand in for each of some alternatives. A choice among constants that takes the place of an
-    /// amount is a constant too.
+    /// amount is a constant too. Under a study, only if it is the last or a condition has made it.
     fn in_each(&self, values: &[&Scalar]) -> Vec<StandIn> {
         let has_amount = !self.are_constants(values);
         let in_one = |value: &&Scalar| {
-            if has_amount && !value.columns().is_empty() && self.are_constants(&[value]) {
+            let is_default = || {
+                self.is_self_service()
+                    || values.last() == Some(value)
+                    || self.known.lineage.of(value).has_condition
+            };
+            if has_amount && !value.columns().is_empty() && self.are_constants(&[value]) && is_default() {
                 return StandIn::Constant { is_own: Scalar::FALSE, varies: true };
             }
             self.stand_in(value)
@@ -354,7 +359,11 @@ impl Guard<'_> {
 
 /// The constant that a column of `rel` is, or else the column.
 pub(crate) fn constant_or(rel: &Rel, id: ColumnId) -> Scalar {
-    let Rel::Project { input, columns } = rel else { return id.into() };
+    let (input, columns) = match rel {
+        Rel::Project { input, columns } => (input, columns),
+        Rel::Filter { input, .. } => return constant_or(input, id),
+        _ => return id.into(),
+    };
     match columns.iter().find(|(made, _)| *made == id).map(|(_, value)| value) {
         Some(value) if value.columns().is_empty() => value.clone(),
         Some(&Scalar::Column(passed)) if passed == id => constant_or(input, id),

@@ -142,9 +142,15 @@ impl<'a> Lineage<'a> {
         origin.is_capped |=
             matches!(value, Scalar::Case { .. } | Scalar::Call(Function::Least | Function::Greatest, _));
         origin.is_amount &= match value {
-            // Taking away the commonest value makes a zero of it. Only the days between two dates are measured so.
+            // Taking away the commonest value makes a zero of it.
             Scalar::Arithmetic(Arithmetic::Subtract, a, b) if value.ty().is_number() => {
-                !origin.is_capped && [a, b].iter().all(|it| is_a_date_of_the_row(it))
+                !origin.is_capped && self.are_two_measures(a, b)
+            }
+            // So does adding its opposite.
+            Scalar::Arithmetic(Arithmetic::Multiply | Arithmetic::Divide, a, b)
+                if is_negative(a) || is_negative(b) =>
+            {
+                false
             }
             Scalar::Arithmetic(Arithmetic::Add, a, b) if value.ty().is_number() => {
                 [a, b].iter().all(|it| !it.columns().is_empty() || it.as_number().is_some_and(|it| it > 0))
@@ -158,6 +164,13 @@ impl<'a> Lineage<'a> {
             _ => true,
         };
         origin
+    }
+
+    /// Whether neither is a constant, nor both are values of one stored column.
+    fn are_two_measures(&self, a: &Scalar, b: &Scalar) -> bool {
+        let stored = |value: &Scalar| self.0.get(&value.as_column()?)?.copy_of;
+        let is_one = stored(a).zip(stored(b)).is_some_and(|(a, b)| std::ptr::eq(a, b));
+        !is_one && [a, b].iter().all(|it| !it.columns().is_empty())
     }
 
     fn of_operands(&self, value: &Scalar) -> Origin<'a> {
@@ -231,8 +244,8 @@ pub(crate) fn is_declared(column: &Column) -> bool {
     column.privacy != trefoil_schema::Privacy::Undeclared
 }
 
-fn is_a_date_of_the_row(value: &Scalar) -> bool {
-    value.ty() == Type::Date && !value.columns().is_empty()
+fn is_negative(value: &Scalar) -> bool {
+    value.unconverted().as_number().is_some_and(|it| it < 0)
 }
 
 fn keeps_digits(from: Type, to: Type) -> bool {
