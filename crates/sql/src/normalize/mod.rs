@@ -6,6 +6,7 @@ mod clear;
 mod constants;
 mod exclusive;
 mod group_joins;
+mod grouping_sets;
 mod joins;
 mod late_errors;
 mod literals;

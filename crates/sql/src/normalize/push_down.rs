@@ -1,12 +1,13 @@
 //! Moves each condition as far down as it can go, and lets it simplify the joins that it passes.
 //!
-//! A condition that can fail never moves to where it would meet more rows. One on grouping sets stays above their
-//! aggregates, since the disclosure policy must see every group that a subtotal sums up.
+//! A condition that can fail never moves to where it would meet more rows. One on a key that a subtotal sums over stays
+//! above its aggregate, since the disclosure policy must see every group of that subtotal.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use trefoil_schema::Schema;
 
+use super::grouping_sets::{are_grouping_sets, conditions_within_subtotals};
 use super::simplify::condition;
 use crate::{ColumnId, ColumnIds, ColumnSet, Comparison, JoinKind, Rel, Scalar};
 
@@ -24,13 +25,24 @@ pub(super) fn push_down(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema, ids: 
         }
         Rel::UnionAll { columns, .. } => {
             let columns = columns.clone();
-            let push = if are_grouping_sets(&rel.inputs()) { down_to_groups } else { push_down };
+            let has_subtotals = are_grouping_sets(&rel.inputs());
             let mut place = 0..;
-            return rel.map_inputs(&mut |input| {
+            let union = rel.map_inputs(&mut |input| {
                 let place = place.next().unwrap_or_default();
                 let names = columns.iter().map(|(id, sources)| (*id, sources[place])).collect();
-                push(input, terms.iter().map(|term| term.clone().rename(&names)).collect(), schema, ids)
+                let terms = terms.iter().map(|term| term.clone().rename(&names)).collect();
+                if has_subtotals {
+                    down_to_groups(input, terms)
+                } else {
+                    push_down(input, terms, schema, ids)
+                }
             });
+            if !has_subtotals {
+                return union;
+            }
+            let mut held = conditions_within_subtotals(&union.inputs()).into_iter();
+            return union
+                .map_inputs(&mut |input| all_but(input, &held.next().unwrap_or_default(), schema, ids));
         }
         Rel::Project { columns, .. } => take_inlined(&mut terms, columns),
         Rel::Window { functions, .. } if !functions.iter().all(|it| it.1.is_local()) => Vec::new(),
@@ -42,32 +54,35 @@ pub(super) fn push_down(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema, ids: 
     rel.map_inputs(&mut |input| push_down(input, below.clone(), schema, ids)).filter(Scalar::all(terms))
 }
 
-/// Whether the `inputs` of a union sum up one table, by different numbers of keys.
-fn are_grouping_sets(inputs: &[&Rel]) -> bool {
-    let shape = |input: &&Rel| {
-        let keys = input.group_keys()?.len();
-        let table = input.fold(&|node, inputs| match node {
-            Rel::Scan { table, .. } => Some(*table),
-            _ => inputs.iter().copied().flatten().min(),
-        });
-        Some((table, keys))
-    };
-    let shapes = BTreeSet::from_iter(inputs.iter().filter_map(shape));
-    shapes.iter().zip(shapes.iter().skip(1)).any(|(a, b)| a.0 == b.0)
+/// As [`push_down`], but the `terms` pass only the projections above an aggregate.
+fn down_to_groups(rel: Rel, mut terms: Vec<Scalar>) -> Rel {
+    match rel {
+        Rel::Filter { input, predicate } if input.group_keys().is_some() => {
+            down_to_groups(*input, [predicate.into_conjuncts(), terms].concat())
+        }
+        Rel::Project { input, columns } if input.group_keys().is_some() => {
+            let below = take_inlined(&mut terms, &columns);
+            down_to_groups(*input, below).project(columns).filter(Scalar::all(terms))
+        }
+        rel => rel.filter(Scalar::all(terms)),
+    }
 }
 
-/// As [`push_down`], but the `terms` pass only projections.
-fn down_to_groups(rel: Rel, mut terms: Vec<Scalar>, schema: &Schema, ids: &mut ColumnIds) -> Rel {
-    match rel {
-        _ if rel.group_keys().is_none() => push_down(rel, terms, schema, ids),
-        Rel::Filter { input, predicate } => {
-            down_to_groups(*input, [predicate.into_conjuncts(), terms].concat(), schema, ids)
+/// Pushes down the conditions on some `groups`, but for those that are `held`.
+fn all_but(groups: Rel, held: &[Scalar], schema: &Schema, ids: &mut ColumnIds) -> Rel {
+    match groups {
+        _ if held.is_empty() => push_down(groups, Vec::new(), schema, ids),
+        Rel::Filter { input, predicate } if matches!(*input, Rel::Aggregate { .. }) => {
+            let (above, below): (Vec<_>, _) =
+                predicate.into_conjuncts().into_iter().partition(|it| held.contains(it));
+            match push_down(*input, below, schema, ids) {
+                Rel::Filter { input, predicate } => {
+                    input.filter(Scalar::all([above, predicate.into_conjuncts()].concat()))
+                }
+                groups => groups.filter(Scalar::all(above)),
+            }
         }
-        Rel::Project { input, columns } => {
-            let below = take_inlined(&mut terms, &columns);
-            down_to_groups(*input, below, schema, ids).project(columns).filter(Scalar::all(terms))
-        }
-        groups => push_down(groups, Vec::new(), schema, ids).filter(Scalar::all(terms)),
+        _ => groups.map_inputs(&mut |input| all_but(input, held, schema, ids)),
     }
 }
 
