@@ -14,4 +14,4 @@
 
 **Test.** `a_subtotal_rests_on_the_rows_that_having_drops_by_their_keys` in the same file.
 
-**Still open.** With `HAVING sex = 'M'` and the finer key unread, the subtotal does not come out masked, although `subtotals.rs` counts unread keys. `known_issue_a_subtotal_with_an_unread_key_has_the_wrong_mask` shows it.
+**A third cause** is in [S3580](S3580-a-rate-in-having-unmasks-a-subtotal.md): the query need not read the finer key.

@@ -1,7 +1,7 @@
 //! Rule 4 for inner joins of cells. A side that has at most one match for each row of the other only decides whether that
 //! row is there. So a small match must not leave a large row out.
 
-use trefoil_sql::{ColumnSet, Function, JoinKind, Rel, Scalar};
+use trefoil_sql::{ColumnId, ColumnSet, Function, JoinKind, Rel, Scalar};
 
 use crate::counting::least;
 use crate::joins::can_repeat;
@@ -19,7 +19,9 @@ impl Guard<'_> {
         }
         // Keys can be unique without being seen to be, as labels are. If neither side is seen to be looked up, either may be.
         let is_unique = sides.each_ref().map(|side| is_looked_up(&side.0, on));
-        let owners = (0..2).filter(|&at| is_unique[1 - at] || !is_unique[at]);
+        let owners = (0..2).filter(|&at| {
+            is_unique[1 - at] || !is_unique[at] || has_no_other_keys(&sides[1 - at].0, on.columns())
+        });
         if self.disclosure.shows_zeros {
             return Some(owners.map(|at| sides[at].1.own.clone()).collect());
         }
@@ -63,6 +65,20 @@ fn is_looked_up(cells: &Rel, on: &Scalar) -> bool {
     !can_repeat(cells, on) || matches_once(cells, on)
 }
 
+/// Whether the columns that are `read` of some groups are made of all their keys, and so may be other names for them.
+fn has_no_other_keys(cells: &Rel, read: ColumnSet) -> bool {
+    match cells {
+        Rel::Aggregate { keys, .. } => keys.iter().all(|key| read.contains(key)),
+        Rel::Project { input, columns } => has_no_other_keys(input, sources(columns, &read)),
+        _ => cells.inputs().first().is_some_and(|input| has_no_other_keys(input, read)),
+    }
+}
+
+/// What a projection needs for those of its `columns` that are `read`.
+fn sources(columns: &[(ColumnId, Scalar)], read: &ColumnSet) -> ColumnSet {
+    columns.iter().filter(|it| read.contains(&it.0)).flat_map(|it| it.1.columns()).collect()
+}
+
 /// Some groups with those that a `HAVING` has dropped, unless a column that is `read` could fail for them. A large group may
 /// decide on a row by its cells.
 pub(crate) fn unfiltered(cells: Rel, read: &ColumnSet) -> Rel {
@@ -71,9 +87,7 @@ pub(crate) fn unfiltered(cells: Rel, read: &ColumnSet) -> Rel {
         Rel::Project { input, columns }
             if columns.iter().all(|(id, value)| !read.contains(id) || !value.can_fail()) =>
         {
-            let read =
-                columns.iter().filter(|it| read.contains(&it.0)).flat_map(|it| it.1.columns()).collect();
-            unfiltered(*input, &read).project(columns)
+            unfiltered(*input, &sources(&columns, read)).project(columns)
         }
         cells => cells,
     }

@@ -31,7 +31,7 @@ impl Guard<'_> {
                         constant => constant == Scalar::null(id.ty()) && set.nulls.insert(id),
                     };
                 }
-                set.unread_keys = rel.group_keys().map_or(0, |all| all.len().saturating_sub(set.keys.len()));
+                set.unread_keys = count_keys(rel).saturating_sub(set.keys.len());
                 set
             }));
         let rels = union.inputs();
@@ -88,6 +88,14 @@ impl Guard<'_> {
             }
             *union = window(union.take(), total.keys.iter().copied().collect(), functions).extend(supports);
         }
+    }
+}
+
+/// The number of keys of some groups, above which the guard may have put windows and look-ups.
+fn count_keys(groups: &Rel) -> usize {
+    match groups {
+        Rel::Aggregate { keys, .. } => keys.len(),
+        _ => groups.inputs().first().map_or(0, |input| count_keys(input)),
     }
 }
 

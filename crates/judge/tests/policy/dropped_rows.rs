@@ -162,10 +162,28 @@ fn a_subtotal_rests_on_the_rows_that_having_drops_by_their_keys() {
     assert_subtotal_is_masked("sex = 'F' OR GROUPING(birth_year) = 1 AND COUNT(DISTINCT patient_id) >= 11");
 }
 
-/// See journal/bugs/S3161.
 #[test]
-#[should_panic(expected = "right: \"M ?\"")]
-fn known_issue_a_subtotal_with_an_unread_key_has_the_wrong_mask() {
+fn a_rate_in_having_unmasks_no_subtotal() {
+    assert_subtotal_is_masked("SUM(zip3) / NULLIF(COUNT(*), 0) > 30");
+    assert_subtotal_is_masked("(sex = 'F' OR birth_year IS NULL) AND SUM(zip3) / COUNT(*) > 30");
+}
+
+#[test]
+fn a_condition_on_a_key_of_every_grouping_set_drops_its_groups_first() {
+    let rates = "SUM(zip3 / (birth_year - 1900)) FROM patients GROUP BY birth_year";
+    for label in ["'A'", "NULL"] {
+        Network::new(Disclosure::approved(5)).answers(&[&format!(
+            "SELECT * FROM (SELECT birth_year, sex, {rates}, sex UNION ALL SELECT birth_year, {label}, {rates}) AS t
+             WHERE birth_year IN (1950, 1951)"
+        )]);
+    }
+    Network::new(Disclosure::self_service(11)).answers(&[
+        "SELECT birth_year, COUNT(*) FROM patients GROUP BY ROLLUP (sex, birth_year) HAVING sex = 'F'",
+    ]);
+}
+
+#[test]
+fn a_subtotal_is_masked_whatever_the_query_reads_of_its_groups() {
     let from = "FROM patients GROUP BY sex, ROLLUP (birth_year)";
     Network::new(Disclosure::self_service(11)).shows(&[
         (&format!("SELECT sex, COUNT(*) {from} HAVING sex = 'M'"), "M ?"),
@@ -192,8 +210,29 @@ fn a_few_are_not_excluded_by_the_condition_of_a_join() {
 #[test]
 fn a_difference_that_is_zero_for_all_but_a_few_pads_no_sum() {
     let mut network = Network::new(Disclosure::approved(11));
-    for value in ["zip3 - ?", "? - zip3", "zip3 + -?", "zip3::float8 + -?", "ABS(zip3 - ?)"] {
+    for value in [
+        "zip3 - ?",
+        "? - zip3",
+        "zip3 + -?",
+        "zip3::float8 + -?",
+        "ABS(zip3 - ?)",
+        "-1 * zip3 + ?",
+        "zip3::float8 / -1 + ?",
+    ] {
         network.hides(&[&format!("SELECT SUM({}) FROM patients", value.replace('?', "230"))]);
         network.answers(&[&format!("SELECT SUM({}) FROM patients", value.replace('?', "231"))]);
     }
+}
+
+#[test]
+fn days_that_are_zero_for_all_but_a_few_pad_no_sum() {
+    let [few, many] = ["admit_date = DATE '2020-01-01' OR dx_group = 99", "TRUE"].map(|visits| {
+        format!(
+            "SELECT SUM(days) FROM
+             (SELECT MAX(admit_date) - MIN(admit_date) AS days FROM encounters WHERE {visits} GROUP BY patient_id) AS t"
+        )
+    });
+    let mut network = Network::new(Disclosure::approved(11));
+    network.hides(&[&few]);
+    network.answers(&[&many]);
 }

@@ -174,10 +174,8 @@ fn a_join_on_a_label_or_of_rollups_drops_no_large_row() {
     }
 }
 
-/// See journal/bugs/W3430.
 #[test]
-#[should_panic(expected = "Ok(")]
-fn known_issue_a_join_with_one_relabelled_side_drops_a_large_row() {
+fn a_join_with_one_relabelled_side_drops_no_large_row() {
     for label in ["CASE WHEN sex = 'M' THEN 'M' ELSE 'F' END", "UPPER(LOWER(sex))"] {
         let join = |who| {
             format!(
