@@ -180,11 +180,17 @@ impl Folding {
         is_constant.then(|| Some(folded).filter(|it| is_plain && matches!(it, Scalar::Literal(..))))
     }
 
-    pub fn note_literal(&mut self, output: &Typed, literal: Option<Scalar>) {
-        match output.scalar.as_column() {
-            Some(id) => _ = self.literals.insert(id, literal),
-            None => {
-                output.scalar.columns().into_iter().for_each(|id| _ = self.literals.entry(id).or_default())
+    /// Notes what [`Self::literal`] said of these `outputs`, before they became columns.
+    pub fn note_literals(&mut self, outputs: &[Typed], literals: Vec<Option<Option<Scalar>>>) {
+        for (output, literal) in outputs.iter().zip(literals) {
+            let Some(literal) = literal else { continue };
+            match output.scalar.as_column() {
+                Some(id) => _ = self.literals.insert(id, literal),
+                None => output
+                    .scalar
+                    .columns()
+                    .into_iter()
+                    .for_each(|id| _ = self.literals.entry(id).or_default()),
             }
         }
     }

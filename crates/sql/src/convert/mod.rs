@@ -185,7 +185,7 @@ impl<'a> Converter<'a> {
             LogicalPlan::Values(values) => {
                 let output: Output = self.values(&values.values)?.into();
                 if values.values.len() == 1 {
-                    output.values.iter().for_each(|value| self.folding.note_literal(value, None));
+                    self.folding.note_literals(&output.values, vec![Some(None); output.values.len()]);
                 }
                 output
             }
@@ -307,12 +307,10 @@ impl<'a> Converter<'a> {
         let literals = Vec::from_iter(values.iter().map(|value| self.folding.literal(value)));
         // Columns that are not selected stay, unnamed. Pruning removes them.
         self.materialize_with_days(&mut input.rel, &mut values);
-        for ((value, constants), literal) in values.iter().zip(constants).zip(literals) {
+        for (value, constants) in values.iter().zip(constants) {
             self.folding.wait_for(value, &constants);
-            if let Some(literal) = literal {
-                self.folding.note_literal(value, literal);
-            }
         }
+        self.folding.note_literals(&values, literals);
         Ok(Output { rel: input.rel, values, order: input.order })
     }
 
@@ -360,7 +358,9 @@ impl<'a> Converter<'a> {
         values.iter().try_for_each(Typed::check_comparable)?;
         self.folding.read(values);
         values.iter_mut().filter(|value| value.kind == Kind::Null).for_each(|value| value.kind = Kind::Plain);
+        let literals = Vec::from_iter(values.iter().map(|value| self.folding.literal(value)));
         self.materialize(rel, values);
+        self.folding.note_literals(values, literals);
         let mut seen = ColumnSet::new();
         Ok(values.iter().filter_map(|value| value.scalar.as_column()).filter(|&id| seen.insert(id)).collect())
     }
