@@ -122,3 +122,32 @@ fn known_issue_no_patient_can_withdraw_if_the_first_schema_has_patients_of_two_k
     let network = Network::with_schema(&with_labs("VARCHAR(20)"), &["--hospitals", "2"]);
     withdraw(&network, "--name out", "person 1").succeeds();
 }
+
+/// See journal/bugs/L3501.
+#[test]
+fn a_list_takes_no_rows_by_another_kind_of_column_that_becomes_the_patient() {
+    let tables =
+        "CREATE TABLE t (person INT NOT NULL, visit INT NOT NULL); CREATE TABLE u (visit INT NOT NULL);";
+    let network = Network::with_schema(&format!("{tables} CREATE INDEX ON t (person);"), &[]);
+    upload(&network, 1, "a", &[("", "t", "person,visit 7,100 8,7"), ("", "u", "visit 7")]).succeeds();
+    withdraw(&network, "--name list --wait", "person 7").succeeds();
+    alter(&network, &format!("{tables} CREATE INDEX ON t (visit); CREATE INDEX ON u (visit);")).succeeds();
+    assert_eq!([rows(&network, "t"), rows(&network, "u")], ["8,7", "7"]);
+}
+
+/// See journal/bugs/S3500.
+#[test]
+fn a_list_of_padded_patients_ignores_padding_in_a_later_table_too() {
+    let first = "CREATE TABLE t (person CHAR(4) NOT NULL, n INT); CREATE INDEX ON t (person);";
+    let network = Network::with_schema(first, &[]);
+    upload(&network, 1, "a", &[("", "t", "person,n A,1 B,2")]).succeeds();
+    withdraw(&network, "--name list", "person A").succeeds();
+    alter(
+        &network,
+        &format!("{first} CREATE TABLE u (person VARCHAR(4) NOT NULL, n INT); CREATE INDEX ON u (person);"),
+    )
+    .succeeds();
+    Ended::of(network.upload_command(1, "b", &[("u", "person,n\nA   ,3\nB,4\n")]).arg("--spaces=keep"))
+        .succeeds();
+    assert_eq!(rows(&network, "u"), "B,4");
+}

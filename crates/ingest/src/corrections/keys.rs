@@ -54,7 +54,7 @@ pub(super) struct Target {
 
 impl Target {
     /// The tables of a later `schema` that a list of the schema `own` reaches. A list of patients reaches those too that
-    /// have come to have patients since.
+    /// have come to have patients since, unless another kind of column has taken that role from its own.
     pub fn all(list: &List, own: &Schema, schema: &Schema) -> Vec<Target> {
         let stored = list.columns(own);
         let renumbered = |(table, columns): &(usize, Vec<usize>)| {
@@ -71,14 +71,20 @@ impl Target {
             Target { table, listed: listed.collect(), columns: columns.collect() }
         };
         let mut targets = Vec::from_iter(list.targets.iter().map(renumbered));
+        let names_the_same = |target: &Target, patient: &Column| {
+            let (table, own) = (&schema.tables[target.table], target.columns[0].number);
+            table.patient_column() == Some(own) || table.columns[own].name == patient.name
+        };
         for (number, table) in schema.tables.iter().enumerate() {
             if let Some(column) = table.patient_column()
                 && list.name == WITHDRAWN_PATIENTS
+                && targets[..list.targets.len()].iter().any(|it| names_the_same(it, &table.columns[column]))
                 && targets.iter().all(|it| it.table != number)
                 && stored[0].ty.factor_to(table.columns[column].ty).is_some()
             {
-                let columns = vec![KeyColumn::for_list(list, table, column)];
-                targets.push(Target { table: number, columns, listed: stored.clone() });
+                let mut column = KeyColumn::for_list(list, table, column);
+                column.is_as_of_old |= stored[0].is_padded;
+                targets.push(Target { table: number, columns: vec![column], listed: stored.clone() });
             }
         }
         targets
