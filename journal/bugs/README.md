@@ -20,6 +20,15 @@
 | 31502781 | the later fixes of tables and the shell | 48 known scripts, and cases against PostgreSQL; no JDBC | B3220 to W3226 |
 | 31502781 | the later fixes of receipts and backups | 9 disasters with 90 repeats, 30 killed restores, 251 backups under load; no S3, etcd or drains | B3240 to L3242 |
 | db03dc35 and before | the fixes of those finds; the simulator's locks | 29 queries against PostgreSQL, 624 planned; no token keys, console or faults | L3260, W3261 |
+| 613f0580 | the core, against the promises | 16,574 calls under 133 faults in eight runs, with no wrong answer or lost batch. Two flags have only probable causes. Over half of the promises were not exercised | L3320 to L3323 |
+| 613f0580 | the clients | 1,563 ATLAS definitions against Circe in Java, 36 matchings, 85 uploads; no JDBC, ODBC or R. The scripts of L2211, W2106, B2612 and B2420 were judged to be at fault, and equally strict copies pass | W3340 to B3344 |
+| 613f0580 | the operators' tools | upgrades and rollbacks with 6f922d06, restores, changes of keys, floods and revocations, on S3 and etcd with TLS | B3360, B3361 |
+| c929029e | the fixes of tables, and loans of results | 672 fetches under lost disks, kills and damage; no lying party | L3520 to W3524 |
+| c929029e | the fixes of waits, files and models | stalls, saved plans, large results under faults; ten small fixes only read | W3540 to B3542 |
+| c929029e | the fixes of corrections and backups | three cases on data of 6f922d06 | none |
+| 4819ca24 | the fixes of errors in SQL | 1,200 joins and subqueries against PostgreSQL | W3560 to X3562 |
+| 4819ca24 | the fixes of the policy, budgets and models | bursts at a budget's end, 26 honest models, earlier networks | S3580 to S3584 |
+| after 4819ca24 | the fixes of corrections | 146 changes and 415 queries against a model; 1,115 calls under 21 faults, with two refused reads that were not traced. Not S2112, B3099, S2116 or L2103 | S3500, L3501 |
 
 ## Changed tests
 
@@ -40,6 +49,14 @@
 | `a_repeated_list_stands_just_if_it_did_at_first`, which is new | its setup was changed to avoid B3099 | nobody | |
 | the simulator frees a killed process's locks; `the_table_follows_the_manual`; exit 3 for padded keys | X3300, W3140, B3184 | the last tester | as strict |
 | B3125's test, which is new | L3260: its key is now unique | nobody | |
+| tests that take a folder from a running node | deleting it raced with the repair, and failed CI | the tester of waits | as strict |
+| floods, limits, the room | B3001, X3201 | the same | as strict; the room has its check again |
+| recomputed results, claims, transactions | L2215, W2417, B3102 | the tester of tables | as strict, but K1682's no longer cover a new run after a switch |
+| backups after a repair; `repeats_in_the_clear`; `NotPassed` in transcripts | B3240, W3400 | the tester of corrections | the first had lost a check, which is back. The last is a little looser |
+| the judge's verdicts, floors and layouts | T2704 | the tester of SQL | stricter, once one loosening was undone |
+| the outside check; `TicketNames` in transcripts; panics | T2701 to T2706 | the same | as strict or stricter, once two loosenings were undone. Traffic under a policy is now compared under a study |
+| the cheat's arena; the random disasters, which replace an earlier test | the check of keys; issue 55 | nobody | |
+| tests of traffic give queries no room for checkpoints; the fork's test picks a receipt by name; `histories` has a fixed seed | the first two failed now and then | nobody | |
 
 With load averages of 300 to 490 on 32 cores, five tests failed or timed out that pass on a quiet machine: the faults that never let up (X1842), the upgrade under load, the traffic of models, and two of the judge's.
 
