@@ -1,4 +1,4 @@
-# B3561: a guarded quotient of a constant 0 failed
+# B3561. A guarded quotient of a constant 0 failed
 
 **Found by** a model's review of the fixes of SQL. It came with the fix of [W393](W393-constants-that-are-errors.md), and was never released.
 

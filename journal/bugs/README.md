@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-260 are fixed, 30 are open in part, and 8 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+269 are fixed, 30 are open in part, and 7 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -339,7 +339,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W3143 | fixed | The logarithm of a very narrow column is off |
 | B3144 | fixed | A vocabulary in a read-only folder no longer opened |
 | W3160 | fixed | A join of groups on a label drops a large row |
-| S3161 | open in part | `HAVING` unmasks a subtotal |
+| S3161 | fixed | `HAVING` unmasks a subtotal |
 | S3162 | fixed | A join's own condition excludes one patient |
 | S3163 | fixed | A score, or two lists, read one patient's value |
 | B3164 | fixed | A count of other rows is masked as a subtotal |
@@ -386,7 +386,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | X3402 | open in part | The check of keys passed a worker's memory |
 | B3410 | fixed | A batch with lost shares waited behind the uploads that it blocked |
 | W3420 | fixed | A view over a replaced view missed a wider CHAR |
-| W3430 | open | A join with one relabelled side drops a large row |
+| W3430 | fixed | A join with one relabelled side drops a large row |
 | B3440 | fixed | A record that could not be decoded counted as none |
 | B3441 | fixed | A new coordinator opened jobs before it had read the counted tries |
 | B3442 | fixed | A failed `--detach` hid the ticket that it left behind |
@@ -402,3 +402,11 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B3542 | fixed | The warehouse's verifier took two odd roots |
 | S3583 | open | A little noise hides a small cell from a model's checks |
 | S3584 | fixed | An earlier client stored identifiers beside a newer one's tokens |
+| S3500 | fixed | A list missed a padded patient in a later `VARCHAR` table |
+| L3501 | open in part | A change of indexes turned a list on other patients' rows |
+| W3560 | fixed | `TRIM(LEADING s, '0')` trimmed both ends |
+| B3561 | fixed | A guarded quotient of a constant 0 failed |
+| X3562 | fixed | An unused CTE beside an untyped parameter was a fault |
+| S3580 | fixed | A rate in HAVING, or an unread key, unmasks a subtotal |
+| B3581 | fixed | Conditions above grouping sets lose answers |
+| S3582 | fixed | Other spellings of a zero difference pad a sum |

@@ -1,4 +1,4 @@
-# W3560: `TRIM(LEADING s, '0')` trimmed both ends
+# W3560. `TRIM(LEADING s, '0')` trimmed both ends
 
 **Found by** a model's review of the fixes of SQL. It came with the fix of [B2427](B2427-everyday-forms-were-refused.md), and was never released.
 

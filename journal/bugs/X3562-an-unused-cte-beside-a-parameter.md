@@ -1,4 +1,4 @@
-# X3562: an unused CTE beside an untyped parameter was a fault
+# X3562. An unused CTE beside an untyped parameter was a fault
 
 **Found by** a model's review of the fixes of SQL.
 
