@@ -114,17 +114,29 @@ fn a_list_that_does_not_stand_claims_nothing_of_later_batches() {
     site.ok(&format!("{withdraw}-again"));
 }
 
+fn visits_in(totals: &str) -> u64 {
+    json(totals)[0]["rows"].as_u64().unwrap()
+}
+
+fn visits(site: &Site) -> u64 {
+    visits_in(&site.ok("totals --profile 1 --json"))
+}
+
+/// Starts this release, installed, on an archive in which the earlier one counted three visits.
+fn start_on_three_visits(archive: &str) -> Site {
+    let mut site = unpack(archive);
+    assert_eq!(visits_in(&site.read("totals.said")), 3);
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
+    start_all(&mut site);
+    site
+}
+
 /// Of five visits, two were deleted by their padded keys, before and after those became a `VARCHAR(n)`. A list has missed
 /// the padded patient of a third.
 #[test]
 fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased() {
-    let mut site = unpack("6f922d06-padded");
-    let rows = |said: String| json(&said)[0]["rows"].as_u64().unwrap();
-    let visits = |site: &Site| rows(site.ok("totals --profile 1 --json"));
-    assert_eq!(rows(site.read("totals.said")), 3);
-    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
-    site.ok("upgrade install");
-    start_all(&mut site);
+    let site = start_on_three_visits("6f922d06-padded");
     eventually(|| visits(&site) != 3);
     assert_eq!(visits(&site), 2);
     let commands = ["--work-dir work-1 --name out --patients out.csv --wait", "--batch out"];
@@ -141,13 +153,7 @@ fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased()
 
 #[test]
 fn a_patient_whom_6f922d06_missed_is_erased_though_it_made_the_column_a_varchar() {
-    let mut site = unpack("6f922d06-varchar");
-    let rows = |said: String| json(&said)[0]["rows"].as_u64().unwrap();
-    let visits = |site: &Site| rows(site.ok("totals --profile 1 --json"));
-    assert_eq!(rows(site.read("totals.said")), 3);
-    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
-    site.ok("upgrade install");
-    start_all(&mut site);
+    let site = start_on_three_visits("6f922d06-varchar");
     eventually(|| visits(&site) == 2);
     site.expect("withdraw --profile 1 --batch out", 2, "may have missed");
 
