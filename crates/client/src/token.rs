@@ -12,16 +12,19 @@ use crate::files::may_mark_null;
 
 const KEY_BYTES: usize = 32;
 
-/// Control and format characters, any space or dash but the plain one, and what a decoder leaves for bad bytes.
+/// Control and format characters, any space, dash or quote but the plain one, and what a decoder leaves for bad bytes.
 static UNSEEN: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\x{FFFD}[\s\p{Dash}--\x20\x2d]]")
-        .expect("the pattern is sound")
+    let pattern = r#"(?x) [\p{Cc} \p{Cf} \p{Default_Ignorable_Code_Point} \x{FFFD}]
+        | [\s \p{Dash} \p{Quotation_Mark} \x{2B9}-\x{2BD} \x{2032} -- \x20 \x2d " ']"#;
+    Regex::new(pattern).expect("the pattern is sound")
 });
 static FORMATTED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
     let pattern = r"(?x-u) ^[-+]? (
           \d+ [.,] 0*                                  # decimals
         | [1-9]\d{0,2} (,\d{3})+ (\.0*)?               # thousands
         | [1-9]\d{0,2} (\.\d{3})+ (,0*)?
+        | [1-9]\d{0,2} (['\x20]\d{3})+ ([.,]0*)?
+        | [1-9]\d? (,\d\d)+ ,\d{3} (\.0*)?             # lakhs
         | (\d+ [.,] \d* | [.,] \d+) [eE] [-+]? \d+ | \d+ [eE] \+ \d+  # an exponent
     )$";
     Regex::new(pattern).expect("the pattern is sound")
@@ -151,7 +154,9 @@ mod tests {
         for rounded in ["123456789.0", "1.23457E+11", "1e+05"] {
             assert_eq!(key.token(rounded), Err(NoIdentifier::InDoubt(Doubt::Number)));
         }
-        assert!(key.token("12E45").is_ok() && key.token("756.1234.5678.0").is_ok());
+        for plain in ["12E45", "756.1234.5678.0", "O'NEIL \"JO\"", "943 476 5919"] {
+            assert!(key.token(plain).is_ok(), "{plain}");
+        }
     }
 
     #[test]
@@ -173,6 +178,13 @@ mod tests {
             "U\u{308}",
             "１",
             "1–2",
+            "O’NEIL",
+            "OʼNEIL",
+            "A“B”",
+            "1 234 567",
+            "2'345'678.00",
+            "3’456’789",
+            "45,67,890",
             "#REF!",
         ];
         for odd in unseen.chain(others.map(String::from)) {
