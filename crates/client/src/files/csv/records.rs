@@ -177,9 +177,16 @@ impl<R: BufRead> Records<R> {
 
     /// Reads what follows a backslash. `\N` and `\.` stay as they are spelled, since they are marks.
     fn unescape(&mut self) -> io::Result<()> {
-        let next = self
-            .peek()?
-            .filter(|&byte| control(byte).is_some() || byte == b'N' || !byte.is_ascii_alphanumeric());
+        let next = self.peek()?;
+        if self.escapes == Some(Escapes::InQuotes) && !matches!(next, Some(b'"' | b'\\')) {
+            return Err(io::Error::other(format!(
+                "line {} has a backslash that escapes neither a quote nor a backslash, so it is not Spark's CSV; \
+                 from R, export with write.csv",
+                self.line
+            )));
+        }
+        let next =
+            next.filter(|&byte| control(byte).is_some() || byte == b'N' || !byte.is_ascii_alphanumeric());
         let byte = next.ok_or_else(|| {
             io::Error::other(format!("line {} has a backslash that begins no known escape", self.line))
         })?;

@@ -251,6 +251,25 @@ fn utf_16_that_is_cut_within_a_character_is_refused() {
 }
 
 #[test]
+fn a_two_byte_character_that_is_cut_is_refused() {
+    use encoding_rs::{BIG5, EUC_JP, EUC_KR, GBK, SHIFT_JIS};
+    for encoding in [SHIFT_JIS, BIG5, EUC_KR, EUC_JP, GBK] {
+        let file = encoding.encode("id,code\n1,山田").0;
+        let read = |bytes: &[u8]| read(CODES, bytes, |it| it.encoding = Some(encoding));
+        assert_eq!(read(&file).unwrap(), ["1,山田"]);
+        assert_refused(read(&file[..file.len() - 1]), encoding.name());
+    }
+}
+
+#[test]
+fn a_plain_backslash_of_r_is_not_read_as_one_of_spark_s_escapes() {
+    for text in [r"left\right", r"pos\neg", r"a\-b", r"a\Nb"] {
+        let file = format!("id,code\n1,\"5\\\" a\"\n2,\"{text}\"\n");
+        assert_refused(read(CODES, &file, |it| it.escapes = Some(Escapes::InQuotes)), "write.csv");
+    }
+}
+
+#[test]
 fn a_field_too_many_is_skipped_only_if_it_can_be_nothing_but_the_rows_number() {
     let file = "\"id\"\t\"code\"\n\"1\"\t7\t\"a\"\n\"2\"\t8\t\"b\"\n";
     assert_eq!(read(CODES, file, NONE).unwrap(), ["7,a", "8,b"]);
