@@ -450,7 +450,11 @@ impl Trail {
 
     /// Checks that `output` is within its researcher's `budget_bits` for any 24 hours, and sets it aside unless other offers
     /// have those bits.
-    pub fn set_aside(&self, output: &Output, budget_bits: Option<u64>) -> Result<Option<SetAside>, Failure> {
+    pub fn set_aside(
+        &self,
+        output: &Arc<Output>,
+        budget_bits: Option<u64>,
+    ) -> Result<Option<SetAside>, Failure> {
         self.usage(&mut self.audit.state.lock()).set_aside((self.asked, &self.question), output, budget_bits)
     }
 

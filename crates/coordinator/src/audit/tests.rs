@@ -364,7 +364,7 @@ async fn a_party_offers_no_more_than_the_rest_of_a_budget() {
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
     let [first, again, second] = [0, 0, 1].map(|nonce| audit.admit(question(&ada, nonce)).unwrap());
-    let offer = |trail: &Trail, count| trail.set_aside(&bits(count), BUDGET).unwrap();
+    let offer = |trail: &Trail, count| trail.set_aside(&bits(count).into(), BUDGET).unwrap();
     let offered = offer(&first, 6).unwrap();
     assert!(offer(&second, 6).is_none(), "it offers more than it can charge");
     assert!(offer(&again, 6).is_some());
@@ -375,11 +375,27 @@ async fn a_party_offers_no_more_than_the_rest_of_a_budget() {
 }
 
 #[tokio::test]
+async fn freed_bits_go_to_the_earliest_query_that_still_waits() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let mut line =
+        Vec::from_iter((0..4).map(|nonce| (audit.admit(question(&ada, nonce)).unwrap(), Arc::new(bits(6)))));
+    let offer = |(trail, wanted): &(Trail, Arc<Output>)| trail.set_aside(wanted, BUDGET).unwrap();
+    let offered = offer(&line[0]).unwrap();
+    assert!(line[1..].iter().all(|it| offer(it).is_none()));
+    drop((offered, line.remove(0)));
+    while !line.is_empty() {
+        assert!(line[1..].iter().all(|it| offer(it).is_none()), "a later query has passed");
+        assert!(offer(&line.remove(0)).is_some());
+    }
+}
+
+#[tokio::test]
 async fn two_offers_cannot_both_be_charged_to_the_rest_of_a_budget() {
     let ([catalog, store], ada) = (folders(), ada());
     let audit = open(&catalog, &store).await;
     let trails = [0, 1].map(|nonce| audit.admit(question(&ada, nonce)).unwrap());
-    assert!(trails.iter().all(|trail| trail.set_aside(&bits(6), BUDGET).is_ok()));
+    assert!(trails.iter().all(|trail| trail.set_aside(&bits(6).into(), BUDGET).is_ok()));
     assert_eq!(trails.map(|trail| trail.charge(bits(6), None, BUDGET).is_ok()), [true, false]);
 }
 
@@ -439,7 +455,7 @@ async fn nor_does_one_that_was_ahead_at_the_start() {
         () = crate::testing::eventually(async || audit.has_charged(&question(&ada, 0))) => {}
         never = audit.keep_counting() => match never {},
     }
-    assert!(audit.admit(question(&ada, 1)).unwrap().set_aside(&bits(1), BUDGET).is_err());
+    assert!(audit.admit(question(&ada, 1)).unwrap().set_aside(&bits(1).into(), BUDGET).is_err());
 }
 
 #[tokio::test]
@@ -454,7 +470,7 @@ async fn one_party_s_copy_is_charged_only_with_the_researcher_s_proof() {
         let copy =
             Entry { question, time_s: now_s(), output, ending: None, restored_from: vec![2], evidence };
         audit.add_copy(&mut audit.state.lock(), copy);
-        assert_eq!(trail.set_aside(&bits(6), BUDGET).is_err(), is_proved);
+        assert_eq!(trail.set_aside(&bits(6).into(), BUDGET).is_err(), is_proved);
     }
 }
 

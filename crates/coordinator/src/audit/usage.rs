@@ -41,6 +41,8 @@ struct Asking {
     output: Option<Output>,
     /// What its offer has set aside, while that stands.
     offered: Weak<Output>,
+    /// What it has been refused for now, while it waits for that.
+    wanted: Weak<Output>,
     /// The time at which it was first seen to lie in the future, while it does. Its day then runs from that.
     early_s: Option<u64>,
     /// Whether it was within its day when the clock was last read. The clock may be wrong, so that can come back.
@@ -76,6 +78,7 @@ impl Usage {
             text_bytes,
             output: None,
             offered: Weak::new(),
+            wanted: Weak::new(),
             early_s: None,
             counts: true,
             added,
@@ -156,22 +159,29 @@ impl Usage {
         self.askings().map(|asking| asking.text_bytes).sum()
     }
 
-    /// Sets `output` aside for the asking with this `number`. Gives `None` while other offers have the bits that it needs.
+    /// Sets `output` aside for the asking with this `number`. Gives `None` while other offers have the bits that it needs,
+    /// or earlier askings wait for them. It has its place in that line for as long as the caller keeps `output`.
     pub fn set_aside(
         &mut self,
         (number, question): (u64, &Question),
-        output: &Output,
+        output: &Arc<Output>,
         budget_bits: Option<u64>,
     ) -> Result<Option<SetAside>, Failure> {
         self.check_output(question, output, budget_bits)?;
         let own = question.submission();
-        let uncharged = self.askings().filter(|it| it.output.is_none() && it.submission != own);
-        let offers = uncharged.filter_map(|it| it.offered.upgrade()).filter(|it| it.study == output.study);
+        let uncharged =
+            self.askings.iter().filter(|(_, it)| it.counts && it.output.is_none() && it.submission != own);
+        let offers = uncharged
+            .filter_map(|(&other, it)| {
+                it.offered.upgrade().or(it.wanted.upgrade().filter(|_| other < number))
+            })
+            .filter(|it| it.study == output.study);
         let free = budget_bits.map(|budget| offers.map(|it| it.bits).fold(budget, u64::saturating_sub));
         if self.check_output(question, output, free).is_err() {
+            self.askings.entry(number).and_modify(|asking| asking.wanted = Arc::downgrade(output));
             return Ok(None);
         }
-        let output = Arc::new(output.clone());
+        let output = Arc::new(Output::clone(output));
         self.askings.entry(number).and_modify(|asking| asking.offered = Arc::downgrade(&output));
         Ok(Some(SetAside { _output: output }))
     }

@@ -39,10 +39,12 @@ pub(super) struct Planned {
 
 impl Planned {
     /// Queries can wait for each other at different parties. Their waits differ, so the first to give up frees the others.
+    /// Each party serves those in the order of their arrival, so that all three soon choose the same.
     async fn await_budget(&self, trail: &Trail) -> Result<SetAside, Failure> {
         let deadline = Instant::now() + BUDGET_WAIT.mul_f64(1.0 + rand::random::<f64>());
+        let wanted = Arc::new(self.offer.output.clone());
         loop {
-            match trail.set_aside(&self.offer.output, self.budget_bits)? {
+            match trail.set_aside(&wanted, self.budget_bits)? {
                 Some(bits) => return Ok(bits),
                 None if Instant::now() < deadline => tokio::time::sleep(COORDINATOR_HEARTBEAT).await,
                 None => {
