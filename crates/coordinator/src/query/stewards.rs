@@ -51,9 +51,10 @@ impl Queries {
                 self.check_not_withdrawn(Some(&approval.terms.study))?;
                 rules.has_signer_of(approval)
             }
-            Basis::Release => rules.stewards.iter().any(|Steward { name, key }| {
-                released_by.is_some_and(|by| by == with_key(name, *key) || by == name)
-            }),
+            Basis::Release => rules
+                .stewards
+                .iter()
+                .any(|Steward { name, key }| released_by.is_some_and(|by| by == with_key(name, *key))),
         };
         if has_steward {
             Ok(())
