@@ -193,15 +193,16 @@ impl Continuity {
         self.stored.get("").map(|record| record.open_restores()).unwrap_or_default()
     }
 
-    /// Keeps a hospital's statement for `trefoil reopen`.
+    /// Keeps a hospital's last statement for `trefoil reopen`. One that names no restore takes the earlier one back.
     pub(crate) async fn note_upheld(
         &self,
         hospital: u32,
         restores: &BTreeSet<Digest>,
     ) -> Result<(), Failure> {
-        let open = restores & &self.open_restores();
+        let open = self.open_restores();
         if !open.is_empty() {
-            self.term.write(&[(&format!("{UPHELD_PREFIX}{hospital}"), Some(&encode(&open)))]).await?;
+            let upheld = encode(&(restores & &open));
+            self.term.write(&[(&format!("{UPHELD_PREFIX}{hospital}"), Some(&upheld))]).await?;
         }
         Ok(())
     }

@@ -156,8 +156,8 @@ fn objection_to(gap: Gap, mut silent: Vec<u32>, given: &Reopen) -> Option<String
             "" => "No hospital is awaited".into(),
             numbers => format!(
                 "These hospitals have yet to confirm that nothing is missing: {numbers}. With all nodes running, have each \
-                 run `trefoil batches` where its receipts are, and send again what that names. Name those that cannot in \
-                 --without-hospitals"
+                 upgrade its program, run `trefoil batches` on every machine that has receipts, and send again what that \
+                 names. Name those that cannot, or have never joined, in --without-hospitals"
             ),
         };
         return Some(format!(

@@ -161,6 +161,24 @@ fn reopen_waits_until_each_hospital_has_found_its_receipts_upheld() {
 }
 
 #[test]
+fn a_loss_that_a_second_machine_finds_takes_the_hospital_s_confirmation_back() {
+    let network = Network::loaded(&[]);
+    (0..3).for_each(|party| _ = back_up(&network, party));
+    shell(&network, "cp profiles/hospital-1.toml profiles/office.toml");
+    network.write("list.csv", "person\n2\n");
+    let withdraw = || run(&network, "office", "withdraw", &["--patients", "list.csv", "--name", "gone"]);
+    withdraw().succeeds();
+    wipe(&network, &[0, 1, 2]);
+    (0..3).for_each(|party| _ = restore(&network, party).succeeds());
+    start_closed(&network, 3);
+    ["hospital-1", "hospital-2"].into_iter().for_each(|it| _ = run(&network, it, "batches", &[]).succeeds());
+    assert_eq!(run(&network, "office", "batches", &[]).code, Some(4));
+    (0..3).for_each(|party| operate(&network, party, REOPEN_AFTER_HOSPITALS).fails(2, &["is missing: 1."]));
+    withdraw().succeeds();
+    (0..3).for_each(|party| _ = operate(&network, party, REOPEN_AFTER_HOSPITALS).succeeds());
+}
+
+#[test]
 fn nothing_comes_back_unasked_when_all_three_go_back() {
     let network = guarded();
     let ticket = detach(&network, &["--detach", COUNT]);

@@ -398,10 +398,14 @@ pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment])
     list_against(profile, |_| Ok(own.cloned().map(Saved::from).collect())).await
 }
 
-/// As [`list_batches_against`] the saved `receipts`. Parties that wait to be reopened are told that those are upheld.
+/// As [`list_batches_against`] the saved `receipts`. Parties that wait to be reopened are told whether those are upheld.
 pub async fn list_batches_after(profile: &Profile, receipts: &Notes) -> Result<Listing, Failure> {
-    let listing = list_against(profile, |hospital| receipts::read(receipts, hospital)).await?;
+    let listing = list_against(profile, |hospital| receipts::read(receipts, hospital)).await;
     let hospital = Hospital::with(profile, Some(receipts))?;
+    if let Err(Failure::Tampered(_)) = listing {
+        hospital.retract_upheld().await;
+    }
+    let listing = listing?;
     hospital.completed(receipts).await?;
     hospital.report_upheld(receipts).await.map(|()| listing)
 }

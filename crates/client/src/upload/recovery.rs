@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use trefoil_store::upload::{EFFECTS_PER_REQUEST, Failure, Receipt, Statement};
 use trefoil_wire::{Network, Profile};
 
@@ -50,7 +50,13 @@ impl Hospital {
         Ok(())
     }
 
-    /// Does so once a `lost` change is settled. That stands even if this fails, and a listing reports again.
+    /// Takes that report back, which a machine with other receipts may have made.
+    pub(super) async fn retract_upheld(&self) {
+        // A party that cannot be reached must not keep it from the others.
+        join_all(self.parties.iter().map(|party| party.say_upheld(BTreeSet::new()))).await;
+    }
+
+    /// Reports once a `lost` change is settled. That stands even if this fails, and a listing reports again.
     pub(super) async fn report_if_last(&self, lost: Option<&Missing>, notes: Option<&Notes>) {
         if let Some(notes) = lost.and(notes) {
             _ = self.report_upheld(notes).await;
