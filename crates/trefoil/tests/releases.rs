@@ -208,6 +208,25 @@ fn a_lost_batch_that_is_refused_for_a_key_is_told_the_way_out() {
     site.ok(&upload("y --update visits=y.csv"));
 }
 
+/// See journal/bugs/L3665.
+#[test]
+fn finalize_revises_a_kept_snapshot_only_if_an_old_list_reaches_rows_of_a_newer_table() {
+    for (archive, labs, code, words) in
+        [("6f922d06-newer", 2, 0, "count"), ("6f922d06-missed", 1, 2, "withdrawn")]
+    {
+        let site = start_on_three_visits(archive);
+        await_status(&site, Some(0), "");
+        finalize(&site);
+        site.write("other.csv", "person,hospital_id\n9,2\n");
+        site.ok("upload --profile 2 --work-dir work-2 --batch other visits=other.csv");
+        let totals = json(&site.ok("totals --profile 1 --json"));
+        assert_eq!((&totals[1]["table"], &totals[1]["rows"]), (&"labs".into(), &labs.into()), "{archive}");
+        let kept = site.read("kept.said");
+        site.write("count.sql", "SET small_cells = 'suppress'; SELECT COUNT(*) FROM visits");
+        site.expect(&format!("query --profile ada --snapshot {} --file count.sql", kept.trim()), code, words);
+    }
+}
+
 fn finalize(site: &Site) {
     let finalize = |p| site.run(&format!("upgrade finalize {} --config coordinator-{p}", Release::own())).1;
     let finalized = format!("In force: {}, storing format {}", Release::own(), Release::own().stored);

@@ -18,11 +18,16 @@ use super::parties::Request;
 use super::sources::{Input, Reader};
 
 /// Whether an earlier release may have missed rows that the lists of this `batch` name, in data under this `schema`.
-fn may_have_missed(batch: &Input, schema: &RecordedSchema) -> bool {
+/// A newer table counts only if they reach one of the `live` batches that has rows there.
+fn may_have_missed(batch: &Input, schema: &RecordedSchema, live: &[(Input, bool)]) -> bool {
     let [own, now] =
         [batch.source().schema, &schema.version.schema].map(|it| named_columns(batch.source(), it));
+    let was_passed_over = |table: &str| {
+        own.iter().all(|(it, _)| it.name != table)
+            && live.iter().any(|(it, _)| batch.reaches(it) && it.source().rows_of(table) > 0)
+    };
     schema.format() < STANDING_LISTS_FORMAT
-        && (now.len() > own.len() || now.iter().any(|(_, column)| column.may_have_padding()))
+        && now.iter().any(|(table, column)| column.may_have_padding() || was_passed_over(&table.name))
 }
 
 /// Whether the lists of this `batch` may name other rows of the `parent`, whose schema is `old`, under the `new` one.
@@ -38,7 +43,7 @@ fn names_other_rows(batch: &Input, parent: &Manifest, old: &RecordedSchema, new:
         names.sort();
         names
     });
-    before != after || new.format() >= STANDING_LISTS_FORMAT && may_have_missed(batch, old)
+    before != after
 }
 
 impl Ledger {
@@ -82,8 +87,13 @@ impl Ledger {
             return Ok(BTreeSet::new());
         }
         let old = self.for_lists(self.schema_of(parent).await?).await?;
-        let batches = Reader::new(self, target).live(&Change::default(), |batch, _| wanted(batch)).await?;
-        let rematched = batches.iter().filter(|(batch, _)| names_other_rows(batch, parent, &old, target));
+        let mut reader = Reader::new(self, target);
+        let batches = reader.live(&Change::default(), |batch, _| wanted(batch)).await?;
+        let live = reader.live(&Change::default(), |_, _| true).await?;
+        let rematched = batches.iter().filter(|(batch, _)| {
+            names_other_rows(batch, parent, &old, target)
+                || target.format() >= STANDING_LISTS_FORMAT && may_have_missed(batch, &old, &live)
+        });
         Ok(rematched.filter_map(|(batch, _)| batch.hospital()).collect())
     }
 
@@ -97,9 +107,11 @@ impl Ledger {
             return Ok(false);
         }
         let schema = self.for_lists(schema).await?;
-        let wanted = |batch: &Batch, _| wanted(batch) && batch.manifest.schema.version <= schema.id.version;
-        let batches = Reader::new(self, &schema).live(&Change::default(), wanted).await?;
-        Ok(batches.iter().any(|(batch, _)| may_have_missed(batch, &schema)))
+        let is_known = |batch: &Batch| batch.manifest.schema.version <= schema.id.version;
+        let mut reader = Reader::new(self, &schema);
+        let batches = reader.live(&Change::default(), |it, _| is_known(it) && wanted(it)).await?;
+        let live = reader.live(&Change::default(), |it, _| is_known(it) && !batches.is_empty()).await?;
+        Ok(batches.iter().any(|(batch, _)| may_have_missed(batch, &schema, &live)))
     }
 
     /// Fails for a list of patients of which the log cannot tell whether they are erased.

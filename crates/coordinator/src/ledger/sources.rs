@@ -52,6 +52,11 @@ impl Input {
         self.stamp.map(|stamp| stamp.hospital)
     }
 
+    /// Whether its lists apply to the rows of `other`.
+    pub(super) fn reaches(&self, other: &Input) -> bool {
+        self.hospital() == other.hospital() && other.stamp < self.stamp
+    }
+
     pub(super) fn stamped(&self) -> (Source<'_>, Stamp) {
         (self.source(), self.stamp.expect("a raw batch has a stamp"))
     }
