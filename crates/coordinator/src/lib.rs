@@ -406,7 +406,7 @@ impl Coordinator {
         status.obstacles.extend(self.ledger.overdue_erasure());
         status.obstacles.extend(self.upgrades.obstacles());
         status.obstacles.extend(self.queries.vocabularies.obstacle());
-        let gap = self.ledger.continuity().obstacle();
+        let gap = self.ledger.continuity().obstacle().or_else(|| self.queries.rebuilding());
         status.ready &= gap.is_none();
         status.obstacles.extend(gap);
         let Pinned { position, manifest, .. } = self.ledger.newest_known();

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use crate::records::{COUNT, MOST, approve, ask, detach, guarded, run, spend_a_budget};
-use crate::support::{Ended, Network, eventually, trefoil};
+use crate::support::{Ended, HEADER, Network, eventually, trefoil};
 
 /// For tests in which the hospitals act later, or not at all.
 pub const REOPEN: &str = "reopen --accept-loss --forgive-budgets --without-hospitals 1,2,3";
@@ -158,6 +158,28 @@ fn reopen_waits_until_each_hospital_has_found_its_receipts_upheld() {
     (0..3).for_each(|party| _ = operate(&network, party, REOPEN_AFTER_HOSPITALS).succeeds());
     start(&network);
     assert_count(&network, 3);
+}
+
+/// See journal/bugs/L3641.
+#[test]
+fn parties_that_get_new_disks_in_turn_as_soon_as_all_are_ready_lose_nothing() {
+    let network = &Network::loaded(&["--delay-ms", "20"]);
+    let ticket = detach(network, &["--detach", COUNT]);
+    let answer = ask(network, "fetch", &[&ticket]).succeeds();
+    let file = format!("{HEADER}9,1,2024-03-01,a,1\n");
+    let upload = |night| network.upload_command(1, &format!("night-{night}"), &[("visits", &file)]);
+    let uploads = Vec::from_iter((0..24).map(upload));
+    std::thread::scope(|scope| {
+        for mut upload in uploads {
+            scope.spawn(move || Ended::of(upload.arg("--allow-duplicates")).succeeds());
+        }
+    });
+    for party in 0..3 {
+        wipe(network, &[party]);
+        start(network);
+    }
+    run(network, "hospital-1", "batches", &[]).succeeds();
+    assert_eq!(ask(network, "fetch", &[&ticket]).succeeds(), answer);
 }
 
 #[test]

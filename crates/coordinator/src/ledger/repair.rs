@@ -102,6 +102,12 @@ impl Repair {
         await_flag(&self.restored, "it is still comparing its data with the other parties'").await
     }
 
+    /// Also fetches the kept snapshots, whose leases may have come after the start.
+    pub(crate) async fn restore_all(self: &Arc<Self>) -> Result<(), Failure> {
+        self.await_restored().await?;
+        self.restore(&self.ledger.retained_timelines()).await.map(drop)
+    }
+
     /// Makes sure that this party has a sound copy of an object that a worker could not read.
     pub async fn repair(self: &Arc<Self>, id: ObjectId) -> Result<(), Failure> {
         self.damage_found.notify_one();

@@ -24,7 +24,7 @@ pub const SCHEMA: &str = "
     );
     CREATE INDEX visits_by_person ON visits (person, day);";
 
-const HEADER: &str = "person,hospital_id,day,ward,cost\n";
+pub const HEADER: &str = "person,hospital_id,day,ward,cost\n";
 
 pub fn trefoil() -> Command {
     Command::new(env!("CARGO_BIN_EXE_trefoil"))

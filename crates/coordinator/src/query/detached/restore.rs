@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -78,6 +79,12 @@ impl Detached {
 }
 
 impl Queries {
+    /// Why the network might not outlast the loss of another party's disks.
+    pub(crate) fn rebuilding(&self) -> Option<String> {
+        let why = "it is still fetching any shares and results that it lacks, so no other party's disks may be replaced";
+        (!self.is_whole.load(Relaxed)).then(|| why.into())
+    }
+
     /// At a start, and from then on now and again, since a store can go back under a running coordinator.
     pub(super) async fn keep_restoring_tickets(&self) -> Infallible {
         let (peers, mut repair_pause) = (Peers::new(self.ledger.endpoint()), LONGEST_PAUSE);
@@ -90,6 +97,7 @@ impl Queries {
             }
             pause = SWEEP_PERIOD;
             let repaired = self.repair_results().await;
+            let mut is_whole = repaired.is_ok();
             if repaired
                 .inspect_err(|error| tracing::warn!(%error, "cannot repair the stored results"))
                 .unwrap_or(false)
@@ -101,7 +109,13 @@ impl Queries {
             for number in self.ledger.ticketed_numbers() {
                 if let Err(failure) = self.leases.repair_for_ticket(number).await {
                     tracing::debug!(%failure, number, "cannot repair the snapshot of a ticket");
-                    pause = LONGEST_PAUSE;
+                    (pause, is_whole) = (LONGEST_PAUSE, false);
+                }
+            }
+            if self.rebuilding().is_some() {
+                match is_whole && self.repair.restore_all().await.is_ok() {
+                    true => self.is_whole.store(true, Relaxed),
+                    false => pause = LONGEST_PAUSE,
                 }
             }
             tokio::time::sleep(pause).await;
