@@ -424,6 +424,22 @@ fn nor_is_a_period_of_pandas() {
 }
 
 #[test]
+fn hints_that_cannot_be_read_may_hide_a_duration() {
+    use ::parquet::arrow::arrow_writer::{ArrowWriter, ArrowWriterOptions};
+    let days: ArrayRef = Arc::new(arrow_array::DurationSecondArray::from(vec![600]));
+    let batch = RecordBatch::try_from_iter([("n", days)]).unwrap();
+    let options = ArrowWriterOptions::new().with_skip_arrow_metadata(true);
+    let mut writer = ArrowWriter::try_new_with_options(Vec::new(), batch.schema(), options).unwrap();
+    writer.write(&batch).unwrap();
+    writer.append_key_value_metadata(::parquet::file::metadata::KeyValue::new(
+        "ARROW:schema".into(),
+        "AAAA".to_owned(),
+    ));
+    let problems = Upload::new("one", &writer.into_inner().unwrap()).problems();
+    assert!(problems.len() == 1 && problems[0].contains("types cannot be read"), "{problems:?}");
+}
+
+#[test]
 fn a_category_of_durations_is_not_taken_for_numbers() {
     let none = || -> ArrayRef { Arc::new(Float64Array::from(vec![None])) };
     let two_days = Arc::new(arrow_array::DurationSecondArray::from(vec![172_800]));

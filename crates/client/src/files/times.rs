@@ -83,6 +83,14 @@ pub(super) fn read(text: &str, dialect: &Dialect) -> Option<Written> {
     })
 }
 
+/// Whether a `--date-format` takes ISO's spelling for another time, as `%Y-%d-%m` does.
+pub(super) fn misreads_iso(dialect: &Dialect) -> bool {
+    let samples = ["2001-02-03", "2001-02-03 04:05:06", "2001-02-03 04:05:06+07"];
+    samples
+        .iter()
+        .any(|text| read(text, dialect).is_some_and(|it| Some(it) != read(text, &Dialect::default())))
+}
+
 fn read_whole(text: &str, dialect: &Dialect) -> Option<Written> {
     let mut readings = dialect.date_formats.iter().filter_map(|format| format.read(text, dialect));
     if let Some(first) = readings.next() {

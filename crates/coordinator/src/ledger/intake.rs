@@ -283,7 +283,11 @@ impl Intake {
             }
             is_new
         });
-        let full = || Failure::Unavailable(format!("hospital {hospital} has too many uploads under way"));
+        let full = || {
+            Failure::Unavailable(format!(
+                "hospital {hospital} has too many uploads under way: {BATCHES_PER_HOSPITAL} may wait at once"
+            ))
+        };
         self.touch(&digest).map(|(_, stage)| stage).ok_or_else(full)
     }
 

@@ -150,7 +150,7 @@ impl<R: BufRead> Records<R> {
                     if self.escapes == Some(Escapes::Anywhere)
                         || self.escapes == Some(Escapes::InQuotes) && quoting == Quoting::Open =>
                 {
-                    self.unescape()?;
+                    self.unescape(quoting == Quoting::Open)?;
                     quoting = quoting.after(byte);
                 }
                 b'"' if !self.has_quoting => self.record.bytes.push(byte),
@@ -176,11 +176,16 @@ impl<R: BufRead> Records<R> {
     }
 
     /// Reads what follows a backslash. `\N` and `\.` stay as they are spelled, since they are marks.
-    fn unescape(&mut self) -> io::Result<()> {
+    fn unescape(&mut self, is_quoted: bool) -> io::Result<()> {
         let next = self.peek()?;
-        if self.escapes == Some(Escapes::InQuotes) && !matches!(next, Some(b'"' | b'\\')) {
+        let is_plain = match self.escapes {
+            Some(Escapes::InQuotes) => !matches!(next, Some(b'"' | b'\\')),
+            // No exporter that quotes a text also spells its control characters with letters.
+            _ => is_quoted && next.is_some_and(|byte| byte.is_ascii_lowercase()),
+        };
+        if is_plain {
             return Err(io::Error::other(format!(
-                "line {} has a backslash that escapes neither a quote nor a backslash, so it is not Spark's CSV; \
+                "line {} has a backslash within quotes that begins no known escape; \
                  from R, export with write.csv",
                 self.line
             )));

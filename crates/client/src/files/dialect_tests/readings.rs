@@ -262,11 +262,13 @@ fn a_two_byte_character_that_is_cut_is_refused() {
 }
 
 #[test]
-fn a_plain_backslash_of_r_is_not_read_as_one_of_spark_s_escapes() {
+fn a_plain_backslash_of_r_is_not_read_as_an_escape() {
     for text in [r"left\right", r"pos\neg", r"a\-b", r"a\Nb"] {
         let file = format!("id,code\n1,\"5\\\" a\"\n2,\"{text}\"\n");
         assert_refused(read(CODES, &file, |it| it.escapes = Some(Escapes::InQuotes)), "write.csv");
     }
+    let file = "\"id\",\"code\"\n1,\"left\\right\"\n";
+    assert_refused(read(CODES, file, |it| it.escapes = Some(Escapes::Anywhere)), "write.csv");
 }
 
 #[test]

@@ -25,16 +25,14 @@ fn of_values(ty: &DataType) -> &DataType {
 /// Refuses durations and periods in these `fields`.
 pub(super) fn check_units(metadata: &FileMetaData, fields: &[usize]) -> Result<(), String> {
     // Only the writer's Arrow hints tell a duration or a period of pandas from a number.
-    let hinted = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
+    let hinted = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata()).map_err(|error| {
+        format!("its types cannot be read ({error}); write it without columns of unusual types, such as Int128")
+    })?;
     let has_unit = |field: &&FieldRef| {
         let ty = of_values(field.data_type());
         matches!(ty, DataType::Duration(_)) || ty.is_integer() && field.extension_type_name().is_some()
     };
-    match hinted
-        .iter()
-        .flat_map(|schema| fields.iter().filter_map(|&field| schema.fields().get(field)))
-        .find(has_unit)
-    {
+    match fields.iter().filter_map(|&field| hinted.fields().get(field)).find(has_unit) {
         Some(field) => Err(format!("{} has durations or periods; write plain numbers", field.name())),
         None => Ok(()),
     }

@@ -18,8 +18,9 @@ use futures::TryStreamExt;
 use link::{Fault, Link};
 pub use settings::Database;
 use tokio_postgres::CopyOutStream;
+use tokio_postgres::types::Type;
 
-use super::{Action, Dialect, Escapes, Problem, Reading, Sink, csv};
+use super::{Action, Dialect, Escapes, Problem, Reading, Sink, csv, times};
 
 /// Values are spelled as the CSV reader expects.
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL datestyle = 'ISO';
@@ -108,6 +109,24 @@ fn check_tables(link: &Link<'_>) -> Result<(), Fault> {
     Err(Fault::transient(format!("{table} was reloaded meanwhile; run the command again")))
 }
 
+/// The database spells its own dates in ISO's way, which a format that is meant for texts must not read otherwise.
+fn check_date_formats(link: &Link<'_>, query: &str, dialect: &Dialect) -> Result<(), Fault> {
+    if !times::misreads_iso(dialect) {
+        return Ok(());
+    }
+    let statement = link.wait(link.client.prepare(query))?;
+    let mut columns = statement.columns().iter();
+    let Some(date) = columns.find(|it| [Type::DATE, Type::TIMESTAMP, Type::TIMESTAMPTZ].contains(it.type_()))
+    else {
+        return Ok(());
+    };
+    let message = format!(
+        "--date-format would misread the column {}; convert texts with to_date in the query",
+        date.name()
+    );
+    Err(Fault { message, is_transient: false })
+}
+
 /// The inner error is one of the rows, and the outer one of the database.
 fn copy(link: &Link<'_>, query: &str, sink: &mut Sink<'_, '_, '_>) -> Result<Result<(), Problem>, Fault> {
     let dialect = Dialect {
@@ -118,6 +137,7 @@ fn copy(link: &Link<'_>, query: &str, sink: &mut Sink<'_, '_, '_>) -> Result<Res
         ..sink.dialect().clone()
     };
     let read = in_savepoint(link, || {
+        check_date_formats(link, query, &dialect)?;
         let statement = format!("COPY ({query}\n) TO STDOUT WITH (FORMAT csv, HEADER)");
         let stream = Some(Box::pin(link.wait(link.client.copy_out(&statement))?));
         let mut rows = Rows { link, stream, unread: Bytes::new(), fault: None };

@@ -15,12 +15,16 @@ const HOUR: Duration = Duration::from_secs(3600);
 
 /// The numbers of rows of `a` and `b`.
 fn read(database: Database, queries: [&str; 2]) -> Result<Vec<usize>, Problem> {
+    read_as(Dialect::default(), database, queries)
+}
+
+fn read_as(dialect: Dialect, database: Database, queries: [&str; 2]) -> Result<Vec<usize>, Problem> {
     let queries = ["a", "b"]
         .into_iter()
         .zip(queries)
         .map(|(table, query)| (Action::Insert(table.into()), query.into()));
     let sources = Sources::Queries(Box::new(database), queries.collect());
-    let export = Export { sources, dialect: Dialect::default(), replaces: None };
+    let export = Export { sources, dialect, replaces: None };
     read_batch(&Schema::parse(TABLES, 1).unwrap(), 1, export).map(|batch| batch.rows)
 }
 
@@ -59,6 +63,30 @@ fn a_table_that_is_reloaded_meanwhile_is_never_read_as_empty() {
                 rows.as_ref().is_err_and(|it| it.is_transient && it.message.contains("reloaded")),
                 "{rows:?}"
             ),
+        }
+    }
+}
+
+#[test]
+fn a_date_format_does_not_swap_day_and_month_of_the_database_s_own_dates() {
+    let server = Postgres::start().unwrap();
+    for (format, column, is_refused) in [
+        ("%Y-%d-%m", "DATE '2020-01-02'", true),
+        ("%Y-%d-%m", "'2020-01-02'", false),
+        ("%d.%m.%Y", "now()", false),
+    ] {
+        let date_formats = vec![format.parse().unwrap()];
+        let dialect = Dialect { date_formats, ignores_extra_columns: true, ..Dialect::default() };
+        let rows = read_as(
+            dialect,
+            at(server.address()),
+            [&format!("SELECT 1 AS n, {column} AS d"), "SELECT 2 AS n"],
+        );
+        match rows {
+            Ok(rows) => assert!(!is_refused && rows == [1, 1]),
+            Err(problem) => {
+                assert!(is_refused && problem.message.contains("misread the column d"), "{problem:?}")
+            }
         }
     }
 }
