@@ -26,16 +26,16 @@ pub fn add_tests(table: &mut Rows, family: Family) {
             _ => (f64::NAN, f64::NAN),
         };
         let [low, high] = [-margin, margin].map(|margin| match family {
-            Family::KaplanMeier => (estimate * (margin / estimate).exp()).clamp(0.0, 1.0),
-            _ => estimate + margin,
+            Family::KaplanMeier => rounded((estimate * (margin / estimate).exp()).clamp(0.0, 1.0), places),
+            _ => rounded_sum(&row[1], margin, places),
         });
         let cells = [
-            rounded(estimate, places),
+            rounded_sum(&row[1], 0.0, places),
             rounded(error, places),
             rounded(statistic, 3),
             rounded(p_value, if p_value < LEAST_P_VALUE { 0 } else { places_for(p_value, 3) }),
-            rounded(low, places),
-            rounded(high, places),
+            low,
+            high,
         ];
         row.splice(1..3, cells);
     }
@@ -64,6 +64,15 @@ fn quantile(t: &StudentsT) -> f64 {
 /// The places after the point that show so many `digits` of a number.
 fn places_for(number: f64, digits: i32) -> i32 {
     if number > 0.0 { digits - 1 - number.log10().floor() as i32 } else { 0 }
+}
+
+/// The `estimate` stays a decimal, since it may have more good digits than a double holds.
+fn rounded_sum(estimate: &Datum, margin: f64, places: i32) -> Datum {
+    let &Datum::Decimal { units, scale } = estimate else { return Datum::Null };
+    let Datum::Decimal { units: margin, .. } = rounded(margin, scale.into()) else { return Datum::Null };
+    let places = places.clamp(0, scale.into()) as u8;
+    let (sum, step) = (units + margin, 10_i128.pow((scale - places).into()));
+    Datum::Decimal { units: (sum + sum.signum() * (step / 2)) / step, scale: places }
 }
 
 fn rounded(number: f64, places: i32) -> Datum {

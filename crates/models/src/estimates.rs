@@ -57,7 +57,9 @@ impl Estimates<'_> {
 
         let [estimates, std_errors] = [coefficients, std_errors].map(|vector| self.in_own_units(c, &vector));
         let estimates = self.response.map_or(estimates.clone(), |Scaled { origin, unit, .. }| {
-            let origin = Float::ratio(&1.into(), unit).scale(c, origin, origin.top() + 1, POINT);
+            // The standard error does not grow with the origin, so all its bits can matter.
+            let origin =
+                Float::long_ratio(&1.into(), unit, TOP + POINT).scale(c, origin, origin.top() + 1, POINT);
             let is_first = space.unit(c, 0);
             origin.spread(c, space.0).only(c, is_first).plus(c, &estimates)
         });

@@ -21,10 +21,15 @@ pub struct Float {
 impl Float {
     /// `over / under`, which are positive, to 60 bits.
     pub fn ratio(over: &BigInt, under: &BigInt) -> Float {
-        let units = (over << (under.bits() + 61)) / (under << over.bits());
+        Float::long_ratio(over, under, 60)
+    }
+
+    /// The same, to so many `bits`.
+    pub fn long_ratio(over: &BigInt, under: &BigInt, bits: i32) -> Float {
+        let units = (over << (under.bits() + 1 + bits as u64)) / (under << over.bits());
         let zeros = units.trailing_zeros().unwrap_or(0);
         let exponent = Number::constant(over.bits() as i64 - under.bits() as i64 - 1);
-        Float { mantissa: Fixed::of_units(units >> zeros, 60 - zeros as i32), exponent }
+        Float { mantissa: Fixed::of_units(units >> zeros, bits - zeros as i32), exponent }
     }
 
     /// A positive number.

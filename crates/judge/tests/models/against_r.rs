@@ -3,8 +3,10 @@
 use std::ops::RangeInclusive;
 
 use rayon::prelude::*;
+use trefoil_judge::Plain;
 
-use super::{distance, engine, fit, run_r, terms_of};
+use super::exact::least_squares;
+use super::{Term, distance, engine, fit, printed, run_r, terms_of};
 
 pub const TABLE: &str = "CREATE TABLE t (
     id BIGINT NOT NULL, age SMALLINT NOT NULL, year INTEGER NOT NULL CHECK (year BETWEEN 1900 AND 2100),
@@ -19,6 +21,25 @@ pub const TABLE: &str = "CREATE TABLE t (
 const STRAINED: RangeInclusive<usize> = 9000..=9119;
 const ODD: RangeInclusive<usize> = 10_000..=10_999;
 
+/// Replaces R's numbers in `expected` with those of the exact solution. All estimates are counted from that, so that doubles
+/// can hold them.
+fn fit_from_exact(
+    engine: &Plain,
+    text: &str,
+    design: &str,
+    expected: &mut [Term],
+) -> Result<Vec<Term>, String> {
+    let rows = printed(engine, text)?;
+    let exact = least_squares(design, text.contains("ROBUST"));
+    assert_eq!(rows.len(), exact.len(), "{text}");
+    let terms = rows.iter().zip(exact).zip(expected).map(|((row, exact), expected)| {
+        let cell = |at: usize| row[at].to_string();
+        (expected.1, expected.2) = (0.0, exact.std_error);
+        (cell(0), exact.excess_of(&cell(1)), cell(2).parse().unwrap())
+    });
+    Ok(terms.collect())
+}
+
 fn compare(seeds: RangeInclusive<usize>, most_rows: usize) {
     let folder = tempfile::tempdir().unwrap();
     run_r("cases.R", folder.path(), &[*seeds.start(), *seeds.end(), most_rows]);
@@ -26,8 +47,11 @@ fn compare(seeds: RangeInclusive<usize>, most_rows: usize) {
         let read =
             |kind: &str| std::fs::read_to_string(folder.path().join(format!("{seed}.{kind}"))).unwrap();
         let (engine, request) = (engine(TABLE, read("rows").lines().map(str::to_owned)), read("request"));
-        let found = fit(&engine, &format!("{request} SELECT * FROM t"));
-        let expected = terms_of(&read("terms"));
+        let (text, mut expected) = (format!("{request} SELECT * FROM t"), terms_of(&read("terms")));
+        let found = match ODD.contains(seed) && request.starts_with("FIT linear") {
+            true => fit_from_exact(&engine, &text, &read("design"), &mut expected),
+            false => fit(&engine, &text),
+        };
         let outcome = match found {
             // R leaves out the later of two collinear terms.
             Err(error) if error.contains("collinear") && expected.iter().any(|term| term.1.is_nan()) => {

@@ -50,14 +50,13 @@ strained <- function(d) {
 }
 
 # Seeds from 10000 on have two of these: narrow, tiny or huge values, unequal spreads, weights near 1 or 0, and near ties.
-# Cents on more than ten million would be beyond the doubles of R itself.
 odd <- function(d) {
   n <- nrow(d)
   switch(sample(8, 1),
     transform(d, charge = 10^sample(0:9, 1) + sample(one_of(3, 100), n, TRUE) / 100),
     transform(d, lab = round(one_of(0, 90000) + sample(0:3, n, TRUE) / 10000, 4)),
     transform(d, visits = visits + one_of(1e6, 1e9)),
-    transform(d, cost = round(one_of(0, 1e7) + scale(cost)[, 1] * one_of(0.02, 1e7), 2)),
+    transform(d, cost = round(one_of(0, 9e9) + scale(cost)[, 1] * one_of(0.02, 1e7), 2)),
     transform(d, cost = round(rnorm(n, 0, ifelse(treated == 1, 0.1, one_of(10, 1e4))), 2)),
     transform(d, w = 1 + sample(-1:1, n, TRUE) / 1000),
     transform(d, w = sample(3, n, TRUE) / 1000),
@@ -96,6 +95,10 @@ for (seed in as.integer(arguments[2]):as.integer(arguments[3])) {
   path <- function(kind) file.path(arguments[1], paste0(seed, ".", kind))
   options(scipen = 99)
   write.table(d, path("rows"), sep = ",", na = "", quote = FALSE, row.names = FALSE, col.names = FALSE)
+  if (family == "linear" && seed >= 10000) {
+    design <- cbind(fit$prior.weights, fit$y, if (is.null(fit$offset)) 0 else fit$offset, model.matrix(fit))
+    write(sprintf("%.17g", t(design)), path("design"), ncol(design))
+  }
   writeLines(paste0("FIT ", family, " '", formula, "'", if (has_weights) " WEIGHTS 'w'", if (is_robust) " ROBUST", ";"), path("request"))
   write.table(cbind(coef(fit), sqrt(diag(variance))[names(coef(fit))]), path("terms"), sep = "\t", quote = FALSE, col.names = FALSE)
 }

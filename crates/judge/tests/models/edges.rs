@@ -1,6 +1,6 @@
 //! Models that have no answer, or an unusual one.
 
-use super::{assert_errors, distance, fit, small_cohort};
+use super::{assert_errors, distance, fit, printed, small_cohort};
 
 #[test]
 fn a_model_without_an_answer_says_why() {
@@ -40,6 +40,20 @@ fn a_constant_term_is_null_and_a_level_without_rows_is_left_out() {
     let terms = fit(&small_cohort(1), text).unwrap();
     let found = Vec::from_iter(terms.iter().map(|term| (term.0.as_str(), term.1.is_nan())));
     assert_eq!(found, [("(Intercept)", false), ("y", true), ("factor(x, levels = c(7, 0, 8, 1))1", false)]);
+}
+
+/// See journal/bugs/W3730.
+#[test]
+fn a_large_intercept_keeps_its_last_digits() {
+    let [near, far, farther] = [0_u64, 9_000_000_000, 900_000_000_000_000].map(|origin| {
+        let text = format!("FIT linear 'c ~ x'; SELECT x, cost * 0.0001 + {origin} AS c FROM t");
+        let intercept = printed(&small_cohort(1), &text).unwrap().swap_remove(0);
+        [1, 5, 6]
+            .map(|at| intercept[at].to_string().replacen(&origin.to_string(), "0", 1).parse::<f64>().unwrap())
+    });
+    // The standard error is 0.00017.
+    let is_near = |found: [f64; 3]| found.iter().zip(near).all(|(a, b)| (a - b).abs() < 2e-8);
+    assert!(is_near(far) && is_near(farther), "{near:?} {far:?} {farther:?}");
 }
 
 #[test]

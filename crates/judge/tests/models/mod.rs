@@ -4,6 +4,7 @@ mod against_r;
 mod attacks;
 mod disclosure;
 mod edges;
+mod exact;
 mod study;
 
 use std::path::Path;
@@ -39,6 +40,14 @@ fn fit(engine: &Plain, text: &str) -> Result<Vec<Term>, String> {
     let number = |cell: &Option<String>| cell.as_ref().map_or(f64::NAN, |it| it.parse().unwrap());
     let rows = engine.run(text).map_err(|error| error.to_string())?.rows;
     Ok(rows.iter().map(|row| (row[0].clone().unwrap(), number(&row[1]), number(&row[2]))).collect())
+}
+
+/// The rows of a linear model, as a client prints them.
+fn printed(engine: &Plain, text: &str) -> Result<Vec<Vec<Datum>>, String> {
+    let (query, planes) = engine.open(text, &engine.options).map_err(|error| error.to_string())?;
+    let mut table = query.result.decode(&planes).map_err(|error| error.to_string())?;
+    trefoil_client::fit::add_tests(&mut table, trefoil_models::Family::Linear);
+    Ok(table.rows)
 }
 
 /// Runs one of the scripts beside this file.
