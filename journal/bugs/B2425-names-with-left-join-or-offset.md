@@ -13,4 +13,7 @@
 Both were worked through, and neither was built. A client could fetch the skipped rows too, and skip them itself. But a suppressed row keeps its place on a page and is not sent, so the client would count wrongly.
 And with a smaller vocabulary, where the parties now do the join, an unknown code would turn an answer into an error. Nor can a client merge the groups of unknown codes: it sees one page, and a median does not add up.
 
+So the parties must know which codes exist. That was tried by hand, with the names left to the client and `WHERE drug_concept_id IN (SELECT concept_id FROM concept)` before the grouping.
+With two million scattered ids and six records, it had no answer after 150 s on three busy cores. The refusal comes sooner, and the manual's form needs no such list.
+
 **Test.** `judge/tests/omop/names.sql`, and `known_issue_some_names_are_not_left_to_the_client`.

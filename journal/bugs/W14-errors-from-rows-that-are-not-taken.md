@@ -15,17 +15,21 @@ A divisor under `NULLIF(x, 0)` or `CASE WHEN x > 0` cannot fail, and is planned 
 
 PostgreSQL also leaves one side of a join unread if the other is empty. So each operator that can fail, and each side that a condition can fail on, gets its rows only if the other side has one
 (`sql/src/decorrelate/unreached.rs`). The guard counts a copy of as much of that side as cannot fail and has no open ties. No answer changes, since the join is empty whenever a guard closes.
+Where a condition on a quotient empties that side, the copy has its divisors under `NULLIF`, and also counts the rows in which one is zero (`decorrelate/witnesses.rs`). So it cannot fail, and two sides cannot hide each other's errors.
 
-**Test.** `a_row_that_the_query_does_not_take_raises_no_error` and `a_side_of_a_join_raises_no_error_if_the_other_is_empty`, in `judge/tests/planner.rs`.
+**Test.** `a_row_that_the_query_does_not_take_raises_no_error`, `a_side_of_a_join_raises_no_error_if_the_other_is_empty` and `nor_if_a_condition_on_a_quotient_empties_it`, in `judge/tests/planner.rs`.
 
 **Cost.** A value that can fail takes one more scan or semi-join. A subquery with such a value under its own `GROUP BY` or `ORDER BY` may sort, and list pairs.
-Beside such a value, the other side of a join is computed once more, to count it. Where PostgreSQL's plan happens to read the failing side first, it has an error and Trefoil the answer.
+Beside such a value, the other side of a join is computed once more, to count it, and again for each of its operators that has a divisor. Where PostgreSQL's plan happens to read the failing side first, it has an error and Trefoil the answer.
 
 **Still open.** Of 2,000 queries of `judge random --class failing --seed 27010800`, 12 failed where PostgreSQL answers. The guards mend 9 of those. The error is still raised
 
 - by a condition on one table, or a grouped subquery, on a row that then finds no match. PostgreSQL does the same under a hash join, and not under a merge join that stops early
   (`postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error`). A guard by the join's key would only swap which of the two plans we differ from;
-- if the other side is emptied only by something that can fail too, or the guards would read over 48 tables, or the error is inside a CTE that is too large to copy;
+- by a row after those that an `EXISTS` or a `LIMIT` needs. PostgreSQL stops early or not by the order of the rows on its disk, which no other system can know;
+- if the other side is emptied only by something that can fail otherwise than by a plain divisor: a root, a logarithm, a cast, a divisor that has a divisor, or a quotient in the condition of a join.
+  The first four would each need a form that the planners know to be safe, as they know `NULLIF`. The zeros of the last would have to be sought among all pairs;
+- if the guards would read over 48 tables, or the error is inside a CTE that is too large to copy. Guards without a bound made queries too long ([W270](W270-guards-broke-queries.md));
 - in self-service, which takes the guards out, as [W74](W74-subquery-that-no-row-reaches.md) explains.
 
 `known_issue_a_join_whose_sides_can_both_fail_reads_both` shows it.

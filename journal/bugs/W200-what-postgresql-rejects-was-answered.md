@@ -26,6 +26,7 @@ Failing constants are now noted while they are typed ([W393](W393-constants-that
 
 - *A failing constant that no row reaches*, where it is in doubt whether PostgreSQL works it out: `1 / k` of `SELECT 0 AS k`, or `false AND n IN (SELECT 1 / 0)`.
   Following such columns was tried, and failed queries that PostgreSQL answers ([B3561](B3561-a-guarded-quotient-failed.md)).
+  The reverse is left where PostgreSQL drops a whole subquery by another rule than that of [B3731](B3731-a-constant-failed-under-a-false-where.md), as it does the unread side of a left join on a unique key. There the constant fails only here.
 - *Overflow in a row.* docs/sql.md at `8b0ad91` says that arithmetic and casts do not overflow a type, and they still do not. A check was built around each integer operation and cast, and taken out again.
   Known to the planner and the policy as a term that can fail, it left 23 of the analysts' 26 queries in self-service: `2024 - birth_year < 18` was refused. Known only to the circuit, where the public ranges
   drop most checks, it left 25: `ABS(a - b) <= 30` lost its scan. Ranges in the front end might save those, and were not tried. They could not help on an `INTEGER` with no `CHECK`. There one row can make

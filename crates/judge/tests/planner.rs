@@ -362,11 +362,18 @@ fn the_judge_tells_errors_apart() {
     assert!(matches!(oracle.judge("SELECT nothing FROM encounters").unwrap(), Verdict::Rejected(_)));
 }
 
+#[test]
+fn nor_if_a_condition_on_a_quotient_empties_it() {
+    for_each_method(&mut with_one_zero(), |oracle| {
+        assert_all_right(oracle, include_str!("planner/quotients_that_drop_rows.sql"))
+    });
+}
+
 /// See journal/bugs/W14.
 #[test]
 #[should_panic(expected = "Refused(\"division by zero\")")]
 fn known_issue_a_join_whose_sides_can_both_fail_reads_both() {
-    let sql = "SELECT MAX(n) FROM (SELECT patient_id FROM patients GROUP BY 1 HAVING SUM(100 / birth_year) > 99) p
+    let sql = "SELECT MAX(n) FROM (SELECT patient_id FROM patients GROUP BY 1 HAVING MAX(SQRT(birth_year)) > 99) p
                LEFT JOIN (SELECT patient_id, SUM(100 / length_of_stay) AS n FROM encounters GROUP BY 1) e USING (patient_id)";
     assert_all_right(&mut with_one_zero(), sql);
 }
@@ -376,6 +383,6 @@ fn known_issue_a_join_whose_sides_can_both_fail_reads_both() {
 #[should_panic(expected = "Refused(\"division by zero\")")]
 fn known_issue_a_condition_that_can_fail_guards_no_subquery() {
     let sql =
-        "SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE 100 / birth_year > 5";
+        "SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE SQRT(birth_year) < 5";
     assert_all_right(&mut with_one_zero(), sql);
 }

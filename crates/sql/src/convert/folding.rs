@@ -28,8 +28,17 @@ pub(super) struct Folding {
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Found {
     constant: FailingConstant,
-    /// Whether it is in a subquery that is planned apart, and only if the expression around it still needs that.
-    is_apart: bool,
+    planned: Planned,
+}
+
+/// When PostgreSQL plans the query that has a constant.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Planned {
+    WithItsReader,
+    /// Only if the expression around it still needs that.
+    Apart,
+    /// It is all that a `FROM` reads, and is planned only if the `WHERE` can be true.
+    AfterWhere,
 }
 
 /// The constants of a query that is converted once for all its uses.
@@ -79,10 +88,10 @@ impl Folding {
 
     /// Notes the `value` of a call, whose operands were begun at the `mark`.
     pub fn note_call(&mut self, expr: &Expr, value: &Typed, mark: usize) {
-        let has_subquery = self.found[mark..].iter().any(|found| found.is_apart);
+        let has_subquery = self.found[mark..].iter().any(|found| found.planned != Planned::WithItsReader);
         if has_subquery && self.known(&[expr], &value.scalar).is_some() {
             let operands = self.take(mark);
-            self.found.extend(operands.into_iter().filter(|found| !found.is_apart));
+            self.found.extend(operands.into_iter().filter(|found| found.planned == Planned::WithItsReader));
         }
         let mut values = Vec::new();
         // No column stands for its literal here.
@@ -93,7 +102,7 @@ impl Folding {
         }
         values.extend(self.overflows(expr, value).then_some(None));
         let constants = values.into_iter().map(|value| FailingConstant { only_if: Scalar::TRUE, value });
-        self.add(constants.map(|constant| Found { constant, is_apart: false }));
+        self.add(constants.map(|constant| Found { constant, planned: Planned::WithItsReader }));
     }
 
     /// Whether the `value` of a call is a constant that is too large for its integer type or its declared digits.
@@ -199,16 +208,46 @@ impl Folding {
     pub fn set_apart(&mut self, outputs: &[Typed]) {
         for id in outputs.iter().flat_map(|output| output.scalar.columns()) {
             self.literals.remove(&id);
-            if let Some(waiting) = self.waiting.get_mut(&id) {
-                *waiting =
-                    std::mem::take(waiting).into_iter().map(|it| Found { is_apart: true, ..it }).collect();
-            }
         }
+        self.change(self.mark(), outputs, |found| found.planned = Planned::Apart);
     }
 
-    /// What has been found since the `mark` is in a subquery of an expression.
-    pub fn end_subquery(&mut self, mark: usize) {
-        self.found[mark..].iter_mut().for_each(|found| found.is_apart = true);
+    /// The subquery that was begun at the `mark`, and has these `outputs`, is `planned` so.
+    pub fn end_subquery(&mut self, mark: usize, outputs: &[Typed], planned: Planned) {
+        self.set_apart(outputs);
+        self.change(mark, outputs, |found| found.planned = planned);
+    }
+
+    /// Both sides of the join that was begun at the `mark` are planned, whatever its conditions.
+    pub fn end_join(&mut self, mark: usize, outputs: &[Typed]) {
+        self.change(mark, outputs, |found| found.planned = found.planned.min(Planned::Apart));
+    }
+
+    /// Notes a `term` of the `WHERE` of the `FROM` that was begun at the `mark`.
+    pub fn note_where(&mut self, mark: usize, outputs: &[Typed], expr: &Expr, term: &Scalar) {
+        let branches = self.branches.len();
+        self.branch(&[expr], term, true);
+        let conditions = self.branches.split_off(branches);
+        if conditions.is_empty() {
+            return;
+        }
+        self.change(mark, outputs, |Found { constant: FailingConstant { only_if, .. }, planned }| {
+            if *planned == Planned::AfterWhere {
+                *only_if = simplify(Scalar::all(conditions.iter().chain([&*only_if]).cloned()));
+            }
+        });
+    }
+
+    /// Changes what has been found since the `mark`, and what waits for these `outputs`.
+    fn change(&mut self, mark: usize, outputs: &[Typed], change: impl Fn(&mut Found)) {
+        self.found[mark..].iter_mut().for_each(&change);
+        for id in outputs.iter().flat_map(|output| output.scalar.columns()) {
+            if let Some(waiting) = self.waiting.get_mut(&id) {
+                let mut all = Vec::from_iter(std::mem::take(waiting));
+                all.iter_mut().for_each(&change);
+                waiting.extend(all);
+            }
+        }
     }
 
     /// Takes away the constants of the query that was begun at the `mark`.
@@ -263,6 +302,13 @@ pub(super) fn is_merged(plan: &LogicalPlan) -> bool {
         Values(rows) => rows.values.len() == 1,
         Join(join) => !matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti),
         _ => matches!(plan, TableScan(_) | EmptyRelation(_) | SubqueryAlias(_) | Subquery(_)),
+    }
+}
+
+pub(super) fn is_union_all(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => is_union_all(plan.inputs()[0]),
+        _ => matches!(plan, LogicalPlan::Union(_)),
     }
 }
 

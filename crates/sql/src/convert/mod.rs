@@ -36,7 +36,7 @@ use crate::bind::{BoundQuery, Merge, Merges};
 use crate::decorrelate::{apply, limit_each};
 use crate::saved::Definition;
 use crate::*;
-use folding::Folding;
+use folding::{Folding, Planned};
 use grouping::Formula;
 use numbers::{Number, NumberType};
 use padded::Padding;
@@ -179,6 +179,7 @@ impl<'a> Converter<'a> {
 
     fn plan(&mut self, plan: &LogicalPlan) -> Result<Input> {
         self.ids.check_budget()?;
+        let mark = self.folding.mark();
         let Output { rel, values, mut order } = match plan {
             LogicalPlan::TableScan(scan) => self.scan(scan.table_name.table())?.into(),
             LogicalPlan::EmptyRelation(_) => (Rel::one_row(), Vec::new()).into(),
@@ -202,10 +203,13 @@ impl<'a> Converter<'a> {
                 let derived_keys = std::mem::take(&mut self.derived_keys);
                 let mut output: Output = self.plan(input)?.into();
                 self.derived_keys = derived_keys;
-                if !folding::is_merged(input)
-                    || matches!(plan, LogicalPlan::SubqueryAlias(it) if self.materialized.contains(it.alias.table()))
+                if matches!(plan, LogicalPlan::SubqueryAlias(it) if self.materialized.contains(it.alias.table()))
                 {
-                    self.folding.set_apart(&output.values);
+                    self.folding.end_subquery(mark, &output.values, Planned::Apart);
+                } else if !folding::is_merged(input) {
+                    // The plain branches of a UNION ALL have been planned by now.
+                    let mark = if folding::is_union_all(input) { self.folding.mark() } else { mark };
+                    self.folding.end_subquery(mark, &output.values, Planned::AfterWhere);
                 }
                 // Only an operand of a set operation keeps a bare NULL, and DataFusion may name that so.
                 if !matches!(plan, LogicalPlan::SubqueryAlias(it) if ["left", "right"].contains(&it.alias.table()))
@@ -226,7 +230,7 @@ impl<'a> Converter<'a> {
             }
             LogicalPlan::Filter(filter) => {
                 let input = self.plan(&filter.input)?;
-                self.filter(input, &filter.predicate)?.into()
+                self.filter(input, &filter.predicate, mark)?.into()
             }
             LogicalPlan::Join(join) if matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti) => {
                 self.intersect_or_except(join)?.into()
@@ -407,13 +411,15 @@ impl<'a> Converter<'a> {
         Ok(keys)
     }
 
-    /// The conditions without subqueries come first, so that a subquery meets as few rows as possible.
-    fn filter(&mut self, mut input: Input, predicate: &Expr) -> Result<Input> {
+    /// The conditions without subqueries come first, so that a subquery meets as few rows as possible. The `input` was
+    /// begun at the `mark`.
+    fn filter(&mut self, mut input: Input, predicate: &Expr, mark: usize) -> Result<Input> {
         let (nested, plain): (Vec<_>, Vec<_>) =
             expr::conjuncts(predicate).into_iter().partition(|x| expr::has_subquery(x));
         let branches = self.folding.branches.len();
-        for term in plain.into_iter().chain(nested) {
-            let term = self.term(term, &mut input)?;
+        for expr in plain.into_iter().chain(nested) {
+            let term = self.term(expr, &mut input)?;
+            self.folding.note_where(mark, &input.row.values, expr, &term);
             input.rel = input.rel.filter(term);
         }
         self.folding.branches.truncate(branches);
@@ -427,11 +433,16 @@ impl<'a> Converter<'a> {
     }
 
     fn join(&mut self, join: &df::Join) -> Result<Input> {
+        let mark = self.folding.mark();
         let left = self.plan(&join.left)?;
         // The right side may be LATERAL.
         let right = self.within(&left.row, |this| this.plan(&join.right))?;
         let width = left.row.values.len();
         let row = Row { names: join.schema.clone(), values: [left.row.values, right.row.values].concat() };
+        // PostgreSQL makes no join with a row of constants.
+        if [&left.rel, &right.rel].iter().all(|side| reads_shares(side, self.schema)) {
+            self.folding.end_join(mark, &row.values);
+        }
         // SQL promises no order after a join. PostgreSQL mostly keeps one, as in a join with a row of totals.
         let (kind, left, right, order) = match join.join_type {
             JoinType::Left => (JoinKind::Left, left.rel, right.rel, left.order),
@@ -443,7 +454,7 @@ impl<'a> Converter<'a> {
                 return join
                     .filter
                     .iter()
-                    .try_fold(Input { rel, row, order }, |pairs, on| self.filter(pairs, on));
+                    .try_fold(Input { rel, row, order }, |pairs, on| self.filter(pairs, on, mark));
             }
         };
         // A subquery in ON joins the right side, to which the left's columns are outer ones.

@@ -16,11 +16,10 @@ impl Converter<'_> {
         let operands = self.exprs(operands, input)?;
         let mark = self.folding.mark();
         let (rel, values) = self.within(&input.row, |this| this.plan(plan))?.into_parts();
-        self.folding.set_apart(&values);
         if name != "exists" || folding::keeps_outputs(plan) {
             self.folding.read(&values);
         }
-        self.folding.end_subquery(mark);
+        self.folding.end_subquery(mark, &values, Planned::Apart);
         let mut values = Vec::from_iter(values.into_iter().map(Typed::settled));
         let rel = match Scalar::all(self.guards.clone()) {
             guard if guard == Scalar::TRUE => rel,

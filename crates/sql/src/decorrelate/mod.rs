@@ -7,6 +7,7 @@ mod domain;
 mod lift;
 mod nearest;
 mod unreached;
+mod witnesses;
 
 use crate::*;
 use lift::Outer;

@@ -4,8 +4,8 @@
 //! `LIMIT 0`. A circuit computes all. So an operator that can fail there gets its rows only if the other side has one.
 //! No answer changes, since the join is empty whenever such a guard closes.
 
+use super::witnesses::witnesses;
 use super::{can_fail, if_any, only_where};
-use crate::normalize::prune;
 use crate::*;
 
 /// The most tables that the guards of one relation may read together.
@@ -70,7 +70,7 @@ impl Guards<'_> {
         let is_tested = !tested.is_empty();
         let (mut side, mut guards) = (self.add(side.clone(), tested), usize::from(is_tested));
         side.walk(&mut |node| guards += usize::from(node.can_fail_itself()));
-        for witness in other.filter(|_| guards > 0).map(witnesses).unwrap_or_default() {
+        for witness in other.filter(|_| guards > 0).map(|it| witnesses(it, self.ids)).unwrap_or_default() {
             let tables = witness.copied_size().saturating_mul(guards);
             let Some(tables_left) = self.tables_left.checked_sub(tables) else { continue };
             self.tables_left = tables_left;
@@ -80,24 +80,6 @@ impl Guards<'_> {
             }
         }
         side
-    }
-}
-
-/// Relations that each have a row whenever `rel` has one. A copy of them raises no error, and has the same rows.
-fn witnesses(rel: &Rel) -> Vec<Rel> {
-    let rel = prune(rel.clone(), &ColumnSet::new());
-    match &rel {
-        Rel::Values { rows, .. } if !rows.is_empty() => Vec::new(),
-        Rel::Aggregate { keys, .. } if keys.is_empty() => Vec::new(),
-        Rel::Join { kind: JoinKind::Left | JoinKind::Single, left: input, .. }
-        | Rel::Aggregate { input, .. }
-        | Rel::Sort { input, offset: 0, .. } => witnesses(input),
-        _ if !can_fail(&rel) && !rel.has_open_ties() => vec![rel],
-        Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, left, right, .. } if !rel.is_guard() => {
-            [witnesses(left), witnesses(right)].concat()
-        }
-        Rel::Join { kind: JoinKind::Full, .. } | Rel::UnionAll { .. } => Vec::new(),
-        _ => witnesses(rel.inputs()[0]),
     }
 }
 

@@ -1,0 +1,11 @@
+SELECT MAX(n) FROM (SELECT patient_id FROM patients GROUP BY 1 HAVING SUM(100 / birth_year) > 99) p LEFT JOIN (SELECT patient_id, SUM(100 / length_of_stay) AS n FROM encounters GROUP BY 1) e USING (patient_id);
+SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE 100 / birth_year > 5;
+SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE 100.0 / birth_year > 5;
+SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE 100 / birth_year::float > 5;
+SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE 100 % birth_year / hospital_id / 2.5 > 500;
+SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM encounters WHERE dx_group / charge > 500;
+SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM encounters GROUP BY dx_group HAVING SUM(charge) / COUNT(*) < 0;
+SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM encounters GROUP BY dx_group HAVING SUM(charge) / AVG(charge) < 0;
+SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM encounters HAVING SUM(charge) / COUNT(*) < 0;
+SELECT (SELECT length_of_stay FROM encounters) FROM patients WHERE 100 / birth_year > 5;
+SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients p JOIN medications m ON p.patient_id = m.patient_id AND days_supply / birth_year > 5;
