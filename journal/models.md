@@ -53,6 +53,8 @@ We had guessed that wide adders were a third of the gates. They are a twentieth,
 200 random models of up to 5,000 rows, and 8 of up to 500,000, were all within 0.00004 standard errors, which was the 16 bits then shown.
 The first generator drew `age` beside `I(age/10)` five times. We said "collinear", and `glm` with a tight tolerance printed 3 * 10^12 for the one that we looked at. The generator no longer draws that pair.
 Of 120 tables made to strain the fixed point, 32 gave an error, and the others were within 0.0003. There `glm` itself diverged five times on large weights, until it was given another start.
+Of 1,000 odd tables, 94 gave an error, and the others were within 0.0005. Each of the 94 has a column far from zero, and 92 of the errors suggest another origin.
+In five linear models of 9 billion and a few cents, `glm` itself was off by up to 0.11 standard errors. So exact fractions judge the linear ones.
 
 ## Matching
 

@@ -11,7 +11,7 @@
   conditions lifted, and a `CASE` around it guards it.
 - Sorts: a condition's terms are tried in turn, one that can fail waits for the pairs, and an aggregate waits for the last join.  A condition on one table is still tried before a join, as PostgreSQL does.
 
-A divisor under `NULLIF(x, 0)` or `CASE WHEN x > 0` cannot fail, and is planned as before.
+Nothing fails below terms that contradict each other, as `v = 1 AND v = 2` do. A divisor under `NULLIF(x, 0)` or `CASE WHEN x > 0` cannot fail, and is planned as before.
 
 PostgreSQL also leaves one side of a join unread if the other is empty. So each operator that can fail, and each side that a condition can fail on, gets its rows only if the other side has one
 (`sql/src/decorrelate/unreached.rs`). The guard counts a copy of as much of that side as cannot fail and has no open ties. No answer changes, since the join is empty whenever a guard closes.
@@ -26,6 +26,7 @@ Beside such a value, the other side of a join is computed once more, to count it
 
 - by a condition on one table, or a grouped subquery, on a row that then finds no match. PostgreSQL does the same under a hash join, and not under a merge join that stops early
   (`postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error`). A guard by the join's key would only swap which of the two plans we differ from;
+- by the first of two conditions that can both fail, on a row that the second drops (seed 373100158). PostgreSQL orders them by their costs, and tries equalities late;
 - by a row after those that an `EXISTS` or a `LIMIT` needs. PostgreSQL stops early or not by the order of the rows on its disk, which no other system can know;
 - if the other side is emptied only by something that can fail otherwise than by a plain divisor: a root, a logarithm, a cast, a divisor that has a divisor, or a quotient in the condition of a join.
   The first four would each need a form that the planners know to be safe, as they know `NULLIF`. The zeros of the last would have to be sought among all pairs;

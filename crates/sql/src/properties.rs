@@ -161,7 +161,9 @@ impl Rel {
             Rel::Scan { .. } => false,
             Rel::Sort { limit: Some(0), .. } => true,
             Rel::Values { rows, .. } => rows.is_empty(),
-            Rel::Filter { predicate, .. } => inputs[0] || *predicate == Scalar::FALSE,
+            Rel::Filter { predicate, .. } => {
+                inputs[0] || *predicate == Scalar::FALSE || node.contradicts_itself()
+            }
             Rel::Aggregate { keys, .. } => inputs[0] && !keys.is_empty(),
             Rel::Join { kind: JoinKind::Inner | JoinKind::Semi, on, .. } => {
                 inputs.contains(&true) || *on == Scalar::FALSE
@@ -169,6 +171,23 @@ impl Rel {
             Rel::Join { kind: JoinKind::Full, .. } | Rel::UnionAll { .. } => !inputs.contains(&false),
             _ => inputs[0],
         })
+    }
+
+    /// Whether the filters at the top have terms like `x = 1` and `x = 2`.
+    fn contradicts_itself(&self) -> bool {
+        let (mut rel, mut numbers) = (self, BTreeMap::new());
+        while let Rel::Filter { input, predicate } = rel {
+            for term in predicate.conjuncts() {
+                if let Scalar::Compare(Comparison::Eq, value, literal) = term
+                    && let Some(number) = literal.as_number()
+                    && *numbers.entry((value, literal.ty())).or_insert(number) != number
+                {
+                    return true;
+                }
+            }
+            rel = input;
+        }
+        false
     }
 
     /// The output columns that are never NULL.

@@ -59,3 +59,4 @@ SELECT CASE WHEN (SELECT MIN(length_of_stay) FROM encounters) > 0 THEN (SELECT 1
 SELECT COALESCE(birth_year, (SELECT SUM(100 / length_of_stay) FROM encounters)) FROM patients;
 
 SELECT CASE WHEN sex = 'F' THEN (SELECT SUM(100 / dx_group) / COUNT(*) FROM encounters) END FROM patients;
+SELECT COUNT(*) FROM (SELECT 100 / length_of_stay AS v FROM encounters) e WHERE v = 2 AND v = 1;

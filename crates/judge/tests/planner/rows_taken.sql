@@ -20,3 +20,4 @@ SELECT LEAD(100 / length_of_stay) OVER (PARTITION BY patient_id ORDER BY admit_d
 SELECT CASE WHEN sex = 'F' THEN (SELECT SUM(100 / length_of_stay) FROM encounters) END FROM patients;
 SELECT (SELECT SUM(100 / length_of_stay) FROM encounters) FROM patients WHERE 100 / birth_year < 5;
 SELECT COUNT(*) FROM encounters a JOIN encounters b USING (patient_id) WHERE 100 / a.length_of_stay > 500 AND 100 / b.length_of_stay > 500;
+SELECT COUNT(*) FROM (SELECT 100 / length_of_stay AS v FROM encounters) e WHERE v = 2 AND v = 2.0;
