@@ -1,5 +1,6 @@
 //! A network whose catalogs are in etcd and whose shares are in S3.
 
+use std::cell::RefCell;
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::Stdio;
@@ -68,16 +69,26 @@ fn set(site: &Site, nodes: &[&str], key: &str, value: &str) {
 }
 
 /// Starts a server, and returns its store's location and its address.
+/// Its ports are free only until it binds them, seconds later. If another process takes one, it ends, and gets others.
 fn start_s3(site: &mut Site, name: &str) -> (String, String) {
-    let (servers, folder) =
-        (Servers::new(trefoil_node::dev::free_port).unwrap(), site.folder.path().join(name));
-    fs::create_dir(&folder).unwrap();
-    let s3 = servers.s3(&folder).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-    site.nodes.insert(name.into(), s3);
-    let shares = trefoil_store::Shares::open(&servers.store()).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    eventually(|| runtime.block_on(shares.folders()).is_ok());
-    (servers.store(), servers.store().split(['@', '/']).nth(3).unwrap().to_owned())
+    for attempt in 0..5 {
+        let (servers, folder) =
+            (Servers::new(trefoil_node::dev::free_port).unwrap(), site.folder.path().join(name));
+        fs::create_dir(&folder).unwrap();
+        let log = fs::File::create(folder.with_extension("log")).unwrap();
+        let s3 = servers.s3(&folder).stdout(Stdio::null()).stderr(log).spawn().unwrap();
+        site.nodes.insert(name.into(), s3);
+        let s3 = RefCell::new(site.nodes.get_mut(name).unwrap());
+        let has_ended = || s3.borrow_mut().try_wait().unwrap().is_some();
+        let shares = trefoil_store::Shares::open(&servers.store()).unwrap();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        eventually(|| has_ended() || runtime.block_on(shares.folders()).is_ok());
+        if !has_ended() {
+            return (servers.store(), servers.store().split(['@', '/']).nth(3).unwrap().to_owned());
+        }
+        fs::rename(&folder, folder.with_extension(attempt.to_string())).unwrap();
+    }
+    panic!("{name} ends at each start");
 }
 
 /// Starts its members, and returns its location.
@@ -272,4 +283,31 @@ fn a_coordinator_s_link_to_the_catalog_is_dead_or_slow() {
     site.nodes.get_mut(&standby).map(stop);
     set_all(&first, Quality::Silent);
     once(&site, &format!("{COUNT} ada")).fails(3, &["party 1"]);
+}
+
+/// See journal/bugs/B3361.
+#[test]
+#[ignore = "whether a standby listens in time depends on the machine's speed"]
+#[should_panic(expected = "the drain has failed a query")]
+fn known_issue_a_drain_fails_no_query_on_a_slow_catalog_and_store() {
+    let (mut site, standbys) = aged();
+    let ((store, server), standby) = (start_s3(&mut site, "s3"), make_standby(&site, 1, standbys[1]));
+    let (nodes, catalog) = (["coordinator-1", &standby, "worker-1"], start_etcd(&mut site));
+    site.ok("backup --config coordinator-1 --to backup");
+    _ = nodes.map(|name| site.nodes.get_mut(name).map(stop));
+    set(&site, &nodes, "store", &store);
+    set(&site, &nodes[..2], "catalog", &catalog);
+    site.ok("restore --config coordinator-1 --from backup");
+    let servers = catalog.split(',').map(|member| member.trim_start_matches("http://")).chain([&*server]);
+    let links = Vec::from_iter(servers.map(|server| Link::between(&site, &standby, server)));
+    _ = ["coordinator-1", "worker-1"].map(|name| site.spawn(name));
+    assert_recovered(&site, NIGHTS + 1);
+    start_standby(&mut site, 1, &standby);
+
+    links.iter().for_each(|link| link.set(Quality::Slow));
+    signal(&site, "coordinator-1", rustix::process::Signal::TERM);
+    site.nodes.get_mut("coordinator-1").unwrap().wait().unwrap();
+    let query = once(&site, &format!("{COUNT} ada"));
+    eventually(|| status_of(&site, 1)["coordinator"] == "b");
+    assert_eq!(query.code, Some(0), "the drain has failed a query: {query:?}");
 }
