@@ -83,6 +83,12 @@ pub enum BatchKind {
 const MAY_REPEAT_KEYS: Digest = Digest(*b"trefoil: a batch may repeat keys");
 
 impl Batch {
+    /// A batch of rows that replaces none, and has no MACs of its tables.
+    pub fn new(name: BatchName, content: Digest, nonce: Digest, manifest: Manifest) -> Self {
+        let (table_macs, replaces, kind, spares_later_batches) = Default::default();
+        Self { name, content, nonce, manifest, table_macs, replaces, kind, spares_later_batches }
+    }
+
     /// The batch that it [replaces](Batch::replaces).
     pub fn replaced(&self) -> Option<BatchName> {
         Some(BatchName { hospital: self.name.hospital, name: self.replaces.clone()? })

@@ -123,16 +123,8 @@ impl SharedBatch {
         let manifest = Manifest::new(input.schema_id, plain.sizes.clone(), datasets);
         let table_macs = Macs::new(&input.profile.key, nonce).of_batch(input, &tallies, &portions);
         let (replaces, kind) = (input.export.replaces.clone(), input.export.kind());
-        let batch = Batch {
-            name,
-            content: plain.contents[0],
-            nonce,
-            manifest,
-            table_macs,
-            replaces,
-            kind,
-            spares_later_batches: false,
-        };
+        let batch =
+            Batch { table_macs, replaces, kind, ..Batch::new(name, plain.contents[0], nonce, manifest) };
         Ok(Self { batch, resume_token, tallies, portions, bad_keys: None, spool, plain, objects })
     }
 

@@ -227,18 +227,14 @@ impl Leases {
         };
         let check = |state: &State| {
             self.check_own_limit(state, researcher, snapshot.number, &named)?;
-            self.check_room_for_lease(state, snapshot.number, free_bytes)
+            self.check_party_limit(state, snapshot.number)?;
+            self.check_room_in_store(state, snapshot.number, free_bytes)
         };
         self.ledger.records().vote(proposal, check).await
     }
 
     /// Each kept snapshot costs a copy of the timelines that have changed since. A second lease on it costs nothing.
-    fn check_room_for_lease(
-        &self,
-        state: &State,
-        number: u64,
-        free_bytes: Option<u64>,
-    ) -> Result<(), Failure> {
+    fn check_party_limit(&self, state: &State, number: u64) -> Result<(), Failure> {
         let limits = &self.ledger.parts.retention;
         let others = self.ledger.saved_numbers(state).into_iter().filter(|&it| it != number).count();
         if limits.snapshots.is_some_and(|most| others >= most) {
@@ -246,7 +242,7 @@ impl Leases {
                 "{others} snapshots are kept, which is the most; use one of those"
             )));
         }
-        self.check_room_in_store(state, number, free_bytes)
+        Ok(())
     }
 
     /// A ticket's snapshot takes room in the store, but counts against no number of snapshots.

@@ -87,16 +87,7 @@ impl Samples {
         let dataset = Dataset { folder: name.folder(&nonce), size, chunks: vec![[objects[0].0; 3]] };
         let manifest = Manifest::new(Default::default(), sizes, vec![dataset]);
         let (table_macs, replaces, kind) = (vec![nonce], Some("earlier".into()), BatchKind::Rows);
-        let batch = Batch {
-            name,
-            content: nonce,
-            nonce,
-            manifest,
-            table_macs,
-            replaces,
-            kind,
-            spares_later_batches: false,
-        };
+        let batch = Batch { table_macs, replaces, kind, ..Batch::new(name, nonce, nonce, manifest) };
         let batches = [Batch { replaces: None, ..batch.clone() }, batch];
         let larger =
             [0, 1000, 123_456, 9_000_000].map(|rows| batch_sizes(&schema, &[padded(rows); 3]).unwrap());
