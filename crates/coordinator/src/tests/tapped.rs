@@ -43,19 +43,24 @@ struct Wiring {
 impl Tapped {
     /// Starts a network, and waits until it is ready.
     pub async fn start(ddl: &str, policy: Policy) -> Self {
-        Self::start_with_room(ddl, policy, None).await
+        Self::start_with(ddl, policy, |_| {}).await
     }
 
     /// For runs that are compared. A query that has room for checkpoints turns to them after ten seconds, and so its
     /// orders would depend on how busy the machine is. Merges write theirs in any case.
     pub async fn start_untimed(ddl: &str, policy: Policy) -> Self {
-        Self::start_with_room(ddl, policy, Some(0)).await
+        Self::start_with(ddl, policy, |cluster| cluster.retention.checkpoints_mib = Some(0)).await
     }
 
-    async fn start_with_room(ddl: &str, policy: Policy, checkpoints_mib: Option<u64>) -> Self {
+    /// The other way to be rid of that: with no memory for outputs, a query writes checkpoints from its first task on.
+    pub async fn start_checkpointing(ddl: &str, policy: Policy) -> Self {
+        Self::start_with(ddl, policy, |cluster| cluster.memory_mib = 0).await
+    }
+
+    async fn start_with(ddl: &str, policy: Policy, configure: fn(&mut Cluster)) -> Self {
         loop {
             let mut cluster = Cluster::stopped(ddl, policy.clone());
-            cluster.retention.checkpoints_mib = checkpoints_mib;
+            configure(&mut cluster);
             // Among dozens of networks, one may find that another has taken its port.
             let tapped = Self::wire_up(cluster);
             if tokio::time::timeout(Duration::from_secs(30), tapped.ready()).await.is_ok() {

@@ -79,6 +79,8 @@ pub struct Cluster {
     /// For the coordinators that are started from now on.
     pub timers: Timers,
     pub retention: Retention,
+    /// Likewise for the workers.
+    pub memory_mib: u64,
     new_signing_keys: BTreeMap<Party, PrivateKey>,
     folder: TempDir,
 }
@@ -147,6 +149,7 @@ impl Cluster {
             hospitals,
             timers: Timers::DEFAULT,
             retention: Retention::default(),
+            memory_mib: 256,
             new_signing_keys: BTreeMap::new(),
             folder,
         }
@@ -167,7 +170,7 @@ impl Cluster {
 
     pub fn start_node(&self, party: Party, role: &'static str) {
         let config = match role {
-            "worker" => self.keys.worker(party, 2, 256, &self.path(party, "")),
+            "worker" => self.keys.worker(party, 2, self.memory_mib, &self.path(party, "")),
             _ => self.keys.coordinator(party, usize::from(role == "standby"), &self.path(party, "")),
         };
         let mut config = Config { network: self.network.clone(), ..config.unwrap() };

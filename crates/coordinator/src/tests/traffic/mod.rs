@@ -21,6 +21,8 @@ use self::transcript::{Recorder, Transcript};
 use super::message::Message;
 use super::tapped::Tapped;
 
+const TWO_CHUNKS: [usize; 3] = [768, 8192, 1024];
+
 /// What a hospital's rows are like.
 #[derive(Clone, Copy)]
 enum Data {
@@ -47,6 +49,8 @@ struct Run {
     policy: Policy,
     fault: Fault,
     queries: Vec<PathBuf>,
+    /// Whether every task of a query writes a checkpoint. Otherwise none does.
+    checkpoints: bool,
 }
 
 impl Run {
@@ -78,8 +82,11 @@ impl Run {
 
     /// A transcript of each upload and each query, and what the researcher got.
     async fn record(&self) -> (Vec<(String, Transcript)>, Vec<String>) {
-        let (network, folder) =
-            (Tapped::start_untimed(SCHEMA, self.policy.clone()).await, tempfile::tempdir().unwrap());
+        let network = match self.checkpoints {
+            true => Tapped::start_checkpointing(SCHEMA, self.policy.clone()).await,
+            false => Tapped::start_untimed(SCHEMA, self.policy.clone()).await,
+        };
+        let folder = tempfile::tempdir().unwrap();
         let (mut transcripts, mut answers) = (Vec::new(), Vec::new());
         for hospital in [1, 2] {
             let write = |(number, table): (usize, &trefoil_schema::Table)| {
@@ -117,8 +124,11 @@ impl Run {
                 Err(error) => panic!("{}: {error}", path.display()),
             });
             assert!(transcript.messages > 0);
+            assert!(transcript.has_placed(self.checkpoints) && !transcript.has_placed(!self.checkpoints));
             transcripts.push((path.display().to_string(), transcript));
         }
+        let reads_one = |(_, it): &(_, Transcript)| it.has_placed_a_reader();
+        assert!(!self.checkpoints || transcripts[2..].iter().any(reads_one), "no checkpoint was read");
         (transcripts, answers)
     }
 }
@@ -175,7 +185,14 @@ async fn compare(one: Run, other: Run) -> Option<String> {
 }
 
 async fn assert_equal_traffic(rows: [usize; 3], policy: Policy, fault: Fault, queries: &[PathBuf]) {
-    let run = |data| Run { data, rows, policy: policy.clone(), fault, queries: queries.to_vec() };
+    let run = |data| Run {
+        data,
+        rows,
+        policy: policy.clone(),
+        fault,
+        queries: queries.to_vec(),
+        checkpoints: false,
+    };
     assert_eq!(compare(run(Data::Lifelike), run(Data::OnePatient)).await, None);
 }
 
@@ -197,12 +214,35 @@ async fn some_queries_of_the_analysts_make_the_same_traffic_on_other_data() {
     assert_equal_traffic([16, 96, 16], Policy::Open, Fault::None, &queries).await;
 }
 
+async fn assert_equal_traffic_with_checkpoints(queries: &[PathBuf]) {
+    let run = |data| Run {
+        data,
+        rows: TWO_CHUNKS,
+        policy: Policy::Open,
+        fault: Fault::Break,
+        queries: queries.to_vec(),
+        checkpoints: true,
+    };
+    assert_eq!(compare(run(Data::Lifelike), run(Data::OnePatient)).await, None);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_that_write_checkpoints_make_the_same_traffic_on_other_data() {
+    assert_equal_traffic_with_checkpoints(&workload(&["queries/cohort"])[..3]).await;
+}
+
 /// The leak is a hospital that pads less, and so gives away how many rows it has.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_size_that_follows_the_data_is_noticed() {
     let queries = workload(&["queries/cohort"])[..1].to_vec();
-    let run =
-        |data, rows| Run { data, rows, policy: Policy::Open, fault: Fault::None, queries: queries.clone() };
+    let run = |data, rows| Run {
+        data,
+        rows,
+        policy: Policy::Open,
+        fault: Fault::None,
+        queries: queries.clone(),
+        checkpoints: false,
+    };
     assert!(compare(run(Data::Lifelike, [16, 96, 16]), run(Data::OnePatient, [16, 80, 16])).await.is_some());
 }
 
@@ -211,10 +251,11 @@ async fn a_size_that_follows_the_data_is_noticed() {
 #[ignore = "takes minutes"]
 async fn the_workload_makes_the_same_traffic_under_each_policy_and_fault() {
     let (queries, guarded) = (workload(&["queries/cohort", "queries/general"]), Policy::guarded(11));
-    let (small, two_chunks) = ([128, 1024, 128], [768, 8192, 1024]);
+    let small = [128, 1024, 128];
     assert_equal_traffic(small, guarded, Fault::Break, &queries).await;
     assert_equal_traffic(small, Policy::Open, Fault::Cut, &queries).await;
-    assert_equal_traffic(two_chunks, Policy::Open, Fault::None, &queries).await;
+    assert_equal_traffic(TWO_CHUNKS, Policy::Open, Fault::None, &queries).await;
+    assert_equal_traffic_with_checkpoints(&queries).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -151,6 +151,20 @@ impl Transcript {
         self
     }
 
+    fn placements(&self) -> impl Iterator<Item = &String> {
+        self.control.iter().filter(|line| line.contains("order: Place"))
+    }
+
+    /// Whether a task was placed with a `checkpoint`, or without one.
+    pub fn has_placed(&self, checkpoint: bool) -> bool {
+        self.placements().any(|line| line.contains(&format!(r#""checkpoint":{checkpoint}"#)))
+    }
+
+    /// Whether a task was to read another's outputs.
+    pub fn has_placed_a_reader(&self) -> bool {
+        self.placements().any(|line| line.contains(r#""inputs":[{"#))
+    }
+
     /// The first thing that one has and the other has not.
     pub fn difference(&self, other: &Self) -> Option<String> {
         let gates = |it: &Self| -> BTreeSet<_> {
