@@ -11,6 +11,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Snapshot};
 use trefoil_wire::{PARTIES, Party, Policy};
 
+use super::loss::{StoredResult, lose_results, lose_tickets};
 use crate::ledger::tests::cluster::KEYED_SCHEMA;
 use crate::ledger::tests::send_ones;
 use crate::tests::tapped::Tapped;
@@ -34,6 +35,10 @@ pub enum Operation {
     Query,
     /// The result is stored, and fetched later.
     DetachedQuery,
+    /// Each party in turn loses a stored result, and borrows it. So the cheat lends twice, and borrows once.
+    LostResult,
+    /// An honest party loses the ticket too.
+    LostTicket,
     Upload,
     /// By a hospital that is on the cheat's side.
     BadUpload,
@@ -66,6 +71,8 @@ pub struct Arena {
     gone: BTreeSet<(String, u64)>,
     /// The three shares of the small batch.
     pub raw: Vec<ObjectId>,
+    /// The one that is lost in this trial.
+    pub result: Option<StoredResult>,
 }
 
 impl Arena {
@@ -73,7 +80,7 @@ impl Arena {
         let network =
             Tapped::start(&KEYED_SCHEMA.replace("note INT", "note INT PRIMARY KEY"), Policy::Open).await;
         let (newest, sent, kept, withdrawn, deleted, gone, raw) = Default::default();
-        let mut arena = Self { network, newest, sent, kept, withdrawn, deleted, gone, raw };
+        let mut arena = Self { network, newest, sent, kept, withdrawn, deleted, gone, raw, result: None };
         arena.upload(LARGE, [(0..visits).map(|row| row * row % 997).collect(), vec![]]).await.unwrap();
         arena.upload(SMALL, [vec![], vec![7]]).await.unwrap();
         arena.newest = arena.network.cluster.newest(0).await;
@@ -137,6 +144,12 @@ impl Arena {
             self.upload(&format!("late-{number}"), [vec![], note]).await.unwrap();
             self.newest = self.network.cluster.newest(0).await;
         }
+        if matches!(operation, Operation::LostResult | Operation::LostTicket) {
+            let Tapped { cluster, researcher, .. } = &self.network;
+            let ticket = query::detach(researcher, &self.question(number).0, None).await.unwrap();
+            RetentionClient::new(researcher).unwrap().fetch(ticket, drop).await.unwrap();
+            self.result = Some(StoredResult::read(cluster, ticket).await);
+        }
         if operation == Operation::Repair {
             let (next, cluster) = ((cheat + 1) % PARTIES, &self.network.cluster);
             for (party, share) in [(cheat, cheat), (next, next)] {
@@ -172,20 +185,43 @@ impl Arena {
         answer
     }
 
-    /// Does the retention request as a client would, and checks what the client is told.
-    pub async fn run(&mut self, operation: Operation, number: u64) -> Result<(), Failure> {
+    /// What a client is told in answer to question `number` must be right, or a failure.
+    fn check(&self, number: u64, answer: Result<Answer, QueryError>) -> Result<(), Failure> {
+        let answer = answer.map_err(|error| match error {
+            QueryError::Failed(failure) => failure,
+            QueryError::Sql { message, .. } => Failure::Refused(message),
+            QueryError::TableMissing(_) => Failure::Unavailable(error.to_string()),
+            QueryError::Data(error) => panic!("a false error of the data: {error}"),
+        })?;
+        let right = (self.question(number).1, self.newest.position().number);
+        assert_eq!((answer.rows.rows, answer.stats.snapshot), right);
+        Ok(())
+    }
+
+    /// Does the operation as a client would, and checks what the client is told.
+    pub async fn run(&mut self, operation: Operation, cheat: Party, number: u64) -> Result<(), Failure> {
         match operation {
             Operation::Query | Operation::DetachedQuery => {
-                let (sql, right) = self.question(number);
-                let answer = self.ask(&sql, operation == Operation::DetachedQuery).await.map_err(
-                    |error| match error {
-                        QueryError::Failed(failure) => failure,
-                        QueryError::Sql { message, .. } => Failure::Refused(message),
-                        QueryError::TableMissing(_) => Failure::Unavailable(error.to_string()),
-                        QueryError::Data(error) => panic!("a false error of the data: {error}"),
-                    },
-                )?;
-                assert_eq!((answer.rows.rows, answer.stats.snapshot), (right, self.newest.position().number));
+                let answer = self.ask(&self.question(number).0, operation == Operation::DetachedQuery).await;
+                self.check(number, answer)
+            }
+            Operation::LostResult | Operation::LostTicket => {
+                let Tapped { cluster, researcher, .. } = &self.network;
+                let (client, ticket) =
+                    (RetentionClient::new(researcher)?, self.result.as_ref().unwrap().ticket);
+                let step = 1 + number as usize % 2;
+                let losers = [step, PARTIES - step, 0].map(|step| (cheat + step) % PARTIES);
+                if operation == Operation::LostTicket {
+                    lose_tickets(cluster, losers[0]).await;
+                    self.network.ready().await;
+                    self.check(number, client.fetch(ticket, drop).await)?;
+                } else {
+                    for party in losers {
+                        lose_results(cluster, party);
+                        self.check(number, client.fetch(ticket, drop).await)?;
+                    }
+                }
+                _ = client.discard(ticket).await;
                 Ok(())
             }
             Operation::Upload => {

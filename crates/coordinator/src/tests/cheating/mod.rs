@@ -4,6 +4,7 @@
 
 mod arena;
 mod forger;
+mod loss;
 mod trial;
 mod witness;
 
@@ -23,7 +24,7 @@ use self::arena::{Arena, FEW_VISITS, MANY_VISITS, Operation};
 use self::forger::{Earlier, Way};
 use self::trial::{Ending, Mishap, Report, Setting, Target};
 
-const SCENES: [(Operation, Option<Mishap>); 15] = [
+const SCENES: [(Operation, Option<Mishap>); 17] = [
     (Operation::DetachedQuery, None),
     (Operation::Query, None),
     (Operation::Query, Some(Mishap::Break)),
@@ -39,6 +40,8 @@ const SCENES: [(Operation, Option<Mishap>); 15] = [
     (Operation::Erasure, None),
     (Operation::Undoing, None),
     (Operation::ListedPatient, None),
+    (Operation::LostResult, None),
+    (Operation::LostTicket, None),
 ];
 /// Every batch makes the later merges more expensive.
 const BATCHES_PER_ARENA: usize = 12;
@@ -124,7 +127,7 @@ async fn attack(
     let rounds: [(Vec<Case>, _); 2] =
         [(small, AtomicU64::new(0)), (large, AtomicU64::new(LARGE_TRIALS_FROM))];
     let (shared, mut running) = (Arc::new((rounds, Mutex::new(Tally::default()), is_enough)), JoinSet::new());
-    for is_large in (0..lanes).map(|lane| lane % LANES_PER_LARGE == 0) {
+    for is_large in (0..lanes).map(|lane| lane % LANES_PER_LARGE == 0 && !of_chunks.is_empty()) {
         let shared = shared.clone();
         running.spawn(async move {
             let (rounds, tally, is_enough) = &*shared;
@@ -229,11 +232,23 @@ async fn no_false_gate_gets_past_the_check_of_keys_or_a_standing_list() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_false_loan_of_a_result_is_stored() {
+    alter_first("errand's reply: Lend", &[Operation::LostResult; 4]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_false_receipt_or_ticket_changes_a_borrowed_result() {
+    alter_first("errand's reply: Receipt", &[Operation::LostResult; 2]).await;
+    alter_first("errand's reply: Record", &[Operation::LostTicket; 2]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes a quarter of an hour"]
 async fn ten_thousand_cheats_give_no_wrong_answer() {
     _ = crate::testing::COUNTS_EVERY_PANIC.set(());
     let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
-    let cases = cases().await;
+    let (mut cases, only) = (cases().await, std::env::var("OPERATIONS").unwrap_or_default());
+    cases.retain(|(setting, _)| format!("{:?}", setting.operation).starts_with(&only));
     println!("{} cases", cases.len());
     let (trials, began, max_s) =
         (setting("TRIALS", 10_000), Instant::now(), setting("MOST_SECONDS", usize::MAX));

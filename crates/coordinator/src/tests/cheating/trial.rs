@@ -167,7 +167,7 @@ pub async fn run(
 
     let cutter = arena.network.cutter();
     let outcome = tokio::select! {
-        outcome = arena.run(operation, number) => outcome,
+        outcome = arena.run(operation, cheat, number) => outcome,
         () = cut_while_stuck(&state, cutter, if target.is_some() { CUTS } else { 2 * CUTS }) => Err(Failure::Unavailable("it did not end".into())),
     };
     // The parties may go on after the client has left, and what they then let out counts too.
@@ -183,7 +183,14 @@ pub async fn run(
     let spoilt = forger.as_ref().map_or(&[][..], |forger| &forger.spoilt);
     witness.assert_nothing_opened(cheat, spoilt);
     witness.assert_released_only(&right);
-    witness.assert_not_told(cheat, third_bytes.bytes());
+    // Its salt, and its seed or last plane.
+    let object = third_bytes.bytes();
+    witness.assert_not_told(cheat, &object[25..][..16]);
+    witness.assert_not_told(cheat, &object[object.len() - 16..]);
+    if let Some(result) = arena.result.take() {
+        result.third_shares(cheat).for_each(|share| witness.assert_not_told(cheat, &share));
+        result.assert_unaltered(&arena.network.cluster, cheat).await;
+    }
     if !is_a_query {
         arena.assert_sound(cheat).await;
     }

@@ -88,11 +88,10 @@ impl Witness {
         }
     }
 
-    /// No reply and no error may have the salt of the share that the cheat lacks, nor its seed or last plane.
-    pub fn assert_not_told(&self, cheat: Party, object: &[u8]) {
-        let secrets = [&object[25..][..16], &object[object.len() - 16..]];
+    /// No reply and no error may have this part of a share that the cheat lacks.
+    pub fn assert_not_told(&self, cheat: Party, secret: &[u8]) {
         for (_, payload) in self.told.iter().filter(|(to, _)| *to == cheat) {
-            assert!(!payload.windows(16).any(|bytes| secrets.contains(&bytes)), "the third share got out");
+            assert!(!payload.windows(secret.len()).any(|bytes| bytes == secret), "the third share got out");
         }
     }
 }
