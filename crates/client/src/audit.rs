@@ -560,6 +560,9 @@ mod tests {
         let answered = Seen { answered: [questions[0].identity()].into(), ..Seen::default() };
         assert_eq!(counts([excused(vec![]), excused(vec![]), excused(vec![])], &answered), [0, 1, 0]);
         assert_eq!(counts([excused(vec![]), whole(vec![]), excused(vec![])], &answered), [0, 0, 1]);
+        let away = || Err(Failure::Unavailable("away".into()));
+        assert_eq!(counts([away(), excused(vec![]), excused(vec![])], &answered), [0, 1, 0]);
+        assert_eq!(counts([away(), whole(vec![]), excused(vec![])], &answered), [0, 0, 1]);
 
         let mut forged = questions.clone();
         forged[0].request.sql = "SELECT 2".into();

@@ -522,3 +522,18 @@ async fn a_record_does_not_wait_long_for_a_log_whose_writes_fail() {
         never = audit.keep_writing() => match never {},
     }
 }
+
+/// See journal/bugs/K1870.
+#[tokio::test]
+#[should_panic(expected = "cannot be written")]
+async fn known_issue_a_record_waits_for_a_sound_disk_that_is_busy_for_minutes() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let audit = open(&catalog, &store).await;
+    let trail = audit.admit(question(&ada, 0)).unwrap();
+    tokio::time::pause();
+    let write_late = async {
+        tokio::time::sleep(Duration::from_secs(180)).await;
+        audit.written.send_replace(1);
+    };
+    tokio::join!(trail.await_written(), write_late).0.unwrap();
+}

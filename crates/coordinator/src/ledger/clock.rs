@@ -90,3 +90,42 @@ impl Commit {
         ))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::audit::{DAY_S, now_s};
+    use crate::ledger::tests::cluster::Cluster;
+    use crate::testing::eventually;
+
+    #[tokio::test]
+    async fn a_time_has_passed_by_a_party_s_own_clock_unless_both_others_deny_it() {
+        let cluster = Cluster::start();
+        let (ledger, tomorrow_s) = (cluster.ledger(1), now_s() + DAY_S);
+        let set_ahead = |party, days: i64| cluster.ledger(party).clock().set_error_s(days * DAY_S as i64);
+        set_ahead(2, 2);
+        assert!(!ledger.has_passed(tomorrow_s).await);
+        set_ahead(1, 2);
+        assert!(ledger.has_passed(tomorrow_s).await);
+        set_ahead(2, 0);
+        // A party that is slow to answer has denied nothing.
+        eventually(async || !ledger.has_passed(tomorrow_s).await).await;
+        cluster.kill_party(2);
+        assert!(ledger.has_passed(tomorrow_s).await);
+    }
+
+    #[tokio::test]
+    async fn an_outage_before_the_time_does_not_count_as_a_wait_for_a_second_clock() {
+        let cluster = Cluster::start();
+        let ledger = cluster.ledger(1);
+        [0, 2].into_iter().for_each(|party| cluster.kill_party(party));
+        tokio::time::pause();
+        let began = Instant::now();
+        let jump = async {
+            sleep(2 * MAX_OUTAGE).await;
+            ledger.clock().set_error_s(2 * DAY_S as i64);
+        };
+        tokio::join!(ledger.await_time(now_s() + DAY_S), jump);
+        assert!(began.elapsed() >= 3 * MAX_OUTAGE - 2 * POLL);
+    }
+}

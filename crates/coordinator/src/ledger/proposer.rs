@@ -578,6 +578,9 @@ pub(super) fn random_number() -> u64 {
 }
 
 #[cfg(test)]
+mod guards;
+
+#[cfg(test)]
 mod tests {
     use super::*;
     use crate::ledger::tests::cluster::Cluster;

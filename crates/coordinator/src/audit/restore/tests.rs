@@ -694,3 +694,35 @@ async fn a_pass_is_incomplete_if_a_party_has_too_many_signatures_that_are_new() 
         assert_eq!(failure.contains("more than one pass"), is_too_much, "{failure}");
     }
 }
+
+#[tokio::test]
+async fn a_pass_is_incomplete_while_a_party_has_unwritten_records_or_the_revocations_are_unknown() {
+    let (keys, folder) = (network(), tempfile::tempdir().unwrap());
+    let audit = open_audit(&folder).await;
+    let cases =
+        [(Some(Incomplete::Unwritten), true, "cannot write"), (None, false, "revoked"), (None, true, "Ok")];
+    for (incomplete, knows_revocations, words) in cases {
+        let (mut config, mut peers) =
+            (keys.coordinator(0, 0, folder.path()).unwrap(), tokio::task::JoinSet::new());
+        for party in [1, 2] {
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+            config.network.parties[party].coordinators = vec![listener.local_addr().unwrap().to_string()];
+            let peer = keys.coordinator(party, 0, folder.path()).unwrap().endpoint().unwrap();
+            let page = move |_: u64| {
+                std::future::ready(Ok::<_, Failure>(Page { newest: 0, records: vec![], incomplete }))
+            };
+            peers.spawn(async move {
+                peer.listen(listener, move |_, channel| trefoil_wire::rpc::serve(channel, page)).await
+            });
+        }
+        let (endpoint, key) = (config.endpoint().unwrap(), PrivateKey::generate());
+        crate::testing::eventually(async || {
+            let ended =
+                restore(&audit, &endpoint, &key, &mut Comparison::new(&audit), || knows_revocations).await;
+            assert!(words == "Ok" || audit.is_restoring(), "the log is called whole");
+            format!("{ended:?}").contains(words)
+        })
+        .await;
+    }
+    assert!(!audit.is_restoring());
+}
