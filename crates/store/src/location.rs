@@ -18,7 +18,12 @@ pub fn check_store(location: &str) -> Result<(), StoreError> {
 
 /// Fails if a coordinator could not use this as its catalog.
 pub fn check_catalog(location: &str) -> Result<(), StoreError> {
-    catalog_urls(location).map(drop)
+    let has_login = |member: &Url| !member.username().is_empty() || member.password().is_some();
+    if catalog_urls(location)?.iter().flatten().any(has_login) {
+        let why = "no user or password is sent to etcd; leave them out of its address, and use a client certificate";
+        return Err(StoreError::Configuration(why.into()));
+    }
+    Ok(())
 }
 
 /// The S3 bucket at `location`, or `None` for a folder.
@@ -54,6 +59,13 @@ fn malformed(what: &str, form: &str) -> StoreError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_password_for_etcd_is_refused_and_not_repeated() {
+        let refusal = check_catalog("https://e1:2379,https://ada:SECRET@e2:2379").unwrap_err().to_string();
+        assert!(refusal.contains("client certificate") && !refusal.contains("SECRET"), "{refusal}");
+        check_catalog("https://e1:2379,https://e2:2379").and(check_catalog("./a:b@c")).unwrap();
+    }
 
     #[test]
     fn what_looks_like_an_address_is_no_folder() {
