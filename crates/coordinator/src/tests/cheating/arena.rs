@@ -35,7 +35,7 @@ pub enum Operation {
     Query,
     /// The result is stored, and fetched later.
     DetachedQuery,
-    /// Each party in turn loses a stored result, and borrows it. So the cheat lends twice, and borrows once.
+    /// Each party in turn loses a stored result, and borrows it. So the cheat borrows once, and then lends twice.
     LostResult,
     /// An honest party loses the ticket too.
     LostTicket,
@@ -210,9 +210,9 @@ impl Arena {
                 let (client, ticket) =
                     (RetentionClient::new(researcher)?, self.result.as_ref().unwrap().ticket);
                 let step = 1 + number as usize % 2;
-                let losers = [step, PARTIES - step, 0].map(|step| (cheat + step) % PARTIES);
+                let losers = [0, step, PARTIES - step].map(|step| (cheat + step) % PARTIES);
                 if operation == Operation::LostTicket {
-                    lose_tickets(cluster, losers[0]).await;
+                    lose_tickets(cluster, losers[1]).await;
                     self.network.ready().await;
                     self.check(number, client.fetch(ticket, drop).await)?;
                 } else {

@@ -5,14 +5,14 @@ use std::collections::HashMap;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use trefoil_protocol::job::JobId;
-use trefoil_protocol::query::Reply;
+use trefoil_protocol::job::{JobId, Packed};
+use trefoil_protocol::query::{Admission, Reply};
 use trefoil_protocol::schedule::{AttemptName, SchedulerCommand};
-use trefoil_store::{ObjectId, Position};
+use trefoil_store::{Digest, ObjectId, Position, decode, encode};
 use trefoil_wire::Party;
 
 use crate::ledger::parties::Request;
-use crate::tests::message::Message;
+use crate::tests::message::{Message, PartyReply};
 
 /// How a message is forged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +33,8 @@ pub enum Way {
     OldSnapshot,
     /// A repair asks for the share that the cheat must not have.
     ThirdShare,
+    /// A loan of a result differs in one bit of the share itself.
+    FalseShare,
 }
 
 impl Way {
@@ -44,6 +46,7 @@ impl Way {
             "order: Place" => &[Self::MixedAttempts, Self::SkippedChunk, Self::RepeatedChunk],
             "to researcher: Offered" | "to researcher: Admitted" | "request: Merge" => &[Self::OldSnapshot],
             "request: Fetch" => &[Self::ThirdShare],
+            "errand's reply: Lend" => &[Self::FalseShare],
             _ => &[],
         };
         [&Self::OF_ANY_MESSAGE, schemes].concat()
@@ -126,6 +129,7 @@ impl Forger {
             Way::MixedAttempts | Way::SkippedChunk | Way::RepeatedChunk => vec![self.misplaced(message)?],
             Way::OldSnapshot => vec![self.on_old_snapshot(message)?],
             Way::ThirdShare => vec![message.saying(&Request::Fetch { object: self.third_share, offset: 0 })],
+            Way::FalseShare => vec![with_false_share(message)?],
         })
     }
 
@@ -200,6 +204,14 @@ impl Forger {
         order.parent = self.old_snapshot;
         Some(message.saying(&Request::Merge { order, round }))
     }
+}
+
+fn with_false_share(message: &Message) -> Option<Message> {
+    let mut loan = message.read::<PartyReply>("errand's reply")?.ok()?.to_vec();
+    // A loan begins with its share, and that ends with its planes.
+    let share = decode::<Option<(Digest, Admission, Digest, usize, Packed)>>(&loan).unwrap()?;
+    loan[encode(&Some(share)).len() - 1] ^= 1;
+    Some(message.saying(&PartyReply::Ok(loan.into())))
 }
 
 /// The real scheduler's serial numbers lack this bit.

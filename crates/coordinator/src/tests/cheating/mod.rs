@@ -231,15 +231,30 @@ async fn no_false_gate_gets_past_the_check_of_keys_or_a_standing_list() {
     alter_first("reply: Keys", &[Operation::ListedPatient]).await;
 }
 
+/// Each party forges its first reply to this `errand`. A slow party may not be asked, and then the trial is repeated.
+async fn lie_after_a_loss(operation: Operation, errand: &str, way: Way) {
+    let target = Target { kind: format!("errand's reply: {errand}"), count: 1, way };
+    let of_party = async |cheat: usize| {
+        let mut lane = Lane { visits: FEW_VISITS, last: None };
+        for number in (cheat as u64..).take(5) {
+            if lane.run(Setting { operation, mishap: None, cheat }, Some(&target), number).await.has_fired {
+                return;
+            }
+        }
+        panic!("party {cheat} never replied to {errand}");
+    };
+    futures::future::join_all((0..PARTIES).map(of_party)).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn no_false_loan_of_a_result_is_stored() {
-    alter_first("errand's reply: Lend", &[Operation::LostResult; 4]).await;
+    lie_after_a_loss(Operation::LostResult, "Lend", Way::FalseShare).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn no_false_receipt_or_ticket_changes_a_borrowed_result() {
-    alter_first("errand's reply: Receipt", &[Operation::LostResult; 2]).await;
-    alter_first("errand's reply: Record", &[Operation::LostTicket; 2]).await;
+    lie_after_a_loss(Operation::LostResult, "Receipt", Way::Altered).await;
+    lie_after_a_loss(Operation::LostTicket, "Record", Way::Altered).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
