@@ -271,6 +271,21 @@ fn so_it_is_while_a_party_changes_its_key() {
     check(vec![keep(&[]), end(FIRST), keep(&[])], 3, 1, [true, false]);
 }
 
+/// Only a part of the search, depth first, so that it comes to histories with every fault.
+#[test]
+fn so_it_is_under_all_faults_at_once() {
+    let records = vec![keep(&[]), end(FIRST), keep(&[])];
+    let scenario =
+        Scenario { records, genuine: 3, waits_to_catch_up: true, rollbacks: 2, changes_key: [true; 2] };
+    scenario.checker().target_state_count(1_000_000).spawn_dfs().join().assert_properties();
+}
+
+#[test]
+#[ignore = "has yet to be run to its end, and takes gigabytes"]
+fn so_it_is_in_every_order_of_all_faults() {
+    check(vec![keep(&[]), end(FIRST), keep(&[])], 3, 2, [true; 2]);
+}
+
 #[test]
 fn a_lease_is_ended() {
     check(vec![keep(&[]), end(FIRST)], 2, 2, [true; 2]);
