@@ -44,6 +44,8 @@ async fn only_an_upload_is_tried_alone_and_only_after_a_merge_anew_that_was_unav
     let (away, alarm) = (Failure::Unavailable("away".into()), Failure::Tampered("alarm".into()));
     let cases = [(true, away.clone(), true), (false, away, false), (true, alarm, false)];
     for (number, (anew, failure, is_tried_alone)) in cases.into_iter().enumerate() {
+        // A withdrawal of a batch that is not there would be forgotten as settled.
+        cluster.upload(2, &number.to_string(), &[number as u64]).await.unwrap();
         let changes = [PendingChange::Add(batch(1, number, 0)), withdrawal(2, number)];
         let digests = changes.map(|change| admit(&ledger, change));
         let order = MergeCommand { pending_changes: digests.into(), anew, ..Default::default() };

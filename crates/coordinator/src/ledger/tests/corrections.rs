@@ -32,7 +32,8 @@ async fn remerge(cluster: &Cluster) {
     eventually(async || (1..PARTIES).all(|party| cluster.ledger(party).next_number() > after + 1)).await;
 }
 
-#[tokio::test]
+/// On one thread of a busy machine, so many clients would miss the nodes' limit on a handshake.
+#[tokio::test(flavor = "multi_thread", worker_threads = 16)]
 async fn more_updates_than_a_job_takes_count_no_row_twice_at_night_or_anew() {
     let cluster = Arc::new(keyed());
     cluster.upload(2, "others", &[1, 2]).await.unwrap();
