@@ -7,3 +7,4 @@
   The hour at full size has not been run again. [B3200](B3200-detaching-fails-on-a-slow-fsync.md) did the same for tables and tickets. Checkpoints still share the disk's queue with the log.
 - **Test.** `a_record_waits_for_as_long_as_the_log_gets_on` and `a_record_does_not_wait_long_for_a_log_whose_writes_fail`.
 - **Cost.** On a disk that hangs without an error, a query exits 3 after 100 s, and no longer after 10.
+- **Left.** A sound disk that is busy for over 100 s still fails a query: `known_issue_a_record_waits_for_a_sound_disk_that_is_busy_for_minutes`. A longer wait would pass the limit on a call, so checkpoints would have to leave the log's queue.

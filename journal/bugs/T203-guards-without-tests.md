@@ -61,3 +61,13 @@ As a stand-in, each line with an `if` that was added between `4e350edd` and `867
 | the front end and the proxy | 25 | 127 | 62 | 8 | 57 |
 
 At those rates about 36 went with rewrites, such as that of `retained.rs` in `548e0979`, and **about 53 remain**. None was switched off again, so it is not known which of them a later test reaches.
+
+**Since then,** 18 conditions in three of those places have got tests, and each was switched off to see its test fail or hang. How many of them are among the 53 is not known.
+
+| where | conditions | tests |
+| --- | --- | --- |
+| `proposer.rs` | 12: which failed upload is tried alone, who gives way, what a merge anew takes along, and an entry's bounds | `proposer/guards.rs` |
+| `ledger/clock.rs` | 3: whose clocks a time must have passed, and from when an outage counts | beside the code |
+| `audit`, and its client | 3: a pass beside unwritten records or unknown revocations, and the excuse of a party that is away | `audit/restore/tests.rs`, `client/src/audit.rs` |
+
+`retained.rs` is gone, and the code that took its place was not taken apart.
