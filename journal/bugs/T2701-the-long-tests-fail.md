@@ -13,4 +13,8 @@ The plain evaluator fails if opened places are no permutation, and `Circuit::fin
 
 **Tests.** `a_panic_in_a_node_fails_its_test`, `two_rows_that_are_sent_to_one_place_are_noticed` and `two_keys_under_one_shuffle_are_noticed`.
 
-**Left.** `ten_thousand_cheats_give_no_wrong_answer` passed when limited to five minutes, which was 274 trials, and has not been run in full. Nothing reads the logs of the judge's network, or of nodes that a test starts by itself.
+**Left.** `ten_thousand_cheats_give_no_wrong_answer` passed when limited to five minutes, which was 274 trials, and has not been run in full.
+A later run had no wrong answer in over 750 trials, and then failed between two: party 0 did not answer an honest wait for an erasure in time. The machine had eight times more work than cores, but that is not shown to be the cause.
+Further runs passed, with 15 trials of erasures and 154 of lost results and tickets.
+
+Nothing reads the logs of the judge's network, or of nodes that a test starts by itself.
