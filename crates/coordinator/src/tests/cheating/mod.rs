@@ -4,6 +4,7 @@
 
 mod arena;
 mod forger;
+mod loss;
 mod trial;
 mod witness;
 
@@ -23,7 +24,7 @@ use self::arena::{Arena, FEW_VISITS, MANY_VISITS, Operation};
 use self::forger::{Earlier, Way};
 use self::trial::{Ending, Mishap, Report, Setting, Target};
 
-const SCENES: [(Operation, Option<Mishap>); 15] = [
+const SCENES: [(Operation, Option<Mishap>); 17] = [
     (Operation::DetachedQuery, None),
     (Operation::Query, None),
     (Operation::Query, Some(Mishap::Break)),
@@ -39,6 +40,8 @@ const SCENES: [(Operation, Option<Mishap>); 15] = [
     (Operation::Erasure, None),
     (Operation::Undoing, None),
     (Operation::ListedPatient, None),
+    (Operation::LostResult, None),
+    (Operation::LostTicket, None),
 ];
 /// Every batch makes the later merges more expensive.
 const BATCHES_PER_ARENA: usize = 12;
@@ -124,7 +127,7 @@ async fn attack(
     let rounds: [(Vec<Case>, _); 2] =
         [(small, AtomicU64::new(0)), (large, AtomicU64::new(LARGE_TRIALS_FROM))];
     let (shared, mut running) = (Arc::new((rounds, Mutex::new(Tally::default()), is_enough)), JoinSet::new());
-    for is_large in (0..lanes).map(|lane| lane % LANES_PER_LARGE == 0) {
+    for is_large in (0..lanes).map(|lane| lane % LANES_PER_LARGE == 0 && !of_chunks.is_empty()) {
         let shared = shared.clone();
         running.spawn(async move {
             let (rounds, tally, is_enough) = &*shared;
@@ -228,12 +231,39 @@ async fn no_false_gate_gets_past_the_check_of_keys_or_a_standing_list() {
     alter_first("reply: Keys", &[Operation::ListedPatient]).await;
 }
 
+/// Each party forges its first reply to this `errand`. A slow party may not be asked, and then the trial is repeated.
+async fn lie_after_a_loss(operation: Operation, errand: &str, way: Way) {
+    let target = Target { kind: format!("errand's reply: {errand}"), count: 1, way };
+    let of_party = async |cheat: usize| {
+        let mut lane = Lane { visits: FEW_VISITS, last: None };
+        for number in (cheat as u64..).take(5) {
+            if lane.run(Setting { operation, mishap: None, cheat }, Some(&target), number).await.has_fired {
+                return;
+            }
+        }
+        panic!("party {cheat} never replied to {errand}");
+    };
+    futures::future::join_all((0..PARTIES).map(of_party)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_false_loan_of_a_result_is_stored() {
+    lie_after_a_loss(Operation::LostResult, "Lend", Way::FalseShare).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_false_receipt_or_ticket_changes_a_borrowed_result() {
+    lie_after_a_loss(Operation::LostResult, "Receipt", Way::Altered).await;
+    lie_after_a_loss(Operation::LostTicket, "Record", Way::Altered).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "takes a quarter of an hour"]
 async fn ten_thousand_cheats_give_no_wrong_answer() {
     _ = crate::testing::COUNTS_EVERY_PANIC.set(());
     let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
-    let cases = cases().await;
+    let (mut cases, only) = (cases().await, std::env::var("OPERATIONS").unwrap_or_default());
+    cases.retain(|(setting, _)| format!("{:?}", setting.operation).starts_with(&only));
     println!("{} cases", cases.len());
     let (trials, began, max_s) =
         (setting("TRIALS", 10_000), Instant::now(), setting("MOST_SECONDS", usize::MAX));
