@@ -4,6 +4,5 @@
 - **How it showed.** With 100 ms on each request, the standby listened only after 10 to 13 s, and clients wait 8.
 - **Cause.** It opened its parts one after another.
 - **Fix.** Seven independent parts are opened together. In three drains on real servers no query failed, and the slowest took 7.8 s.
-  The log, the waiting uploads and the signed folders, which come next, are opened together too. That was not timed.
 - **Left.** A still slower store brings it back, since several steps remain that must follow each other.
 - **Test.** `known_issue_a_drain_fails_no_query_on_a_slow_catalog_and_store` has 400 ms on each request. It is ignored, since it depends on the machine's speed.

@@ -32,12 +32,10 @@ impl Storage {
     pub async fn open(parts: Parts, store: &str) -> Result<Arc<Self>, StoreError> {
         let (party, term, timers) = (parts.endpoint.party(), parts.term.clone(), parts.timers);
         let (key, keys) = (parts.signing_key.clone(), parts.endpoint.network().signing_keys());
-        // Clients wait meanwhile, and none of these reads what another writes.
-        let (log, intake, custodian) = tokio::try_join!(
-            Log::open(LogParts { term: term.clone(), copy: LogCopy::open(store)?, party, key, keys }),
-            Intake::open(term.clone(), seconds(timers.abandon_s), parts.clock.clone()),
-            async { Custodian::open(term.clone(), store, &parts.shares.folders().await?).await },
-        )?;
+        let log =
+            Log::open(LogParts { term: term.clone(), copy: LogCopy::open(store)?, party, key, keys }).await?;
+        let intake = Intake::open(term.clone(), seconds(timers.abandon_s), parts.clock.clone()).await?;
+        let custodian = Custodian::open(term, store, &parts.shares.folders().await?).await?;
         let storage = Arc::new_cyclic(|storage| {
             let (pins, empty_entries, caught_up, conflict, log_scrub_due) = Default::default();
             let (parties, log) = (
