@@ -14,6 +14,8 @@ use crate::rows::Rows;
 
 /// The other patients must have 2 to this power of each contrast's information.
 const LEAST_REST_EXPONENT: i32 = -3;
+/// The same among the rows of one outcome. Those can be few, so that honest models keep less.
+const LEAST_OUTCOME_REST_EXPONENT: i32 = -5;
 /// See [`Space::invert`].
 const INFLATION_BITS: i32 = 21;
 /// The check of an outcome reads so many bits of each column. Flags and small whole numbers lose none.
@@ -46,7 +48,7 @@ impl Contrasts<'_> {
         space.invert(c, &rest, &maximum.sizes, INFLATION_BITS).is_singular
     }
 
-    /// Whether some combination of the `columns` is zero in all rows of an `outcome` but those of a few patients.
+    /// Whether some combination of the `columns` is nearly zero in all rows of an `outcome` but those of a few patients.
     pub fn any_marks_a_few(&self, c: &mut Circuit, columns: &[Fixed], outcome: Wire) -> Wire {
         let columns = &Vec::from_iter(columns.iter().map(|it| it.cut(it.top(), COLUMN_POINT)));
         let (space, whole) = (Space(columns.len()), self.rows.gram(c, columns, &Fixed::flag(outcome)));
@@ -57,15 +59,15 @@ impl Contrasts<'_> {
             let matrix = space.with_ones(c, matrix, is_unused);
             space.invert(c, &matrix, &sizes, INFLATION_BITS)
         };
-        let whole = invert(c, &whole);
-        let leverages = self.rows.quadratic(c, columns, &whole.matrix, LEVERAGE_POINT).only(c, outcome);
+        let inverse = invert(c, &whole);
+        let leverages = self.rows.quadratic(c, columns, &inverse.matrix, LEVERAGE_POINT).only(c, outcome);
         let loads = self.loads(c, &leverages);
         let heavy = [0, 1, 2].map(|top| self.if_few(c, &loads, top));
         let others = self.others(c, &heavy);
         let others = Fixed::flag(c.and(outcome, others));
-        let rest = self.rows.gram(c, columns, &others);
+        let rest = self.rows.gram(c, columns, &others).minus(c, &whole.doubled(LEAST_OUTCOME_REST_EXPONENT));
         let is_lost = invert(c, &rest).is_singular;
-        c.and(is_lost, !whole.is_singular)
+        c.and(is_lost, !inverse.is_singular)
     }
 
     /// Each patient's leverage times `min_cell - 1/2`: over 1 if too few share a contrast evenly.

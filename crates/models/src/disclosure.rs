@@ -49,9 +49,8 @@ impl Patients {
     pub fn by_key(c: &mut Circuit, shape: Shape, key: Option<Vec<Wire>>) -> Patients {
         Patients(key.map(|key| {
             let (sorted, origins) = sort_stably(c, &Keyed { shape, key: key.clone(), payload: Vec::new() });
-            let previous = Vec::from_iter(sorted.key.iter().map(|&bit| c.shift_rows(shape, bit, 1)));
-            let goes_on = equal(c, &sorted.key, &previous);
-            Runs { shape, key, origins, is_first: !goes_on, is_last: !c.shift_rows(shape, goes_on, -1) }
+            let [is_first, is_last] = ends_of_runs(c, shape, &sorted.key);
+            Runs { shape, key, origins, is_first, is_last }
         }))
     }
 
@@ -85,6 +84,13 @@ impl Patients {
     }
 }
 
+/// The first and the last row of each run of one `key`.
+fn ends_of_runs(c: &mut Circuit, shape: Shape, key: &[Wire]) -> [Wire; 2] {
+    let previous = Vec::from_iter(key.iter().map(|&bit| c.shift_rows(shape, bit, 1)));
+    let goes_on = equal(c, key, &previous);
+    [!goes_on, !c.shift_rows(shape, goes_on, -1)]
+}
+
 /// Sets of rows, and each row's share in some totals.
 pub struct Evidence {
     pub sets: Vec<Wire>,
@@ -110,6 +116,35 @@ impl Limits {
     /// The same, where none are too few as well.
     pub(crate) fn any_is_few(&self, c: &mut Circuit, rows: Rows, sets: &[Wire]) -> Wire {
         Limits { shows_zeros: false, ..*self }.any_is_small(c, rows, sets)
+    }
+
+    /// Set in one row of each partition whose pairs would make a cell, though one of the `arms` has too few patients there.
+    pub(crate) fn few_pick_a_cell(
+        &self,
+        c: &mut Circuit,
+        shape: Shape,
+        [patient, partition]: [&[Wire]; 2],
+        arms: &[Wire],
+    ) -> Wire {
+        let Keyed { key, payload: arms, .. } =
+            sort(c, &Keyed { shape, key: [patient, partition].concat(), payload: arms.to_vec() });
+        let [[is_first, is_last], [starts, ends]] =
+            [0, patient.len()].map(|from| ends_of_runs(c, shape, &key[from..]));
+        let is_in = segmented(c, shape, Direction::Forward, is_first, &arms, &word::or).through;
+        let patients = word::mask(c, is_last, &is_in);
+        let [few_pairs, few_treated, few_others] = [arms[0], patients[0], patients[1]].map(|set| {
+            let count = sum_so_far(
+                c,
+                shape,
+                Direction::Forward,
+                starts,
+                &[set],
+                word::bits_for(shape.rows() as u128),
+            );
+            less_than_constant(c, &count.through, self.min_cell.into())
+        });
+        let few_patients = c.or(few_treated, few_others);
+        word::all(c, &[ends, !few_pairs, few_patients])
     }
 
     /// Whether the patients with a share of over `1 / (2 min_cell)` are too few, and yet have half of the total.

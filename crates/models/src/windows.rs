@@ -89,19 +89,38 @@ impl Window<'_> {
         let [is_other, is_treated] = [0.into(), one].map(|it| arm.equals(c, &Number::constant(it)));
         let is_neither = word::all(c, &[valid, !is_other, !is_treated]);
         self.faults.raise(*shape, is_neither, "the arm of MATCHED_PAIR is neither 0 nor 1 in some row");
-        let partition = self.partition.iter().flat_map(|id| columns[id].equality_key(c)).collect();
+        let partition = Vec::from_iter(self.partition.iter().flat_map(|id| columns[id].equality_key(c)));
         let keys = self
             .order
             .iter()
             .rev()
             .map(|key| columns[&key.column].sort_key(c, key.descending, key.nulls_first));
         let order = keys.flatten().collect();
-        let candidates = Candidates { shape: *shape, valid, is_treated, partition, score: score.bits, order };
+        let candidates = Candidates {
+            shape: *shape,
+            valid,
+            is_treated,
+            partition: partition.clone(),
+            score: score.bits,
+            order,
+        };
         let Pairs { is_matched, number, is_unfinished } = candidates.matched(c, &caliper);
         self.faults.raise(*shape, is_unfinished, "MATCHED_PAIR has not finished: use a narrower caliper");
         // One patient's many rows would pick as many others, whose scores tell that patient's.
         if let (Some(limits), Some(patient)) = (self.limits, patient) {
             let (key, sets) = (patient.equality_key(c), word::mask(c, is_matched, &[is_treated, is_other]));
+            if !partition.is_empty() {
+                let message = format!(
+                    "MATCHED_PAIR has matched fewer than {0} patients of some arm in a partition of {0} pairs or more: \
+                     match one row of each patient, or use wider partitions",
+                    limits.min_cell
+                );
+                self.faults.raise(
+                    *shape,
+                    limits.few_pick_a_cell(c, *shape, [&key, &partition], &sets),
+                    &message,
+                );
+            }
             let arms =
                 Patients::by_key(c, *shape, Some(key)).gather(c, Evidence { sets, shares: Vec::new() });
             let message =

@@ -128,6 +128,24 @@ fn one_patient_s_rows_pick_no_cell_of_partners() {
 }
 
 #[test]
+fn nor_do_they_within_a_partition() {
+    let partners = |treated: &str| {
+        format!(
+            "SELECT (k < 100)::text, AVG(cost), COUNT(*) FROM (
+                 SELECT *, MATCHED_PAIR(arm, cost, 50) OVER (PARTITION BY k < 100, k >= 590 ORDER BY k) AS pair
+                 FROM (SELECT *, CASE WHEN k < 100 THEN {treated} ELSE x = 1 END AS arm FROM t) a
+             ) s WHERE pair IS NOT NULL GROUP BY 1 ORDER BY 1"
+        )
+    };
+    let engine = small_cohort(11).guarded(Some(11));
+    let texts = ["k = 5", "k <> 5", "k < 10"].map(partners);
+    assert_errors(&engine, &texts.each_ref().map(|text| (&text[..], "in a partition")));
+    for text in ["k < 11", "k BETWEEN 30 AND 39"].map(partners) {
+        assert_eq!(fit(&engine, &text).unwrap(), fit(&small_cohort(11), &text).unwrap());
+    }
+}
+
+#[test]
 #[ignore = "takes minutes"]
 fn few_ordinary_models_are_withheld_for_their_contrasts() {
     let folder = tempfile::tempdir().unwrap();
@@ -185,10 +203,14 @@ fn zeros_do_not_pad_an_arm() {
     assert_errors(&small_cohort(1).guarded(Some(11)), &[(text, "`x` has fewer")]);
 }
 
-/// See journal/bugs/S3583.
 #[test]
-#[should_panic(expected = "one event is shown")]
-fn known_issue_noise_hides_a_cell_of_one_event() {
-    let text = "FIT logistic 'I(k == 0 | k >= 100 & y == 1) ~ I((k >= 100 & k < 300) * 100 + x) + I(k >= 300)'; SELECT * FROM t";
-    assert!(fit(&small_cohort(1).guarded(Some(11)), text).is_err(), "one event is shown");
+fn noise_hides_no_cell_of_a_few_events() {
+    let text = |events: usize, scale: usize| {
+        format!(
+            "FIT logistic 'I(k < {events} | k >= 100 & y == 1) ~ I((k >= 100 & k < 300) * {scale} + x) + I(k >= 300)'; SELECT * FROM t"
+        )
+    };
+    let engine = small_cohort(1).guarded(Some(11));
+    assert_errors(&engine, &[(&text(1, 100), NARROW), (&text(5, 30), NARROW)]);
+    fit(&engine, &text(22, 100)).unwrap();
 }
