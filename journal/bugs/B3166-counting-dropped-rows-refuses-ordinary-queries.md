@@ -10,4 +10,4 @@
 
 **Test.** `counting_dropped_rows_refuses_no_first_row_or_distinct_count_at_any_size` in `judge/tests/policy/costs.rs`.
 
-**Still open.** `long_stay_then_death_or_return` has an `OR` over two left joins, and is still refused. Not counting its dropped rows would reopen S2507. `known_issue_a_filter_over_two_left_joins_is_refused` shows it.
+**An `OR` over two left joins** was refused because its negation was one term that read three rows. `fails` now moves the negation down to the comparisons. `nor_a_filter_over_two_left_joins` tests that.

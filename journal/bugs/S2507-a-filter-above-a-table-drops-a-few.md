@@ -1,4 +1,4 @@
-# S2507 (open in part). A filter that drops one patient's rows is masked only on a table
+# S2507. A filter that drops one patient's rows is masked only on a table
 
 **Found by** a model's review of the policy, on running nodes.
 
@@ -8,7 +8,10 @@
 
 **Fix.** `policy/src/filters.rs` counts at every filter and every further condition of an inner or semi join, and counts whom each step of an excluding side picks. Dropped rows without a patient count as one. Each count reads that step's input once more.
 
-**What is open.** An inner join of two series of events is not counted if it has over two further conditions, or a side that is itself such a join. Nor is a filter above a window over pairs of events. Counting those made plans list pairs, and so refused ordinary queries.
-Its test is `known_issue_a_condition_between_events_of_three_tables_drops_the_rows_of_a_few`.
+**Joins of events.** The first fix left out joins of three tables, those with over two further conditions, and filters above a window over pairs. They are now counted.
+Where the count would list pairs, self-service refuses the query. One side is left out: a side of a join with over two further conditions which the cells only test for a match,
+as a count of distinct patients does. That join is an `EXISTS`, whose inner rows were never counted, since the rows that it loses change no cell.
 
-**Test.** `a_filter_that_drops_the_rows_of_a_few_masks_wherever_it_lies` and `a_few_are_not_excluded_however_they_are_picked` in `judge/tests/policy/dropped_rows.rs`.
+**Cost.** Of the 1,330 queries in `workload/` that are on the allow-list, 30 get further counts, and [one](B3720-a-join-of-three-tables-needs-a-study.md) is now refused. The dearest takes 17 times its former gates.
+
+**Test.** `a_filter_that_drops_the_rows_of_a_few_masks_wherever_it_lies` and the three after it in `judge/tests/policy/dropped_rows.rs`. `oracle.rs` generates such joins and windows too.

@@ -14,6 +14,7 @@ use trefoil_sql::{
 use crate::constants::Contributions;
 use crate::counting::{Across, aggregates_of, least};
 use crate::lineage::is_declared;
+use crate::regrouped::Origin;
 use crate::support::{Members, Set, Support, Supports};
 use crate::terms::copying;
 use crate::{Guard, Place, refusal};
@@ -83,6 +84,14 @@ impl Guard<'_> {
             }
         }
         for (new, old, condition) in made.sources {
+            if let Support::Count { high, .. } = new
+                && rows.own.contains(&old)
+                && condition == Scalar::TRUE
+            {
+                self.known
+                    .origins
+                    .insert(high, Origin { rows: input.clone(), keys: keys.clone(), support: old });
+            }
             let is_additive = match old {
                 Support::Patient(patient) => across.is_unique(patient),
                 _ => rows.additive.contains(&old),
@@ -118,8 +127,14 @@ impl Guard<'_> {
         {
             let exact = self.recounted(&mut node, &keys, &members);
             let exact = self.between(&mut node, exact.bounds(), bound.witness());
+            let origin = bound.high().as_column().and_then(|id| self.known.origins.get(&id)).cloned();
+            self.known.origins.extend(exact.high().as_column().zip(origin));
             groups.replace(|it| if it == bound { exact } else { it });
             groups.members.insert(exact, members);
+        }
+        if !self.is_self_service() && self.is_strict() && self.disclosure.suppresses && place < Place::Grouped
+        {
+            self.without_doubt(&mut node, &mut groups, place);
         }
         for (patient, key) in kept {
             groups.copies.extend(rows.copies.iter().filter(|&(id, of)| *of == patient && by.contains(id)));

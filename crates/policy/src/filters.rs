@@ -5,24 +5,29 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use trefoil_sql::{
-    Aggregate, ColumnIds, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, ColumnIds, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
+    WindowFunction,
 };
 
 use crate::complements::is_not_true;
 use crate::counting::{count_of, least};
+use crate::lookups::sources;
 use crate::support::{Set, Support};
 use crate::{Guard, coalesce};
 
 impl Guard<'_> {
-    /// The patients whose rows each filter below some `rows` drops. If those whom it keeps can exclude rows, also them:
+    /// The patients whose rows each filter below some `groups` drops. If those whom it keeps can exclude rows, also them:
     /// `NOT IN` a few leaves out a few.
-    pub(crate) fn outside_filters(&mut self, rows: &Rel) -> Set {
+    pub(crate) fn outside_filters(&mut self, groups: &Rel) -> Set {
         let (mut checked, mut supports) = (Vec::new(), BTreeSet::new());
-        for_each_node(rows, Role::Kept, &ColumnSet::new(), &mut |node, role, excludes| {
+        let mut sets = Vec::new();
+        groups.walk(&mut |node| sets.extend(read_as_a_set(node)));
+        for_each_node(groups, Role::Kept, &ColumnSet::new(), &mut |node, role, excludes| {
+            let read = sets.iter().find(|it| std::ptr::eq(it.0, node)).map(|it| &it.1);
             let picked = picked_by(node).filter(|_| role == Role::Excluding).map(|it| (it, true));
             let matched = self.matched_by(node).filter(|_| excludes);
             for (rows, is_picked) in
-                self.dropped_by(node).into_iter().chain(matched).map(|it| (it, false)).chain(picked)
+                self.dropped_by(node, read).into_iter().chain(matched).map(|it| (it, false)).chain(picked)
             {
                 let alike = rows.duplicate(&mut ColumnIds::default()).0;
                 if !checked.contains(&alike) {
@@ -35,9 +40,9 @@ impl Guard<'_> {
     }
 
     /// The rows that a condition of `node` drops. Of a join, those of each side whose patient the other side has.
-    fn dropped_by(&mut self, node: &Rel) -> Vec<Rel> {
+    /// `read` has the columns that are read of it, if it does not matter how often a row is there.
+    fn dropped_by(&mut self, node: &Rel, read: Option<&ColumnSet>) -> Vec<Rel> {
         let (kind, left, right, on) = match node {
-            _ if self.numbers_pairs(node) => return Vec::new(),
             Rel::Filter { input, predicate } => return vec![self.failing(input, predicate)],
             Rel::Join { kind: kind @ (JoinKind::Inner | JoinKind::Semi), left, right, on } => {
                 (kind, &**left, &**right, on)
@@ -49,8 +54,18 @@ impl Guard<'_> {
         let sides = match [left, right].map(|side| self.has_events(side, &link)) {
             _ if others.is_empty() => Vec::new(),
             _ if *kind == JoinKind::Semi => vec![(left, right)],
-            // The planner could find these rows only by listing pairs, which self-service refuses. See journal/bugs/S2507.
-            [true, true] if others.len() > 2 || has_inner_join(left) || has_inner_join(right) => Vec::new(),
+            // A side that is only tested for a match bears on no cell by the rows that it loses, as under `EXISTS`.
+            // With so many conditions, the planner might find those rows only by listing pairs.
+            [true, true]
+                if others.len() > 2
+                    && let Some(read) = read.map(|it| it - &self.names_in(node))
+                    && let Some(sides) = [(left, right), (right, left)]
+                        .into_iter()
+                        .filter(|(_, tested)| read.is_disjoint(&tested.columns()))
+                        .min_by_key(|(ours, _)| has_inner_join(ours)) =>
+            {
+                vec![sides]
+            }
             [true, true] => vec![(left, right), (right, left)],
             [_, has_events] if has_events || matches!(left, Rel::Values { .. }) => vec![(right, left)],
             _ => vec![(left, right)],
@@ -63,13 +78,17 @@ impl Guard<'_> {
         sides.into_iter().map(unmatched).collect()
     }
 
+    /// The columns that name the patient in each of some `rows`.
+    fn names_in(&self, rows: &Rel) -> ColumnSet {
+        &(&rows.columns() & &self.known.patients) & &rows.not_null(self.schema)
+    }
+
     /// Rows of just the patients who have one among the `rows` that fails a `predicate`. Above a join, the plain negation
     /// can make the planner list pairs, which self-service refuses.
     fn failing(&mut self, rows: &Rel, predicate: &Scalar) -> Rel {
-        let names = &rows.columns() & &self.known.patients;
-        let names = &names & &rows.not_null(self.schema);
+        let names = self.names_in(rows);
         match rows {
-            _ if !has_inner_join(rows) => {}
+            _ if !self.has_pairs(rows) => {}
             // Keeping the first row drops one wherever there are two.
             Rel::Window { input, partition, functions, .. }
                 if let [(number, WindowFunction::RowNumber)] = functions[..]
@@ -91,7 +110,7 @@ impl Guard<'_> {
                 let same = Scalar::from(patient).compare(Comparison::Eq, copied[&patient].into());
                 return input.clone().aggregate(keys.clone(), Vec::new()).join(JoinKind::Anti, kept, same);
             }
-            _ => {}
+            _ => return rows.clone().filter(fails(predicate)),
         }
         rows.clone().filter(is_not_true(predicate.clone()))
     }
@@ -99,7 +118,7 @@ impl Guard<'_> {
     /// The left rows of a join that have a match, if its own condition picks them.
     fn matched_by(&self, node: &Rel) -> Option<Rel> {
         let Rel::Join { left, right, on, .. } = node else { return None };
-        let picks = !self.link_and_others(on, right).1.is_empty() && !self.numbers_pairs(node);
+        let picks = !self.link_and_others(on, right).1.is_empty();
         picks.then(|| left.clone().join(JoinKind::Semi, (**right).clone(), on.clone()))
     }
 
@@ -112,17 +131,12 @@ impl Guard<'_> {
         (Scalar::all(links), others)
     }
 
-    /// Whether a window in `rel` reads pairs of events. The planner can find each first pair unlisted, but not the others.
-    fn numbers_pairs(&self, rel: &Rel) -> bool {
-        let has_pairs = |rel: &Rel| {
-            rel.fold(&|node, inputs| {
-                inputs.contains(&true)
-                    || matches!(node, Rel::Join { kind, left, right, on }
-                    if kind.keeps_right_columns() && self.has_events(left, on) && self.has_events(right, on))
-            })
-        };
+    /// Whether `rel` has an inner join, or an outer one of events.
+    fn has_pairs(&self, rel: &Rel) -> bool {
         rel.fold(&|node, inputs| {
-            inputs.contains(&true) || matches!(node, Rel::Window { .. }) && has_pairs(node)
+            inputs.contains(&true)
+                || matches!(node, Rel::Join { kind, left, right, on } if *kind == JoinKind::Inner
+                    || kind.keeps_right_columns() && self.has_events(left, on) && self.has_events(right, on))
         })
     }
 
@@ -163,6 +177,29 @@ fn picked_by(node: &Rel) -> Option<Rel> {
             Some(ours.clone().join(JoinKind::Semi, (**theirs).clone(), on.clone()))
         }
         _ => None,
+    }
+}
+
+/// If `node` is an aggregate that ignores repeats, the rows below its projections, and the columns that it reads of them.
+fn read_as_a_set(node: &Rel) -> Option<(&Rel, ColumnSet)> {
+    use AggregateFunction::{Max, Min};
+    let Rel::Aggregate { input, aggregates, .. } = node else { return None };
+    let (mut rows, mut read) = (&**input, node.columns_read());
+    while let Rel::Project { input, columns } = rows {
+        (rows, read) = (input, sources(columns, &read));
+    }
+    aggregates.iter().all(|(_, of)| of.distinct || matches!(of.function, Min | Max)).then_some((rows, read))
+}
+
+/// `condition IS NOT TRUE`, in terms that the planner can take apart.
+fn fails(condition: &Scalar) -> Scalar {
+    match condition {
+        Scalar::Or(terms) => Scalar::all(terms.iter().map(fails)),
+        Scalar::And(terms) => Scalar::any(terms.iter().map(fails)),
+        Scalar::Compare(how, a, b) if *how != Comparison::NotDistinct => {
+            Scalar::any([a.clone().is_null(), b.clone().is_null(), !condition.clone()])
+        }
+        _ => is_not_true(condition.clone()),
     }
 }
 

@@ -11,6 +11,7 @@ use crate::counting::{least, window};
 use crate::distinct_rows::DistinctRows;
 use crate::joins::can_repeat;
 use crate::lineage::Lineage;
+use crate::regrouped::Origin;
 use crate::scales::Scales;
 use crate::self_service::Bounds;
 use crate::support::{Set, Support, Supports};
@@ -84,6 +85,8 @@ pub(crate) struct Known<'a> {
     pub counts: BTreeMap<ColumnId, ColumnId>,
     /// For a group's own count of patients, the upper bounds of the supports that do not bear on whether it is large.
     pub sizes: BTreeMap<ColumnId, Vec<Scalar>>,
+    /// Whom the upper bound on a group's own patients stands for.
+    pub origins: BTreeMap<ColumnId, Origin>,
     /// The supports that count those who contribute to an aggregate.
     pub contributors: Set,
     /// The aggregates that are zero just if nobody is behind them.

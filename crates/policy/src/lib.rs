@@ -9,7 +9,7 @@
 //! four rules. They are counted where rows are summed up (`across`, `counting`), among the rows that contribute (`constants`),
 //! and in self-service among the others too (`complements`, `filters`, `scales`, `percentiles`, `lists`, `subtotals`).
 //! They follow the values through `joins` and `unions`.
-//! A small one masks a value (`answer`), and never takes a large row away (`deciding`, `lookups`).
+//! A small one masks a value (`answer`), and never takes a large row away (`deciding`, `lookups`, `regrouped`).
 
 mod across;
 mod answer;
@@ -28,6 +28,7 @@ mod lists;
 mod lookups;
 mod models;
 mod percentiles;
+mod regrouped;
 mod scales;
 mod self_service;
 mod stored;

@@ -75,7 +75,7 @@ fn has_no_other_keys(cells: &Rel, read: ColumnSet) -> bool {
 }
 
 /// What a projection needs for those of its `columns` that are `read`.
-fn sources(columns: &[(ColumnId, Scalar)], read: &ColumnSet) -> ColumnSet {
+pub(crate) fn sources(columns: &[(ColumnId, Scalar)], read: &ColumnSet) -> ColumnSet {
     columns.iter().filter(|it| read.contains(&it.0)).flat_map(|it| it.1.columns()).collect()
 }
 

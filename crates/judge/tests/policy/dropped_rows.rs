@@ -21,14 +21,32 @@ fn a_filter_that_drops_the_rows_of_a_few_masks_wherever_it_lies() {
     }
 }
 
-/// See journal/bugs/S2507.
 #[test]
-#[should_panic(expected = "Ok(")]
-fn known_issue_a_condition_between_events_of_three_tables_drops_the_rows_of_a_few() {
+fn a_condition_between_events_of_three_tables_drops_the_rows_of_a_few() {
     Network::new(Disclosure::self_service(11)).hides(&[
         "SELECT SUM(charge) FROM patients JOIN medications USING (patient_id) JOIN encounters USING (patient_id)
          WHERE dx_group < days_supply",
     ]);
+}
+
+#[test]
+fn so_do_three_conditions_between_events_and_a_filter_above_a_window_of_pairs() {
+    let mut network = Network::new(Disclosure::self_service(11));
+    let pairs = "FROM encounters e JOIN medications m USING (patient_id)";
+    let three = "admit_date BETWEEN start_date - 9 AND start_date AND dx_group < days_supply - ?";
+    let number = "ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY admit_date, start_date) AS n";
+    for (sql, few, many) in [
+        (format!("SUM(charge) {pairs} WHERE {three}"), "1", "26"),
+        (format!("COUNT(DISTINCT e.encounter_id) {pairs} WHERE {three}"), "1", "26"),
+        (
+            format!("SUM(charge) FROM (SELECT charge, {number} {pairs} WHERE dx_group > ?) AS t WHERE n = 1"),
+            "3",
+            "2",
+        ),
+    ] {
+        network.hides(&[&format!("SELECT {}", sql.replace('?', few))]);
+        network.answers(&[&format!("SELECT {}", sql.replace('?', many))]);
+    }
 }
 
 #[test]
@@ -96,18 +114,37 @@ fn with_hidden_zeros_a_row_in_doubt_does_not_tell_a_few_from_none() {
     assert_eq!(few, none);
 }
 
-/// See journal/bugs/S2511.
 #[test]
-#[should_panic(expected = "a few differ from none")]
-fn known_issue_united_groups_tell_a_few_from_none() {
+fn with_hidden_zeros_groups_of_groups_do_not_tell_a_few_from_none() {
     let network = Network::new(Disclosure { shows_zeros: false, ..Disclosure::approved(11) });
-    let [few, none] = [8, 0].map(|patients| {
-        let groups =
-            format!("SELECT sex, COUNT(*) AS n FROM patients WHERE patient_id < {patients} GROUP BY 1");
-        network
-            .ask(&format!("{SUPPRESS} SELECT sex, SUM(n) FROM ({groups} UNION ALL {groups}) AS t GROUP BY 1"))
-    });
-    assert_eq!(few, none, "a few differ from none");
+    let visits = "FROM encounters WHERE patient_id < ? GROUP BY enc_type, dx_group";
+    let mut wrong = Vec::new();
+    for rows in [
+        "SELECT k, n FROM g UNION ALL SELECT k, n FROM g",
+        "SELECT k, n FROM g UNION SELECT k, n + 1 FROM g",
+        "SELECT k, n FROM g UNION ALL SELECT 'x', 7",
+        "SELECT k, n FROM g UNION ALL SELECT 'IP', COUNT(*) FROM patients WHERE patient_id < ? GROUP BY sex",
+        "SELECT k, n FROM g UNION ALL SELECT 'IP', zip3 FROM patients WHERE patient_id < ?",
+        "SELECT k, n FROM g WHERE n > 5",
+        "SELECT dx_group < 50 AS k, n FROM g",
+        "SELECT k, n FROM g ORDER BY dx_group LIMIT 2",
+        "SELECT k, SUM(n) OVER (ORDER BY dx_group) AS n FROM g",
+        "SELECT k, a.n + b.n AS n FROM g a JOIN g b USING (k, dx_group)",
+        "SELECT k, a.n + b.n AS n FROM g a LEFT JOIN g b USING (k, dx_group)",
+        "SELECT k, a.n + b.n AS n FROM g a FULL JOIN g b USING (k, dx_group)",
+    ] {
+        let sql = format!(
+            "{SUPPRESS} WITH g AS (SELECT enc_type AS k, dx_group, COUNT(*) AS n {visits})
+             SELECT k, SUM(n) FROM ({rows}) AS t GROUP BY 1 ORDER BY 1"
+        );
+        let [none, few, enough] = ["0", "10", "11"].map(|patients| network.ask(&sql.replace('?', patients)));
+        let has_its_row =
+            matches!((&none, &enough), (Ok(none), Ok(enough)) if enough.len() == none.len() + 1);
+        if few != none || !has_its_row && !rows.contains("FULL JOIN") {
+            wrong.push(format!("{rows}: {none:?}, {few:?}, {enough:?}"));
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
 }
 
 #[test]

@@ -16,30 +16,72 @@ struct Source {
     tables: &'static [&'static str],
     /// Whether each patient has one row.
     is_unique: bool,
+    /// The rows that each further condition drops.
+    dropped: &'static [&'static str],
 }
 
-const SOURCES: [Source; 5] = [
+const SOURCES: [Source; 9] = [
     Source {
         rows: "SELECT patient_id, patient_id, hospital_id, birth_year % 4, zip3, sex = 'F' FROM {patients}",
         tables: &["patients"],
         is_unique: false,
+        dropped: &[],
     },
     Source {
         rows: "SELECT patient_id, patient_id, hospital_id, dx_group % 4, length_of_stay, enc_type = 'IP' FROM {encounters}",
         tables: &["encounters"],
         is_unique: false,
+        dropped: &[],
     },
     Source {
         rows: "SELECT patient_id, patient_id, birth_year % 2, dx_group % 4, length_of_stay, sex = 'M'
                FROM {patients} JOIN {encounters} USING (patient_id)",
         tables: &["patients", "encounters"],
         is_unique: false,
+        dropped: &[],
     },
     Source {
         rows: "SELECT patient_id, patient_id, MIN(hospital_id), MAX(dx_group) % 4, MAX(length_of_stay), COUNT(*) > 2
                FROM {encounters} GROUP BY 1",
         tables: &["encounters"],
         is_unique: true,
+        dropped: &[],
+    },
+    Source {
+        rows: "SELECT patient_id, patient_id, birth_year % 2, dx_group % 4, length_of_stay, sex = 'M'
+               FROM {patients} JOIN {encounters} USING (patient_id) WHERE charge < birth_year - 1910 + 10 * {n}",
+        tables: &["patients", "encounters"],
+        is_unique: false,
+        dropped: &["{patients} JOIN {encounters} USING (patient_id) WHERE charge >= birth_year - 1910 + 10 * {n}"],
+    },
+    Source {
+        rows: "SELECT patient_id, patient_id, hospital_id, dx_group % 4, length_of_stay, enc_type = 'IP' FROM
+               (SELECT *, ROW_NUMBER() OVER (PARTITION BY patient_id, enc_type ORDER BY encounter_id) AS n FROM {encounters}) AS t
+               WHERE n <= {n}",
+        tables: &["encounters"],
+        is_unique: false,
+        dropped: &["{encounters} GROUP BY patient_id, enc_type HAVING COUNT(*) > {n}"],
+    },
+    Source {
+        rows: "SELECT patient_id, patient_id, encounters.hospital_id, dx_group % 4, length_of_stay, enc_type = 'IP'
+               FROM {patients} JOIN {medications} USING (patient_id) JOIN {encounters} USING (patient_id)
+               WHERE drug_id + 2 < dx_group + {n}",
+        tables: &["patients", "medications", "encounters"],
+        is_unique: false,
+        dropped: &[
+            "{patients} JOIN {medications} USING (patient_id) JOIN {encounters} USING (patient_id)
+             GROUP BY patient_id HAVING MAX(drug_id) + 2 >= MAX(dx_group) + {n}",
+            "{patients} JOIN {medications} USING (patient_id) JOIN {encounters} USING (patient_id)
+             GROUP BY patient_id HAVING MIN(drug_id) + 2 >= MIN(dx_group) + {n}",
+        ],
+    },
+    Source {
+        rows: "SELECT patient_id, patient_id, hospital_id, dx_group % 4, length_of_stay, enc_type = 'IP' FROM
+               (SELECT encounters.*, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY encounters.encounter_id) AS n
+                FROM {encounters} JOIN {medications} USING (patient_id)) AS t WHERE n = 1",
+        tables: &["encounters", "medications"],
+        is_unique: true,
+        dropped: &["{encounters} JOIN {medications} USING (patient_id) GROUP BY patient_id HAVING COUNT(*) > 1"],
     },
     // Only a study allows this one.
     Source {
@@ -47,6 +89,7 @@ const SOURCES: [Source; 5] = [
                FROM {encounters} JOIN {medications} USING (encounter_id)",
         tables: &["encounters", "medications"],
         is_unique: false,
+        dropped: &[],
     },
 ];
 
@@ -59,7 +102,7 @@ fn filters(table: &str) -> &'static [&'static str] {
 }
 
 /// Each cell, whether it takes only the rows with the `flag`, and whether only those with an `x`.
-const CELLS: [(&str, bool, bool); 8] = [
+const CELLS: [(&str, bool, bool); 9] = [
     ("COUNT(*)", false, false),
     ("COUNT(DISTINCT who)", false, false),
     ("COUNT(*) FILTER (WHERE flag)", true, false),
@@ -67,10 +110,11 @@ const CELLS: [(&str, bool, bool); 8] = [
     ("SUM(CASE WHEN flag THEN 1 ELSE 0 END)", true, false),
     ("SUM(x)", false, true),
     ("SUM(x) FILTER (WHERE flag)", true, true),
+    ("SUM(x * flag::integer)", true, true),
     ("PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY x)", false, true),
 ];
 
-/// What is made of the groups `c` and `d`, which have the columns `(g, k, a, b)`.
+/// What is made of the groups `c` and `d`, which have the columns `(g, k, a, b)`. `sets` is `c` with subtotals.
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
     Formula,
@@ -84,10 +128,15 @@ enum Step {
     RollUp,
     LookUp,
     Union,
+    Constants,
+    TotalWithConstants,
+    InnerJoin,
+    FullJoin,
+    GroupingSets,
 }
 
 /// Each gives `g`, `k` and one value.
-const STEPS: [(Step, &str); 11] = [
+const STEPS: [(Step, &str); 16] = [
     (Step::Formula, "SELECT g, k, COALESCE(a, 0) + COALESCE(b, 0) FROM c ORDER BY 1, 2"),
     (Step::Having, "SELECT g, k, COALESCE(a, 0) FROM c WHERE b % 3 <> 1 ORDER BY 1, 2"),
     (Step::OrderByCell, "SELECT g, k, COALESCE(a, 0) FROM c ORDER BY b DESC, 1, 2 LIMIT 3"),
@@ -102,7 +151,19 @@ const STEPS: [(Step, &str); 11] = [
         Step::Union,
         "SELECT g, k, COALESCE(a, 0) FROM c UNION ALL SELECT g, k + 10, COALESCE(a, 0) FROM d ORDER BY 1, 2",
     ),
+    (Step::Constants, "SELECT g, k, COALESCE(a, 0) FROM c UNION ALL SELECT 1, 9, 7 ORDER BY 1, 2"),
+    (
+        Step::TotalWithConstants,
+        "SELECT g, k, COALESCE(SUM(a) OVER (PARTITION BY g), 0) FROM (SELECT g, k, a FROM c UNION ALL SELECT 1, 9, 7) AS u ORDER BY 1, 2",
+    ),
+    (Step::InnerJoin, "SELECT g, k, COALESCE(c.a + d.a, 0) FROM c JOIN d USING (g, k) ORDER BY 1, 2"),
+    (Step::FullJoin, "SELECT g, k, COALESCE(d.a, 0) FROM c FULL JOIN d USING (g, k) ORDER BY 1, 2"),
+    (Step::GroupingSets, "SELECT g, COALESCE(k, -1), COALESCE(a, 0) FROM sets ORDER BY 1, 2"),
 ];
+
+/// The `k` of a row of constants, and of a subtotal.
+const CONSTANT: i64 = 9;
+const SUBTOTAL: i64 = -1;
 
 /// The patients of some rows, on each side.
 #[derive(Clone, Default)]
@@ -123,6 +184,7 @@ impl Patients {
     }
 }
 
+#[derive(Clone, Copy)]
 struct Row {
     who: i64,
     other: i64,
@@ -162,23 +224,38 @@ fn number(value: &Option<String>) -> i64 {
     value.as_ref().unwrap().parse().unwrap()
 }
 
-/// Rule 1. Gives the text of some groups, and what they rest on.
-fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) -> (String, Groups, bool) {
+/// Some groups, and what they rest on.
+struct Cut {
+    /// Their query, up to `GROUP BY`.
+    text: String,
+    groups: Groups,
+    subtotals: Groups,
+    is_unique: bool,
+}
+
+/// Rule 1.
+fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) -> Cut {
     let mut ask = |sql: &str| postgres.run(sql).unwrap().unwrap().rows;
     let source = &SOURCES[choices.below(SOURCES.len() - usize::from(is_self_service))];
-    let (mut text, mut filter_drops_few) = (source.rows.to_owned(), false);
+    let bound = one_of(choices, &["1", "2", "3", "4"]);
+    let mut texts =
+        Vec::from_iter([source.rows].iter().chain(source.dropped).map(|it| it.replace("{n}", bound)));
+    let mut filter_drops_few = false;
     for table in source.tables {
         let filter = one_of(choices, filters(table));
-        text = text
-            .replace(&format!("{{{table}}}"), &format!("(SELECT * FROM {table} WHERE {filter}) AS {table}"));
+        let filtered = format!("(SELECT * FROM {table} WHERE {filter}) AS {table}");
+        texts.iter_mut().for_each(|text| *text = text.replace(&format!("{{{table}}}"), &filtered));
         filter_drops_few |= is_few(
             ask(&format!("SELECT DISTINCT patient_id FROM {table} WHERE ({filter}) IS NOT TRUE")).len(),
         );
     }
+    let text = texts.remove(0);
+    filter_drops_few |=
+        texts.iter().any(|rows| is_few(ask(&format!("SELECT DISTINCT patient_id FROM {rows}")).len()));
     let in_all_tables =
         Vec::from_iter(source.tables.iter().map(|it| format!("SELECT DISTINCT patient_id FROM {it}")));
     let everybody = ask(&in_all_tables.join(" INTERSECT ")).len();
-    let mut rows: BTreeMap<(i64, i64), Vec<Row>> = BTreeMap::new();
+    let [mut rows, mut summed]: [BTreeMap<(i64, i64), Vec<Row>>; 2] = Default::default();
     for it in ask(&text) {
         let row = Row {
             who: number(&it[0]),
@@ -187,23 +264,33 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
             flag: it[5].as_deref() == Some("t"),
         };
         rows.entry((number(&it[2]), number(&it[3]))).or_default().push(row);
+        summed.entry((number(&it[2]), SUBTOTAL)).or_default().push(row);
     }
     let in_any_group = Patients::of(rows.values().flatten()).count();
-    let in_each_group: usize = rows.values().map(|rows| Patients::of(rows).count()).sum();
-    let asked = [(); 2].map(|()| CELLS[choices.below(CELLS.len())]);
-    let group = |rows: &Vec<Row>| {
+    // Self-service takes no percentile of pairs of events.
+    let cells = CELLS.len() - usize::from(is_self_service && source.tables.contains(&"medications"));
+    let asked = [(); 2].map(|()| CELLS[choices.below(cells)]);
+    let group = |rows: &Vec<Row>, in_each_group: usize| {
         let own = Patients::of(rows).count();
         let few_are_outside = filter_drops_few
-            || [in_each_group - own, everybody - own, everybody - in_any_group].into_iter().any(is_few);
+            || [in_each_group - own, everybody.saturating_sub(own), everybody.saturating_sub(in_any_group)]
+                .into_iter()
+                .any(is_few);
         let cells = asked.map(|(cell, needs_flag, needs_x)| {
             let patients =
                 Patients::of(rows.iter().filter(|row| (row.flag || !needs_flag) && (row.has_x || !needs_x)));
             let [passing, failing] =
                 [true, false].map(|flag| Patients::of(rows.iter().filter(|row| row.flag == flag)).count());
             let dropped = if cell.contains("DISTINCT") { own - passing } else { failing };
+            let few_are_dropped = if cell.contains("x * flag") {
+                let zeros = Patients::of(rows.iter().filter(|row| !(row.flag && row.has_x)));
+                is_few(zeros.count()) || is_few(own - patients.count())
+            } else {
+                dropped < LEAST || is_few(own - passing)
+            };
             let has_few_beside = is_self_service
                 && (few_are_outside
-                    || needs_flag && (dropped < LEAST || is_few(own - passing))
+                    || needs_flag && few_are_dropped
                     || cell.contains("PERCENTILE") && patients.count() < 2 * LEAST);
             let is_small =
                 has_few_beside || is_few(patients.count()) || is_self_service && patients.count() == 0;
@@ -212,24 +299,53 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
         Group { patients: Patients::of(rows), cells }
     };
     let text = format!(
-        "SELECT g, k, {} AS a, {} AS b FROM ({text}) AS r (who, other, g, k, x, flag) GROUP BY 1, 2",
+        "SELECT g, k, {} AS a, {} AS b FROM ({text}) AS r (who, other, g, k, x, flag) GROUP BY",
         asked[0].0, asked[1].0
     );
-    (text, rows.iter().map(|(key, rows)| (*key, group(rows))).collect(), source.is_unique)
+    let [groups, subtotals] = [rows, summed].map(|rows| {
+        let in_each_group = rows.values().map(|rows| Patients::of(rows).count()).sum();
+        rows.iter().map(|(key, rows)| (*key, group(rows, in_each_group))).collect()
+    });
+    Cut { text, groups, subtotals, is_unique: source.is_unique }
 }
 
 /// Rules 2 to 4. Gives a query, and what is shown of its answer unless it fails.
 fn expected(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) -> (String, Option<Rows>) {
-    let [(first, c, is_unique), (second, d, _)] = [(); 2].map(|()| cut(choices, postgres, is_self_service));
+    let [Cut { text: first, groups: c, subtotals, is_unique }, Cut { text: second, groups: d, .. }] =
+        [(); 2].map(|()| cut(choices, postgres, is_self_service));
     let (step, ending) = STEPS[choices.below(STEPS.len())];
-    let sql = format!("WITH c AS ({first}), d AS ({second}) {ending}");
+    let sql =
+        format!("WITH c AS ({first} g, k), d AS ({second} g, k), sets AS ({first} g, ROLLUP (k)) {ending}");
     let (mut shown, mut fails) =
         (Vec::new(), step == Step::Having && c.values().any(|it| it.is_large() && it.hides(1)));
     fails |= step == Step::OrderByCell && c.values().any(|it| it.is_large() && it.cells[1].has_few_beside);
+    for (ours, theirs) in [(&c, &d), (&d, &c)].into_iter().filter(|_| step == Step::InnerJoin) {
+        let lacks_a_match = |key| theirs.get(key).map_or(is_self_service, |it| !it.is_large());
+        fails |= ours.iter().any(|(key, it)| it.is_large() && lacks_a_match(key));
+    }
     for mut row in postgres.run(&sql).unwrap().unwrap().rows {
         let (g, k) = (number(&row[0]), number(&row[1]));
         let partition = Vec::from_iter(c.range((g, 0)..(g + 1, 0)).map(|(_, it)| it));
-        let group = if k >= 10 { &d[&(g, k - 10)] } else { c.get(&(g, k)).unwrap_or_else(|| partition[0]) };
+        let contributing = partition.iter().map(|it| &it.cells[0].patients);
+        let largest_is_few =
+            (0..2).any(|side| contributing.clone().map(|it| it.0[side].len()).max().is_some_and(is_few));
+        let mixed_total_is_small =
+            if is_self_service { c.values().any(|it| it.hides(0)) } else { largest_is_few };
+        let group = match k {
+            CONSTANT => {
+                row[2].take_if(|_| step == Step::TotalWithConstants && mixed_total_is_small);
+                shown.push(row);
+                continue;
+            }
+            SUBTOTAL => &subtotals[&(g, k)],
+            10.. => &d[&(g, k - 10)],
+            _ if step == Step::FullJoin => [&c, &d]
+                .into_iter()
+                .filter_map(|it| it.get(&(g, k)))
+                .max_by_key(|it| it.patients.count())
+                .unwrap(),
+            _ => c.get(&(g, k)).unwrap_or_else(|| partition[0]),
+        };
         let own = if step == Step::RollUp {
             Patients::together(partition.iter().map(|it| &it.patients))
         } else {
@@ -238,7 +354,6 @@ fn expected(choices: &mut Choices, postgres: &mut Postgres, is_self_service: boo
         if own.count() < LEAST {
             continue;
         }
-        let contributing = partition.iter().map(|it| &it.cells[0].patients);
         let has_peers = c.iter().any(|(key, it)| key.1 == k && key.0 != g && it.is_large());
         fails |=
             group.hides(1) && (step == Step::OrderByCell || step == Step::OrderByKeyAndCell && has_peers);
@@ -246,15 +361,20 @@ fn expected(choices: &mut Choices, postgres: &mut Postgres, is_self_service: boo
             Step::Total | Step::Lag | Step::Rank | Step::RollUp if is_self_service => {
                 partition.iter().any(|it| it.hides(0))
             }
-            Step::Total if !is_unique => {
-                (0..2).any(|side| contributing.clone().map(|it| it.0[side].len()).max().is_some_and(is_few))
+            Step::Total if !is_unique => largest_is_few,
+            Step::TotalWithConstants => mixed_total_is_small,
+            Step::GroupingSets => {
+                group.hides(0) || is_self_service && k == SUBTOTAL && partition.iter().any(|it| it.hides(0))
             }
             Step::Total | Step::RollUp => is_few(Patients::together(contributing).count()),
             Step::Lag => c.range((g, 0)..(g, k)).next_back().map_or(group, |(_, it)| it).hides(0),
-            Step::LookUp => d.get(&(g, k)).map_or(is_self_service, |it| it.hides(0)),
+            Step::LookUp | Step::FullJoin => d.get(&(g, k)).map_or(is_self_service, |it| it.hides(0)),
+            Step::InnerJoin => group.hides(0) || d[&(g, k)].hides(0),
             Step::Formula => group.hides(0) || group.hides(1),
             Step::OrderByKeyAndCell => group.hides(1),
-            Step::Having | Step::OrderByCell | Step::Page | Step::Rank | Step::Union => group.hides(0),
+            Step::Having | Step::OrderByCell | Step::Page | Step::Rank | Step::Union | Step::Constants => {
+                group.hides(0)
+            }
         };
         row[2].take_if(|_| is_masked);
         shown.push(row);
