@@ -25,10 +25,13 @@ const MAX_TRIES: u8 = 3;
 /// No outcome has it. A ticket with this lineage has its result computed when that is asked for.
 pub(super) const NO_LINEAGE: Digest = Digest([0; 32]);
 
+/// Stands for a job that is not known. No plan has it.
+pub(super) const NO_JOB: JobId = Digest([0; 32]);
+
 /// What a ticket keeps for the sake of this module.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Recomputation {
-    /// If shares have been fetched: the job that they were of.
+    /// If shares have been fetched, here or at a party that the ticket was taken from: the job that they were of.
     pub job: Option<JobId>,
     tries: u8,
     /// During a try: the lineage whose shares could not be read. They may turn up again.
@@ -57,9 +60,14 @@ impl Recomputation {
 }
 
 impl Slot {
+    /// The job whose answer the researcher may have seen.
+    pub(super) fn fetched_job(&self) -> Option<JobId> {
+        self.recomputation.job.or(self.is_fetched.then_some(NO_JOB))
+    }
+
     /// One job always gives one answer. Another plan may break ties or mask cells in another way.
     pub(super) fn check_same_answer(&self, job: JobId) -> Result<(), Failure> {
-        if self.is_fetched && self.recomputation.job != Some(job) {
+        if self.fetched_job().is_some_and(|fetched| fetched != job) {
             let why = "its result was fetched and then lost, and under the present release and policy the answer could differ; ask it again";
             return Err(Failure::Refused(why.into()));
         }
@@ -151,7 +159,7 @@ impl Queries {
         let mut slot = before.clone();
         match detached.shares(name, &slot).await? {
             // An earlier release did not note it at the fetch.
-            Some(file) => slot.recomputation.job = Some(file.admission.job),
+            Some(file) => slot.recomputation.job = slot.fetched_job().map(|_| file.admission.job),
             None => slot.recomputation.lost = slot.lineages.pop(),
         }
         slot.recomputation.tries += 1;

@@ -5,11 +5,12 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use trefoil_protocol::job::JobId;
 use trefoil_protocol::retention::RetentionRequest;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
 
-use super::recompute::NO_LINEAGE;
+use super::recompute::{NO_JOB, NO_LINEAGE};
 use super::run::Peers;
 use super::{Detached, Record, SWEEP_PERIOD, Slot};
 use crate::audit::now_s;
@@ -23,6 +24,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 pub struct Finished {
     pub(super) record: Record,
     pub(super) lineage: Digest,
+    pub(super) fetched_job: Option<JobId>,
 }
 
 impl Finished {
@@ -42,8 +44,14 @@ impl Finished {
             ending: Some(Ok(())),
             ..one.record.clone()
         };
-        (core(&one) == core(&other) && record.until_s > now_s())
-            .then(|| Slot { lineages: vec![one.lineage], ..Slot::of(record) })
+        let are_agreed = core(&one) == core(&other) && record.until_s > now_s();
+        let mut slot = Slot { lineages: vec![one.lineage], ..Slot::of(record) };
+        // One party's word will do, since it can only lead to a refusal.
+        slot.recomputation.job = match (one.fetched_job, other.fetched_job) {
+            (Some(one), Some(other)) if one != other => Some(NO_JOB),
+            (one, other) => one.or(other),
+        };
+        are_agreed.then_some(slot)
     }
 }
 
@@ -51,7 +59,7 @@ impl Detached {
     pub fn finished(&self, name: &str) -> Option<Finished> {
         let slot = self.slots.get(name)?;
         let lineage = slot.lineages.first().copied().or(slot.recomputation.lost).unwrap_or(NO_LINEAGE);
-        Some(Finished { record: slot.live()?.clone(), lineage })
+        Some(Finished { record: slot.live()?.clone(), lineage, fetched_job: slot.fetched_job() })
     }
 
     /// The tickets that have neither failed nor been discarded.

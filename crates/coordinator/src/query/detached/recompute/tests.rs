@@ -363,8 +363,7 @@ async fn nor_does_one_that_was_fetched_under_an_earlier_release() {
 
 /// See journal/bugs/W3524.
 #[tokio::test]
-#[should_panic(expected = "on an `Ok` value")]
-async fn known_issue_a_ticket_that_every_party_has_restored_counts_as_not_fetched() {
+async fn a_ticket_that_every_party_has_restored_still_counts_as_fetched() {
     let mut scene = Scene::new().await;
     let ticket = scene.finished().await;
     for party in 0..PARTIES {
@@ -435,6 +434,7 @@ fn one_party_adds_nothing_to_a_ticket_that_is_restored() {
     let honest = || Finished {
         record: Record { until_s: now_s() + 1000, ..RECORD.clone() },
         lineage: Digest([2; 32]),
+        fetched_job: Some(Digest([3; 32])),
     };
     static RECORD: std::sync::LazyLock<Record> = std::sync::LazyLock::new(super::super::tests::record);
     let restored = |lie: fn(&mut Finished)| {
@@ -447,6 +447,12 @@ fn one_party_adds_nothing_to_a_ticket_that_is_restored() {
     assert!(restored(|it| it.record.output_bits += 1).is_none());
     assert!(restored(|it| it.record.released_by = Some("sam".into())).unwrap().needs_release());
     assert!(restored(|it| it.record.until_s = u64::MAX).unwrap().until_s < now_s() + 2000);
+    for fetched_job in [None, Some(Digest([4; 32]))] {
+        let slot = Finished::agreed(Finished { fetched_job, ..honest() }, honest()).unwrap();
+        // Its own first fetch is still to be logged.
+        assert!(slot.check_same_answer(Digest([4; 32])).is_err() && !slot.is_fetched);
+    }
+    assert!(Finished::agreed(honest(), honest()).unwrap().check_same_answer(Digest([3; 32])).is_ok());
 }
 
 #[tokio::test]
