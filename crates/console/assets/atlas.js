@@ -18,7 +18,7 @@ function fields(form, atlas) {
     h("input", { type: "file", accept: ".json,.txt", "aria-label": "Definition file", onchange }),
     text,
     checkbox(form, "No person's observation periods overlap", atlas, "disjoint_periods"),
-    h("div.footer", {}, "That asks a cheaper query. If some do overlap, its counts may differ from Circe's."),
+    h("div.footer", {}, "That asks a cheaper query. Another checks it, as far as the policy shows."),
   );
 }
 

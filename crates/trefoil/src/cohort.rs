@@ -3,14 +3,14 @@
 use std::path::PathBuf;
 
 use trefoil_atlas::{Definition, Periods};
-use trefoil_client::query::{Answer, QueryError};
-use trefoil_operators::{Heading, Kind, Rows};
+use trefoil_client::query::{self, Answer, QueryError};
+use trefoil_operators::{DataError, Heading, Kind, Rows};
 use trefoil_schema::Datum;
 
 use crate::failure::{Blame, Failure};
 use crate::files::{self, ProfileOption};
 use crate::output::{self, Format};
-use crate::query::{Destination, ask, explain_failure};
+use crate::query::{CANCELLED, Destination, Show, ask, explain_failure, watch};
 use crate::script::{Script, execute};
 
 /// A rule may leave few people, or take few away, and that should not withhold the other counts.
@@ -31,7 +31,7 @@ pub struct Arguments {
     /// Keep that table in shares, with room for so many rows. It needs a study
     #[arg(long, value_name = "N", requires = "save")]
     max_rows: Option<u64>,
-    /// Take no person's observation periods to overlap. A query checks that first, as far as the policy shows it
+    /// Take no person's observation periods to overlap. A query checks that, as far as the policy shows it
     #[arg(long)]
     disjoint_periods: bool,
     /// Read this retained snapshot, and not the newest
@@ -51,31 +51,49 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         return output::print_bytes(format!("{cohort};\n\n{attrition};\n").as_bytes());
     }
     let is_assumed = |sql: &str, without: Result<String, _>| !without.is_ok_and(|it| it == sql);
-    if is_assumed(&attrition, definition.attrition(Periods::Any))
-        || save.is_some() && is_assumed(&cohort, definition.cohort(Periods::Any))
-    {
-        check_disjoint(&profile, snapshot).await?;
-    }
-    let snapshot = match save {
-        Some(name) => saved(&profile, &name, max_rows, &cohort, snapshot).await?,
+    let needs_check = is_assumed(&attrition, definition.attrition(Periods::Any))
+        || save.is_some() && is_assumed(&cohort, definition.cohort(Periods::Any));
+    let overlaps = if needs_check { Some(count_overlaps(&profile, snapshot).await?) } else { None };
+    let snapshot = match &save {
+        Some(name) => saved(&profile, name, max_rows, &cohort, snapshot).await?,
         None => snapshot,
     };
     let is_dearer = definition.attrition(Periods::Disjoint).is_ok_and(|disjoint| disjoint != attrition);
     let (profile, sql) = (profile.load()?, format!("{SUPPRESS}{attrition}"));
-    let counts = ask(&profile, &sql, snapshot, |error| failure(error, is_dearer));
-    destination.write(async { Ok(by_step(counts.await?, definition.steps())) }).await
+    let answer = async {
+        let counts = ask(&profile, &sql, snapshot, |error| failure(error, is_dearer)).await;
+        // Only now, or the parties would learn from what they are asked whether periods overlap.
+        overlaps.map_or(Ok(()), |overlaps| check_disjoint(overlaps, save.as_deref()))?;
+        Ok(by_step(counts?, definition.steps()))
+    };
+    destination.write(answer).await
 }
 
-/// Fails if people's periods overlap, unless they are so few that the policy hides them.
-async fn check_disjoint(profile: &ProfileOption, snapshot: Option<u64>) -> Result<(), Failure> {
-    let sql = format!("{SUPPRESS}{}", Periods::OVERLAPPING);
-    let answer = ask(&profile.load()?, &sql, snapshot, |error| failure(error, false)).await?;
-    match answer.rows.rows.iter().any(|group| group[0] == Datum::Integer(1)) {
-        true => Err(Failure::bad_input(
-            "the observation periods of some people overlap; leave out --disjoint-periods",
-        )),
-        false => Ok(()),
+/// The outer error does not depend on the rows.
+async fn count_overlaps(
+    profile: &ProfileOption,
+    snapshot: Option<u64>,
+) -> Result<Result<Rows, DataError>, Failure> {
+    let (profile, sql) = (profile.load()?, format!("{SUPPRESS}{}", Periods::OVERLAPPING));
+    match watch(CANCELLED, async |show: Show<'_>| query::run(&profile, &sql, snapshot, show).await).await? {
+        Ok(answer) => Ok(Ok(answer.rows)),
+        Err(QueryError::Data(error)) => Ok(Err(error)),
+        Err(error) => Err(failure(error, false)),
     }
+}
+
+/// Fails if people's periods overlap, unless they are so few that the policy hides them. A `saved` table stays, since the
+/// parties would see it go.
+fn check_disjoint(overlaps: Result<Rows, DataError>, saved: Option<&str>) -> Result<(), Failure> {
+    let why = match overlaps {
+        Ok(groups) if groups.rows.iter().all(|group| group[0] != Datum::Integer(1)) => return Ok(()),
+        Ok(_) => "the observation periods of some people overlap".to_owned(),
+        Err(error) => format!("the observation periods could not be checked: {error}"),
+    };
+    let table = saved.map_or(String::new(), |name| {
+        format!(". The table {name} has been saved, and may be wrong: drop it")
+    });
+    Err(Failure::bad_input(format!("{why}; leave out --disjoint-periods{table}")))
 }
 
 /// Returns the table's snapshot, so that the counts are of the same one.

@@ -224,15 +224,24 @@ fn periods_that_are_said_to_be_disjoint_are_counted_first() {
             "upload --profile net/profiles/hospital-1.toml --allow-duplicates --batch {batch} {file}"
         ))
         .unwrap();
-        call("cohort --profile net/profiles/researcher.toml --disjoint-periods nested.json")
+        call(&format!(
+            "cohort --profile net/profiles/researcher.toml --disjoint-periods --save {batch} nested.json"
+        ))
     };
+    // Only the attrition names this table. A party logs a query before it admits it.
+    let asked =
+        || call("audit --profile net/profiles/auditor.toml").unwrap().matches("condition_occurrence").count();
     after_upload("once").unwrap();
+    let without_overlaps = asked();
     // All but a few overlap: see journal/bugs/W3540.
     let file = network.folder().join("data/hospital-1/night-0/observation_period.csv");
     let text = fs::read_to_string(&file).unwrap();
     fs::write(file, String::from_iter(text.split_inclusive('\n').take(text.lines().count() - 4))).unwrap();
     let error = format!("{:?}", after_upload("twice").unwrap_err());
-    assert!(error.contains("people overlap"), "{error}");
+    assert!(error.contains("people overlap") && error.contains("twice has been saved"), "{error}");
+    // See journal/bugs/S3710.
+    assert!(without_overlaps > 0);
+    assert_eq!(asked(), 2 * without_overlaps, "the parties can tell that periods overlap");
 }
 
 /// See journal/bugs/B2423.

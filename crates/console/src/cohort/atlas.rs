@@ -16,8 +16,14 @@ impl Atlas {
     pub fn query(&self) -> Result<Query> {
         let periods = if self.disjoint_periods { Periods::Disjoint } else { Periods::Any };
         let query = Definition::parse(&self.json).and_then(|definition| {
-            let sql = format!("{SUPPRESS}{}", definition.attrition(periods)?);
-            Ok(Query { sql, steps: definition.steps(), members: definition.cohort(periods)? })
+            let texts = |periods| {
+                Ok::<_, DefinitionError>((definition.attrition(periods)?, definition.cohort(periods)?))
+            };
+            let chosen = texts(periods)?;
+            let is_assumed = !texts(Periods::Any).is_ok_and(|general| general == chosen);
+            let overlaps = is_assumed.then(|| format!("{SUPPRESS}{}", Periods::OVERLAPPING));
+            let (attrition, members) = chosen;
+            Ok(Query { sql: format!("{SUPPRESS}{attrition}"), steps: definition.steps(), members, overlaps })
         });
         query.map_err(|error: DefinitionError| error.to_string())
     }

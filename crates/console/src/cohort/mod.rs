@@ -59,6 +59,9 @@ pub struct Query {
     steps: Vec<String>,
     /// A query of those who remain, which can be saved as a [`Named`] cohort.
     members: String,
+    /// If those two take observation periods not to overlap: a query that has the group 1 where they do.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overlaps: Option<String>,
 }
 
 impl Cohort {
@@ -107,7 +110,12 @@ impl Cohort {
         }
         let (views, counts) = (views.join(", "), counts.join("\nUNION ALL "));
         let order = places([1].into_iter().chain(3..3 + strata.len()));
-        Ok(Query { sql: format!("{SUPPRESS}WITH {views}\n{counts}\nORDER BY {order}"), steps, members })
+        Ok(Query {
+            sql: format!("{SUPPRESS}WITH {views}\n{counts}\nORDER BY {order}"),
+            steps,
+            members,
+            overlaps: None,
+        })
     }
 
     fn entries(&self) -> Vec<&Events> {
