@@ -3,6 +3,8 @@
 - **Found by.** A model that tested the clients.
 - **How it showed.** One message had a `TRUNCATE`, a `COMMIT` and a mistyped `INSERT`. The proxy left the table empty, where PostgreSQL changes nothing.
 - **Cause.** Each statement was read only when its turn came.
-- **Fix.** The statements after a text's first commit are read before any runs. Those of cursors, `PREPARE`, `COPY` and `SET` are not.
-- **Test.** `statements` in `transactions.py`.
-- **Still open.** The early check passes `DROP TABL u`, `INSERT t VALUES (1)` and a bad `DECLARE`, which fail only in their turn.
+- **Fix.** Every statement of a message is parsed before any runs, with no regard to the session (`proxy/src/command.rs`), and what runs is the parsed form. The queries in them go through the planner's parser and those of its checks that need no table (`sql/src/bind/syntax.rs`).
+  A statement that Trefoil has no grammar for, such as `UPDATE`, stops its message too, since nothing could tell it from a slip.
+- **Test.** `postgres::a_syntax_error_stops_all_of_its_text`, with 55 slips and 11 texts without one, beside PostgreSQL.
+- **Still open.** The parser serves many dialects, and some of what it takes is refused only once a query's tables are known: `CLUSTER BY`, `MINUS`, `IGNORE NULLS`, `COUNT(DISTINCT *)`, a second `LIMIT`, and their like.
+  Only PostgreSQL's own grammar would find them all, and that would refuse Trefoil's own statements and spellings. Test: `known_issue_another_dialect_s_clause_fails_only_in_its_turn`.

@@ -13,14 +13,16 @@ use trefoil_client::query::Progress;
 use trefoil_schema::Datum;
 
 use crate::answer::Answer;
+use crate::command::{Action, Command};
 use crate::error::*;
 use crate::parameter::{self, Parameter};
 use crate::prepared::Prepared;
+use crate::request::{self, Request};
 use crate::session::{Outcome, Session};
 use crate::text::{Literal, Text};
 use crate::transaction::Status;
 use crate::zone::Zone;
-use crate::{Script, copy, settings, types};
+use crate::{Script, copy, settings};
 
 /// Of statements, and of portals.
 const MAX_NAMED: usize = 10_000;
@@ -192,7 +194,7 @@ impl Connection {
         if let Some(prepared) = unrun {
             // After a savepoint, a portal that has failed must not pass for one with no rows.
             let portal = self.portals.remove(name).expect("it was just found");
-            match self.run(&sql, report).await.map_err(|error| prepared.blame(error))? {
+            match self.run(Command::parse(&sql)?, report).await.map_err(|error| prepared.blame(error))? {
                 Reply::Rows(answer, _) => {
                     self.portals.insert(name.to_owned(), portal.holding(prepared.as_told(answer)?))
                 }
@@ -206,84 +208,98 @@ impl Connection {
 
     /// The columns that `sql` would give now, if it gives rows.
     async fn describe(&self, sql: &str) -> Result<Option<Answer>, Error> {
-        let text = Text::new(sql)?;
-        match text.word(0).as_str() {
-            "declare" => {
-                let query = &*query_in(sql)?;
+        let Action::OfConnection(request) = Command::parse(sql)?.action else {
+            return self.session.describe(sql).await;
+        };
+        match request {
+            Request::Declare { query, .. } => {
                 self.session.describe(query).await.map(|_| None).map_err(|error| error.within(query, sql))
             }
-            "fetch" => Ok(text.words().last().and_then(|name| self.portals.get(name)?.columns.clone())),
-            "execute" => {
-                self.session.describe(&self.executed(&text).await?).await.map_err(Error::without_place)
-            }
-            "prepare" | "deallocate" | "move" | "close" | "copy" => Ok(None),
-            _ if sql.is_empty() => Ok(None),
-            _ => self.session.describe(sql).await,
+            Request::Fetch { name, .. } => Ok(self.portals.get(&name).and_then(|it| it.columns.clone())),
+            Request::Execute { name, values } => self
+                .session
+                .describe(&self.executed(&name, values).await?)
+                .await
+                .map_err(Error::without_place),
+            _ => Ok(None),
         }
-    }
-
-    /// PostgreSQL runs none of a `text` that has a syntax error. Up to its first commit, a rollback does the same.
-    pub async fn check_syntax(&self, commands: &[&str], text: &str) -> Result<(), Error> {
-        let commits =
-            |command: &str| Text::new(command).is_ok_and(|it| ["commit", "end"].contains(&&*it.word(0)));
-        let first_commit = commands[..commands.len() - 1].iter().position(|command| commits(command));
-        for &command in first_commit.map_or(&[][..], |place| &commands[place + 1..]) {
-            let verb = Text::new(command)?.word(0);
-            if !["prepare", "execute", "deallocate", "declare", "fetch", "move", "close", "copy"]
-                .contains(&&*verb)
-                && let Err(error) = self.session.parse(command).await
-                && error.message.starts_with("syntax error")
-            {
-                return Err(error.within(command, text));
-            }
-        }
-        Ok(())
     }
 
     /// Runs one command. Dropping the future cancels it on the cluster.
-    pub async fn run(&mut self, sql: &str, report: Report<'_>) -> Result<Reply, Error> {
-        let text = Text::new(sql)?;
+    pub async fn run(&mut self, command: Command<'_>, report: Report<'_>) -> Result<Reply, Error> {
+        let sql = command.sql;
         self.session.check_usable(sql)?;
-        let (verb, last) = (text.word(0), text.words().pop().unwrap_or_default());
-        let tag = match (verb.as_str(), last.as_str()) {
-            _ if sql.is_empty() => return Ok(Reply::Empty),
-            ("prepare", _) => self.prepare_by_sql(&text).await.map(|()| "PREPARE")?,
-            ("execute", _) => {
-                let statement = self.executed(&text).await?;
-                let meant = Text::new(&statement)?;
-                if !meant.is_query() && !["insert", "delete"].contains(&&*meant.word(0)) {
-                    return Err(Error::new(BAD_QUERY, "a query, an INSERT or a DELETE is needed here"));
-                }
-                match self.session.run(&statement, report).await.map_err(Error::without_place)? {
+        let outcome = match command.action {
+            Action::Empty => return Ok(Reply::Empty),
+            Action::OfConnection(request) => return self.serve(request, sql, report).await,
+            _ => self.session.run(command, report).await?,
+        };
+        let tag = match outcome {
+            Outcome::Rows(answer) => return all_of(sql, answer),
+            Outcome::Done(tag @ "DISCARD ALL") => {
+                *self = Connection::new(self.session.clone());
+                tag
+            }
+            Outcome::Done(tag) => {
+                self.close_portals(false);
+                tag
+            }
+            Outcome::Ended(tag) => {
+                self.close_portals(true);
+                tag
+            }
+        };
+        Ok(Reply::Done(tag.to_owned()))
+    }
+
+    /// `sql` is the text of the `request`.
+    async fn serve(&mut self, request: Request<'_>, sql: &str, report: Report<'_>) -> Result<Reply, Error> {
+        let tag = match request {
+            Request::Prepare { name, types, statement } => {
+                let prepared =
+                    self.prepare(&name, &statement.text, types.into_iter().map(Some).collect()).await;
+                prepared.map(|()| "PREPARE").map_err(|error| error.within(statement.sql, sql))?
+            }
+            Request::Execute { name, values } => {
+                let statement = self.executed(&name, values).await?;
+                request::check_preparable(&Text::new(&statement)?)?;
+                match self
+                    .session
+                    .run(Command::parse(&statement)?, report)
+                    .await
+                    .map_err(Error::without_place)?
+                {
                     Outcome::Rows(answer) => return all_of(sql, answer),
                     Outcome::Done(tag) | Outcome::Ended(tag) => tag,
                 }
             }
-            ("deallocate", "all") => {
+            Request::DeallocateAll => {
                 self.statements.retain(|name, _| name.is_empty());
                 "DEALLOCATE ALL"
             }
-            ("deallocate", name) => {
-                self.statement(name)?;
-                self.statements.remove(name);
+            Request::Deallocate(name) => {
+                self.statement(&name)?;
+                self.statements.remove(&name);
                 "DEALLOCATE"
             }
-            ("declare", _) => self.declare(&text, report).await.map(|()| "DECLARE CURSOR")?,
-            ("fetch", name) => return all_of(sql, self.portal(name)?.take(count_in(&text)?)?),
-            ("move", name) => {
-                return tag_of(sql, &self.portal(name)?.take(count_in(&text)?)?).map(Reply::Done);
+            Request::Declare { name, is_held, query } => {
+                self.declare(name, is_held, query, report).await.map_err(|error| error.within(query, sql))?;
+                "DECLARE CURSOR"
             }
-            ("close", "all") => {
+            Request::Fetch { name, count } => return all_of(sql, self.portal(&name)?.take(count)?),
+            Request::Move { name, count } => {
+                return tag_of(sql, &self.portal(&name)?.take(count)?).map(Reply::Done);
+            }
+            Request::CloseAll => {
                 self.portals.clear();
                 "CLOSE CURSOR ALL"
             }
-            ("close", name) => {
-                self.portal(name)?;
-                self.portals.remove(name);
+            Request::Close(name) => {
+                self.portal(&name)?;
+                self.portals.remove(&name);
                 "CLOSE CURSOR"
             }
-            ("copy", _) => {
-                let copy::Request { query, target, options } = copy::parse(&text)?;
+            Request::Copy(copy::Request { query, target, options }) => {
                 if let Some(target) = target {
                     let name = Text::new(&target).map(|target| target.word(target.after_schema(0)))?;
                     self.session.check_insertion(&name).await?;
@@ -297,21 +313,6 @@ impl Connection {
                     options,
                 ));
             }
-            _ => match self.session.run(sql, report).await? {
-                Outcome::Rows(answer) => return all_of(sql, answer),
-                Outcome::Done(tag @ "DISCARD ALL") => {
-                    *self = Connection::new(self.session.clone());
-                    tag
-                }
-                Outcome::Done(tag) => {
-                    self.close_portals(false);
-                    tag
-                }
-                Outcome::Ended(tag) => {
-                    self.close_portals(true);
-                    tag
-                }
-            },
         };
         Ok(Reply::Done(tag.to_owned()))
     }
@@ -322,7 +323,10 @@ impl Connection {
         let with_way_back = |error: Error| self.session.with_way_back(&load.table, error.without_place());
         let (insertion, rows) = load.insertion().map_err(with_way_back)?;
         if rows > 0 {
-            self.session.run(&insertion, report).await.map_err(with_way_back)?;
+            self.session
+                .run(Command::parse(&insertion).map_err(with_way_back)?, report)
+                .await
+                .map_err(with_way_back)?;
         }
         Ok(Reply::Done(format!("COPY {rows}")))
     }
@@ -331,36 +335,17 @@ impl Connection {
         let text = Text::new(query)?;
         if settings::commands(&text)?.len() == 1
             && text.statements().last().is_some_and(Script::is_query)
-            && let Outcome::Rows(answer) = self.session.run(query, report).await?
+            && let Outcome::Rows(answer) = self.session.run(Command::parse(query)?, report).await?
         {
             return Ok(answer);
         }
         Err(Error::new(BAD_QUERY, "a query is needed here"))
     }
 
-    /// `PREPARE name [(types)] AS query`.
-    async fn prepare_by_sql(&mut self, text: &Text<'_>) -> Result<(), Error> {
-        let (names, keyword) = text.list(2).unwrap_or((Vec::new(), 2));
-        if text.word(1).is_empty() || text.word(keyword) != "as" {
-            return Err(Error::new(BAD_QUERY, "write PREPARE name [(types)] AS query"));
-        }
-        let ty = |name: &str| {
-            types::of_parameter(name)
-                .map(Some)
-                .ok_or_else(|| Error::new(UNDEFINED_OBJECT, format!("type \"{name}\" does not exist")))
-        };
-        let declared = names.into_iter().map(ty).collect::<Result<_, _>>()?;
-        let query = Text::new(text.from(keyword + 1))?;
-        self.prepare(&text.word(1), &query, declared)
-            .await
-            .map_err(|error| error.within(query.text, text.text))
-    }
-
     /// What `EXECUTE name [(values)]` stands for.
-    async fn executed(&self, text: &Text<'_>) -> Result<String, Error> {
-        let (prepared, (values, end)) =
-            (&self.statement(&text.word(1))?.prepared, text.list(2).unwrap_or((Vec::new(), 2)));
-        if values.len() != prepared.parameters.len() || !text.from(end).is_empty() {
+    async fn executed(&self, name: &str, values: Vec<&str>) -> Result<String, Error> {
+        let prepared = &self.statement(name)?.prepared;
+        if values.len() != prepared.parameters.len() {
             return Err(Error::new(
                 BAD_QUERY,
                 format!("this statement takes {} parameters", prepared.parameters.len()),
@@ -399,20 +384,19 @@ impl Connection {
         if is_local && zone == Zone::Utc { Ok(cast) } else { Err(parameter::zone_refused()) }
     }
 
-    /// `DECLARE name [options] CURSOR [WITH HOLD] FOR query`. The query runs at once.
-    async fn declare(&mut self, text: &Text<'_>, report: Report<'_>) -> Result<(), Error> {
-        let (name, query) = (text.word(1), &*query_in(text.text)?);
-        let has = |option: &str| {
-            text.words().iter().skip(2).take_while(|word| *word != "for").any(|word| word == option)
-        };
-        if has("binary") || !has("cursor") {
-            return Err(Error::new(NOT_SUPPORTED, "write DECLARE name CURSOR [WITH HOLD] FOR query"));
-        }
+    /// A cursor's query runs at once.
+    async fn declare(
+        &mut self,
+        name: String,
+        is_held: bool,
+        query: &str,
+        report: Report<'_>,
+    ) -> Result<(), Error> {
         check_free(&self.portals, &name, DUPLICATE_CURSOR, "cursor")?;
-        if !has("with") && self.session.status() == Status::Implicit {
+        if !is_held && self.session.status() == Status::Implicit {
             return Err(Error::new(NO_TRANSACTION, "DECLARE CURSOR can only be used in transaction blocks"));
         }
-        let answer = self.answer(query, report).await.map_err(|error| error.within(query, text.text))?;
+        let answer = self.answer(query, report).await?;
         let (sql, formats) = (query.to_owned(), vec![FieldFormat::Text; answer.types.len()]);
         let portal = Portal {
             sql,
@@ -420,7 +404,7 @@ impl Connection {
             columns: None,
             formats,
             rows: None,
-            held_as: has("with").then(|| self.session.hold_cursor()),
+            held_as: is_held.then(|| self.session.hold_cursor()),
         };
         self.portals.insert(name, portal.holding(answer));
         Ok(())
@@ -490,21 +474,6 @@ fn query_in(sql: &str) -> Result<Cow<'_, str>, Error> {
     let query =
         Text::new(start.map(|start| text.from(start)).or(text.statements().last()).unwrap_or_default())?;
     Ok(if query.is_query() { query.text } else { "" }.into())
-}
-
-/// Of `FETCH [NEXT | [FORWARD] [count | ALL]] [FROM | IN] name`.
-fn count_in(text: &Text<'_>) -> Result<usize, Error> {
-    (1..text.words().len() - 1).try_fold(1, |count, at| {
-        match text.between(at..at + 1).to_lowercase().as_str() {
-            "next" | "forward" | "from" | "in" => Ok(count),
-            "all" => Ok(usize::MAX),
-            other => other
-                .parse()
-                .ok()
-                .filter(|&count| count > 0)
-                .ok_or_else(|| Error::new(NOT_SUPPORTED, "a cursor only goes forward")),
-        }
-    })
 }
 
 fn tag_of(sql: &str, answer: &Answer) -> Result<String, Error> {

@@ -27,12 +27,10 @@ use postgres_types::Type;
 use tokio::sync::{Mutex, watch};
 use trefoil_client::query::Progress;
 
+use crate::command::Command;
 use crate::connection::{Connection, Reply, formats};
-use crate::error::{
-    CANCELLED, DATA_EXCEPTION, Error, IO_ERROR, NOT_SUPPORTED, PROTOCOL_VIOLATION, UNDEFINED_OBJECT,
-};
+use crate::error::{CANCELLED, DATA_EXCEPTION, Error, IO_ERROR, PROTOCOL_VIOLATION, UNDEFINED_OBJECT};
 use crate::session::Session;
-use crate::settings;
 use crate::text::Text;
 use crate::transaction::Status;
 
@@ -199,22 +197,19 @@ impl Queries {
         sql: &str,
     ) -> Result<(), Error> {
         connection.statements.remove("");
-        let commands = settings::commands(&text_of(sql)?)?;
-        let commands = if commands.is_empty() { vec![""] } else { commands };
-        connection.check_syntax(&commands, sql).await?;
-        for (number, command) in (1..).zip(&commands) {
+        // As in PostgreSQL, no statement runs unless all can be read.
+        let commands = Command::parse_all(&text_of(sql)?)?;
+        let count = commands.len();
+        if count > 1 {
+            self.attend(client, self.session.check_syntax(&commands, sql)).await?;
+        }
+        for (number, command) in (1..).zip(commands) {
+            let part = command.sql;
             let reply = self.attend(client, connection.run(command, &self.report())).await;
-            let reply = reply.map_err(|error| error.within(command, sql))?;
-            match (matches!(reply, Reply::Load(_)), number == commands.len()) {
-                (true, false) => {
-                    return Err(Error::new(
-                        NOT_SUPPORTED,
-                        "COPY FROM must be the last statement of its text",
-                    ));
-                }
-                // The last tag confirms them all.
-                (false, true) => self.session.commit_implicit()?,
-                _ => {}
+            let reply = reply.map_err(|error| error.within(part, sql))?;
+            // The last tag confirms them all.
+            if number == count && !matches!(reply, Reply::Load(_)) {
+                self.session.commit_implicit()?;
             }
             self.reply(client, reply, None).await?;
             connection.portals.remove("");

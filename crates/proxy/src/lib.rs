@@ -7,6 +7,7 @@
 
 mod answer;
 mod catalog;
+mod command;
 mod connection;
 mod control;
 mod copy;
@@ -17,10 +18,12 @@ mod hidden;
 mod login;
 mod parameter;
 mod prepared;
+mod request;
 mod script;
 mod session;
 mod settings;
 mod sources;
+mod syntax;
 mod tables;
 mod text;
 mod today;
@@ -46,6 +49,7 @@ use handlers::Queries;
 use login::{Handlers, Secret};
 pub use script::Script;
 pub use session::{Network, Outcome, Session};
+pub use syntax::CheckSyntax;
 pub use tables::{settled_claims, tables_by_snapshot};
 pub use text::Text;
 pub use views::View;

@@ -1,5 +1,6 @@
 //! One connection's statements and settings.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,20 +22,19 @@ use trefoil_wire::{Endpoint, Profile};
 
 use crate::answer::Answer;
 use crate::catalog::{self, Question};
+use crate::command::{self, Action, Command};
 use crate::control::Control;
 use crate::draft::Draft;
-use crate::error::{
-    ACTIVE_TRANSACTION, BAD_QUERY, CANCELLED, Error, FAILED_TRANSACTION, NOT_SUPPORTED, READ_ONLY,
-};
+use crate::error::{ACTIVE_TRANSACTION, BAD_QUERY, CANCELLED, Error, FAILED_TRANSACTION, READ_ONLY};
 use crate::parameter::Parameter;
-use crate::settings::Settings;
+use crate::settings::{Setting, Settings};
+use crate::syntax::CheckSyntax;
 use crate::tables::{self, Leases, Shares, Statement, Tables};
 use crate::text::Text;
 use crate::today::Dates;
 use crate::transaction::{Status, Transaction};
 use crate::views::{self, View, Views};
 use crate::with_views::WithViews;
-use crate::words::Words;
 use crate::zone::Zone;
 use crate::{hidden, sources, types};
 
@@ -62,55 +62,6 @@ pub enum Outcome {
     Done(&'static str),
     /// A transaction has ended, with this tag.
     Ended(&'static str),
-}
-
-/// What a statement does, by its first words.
-enum Command {
-    Query,
-    Explain,
-    Show,
-    Set(&'static str),
-    Transaction,
-    CreateView,
-    DropView,
-    Table,
-    DiscardAll,
-    /// There is nothing here for it to act on. It has this tag.
-    Needless(&'static str),
-}
-
-impl Command {
-    fn of(text: &Text<'_>) -> Result<Command, Error> {
-        let of_two_words = |command| Words { text, at: 2 }.finish().map(|()| command);
-        Ok(match (text.word(0).as_str(), text.word(1).as_str()) {
-            _ if text.is_query() => Command::Query,
-            ("explain", _) => Command::Explain,
-            ("show", _) => Command::Show,
-            ("set", _) => Command::Set("SET"),
-            ("reset", _) => Command::Set("RESET"),
-            ("begin" | "start" | "commit" | "end" | "rollback" | "abort" | "savepoint" | "release", _) => {
-                Command::Transaction
-            }
-            _ if Statement::begins(text) => Command::Table,
-            ("analyze", _) => Words { text, at: 1 }.analyzed().map(|()| Command::Needless("ANALYZE"))?,
-            ("create", _) => Command::CreateView,
-            ("drop", "view") => Command::DropView,
-            ("discard", "all") => of_two_words(Command::DiscardAll)?,
-            ("discard", "plans") => of_two_words(Command::Needless("DISCARD PLANS"))?,
-            ("unlisten", _) => of_two_words(Command::Needless("UNLISTEN"))?,
-            ("update" | "delete" | "alter" | "drop", _) => {
-                return Err(
-                    read_only().with_hint("a saved table takes INSERT, DELETE, TRUNCATE and DROP TABLE")
-                );
-            }
-            (other, _) if sqlparser::keywords::ALL_KEYWORDS.contains(&&*other.to_uppercase()) => {
-                return Err(Error::new(NOT_SUPPORTED, format!("{} is not supported", other.to_uppercase())));
-            }
-            (other, _) => {
-                return Err(Error::new(BAD_QUERY, format!("syntax error: no statement begins with {other}")));
-            }
-        })
-    }
 }
 
 pub(crate) fn read_only() -> Error {
@@ -220,30 +171,42 @@ impl Session {
         ahead.describe_last(text, statement).await
     }
 
-    /// Reads a `command` without running it. Only a syntax error says anything, since it sees no views.
-    pub(crate) async fn parse(&self, command: &str) -> Result<(), Error> {
-        let text = Text::new(Text::new(command)?.statements().last().unwrap_or_default())?;
-        let query = match Command::of(&text)? {
-            Command::Query => Some(text.text.into()),
-            Command::Table => Statement::parse(&text)?.query(),
-            Command::CreateView => {
-                text.words().iter().position(|word| word == "as").map(|at| text.from(at + 1).into())
+    /// Fails if a query in one of the `commands` of a `text` has a syntax error.
+    pub(crate) async fn check_syntax(&self, commands: &[Command<'_>], text: &str) -> Result<(), Error> {
+        let mut queries = Vec::new();
+        for command in commands {
+            for query in command.queries()? {
+                // The catalog has read its own questions.
+                if matches!(self.ask_catalog(&Text::new(&query)?, false).await, Ok(None)) {
+                    queries.push(query);
+                }
             }
-            Command::Transaction => Control::parse(&text).map(|_| None)?,
-            _ => None,
+        }
+        if queries.is_empty() {
+            return Ok(());
+        }
+        let work = CheckSyntax {
+            schema: self.network.schema.clone(),
+            queries: queries.iter().map(|it| it.to_string()).collect(),
         };
-        let Some(query) = query.filter(|_| !catalog::may_concern(&text)) else { return Ok(()) };
-        let described =
-            views::describe(&[], &Text::new(&query)?, self.network.schema.clone().into(), false).await;
-        described.map(drop).map_err(Error::without_place)
+        let found = sandbox::run(&work).await.map_err(|refusal| Error::of_query(refusal.into(), 0, ""))?;
+        found.map_or(Ok(()), |(place, refusal)| match &queries[place] {
+            Cow::Borrowed(query) => Err(Error::of_query(refusal.into(), 0, query).within(query, text)),
+            Cow::Owned(_) => Err(Error::of_query(refusal.into(), usize::MAX, "")),
+        })
     }
 
     /// The last statement of a `command`, and a copy of this session with the settings before it, in which nothing lasts.
     pub(crate) fn ahead_of<'a>(&self, command: &'a str) -> Result<(Session, Text<'a>), Error> {
         let ahead = Session { fetched: self.fetched.clone(), ..Session::rehearsal(self.network.clone()) };
         ahead.go_back(Some(self.point()));
-        let last = ahead.settings.lock().apply_leading(command)?;
+        let (settings, last) = Setting::leading(command)?;
+        ahead.apply(settings)?;
         Ok((ahead, last))
+    }
+
+    fn apply(&self, settings: Vec<Setting>) -> Result<(), Error> {
+        settings.into_iter().try_for_each(|setting| self.settings.lock().apply(setting))
     }
 
     /// The query of an `INSERT`, with its table's types. Its parameters take those.
@@ -262,10 +225,10 @@ impl Session {
     async fn describe_last(&self, text: Text<'_>, statement: &str) -> Result<Option<Answer>, Error> {
         let marks =
             self.settings.lock().marks_suppression() && self.network.profile.network.policy.rules().is_some();
-        let columns = match Command::of(&text)? {
-            Command::Show => self.show(&text)?.columns,
-            Command::Explain => one_column("QUERY PLAN", []).columns,
-            Command::Query => match self.ask_catalog(&text, false).await? {
+        let columns = match Action::parse(&text)? {
+            Action::Show(name) => self.show(&name)?.columns,
+            Action::Explain(_) => one_column("QUERY PLAN", []).columns,
+            Action::Query => match self.ask_catalog(&text, false).await? {
                 None => {
                     let (dated, dates) = self.dated(&text);
                     self.describe_query(&Text::new(&dated)?, marks)
@@ -347,7 +310,7 @@ impl Session {
     pub async fn confirm(&self, statement: &str, progress: impl FnMut(Progress)) -> Result<Outcome, Error> {
         self.fetched.lock().take();
         let unfinished = Unfinished(self);
-        let outcome = self.run(statement, progress).await?;
+        let outcome = self.run(Command::parse(statement)?, progress).await?;
         std::mem::forget(unfinished);
         self.commit_implicit().map(|()| outcome)
     }
@@ -355,35 +318,36 @@ impl Session {
     /// Runs one of the statements that end with the next [`Session::commit_implicit`] or [`Session::fail`].
     pub(crate) async fn run(
         &self,
-        statement: &str,
+        Command { sql: statement, settings, text, action }: Command<'_>,
         progress: impl FnMut(Progress),
     ) -> Result<Outcome, Error> {
         self.check_usable(statement)?;
         self.enter();
-        let text = self.settings.lock().apply_leading(statement)?;
-        Ok(match Command::of(&text)? {
-            Command::Query => {
+        self.apply(settings)?;
+        Ok(match action {
+            Action::Empty => return Err(Error::new(BAD_QUERY, "the statement is empty")),
+            Action::OfConnection(_) => return Err(command::unsupported(&text)),
+            Action::Query => {
                 let answer = self.in_time(self.select(&text, progress)).await;
                 Outcome::Rows(answer.map_err(|error| error.within(text.text, statement))?)
             }
-            Command::Explain => Outcome::Rows(self.explain(&Text::new(text.from(1))?).await?.into()),
-            Command::Show => Outcome::Rows(self.show(&text)?.into()),
-            Command::Set(tag) => self.settings.lock().apply(&text).map(|()| Outcome::Done(tag))?,
-            Command::Transaction => self.control(Control::parse(&text)?)?,
-            Command::CreateView => {
+            Action::Explain(query) => Outcome::Rows(self.explain(&Text::new(query)?).await?.into()),
+            Action::Show(name) => Outcome::Rows(self.show(&name)?.into()),
+            Action::Set(setting, tag) => self.settings.lock().apply(setting).map(|()| Outcome::Done(tag))?,
+            Action::Transaction(control) => self.control(control)?,
+            Action::CreateView(view) => {
                 self.check_writable(None)?;
                 let schema = self.likely_schema().await;
-                block_in_place(|| self.views.create(&text, &schema))?;
+                block_in_place(|| self.views.create(view, &schema))?;
                 Outcome::Done("CREATE VIEW")
             }
-            Command::DropView => {
+            Action::DropView { name, is_optional } => {
                 self.check_writable(None)?;
                 let schema = self.likely_schema().await;
-                block_in_place(|| self.views.drop(&text, &schema))?;
+                block_in_place(|| self.views.drop(&name, is_optional, &schema))?;
                 Outcome::Done("DROP VIEW")
             }
-            Command::Table => {
-                let mut change = Statement::parse(&text)?;
+            Action::Table(mut change) => {
                 if change.qualified_targets(&text).any(|name| self.views.hides(&name)) {
                     return Err(Error::new(READ_ONLY, "a table is read-only while a temporary one hides it"));
                 }
@@ -397,17 +361,17 @@ impl Session {
                 let tag = self.in_time(tables.run(change, progress)).await;
                 Outcome::Done(tag.map_err(|error| error.within(&query, statement))?)
             }
-            Command::DiscardAll if self.status() != Status::Implicit => {
+            Action::DiscardAll if self.status() != Status::Implicit => {
                 return Err(Error::new(
                     ACTIVE_TRANSACTION,
                     "DISCARD ALL cannot run inside a transaction block",
                 ));
             }
-            Command::DiscardAll => {
+            Action::DiscardAll => {
                 self.views.discard_temporary();
                 self.settings.lock().reset("all").map(|()| Outcome::Done("DISCARD ALL"))?
             }
-            Command::Needless(tag) => Outcome::Done(tag),
+            Action::Needless(tag) => Outcome::Done(tag),
         })
     }
 
@@ -682,9 +646,8 @@ impl Session {
         Ok(one_column("QUERY PLAN", description.lines()))
     }
 
-    fn show(&self, text: &Text<'_>) -> Result<Rows, Error> {
-        let name = text.words()[1..].join("_");
-        Ok(one_column(&name, [self.settings.lock().show(&name)?.as_str()]))
+    fn show(&self, name: &str) -> Result<Rows, Error> {
+        Ok(one_column(name, [self.settings.lock().show(name)?.as_str()]))
     }
 }
 

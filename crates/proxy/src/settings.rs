@@ -81,6 +81,55 @@ const HARMLESS: [&str; 21] = [
     "work_mem",
 ];
 
+/// What a `SET` or a `RESET` says.
+pub enum Setting {
+    /// With no `value`, it is reset.
+    Value { name: String, value: Option<String>, is_local: bool },
+    /// `TRANSACTION modes`, or `CHARACTERISTICS AS TRANSACTION modes`.
+    Modes { name: &'static str, is_read_only: Option<bool> },
+}
+
+impl Setting {
+    /// `SET [SESSION | LOCAL] name = value` and its other spellings, or `RESET name`.
+    pub fn parse(text: &Text<'_>) -> Result<Setting, Error> {
+        let mut words = Words { text, at: 1 };
+        let is_local = !words.take(&["session"]) && words.take(&["local"]);
+        let name = if words.take(&["characteristics", "as"]) { DEFAULT_READ_ONLY } else { READ_ONLY };
+        if words.take(&["transaction"]) || name == DEFAULT_READ_ONLY {
+            return Ok(Setting::Modes { name, is_read_only: control::modes(&mut words)? });
+        }
+        let (name, needs_sign) = match words.word()?.as_str() {
+            "time" if words.take(&["zone"]) => (TIME_ZONE.to_owned(), false),
+            "names" => ("client_encoding".to_owned(), false),
+            "schema" => ("search_path".to_owned(), false),
+            name => (name.to_lowercase(), true),
+        };
+        let usage = || Error::new(BAD_QUERY, format!("write SET {name} = VALUE"));
+        let is_reset = text.word(0) == "reset";
+        if !is_reset && needs_sign && !words.take_sign('=') && !words.take(&["to"]) {
+            return Err(usage());
+        }
+        let value = if is_reset || words.take(&["default"]) || name == TIME_ZONE && words.take(&["local"]) {
+            words.finish().map(|()| None)?
+        } else {
+            Some(text.list_from(words.at).ok_or_else(usage)?)
+        };
+        Ok(Setting::Value { name, value, is_local })
+    }
+
+    /// The settings with which one of the [`commands`] begins, and its last statement.
+    pub fn leading(command: &str) -> Result<(Vec<Setting>, Text<'_>), Error> {
+        let text = Text::new(command)?;
+        match &Vec::from_iter(text.statements())[..] {
+            [] | [_] => Ok((Vec::new(), text)),
+            [settings @ .., last] => {
+                let settings = settings.iter().map(|setting| Setting::parse(&Text::new(setting)?));
+                Ok((settings.collect::<Result<_, _>>()?, Text::new(last)?))
+            }
+        }
+    }
+}
+
 #[derive(Clone, Default)]
 pub struct Settings {
     /// Those that have been set, by name.
@@ -136,14 +185,6 @@ impl Settings {
         self.values.get("small_cells").is_some_and(|how| how.eq_ignore_ascii_case("mark"))
     }
 
-    /// Applies the settings with which one of the [`commands`] begins, and returns its last statement.
-    pub fn apply_leading<'a>(&mut self, command: &'a str) -> Result<Text<'a>, Error> {
-        let text = Text::new(command)?;
-        let [settings @ .., last] = &text.statements().collect::<Vec<_>>()[..] else { return Ok(text) };
-        settings.iter().try_for_each(|setting| self.apply(&Text::new(setting)?))?;
-        if settings.is_empty() { Ok(text) } else { Text::new(last) }
-    }
-
     /// What goes before each query.
     pub fn as_sql(&self) -> String {
         let sent = self.values.iter().filter(|(name, _)| QUERY_SETTINGS.contains(&name.as_str()));
@@ -154,41 +195,27 @@ impl Settings {
         sent.map(|(name, value)| format!("SET {name} = {}; ", literal(value))).collect()
     }
 
-    /// `SET [SESSION | LOCAL] name = value` and its other spellings, or `RESET name`.
-    pub fn apply(&mut self, text: &Text<'_>) -> Result<(), Error> {
-        let at = if matches!(text.word(1).as_str(), "session" | "local") { 2 } else { 1 };
-        let (name, value_at) = match (text.word(at).as_str(), text.word(at + 1).as_str()) {
-            ("transaction" | "characteristics", _) => return self.set_modes(Words { text, at }),
-            ("time", "zone") => (TIME_ZONE.to_owned(), at + 2),
-            ("names", _) => ("client_encoding".to_owned(), at + 1),
-            ("schema", _) => ("search_path".to_owned(), at + 1),
-            (name, _) => (name.to_lowercase(), at + 2),
+    pub fn apply(&mut self, setting: Setting) -> Result<(), Error> {
+        let (name, value, is_local) = match setting {
+            Setting::Modes { name, is_read_only } => {
+                return is_read_only.map_or(Ok(()), |is_on| self.assign(name, on_or_off(is_on)));
+            }
+            Setting::Value { name, value, is_local } => (name, value, is_local),
         };
-        let usage = || Error::new(BAD_QUERY, format!("write SET {name} = VALUE"));
-        if text.word(1) == "local" && name == TIMEOUT {
+        if is_local && name == TIMEOUT {
             let mut local = self.clone();
-            local.apply(&Text::new(&format!("SET {}", text.from(at)))?)?;
+            local.apply(Setting::Value { name, value, is_local: false })?;
             return local.show(TIMEOUT).map(|value| self.local_timeout = Some(value));
-        } else if text.word(1) == "local" && (name == DEFAULT_READ_ONLY || is_harmless(&name)) {
-            return text.list_from(value_at).map(drop).ok_or_else(usage);
-        } else if text.word(1) == "local" && is_honoured(&name) {
+        } else if is_local && (name == DEFAULT_READ_ONLY || is_harmless(&name)) {
+            return Ok(());
+        } else if is_local && is_honoured(&name) {
             return Err(Error::new(NOT_SUPPORTED, format!("SET LOCAL is not supported; write SET {name}")));
         }
         self.local_timeout.take_if(|_| name == TIMEOUT || name == "all");
-        let value = text.word(value_at);
-        if text.word(0) == "reset" || value == "default" || name == TIME_ZONE && value == "local" {
-            let name_end = at + 1 + usize::from(text.word(at) == "time");
-            Words { text, at: if text.word(0) == "reset" { name_end } else { value_at + 1 } }.finish()?;
-            return self.reset(&name);
+        match value {
+            Some(value) => self.assign(&name, &value),
+            None => self.reset(&name),
         }
-        self.assign(&name, &text.list_from(value_at).ok_or_else(usage)?)
-    }
-
-    /// `TRANSACTION modes`, or `CHARACTERISTICS AS TRANSACTION modes`.
-    fn set_modes(&mut self, mut words: Words<'_, '_>) -> Result<(), Error> {
-        let name = if words.take(&["characteristics", "as"]) { DEFAULT_READ_ONLY } else { READ_ONLY };
-        words.take(&["transaction"]);
-        control::modes(&mut words)?.map_or(Ok(()), |is_read_only| self.assign(name, on_or_off(is_read_only)))
     }
 
     pub fn timeout(&self) -> Option<Duration> {

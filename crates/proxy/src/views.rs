@@ -12,6 +12,7 @@ use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{Describe, ZoneUse};
 use trefoil_schema::Schema;
 
+use crate::command::NewView;
 use crate::draft::{Draft, conflict};
 use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
 use crate::sources::{self, Sources};
@@ -157,24 +158,9 @@ impl Views {
         Ok(views)
     }
 
-    /// `CREATE [OR REPLACE] [TEMPORARY] VIEW name [(columns)] AS query`.
-    pub fn create(&self, text: &Text<'_>, schema: &Arc<Schema>) -> Result<(), Error> {
-        let words = text.words();
-        let replaces = words[1..].starts_with(&["or".into(), "replace".into()]);
-        let kind = if replaces { 3 } else { 1 };
-        let is_temporary = matches!(text.word(kind).as_str(), "temp" | "temporary");
-        let at = kind + usize::from(is_temporary) + 1;
-        if text.word(at - 1) != "view" {
-            return Err(Error::new(NOT_SUPPORTED, "only views and tables can be created"));
-        }
-        let at = text.after_schema(at);
-        let keyword = words.iter().skip(at + 1).position(|word| word == "as");
-        let keyword = keyword.ok_or_else(|| Error::new(BAD_QUERY, "write CREATE VIEW name AS query"))?;
-        let (name, query) = (text.word(at), text.from(at + keyword + 2));
-        let (head, query) = (
-            text.from(at).strip_suffix(query).unwrap_or_default(),
-            unqualified(&self.all()?, &Text::new(query)?),
-        );
+    pub fn create(&self, view: NewView<'_>, schema: &Arc<Schema>) -> Result<(), Error> {
+        let NewView { name, replaces, is_temporary, head, query } = view;
+        let query = unqualified(&self.all()?, &Text::new(query)?);
         let definition = format!("{head}({query}{AFTER_QUERY}");
 
         check_name(&name, schema)?;
@@ -216,14 +202,7 @@ impl Views {
         })
     }
 
-    /// `DROP VIEW [IF EXISTS] name`.
-    pub fn drop(&self, text: &Text<'_>, schema: &Arc<Schema>) -> Result<(), Error> {
-        let is_optional = text.word(2) == "if";
-        let at = text.after_schema(if is_optional { 4 } else { 2 });
-        let name = text.word(at);
-        if !text.from(at + 1).is_empty() {
-            return Err(Error::new(NOT_SUPPORTED, "drop one view at a time, by its plain name"));
-        }
+    pub fn drop(&self, name: &str, is_optional: bool, schema: &Arc<Schema>) -> Result<(), Error> {
         if self.all()?.iter().all(|view| view.name != name) {
             let missing = Error::new(UNDEFINED_OBJECT, format!("view \"{name}\" does not exist"));
             return if is_optional { Ok(()) } else { Err(missing) };
@@ -233,7 +212,7 @@ impl Views {
                 Error::new(BAD_QUERY, format!("\"{name}\" is not a view")).with_hint("use DROP TABLE")
             );
         }
-        self.remove(&name, schema)
+        self.remove(name, schema)
     }
 
     /// Drops a view or a saved table, unless a view depends on it.

@@ -1,6 +1,6 @@
 //! Reads a statement word by word.
 
-use crate::error::{BAD_QUERY, Error};
+use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
 use crate::text::Text;
 
 /// A statement, and how much of it has been read.
@@ -26,6 +26,26 @@ impl<'a> Words<'_, 'a> {
         self.at += 1;
         let word = Some(self.text.word(self.at - 1)).filter(|word| !word.is_empty());
         word.ok_or_else(|| Error::new(BAD_QUERY, "syntax error: a name is missing"))
+    }
+
+    /// A name, which is a reserved word only in quotes.
+    pub fn unreserved(&mut self) -> Result<String, Error> {
+        let (is_quoted, name) = (self.rest().starts_with('"'), self.word()?);
+        if !is_quoted && trefoil_sql::is_reserved(&name) {
+            return Err(Error::new(BAD_QUERY, format!("syntax error: {name} is a reserved word"))
+                .with_hint("put a name like this in double quotes"));
+        }
+        Ok(name)
+    }
+
+    /// That of a table or a view, without its schema.
+    pub fn name(&mut self) -> Result<String, Error> {
+        let own = self.text.after_schema(self.at);
+        let name = if std::mem::replace(&mut self.at, own) < own { self.word()? } else { self.unreserved()? };
+        if self.rest().starts_with('.') {
+            return Err(Error::new(NOT_SUPPORTED, format!("there is no schema {name}, but only public")));
+        }
+        Ok(name)
     }
 
     pub fn rest(&self) -> &'a str {

@@ -140,6 +140,16 @@ pub fn has_no_rows(schema: &Schema, text: &str) -> Result<bool, SqlError> {
     })
 }
 
+/// Fails if a query could not be read, whatever tables there were.
+pub fn check_syntax(schema: &Schema, text: &str) -> Result<(), SqlError> {
+    on_large_stack(|| {
+        let tokens = saved::as_plain_ctes(tokens::read(text)?);
+        let words = tokens::words(&tokens);
+        bind::check_syntax(&query_of(tokens, text)?, schema, text, &tokens::after_as(&words))?;
+        tokens::check_slips(&words, text)
+    })
+}
+
 /// The parameters of a prepared query, by their numbers. Types are named as in PostgreSQL's catalog.
 pub fn parameters(
     schema: &Schema,

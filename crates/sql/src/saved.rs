@@ -194,6 +194,18 @@ struct Room {
     join_rows: Option<usize>,
 }
 
+/// The `tokens` without white space, and with each `AS TABLE [WITH (options)]` as a plain `AS`.
+pub(crate) fn as_plain_ctes(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    let words = Vec::from_iter(tokens.iter().map(|it| &it.token));
+    let starts = (1..words.len().saturating_sub(1))
+        .filter(|&at| is(words[at - 1], Keyword::AS) && is(words[at], Keyword::TABLE));
+    for place in Vec::from_iter(starts.rev().filter_map(|at| Some(at..options(&words, at + 1)?.1))) {
+        tokens.drain(place);
+    }
+    tokens
+}
+
 fn is(token: &Token, keyword: Keyword) -> bool {
     matches!(token, Token::Word(word) if word.keyword == keyword)
 }

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 
 use trefoil_client::explain::Explain;
 use trefoil_coordinator::Compile;
+use trefoil_proxy::CheckSyntax;
 use trefoil_sandbox::constants::Compute;
 use trefoil_sandbox::planning::{Describe, HasNoRows, Survey, TypeParameters};
 use trefoil_sandbox::{self as sandbox, COMMAND, Work, serve};
@@ -26,6 +27,7 @@ pub fn serve_if_child() -> Option<ExitCode> {
     let mut arguments = std::env::args_os().skip(1);
     arguments.next().filter(|first| first == COMMAND)?;
     let served = match arguments.next()?.to_str()? {
+        CheckSyntax::NAME => serve::<CheckSyntax>(),
         Compile::NAME => serve::<Compile>(),
         Explain::NAME => serve::<Explain>(),
         Describe::NAME => serve::<Describe>(),

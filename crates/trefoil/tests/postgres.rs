@@ -129,6 +129,20 @@ fn known_issue_r_drops_a_table_before_its_new_rows_are_refused() {
     assert_eq!(proxy.psql("SELECT COUNT(*) FROM doses").succeeds(), "3\n", "the earlier rows are gone");
 }
 
+/// See journal/bugs/L3107.
+#[test]
+fn r_s_overwrite_with_a_bad_row_ends_as_in_postgresql() {
+    let (network, judge) = (Network::loaded(&[]), trefoil_judge::Postgres::start().unwrap());
+    let proxy = Proxy::start(&network);
+    let mut postgresql = proxy.client("Rscript");
+    for (name, value) in judge.address().split(' ').filter_map(|it| it.split_once('=')) {
+        postgresql.env(format!("PG{}", name.replace("dbname", "database").to_uppercase()), value);
+    }
+    for client in [postgresql.env("PGPORT", "5432"), &mut proxy.client("Rscript")] {
+        assert_eq!(Ended::of(client.arg("overwrite.R")).succeeds(), "3\n0\n");
+    }
+}
+
 #[test]
 fn a_table_that_r_has_dropped_for_rows_that_were_refused_can_be_brought_back() {
     let network = Network::loaded(&[]);
@@ -340,6 +354,21 @@ fn no_commit_leaves_a_view_without_its_table() {
 #[test]
 fn types_local_settings_held_cursors_and_names_are_as_in_postgresql() {
     beside_postgresql("transactions.py", "statements", false);
+}
+
+#[test]
+fn a_syntax_error_stops_all_of_its_text() {
+    beside_postgresql("transactions.py", "slips", false);
+}
+
+#[test]
+#[should_panic(expected = "a part has run")]
+fn known_issue_another_dialect_s_clause_fails_only_in_its_turn() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    proxy.psql("CREATE TABLE t AS SELECT 1 AS n").succeeds();
+    assert_eq!(proxy.psql("TRUNCATE t; COMMIT; SELECT n FROM t u CLUSTER BY n").code, Some(1));
+    assert_eq!(proxy.psql("SELECT n FROM t").succeeds(), "1\n", "a part has run");
 }
 
 #[test]

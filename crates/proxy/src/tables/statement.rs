@@ -142,17 +142,6 @@ impl<'a> Words<'_, 'a> {
         self.take(&["temp"]) || self.take(&["temporary"])
     }
 
-    fn name(&mut self) -> Result<String, Error> {
-        self.at = self.text.after_schema(self.at) + 1;
-        match self.text.word(self.at - 1) {
-            name if name.is_empty() => Err(Error::new(BAD_QUERY, "syntax error: a table's name is missing")),
-            name if self.rest().starts_with('.') => {
-                Err(Error::new(NOT_SUPPORTED, format!("there is no schema {name}, but only public")))
-            }
-            name => Ok(name),
-        }
-    }
-
     /// `table [USING method] (columns) [INCLUDE (columns)] [WITH (options)]`.
     fn indexed(&mut self) -> Result<String, Error> {
         let name = self.name()?;

@@ -90,6 +90,7 @@ impl Binder<'_> {
     }
 
     fn node(&mut self, expr: Expr) -> Result<Expr> {
+        self.check_form(&expr)?;
         match expr {
             Expr::Identifier(name) => self.column(&[name]),
             Expr::CompoundIdentifier(parts) => self.column(&parts),
@@ -126,21 +127,7 @@ impl Binder<'_> {
                 self.cast(*expr, data_type)
             }
             Expr::TypedString(TypedString { data_type, value, uses_odbc_syntax: false }) => {
-                if constants::quoted_text(&value.value).is_none() {
-                    return self.reject("syntax error: a value after its type needs quotes", value.span);
-                }
                 self.cast(Expr::Value(value), data_type)
-            }
-            Expr::Interval(interval) if constants::has_foreign_unit(&interval) => {
-                Err(SqlError::unsupported("this unit after an interval's text")
-                    .help("put the unit inside the quotes")
-                    .at(interval.value.span(), self.text))
-            }
-            Expr::Interval(Interval { value, leading_field: None, .. }) if !matches!(&*value, Expr::Value(it) if constants::quoted_text(&it.value).is_some()) => {
-                self.reject(
-                    "syntax error: INTERVAL takes a quoted text, or a number and its unit",
-                    value.span(),
-                )
             }
             Expr::Interval(Interval {
                 value,
@@ -177,6 +164,31 @@ impl Binder<'_> {
         }
     }
 
+    /// Rejects an operator that the parser takes, and PostgreSQL's grammar does not.
+    pub(super) fn check_form(&self, expr: &Expr) -> Result<()> {
+        let is_quoted = |value: &ValueWithSpan| constants::quoted_text(&value.value).is_some();
+        match expr {
+            Expr::TypedString(TypedString { value, uses_odbc_syntax: false, .. }) if !is_quoted(value) => {
+                self.reject("syntax error: a value after its type needs quotes", value.span)
+            }
+            Expr::Interval(interval) if constants::has_foreign_unit(interval) => {
+                Err(SqlError::unsupported("this unit after an interval's text")
+                    .help("put the unit inside the quotes")
+                    .at(interval.value.span(), self.text))
+            }
+            Expr::Interval(Interval { value, leading_field: None, .. }) if !matches!(&**value, Expr::Value(it) if is_quoted(it)) => {
+                self.reject(
+                    "syntax error: INTERVAL takes a quoted text, or a number and its unit",
+                    value.span(),
+                )
+            }
+            _ if is_chain_of_tests(expr) => {
+                self.reject("syntax error: one test follows another; write parentheses", expr.span())
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn literal(&mut self, ValueWithSpan { value, span }: ValueWithSpan) -> Result<Expr> {
         let (bytes, value) = match value {
             Value::Null | Value::Boolean(_) | Value::Placeholder(_) => (0, value),
@@ -190,9 +202,6 @@ impl Binder<'_> {
     }
 
     fn predicate(&mut self, expr: Expr) -> Result<Expr> {
-        if is_chain_of_tests(&expr) {
-            return self.reject("syntax error: one test follows another; write parentheses", expr.span());
-        }
         let truth = |value| Expr::value(Value::Boolean(value));
         let (negated, positive) = match expr {
             Expr::IsNull(x) => (false, self.call("is null", [*x])),

@@ -22,6 +22,7 @@ mod parameters;
 mod scope;
 mod series;
 mod synonyms;
+mod syntax;
 mod window;
 
 use std::cmp::Ordering;
@@ -39,6 +40,7 @@ pub(crate) use function::plain_argument;
 pub use keywords::is_reserved;
 pub(crate) use parameters::{ELEMENT_OF, SERIES_OF};
 use scope::{Scope, fold, quoted};
+pub(crate) use syntax::check_syntax;
 
 type Result<T> = std::result::Result<T, SqlError>;
 
@@ -93,23 +95,7 @@ pub(crate) fn bind(
     after_as: &BTreeSet<Span>,
     merges: &Merges,
 ) -> Result<BoundQuery> {
-    let (scopes, ctes, levels_read) = Default::default();
-    let mut binder = Binder {
-        schema,
-        text,
-        after_as,
-        merges,
-        merged: 0,
-        levels_read,
-        spellings: Spellings::new(),
-        scopes,
-        ctes,
-        materialized: BTreeSet::new(),
-        shared_uses: 0,
-        other_uses: 0,
-        depth: 0,
-        weight: 0,
-    };
+    let mut binder = Binder::new(schema, text, after_as, merges);
     Ok(BoundQuery { headings: binder.query(query)?, materialized: binder.materialized })
 }
 
@@ -162,6 +148,28 @@ struct Item {
 
 /// Names of columns, each with the table that it was qualified by.
 type Spellings = BTreeSet<(String, Option<String>)>;
+
+impl<'a> Binder<'a> {
+    fn new(schema: &'a Schema, text: &'a str, after_as: &'a BTreeSet<Span>, merges: &'a Merges) -> Self {
+        let (scopes, ctes, levels_read) = Default::default();
+        Binder {
+            schema,
+            text,
+            after_as,
+            merges,
+            merged: 0,
+            levels_read,
+            spellings: Spellings::new(),
+            scopes,
+            ctes,
+            materialized: BTreeSet::new(),
+            shared_uses: 0,
+            other_uses: 0,
+            depth: 0,
+            weight: 0,
+        }
+    }
+}
 
 impl Binder<'_> {
     fn refuse<T>(&self, what: impl std::fmt::Display, span: Span) -> Result<T> {

@@ -121,6 +121,42 @@ def statements() -> None:
     assert last_answer(proxy, "CREATE TABLE Ärzte (n INT)") == "refused"
 
 
+def slips() -> None:
+    """No statement runs if another of its text has a syntax error. Other errors come in their turn."""
+    wrong = [
+        "DROP TABL u", "DROP TABLE", "DROP TABLE u v", "DROP TABLE select", "DROP VIEW", "DROP VIEW IF EXIST v", "TRUNCATE u u",
+        "INSERT u VALUES (1)", "INSERT INTO u VALUE (1)", "INSERT INTO u VALUES (1", "DELETE u", "DELETE FROM u WHERE", "DELETE FROM u WHER n = 1",
+        "CREATE TABL v (n INT)", "CREATE TABLE v (n INT m INT)", "CREATE TABLE v AS SELEC 1", "CREATE VIEW v SELECT 1", "CREATE VIEW v (a b) AS SELECT 1",
+        "DECLARE c CURSOR FOR SELEC 1", "DECLARE c CURSOR WITH HOLT FOR SELECT 1", "DECLARE c CURSOR WITH HOLD FOR SELECT 1 +",
+        "FETCH", "FETCH 1 2 c", "MOVE 1 FROM", "CLOSE", "CLOSE c ALL", "DEALLOCATE p ALL", "EXECUTE", "EXECUTE p(1 +)", "EXECUTE p 1",
+        "PREPARE p SELECT 1", "PREPARE p AS SELECT $1 +", "PREPARE p AS TRUNCATE u", "COPY u TOO STDOUT", "COPY (SELECT 1 +) TO STDOUT",
+        "SET jit", "SET jit IS off", "SET jit = off on", "RESET", "SHOW", "SHOW jit jit", "EXPLAIN SELEC 1", "UPDATE u n = 1", "FROM u",
+        "SELECT n day FROM u", "SELECT n FROM u AS user", "SELECT n FROM u WHERE n IS DISTINCT FROM 1 IS NULL", "SELECT INT 1 FROM u", "SELECT 1x FROM u",
+        "SELECT 1 FROM u JOIN u v", "DELETE FROM u WHERE 0 < n < 9", "SELECT TOP 1 n FROM u", "SELECT n FROM u LIMIT 1, 2",
+        "SELECT n FROM u FETCH 1", "SELECT relname FROM pg_class WHERE",
+    ]  # fmt: skip
+    right = [
+        "SELECT nothing FROM u", "DROP TABLE nothing", "FETCH FORWARD 2 FROM nothing", "EXECUTE nothing(1)", "SET nothing TO 1", "SELECT 1 / 0",
+        "CREATE TEMP VIEW v (a) AS SELECT 1;SELECT a, CURRENT_DATE FROM v;DROP VIEW v", "SHOW TRANSACTION ISOLATION LEVEL",
+        "CREATE TEMP TABLE w (a DOUBLE PRECISION, b NUMERIC(9, 2) NOT NULL);COPY (SELECT a FROM nothing) TO STDOUT",
+        "SELECT current_schema, 'pg_class'::regclass::oid FROM pg_namespace", "PREPARE q(int) AS SELECT $1;EXECUTE q(1);DEALLOCATE PREPARE q",
+    ]  # fmt: skip
+    for db in [judge, proxy]:
+        db.execute("CREATE TABLE u (n INT);INSERT INTO u VALUES (1)")
+        for sql in wrong:
+            assert last_answer(db, f"DROP TABLE u;COMMIT;{sql};SELECT 1") == "refused", (sql, db is judge)
+            assert last_answer(db, "BEGIN; DROP TABLE u") is None, (sql, db is judge)
+        for number, sql in enumerate(right):
+            text = f"BEGIN;TRUNCATE u;INSERT INTO u VALUES ({number});COMMIT;{sql};TRUNCATE u; SELECT n FROM u"
+            rows = [(number,)] if "nothing" in sql or "/ 0" in sql else []
+            assert last_answer(db, text) == rows, (sql, db is judge)
+        # No rollback takes these back.
+        assert last_answer(db, "PREPARE r AS SELECT 1;SELECT 1 +; EXECUTE r") == "refused"
+        assert last_answer(db, "DECLARE h CURSOR WITH HOLD FOR SELECT 1; MOVE h;SELEC; FETCH h") == [(1,)]
+        assert last_answer(db, "BEGIN; ROLLBACK;SELEC; SELECT 1") == "refused"
+    proxy.execute("SELECT 1; WITH a AS TABLE (SELECT 1 AS n) SELECT n FROM a")
+
+
 def instants() -> None:
     taken = ["'2020-02-03 00:00:00+00'", "'2020-02-03'", "DATE '2020-02-03'", "NULL"]
     for kind in ["(timestamptz)", "(timestamp(3) with time zone)"]:
