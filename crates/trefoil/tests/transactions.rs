@@ -402,6 +402,24 @@ fn known_issue_a_smallint_column_takes_a_larger_number_from_a_query() {
 }
 
 #[test]
+#[should_panic(expected = "underflow")]
+fn known_issue_a_tiny_exponential_is_an_error() {
+    run(&Network::loaded(&[]), "SELECT EXP(-740::float8)").succeeds();
+}
+
+#[test]
+#[should_panic(expected = "it has kept its day")]
+fn known_issue_a_refresh_leaves_the_current_date_of_an_earlier_release_s_table() {
+    let network = Network::loaded(&[]);
+    run(&network, "CREATE TABLE t AS SELECT person, CURRENT_DATE AS made FROM visits").succeeds();
+    // An earlier release wrote its day with no mark.
+    let age = r#"sed -i -E "s|/\* CURRENT_DATE \*/DATE '[0-9-]+'|DATE '2020-01-01'|g" $(grep -rl --include='*.json' '/\* CURRENT_DATE' .)"#;
+    Ended::of(Command::new("sh").args(["-c", age]).current_dir(network.path())).succeeds();
+    let days = run(&network, "REFRESH TABLE t; SELECT MAX(made) FROM t").succeeds();
+    assert!(!days.contains("2020-01-01"), "it has kept its day");
+}
+
+#[test]
 fn a_smallint_column_takes_no_larger_constant() {
     run(&Network::loaded(&[]), "CREATE TABLE t (n SMALLINT); INSERT INTO t SELECT 50000")
         .fails(2, &["range"]);
