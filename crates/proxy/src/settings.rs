@@ -121,11 +121,12 @@ impl Setting {
     pub fn leading(command: &str) -> Result<(Vec<Setting>, Text<'_>), Error> {
         let text = Text::new(command)?;
         match &Vec::from_iter(text.statements())[..] {
-            [] | [_] => Ok((Vec::new(), text)),
-            [settings @ .., last] => {
+            // A `COPY` may have settings inside its parentheses.
+            [settings @ .., last] if text.word(0) == "set" && !settings.is_empty() => {
                 let settings = settings.iter().map(|setting| Setting::parse(&Text::new(setting)?));
                 Ok((settings.collect::<Result<_, _>>()?, Text::new(last)?))
             }
+            _ => Ok((Vec::new(), text)),
         }
     }
 }
