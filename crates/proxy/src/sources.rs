@@ -20,8 +20,10 @@ pub struct Sources {
     table_columns: ByTable,
     /// In the same order. An earlier release noted none.
     column_types: ByTable,
-    /// The type of each `table.column` of text that it may read, through views too. A view's own columns show no padding.
-    text_types: BTreeMap<String, String>,
+    /// The type of each `table.column` of text or decimals that it may read, through views too. A view's own columns
+    /// show no padding, and their scale may be only that of a saved table's present rows.
+    #[serde(rename = "text_types")]
+    declared_types: BTreeMap<String, String>,
 }
 
 /// Types that differ only in their room or scale have one name.
@@ -37,25 +39,19 @@ pub fn type_of(kind: Kind) -> &'static str {
     }
 }
 
-/// A scale shows in a number's text.
-fn scaled_type(kind: Kind) -> String {
-    match kind {
-        Kind::Decimal { scale } => format!("numeric of scale {scale}"),
-        _ => type_of(kind).to_owned(),
-    }
-}
-
 fn declared_type(column: &Column) -> String {
-    scaled_type(match column.ty {
+    let kind = match column.ty {
         // `LIKE` sees the padding.
         Type::Text { bytes } if column.is_padded => return format!("char({bytes})"),
         Type::Boolean => Kind::Boolean,
         Type::SmallInt | Type::Integer | Type::BigInt => Kind::Integer,
-        Type::Decimal { scale, .. } => Kind::Decimal { scale },
+        // A scale shows in a number's text.
+        Type::Decimal { scale, .. } => return format!("numeric of scale {scale}"),
         Type::Date => Kind::Date,
         Type::Timestamp => Kind::Timestamp,
         Type::Text { .. } => Kind::Text,
-    })
+    };
+    type_of(kind).to_owned()
 }
 
 impl Sources {
@@ -66,17 +62,22 @@ impl Sources {
             .iter()
             .filter(|view| view.name != name && view.table.is_none() && words.contains(&view.name))
         {
-            sources.text_types.extend(view.sources.text_types.clone());
+            sources.declared_types.extend(view.sources.declared_types.clone());
         }
         for table in schema.all_tables().filter(|table| words.contains(&table.name)) {
             let takes_all = definition.takes_all_columns(&table.name);
-            let is_read =
-                |it: &&Column| matches!(it.ty, Type::Text { .. }) && (takes_all || words.contains(&it.name));
+            let is_read = |it: &&Column| {
+                matches!(it.ty, Type::Text { .. } | Type::Decimal { .. })
+                    && (takes_all || words.contains(&it.name))
+            };
             let typed = |column: &Column| (format!("{}.{}", table.name, column.name), declared_type(column));
-            sources.text_types.extend(table.columns.iter().filter(is_read).map(typed));
+            sources.declared_types.extend(table.columns.iter().filter(is_read).map(typed));
         }
         let views = views.iter().filter(|view| view.name != name).map(|view| {
-            (&view.name, Vec::from_iter(view.columns.iter().map(|it| (&it.name, scaled_type(it.kind)))))
+            (
+                &view.name,
+                Vec::from_iter(view.columns.iter().map(|it| (&it.name, type_of(it.kind).to_owned()))),
+            )
         });
         let tables = schema.all_tables().map(|table| {
             (&table.name, Vec::from_iter(table.columns.iter().map(|it| (&it.name, declared_type(it)))))
@@ -110,7 +111,7 @@ impl Sources {
             let ty = |column: &String| present.type_of(table, column).map_or("none".into(), String::clone);
             self.column_types.insert(table.clone(), columns.iter().map(ty).collect());
         }
-        self.text_types = present.text_types;
+        self.declared_types = present.declared_types;
     }
 
     pub fn lacks_types(&self) -> bool {
@@ -144,9 +145,9 @@ impl Sources {
             })
         });
         direct.or_else(|| {
-            self.text_types
+            self.declared_types
                 .iter()
-                .find_map(|(column, old)| retyped(column, old, later.text_types.get(column)?))
+                .find_map(|(column, old)| retyped(column, old, later.declared_types.get(column)?))
         })
     }
 }
@@ -232,6 +233,19 @@ mod tests {
         assert!(is_refused(["CHAR(2)", "CHAR(4)"]));
         assert!(!is_refused(["DECIMAL(8,1)", "DECIMAL(9,1)"]));
         assert!(!is_refused(["VARCHAR(2)", "VARCHAR(4)"]));
+    }
+
+    #[test]
+    fn a_scale_is_noted_through_a_view_that_has_been_replaced() {
+        let outer = Text::new("w AS (SELECT y FROM v)").unwrap();
+        let [old, new] = [1, 2].map(|scale| {
+            let schema = Schema::parse(&format!("CREATE TABLE s (x DECIMAL(9, {scale}))"), 1).unwrap();
+            let definition = "v AS (SELECT x AS y FROM s)".to_owned();
+            let sources = Sources::of("v", &Text::new(&definition).unwrap(), &schema, &[]);
+            let inner = View { name: "v".into(), definition, columns: Vec::new(), sources, table: None };
+            Sources::of("w", &outer, &schema, &[inner])
+        });
+        assert!(old.change(&new, &outer).is_some());
     }
 
     #[test]

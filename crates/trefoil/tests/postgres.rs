@@ -372,6 +372,11 @@ fn known_issue_another_dialect_s_clause_fails_only_in_its_turn() {
 }
 
 #[test]
+fn a_view_outlasts_an_insert_with_more_decimal_places() {
+    beside_postgresql("transactions.py", "scales", false);
+}
+
+#[test]
 fn execute_drops_no_offset() {
     beside_postgresql("transactions.py", "instants", false);
 }

@@ -157,6 +157,15 @@ def slips() -> None:
     proxy.execute("SELECT 1; WITH a AS TABLE (SELECT 1 AS n) SELECT n FROM a")
 
 
+def scales() -> None:
+    for db in [proxy, judge]:
+        db.execute("CREATE TABLE doses (factor NUMERIC); CREATE VIEW v AS SELECT factor FROM doses")
+    for number, values in enumerate(["(1.5), (2.5)", "(0.15), (0.25)", "(3)"]):
+        for db in [proxy, judge]:
+            db.execute(f"INSERT INTO doses VALUES {values}; CREATE VIEW w{number} AS SELECT * FROM v")
+        compare("SELECT SUM(factor) FROM w0")
+
+
 def instants() -> None:
     taken = ["'2020-02-03 00:00:00+00'", "'2020-02-03'", "DATE '2020-02-03'", "NULL"]
     for kind in ["(timestamptz)", "(timestamp(3) with time zone)"]:
