@@ -8,6 +8,7 @@
 
 **Fix.** A list reaches a further table only while one of its own columns is still the patient, or has the name of that table's.
 
-**Test.** `a_list_takes_no_rows_by_another_kind_of_column_that_becomes_the_patient`.
+After such a move a list still missed newer tables, which no rule on names can repair: they may have only the new column. So each party now refuses, by its own log, a version in which none of a standing list's columns is the patient.
+A network without lists can still correct a wrongly presumed patient. A list that is on its way during the move exits 2, and asks for one by the new column.
 
-**Still open.** After such a move, a list does not reach the former patient column of a table that is newer than the list.
+**Test.** `no_other_column_becomes_the_patient_while_a_list_stands` and `a_list_that_a_new_patient_column_has_overtaken_says_so_and_takes_no_rows_by_that` in `trefoil/tests/lists.rs`.

@@ -10,6 +10,7 @@
 
 **Test.** `the_patient_of_one_table_leaves_another_table_sensitive` in `schema/tests/restrictions.rs`.
 
-**Still open.** A restriction on a patient's column that is not also declared `patient` takes that role from it, in every table if the patient is presumed. `withdraw --patients` is then refused. Stored batches depend on that reading. `known_issue_a_restriction_on_the_patient_s_column_takes_its_role` shows it.
+**A second fault.** A restriction on a patient's column that is not also declared `patient` took that role from it, in every table if the patient was presumed. Stored batches and earlier clients depend on that reading.
+So the reading stays, and a new schema or a change with such a column is refused, with the declaration to add. That also repairs a stored schema: `no_new_schema_has_a_restriction_that_takes_the_patient_s_role_and_a_stored_one_can_be_repaired`.
 
 **A fix that was undone.** See [S3584](S3584-an-old-client-ignored-the-schema-s-mark.md).

@@ -6,4 +6,4 @@
 
 **Cause.** A fix of S3168 marked new schemas with an SQL comment, which kept a sensitive column the patient. The client of 6f922d06 ignored the comment, saw no patient, and hashed nothing.
 
-**Fix.** That fix is undone, so S3168's known issue is the test. The next attempt needs a mark that the earlier client refuses, and must wait for `finalize`.
+**Fix.** That fix is undone. Such a schema is now refused, so all releases read every schema's patients alike.

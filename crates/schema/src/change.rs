@@ -41,11 +41,7 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
     }
     comparison.presumed_patient(old, new);
     comparison.public_tables(old, new);
-    let can_withdraw = |schema: &Schema| schema.lists().iter().any(|it| it.name == crate::WITHDRAWN_PATIENTS);
-    if can_withdraw(old) && !can_withdraw(new) && new.tables.iter().any(|it| it.patient_column().is_some()) {
-        let why = "would admit the values of all, so no list of patients could reach them; widen one of them";
-        comparison.refuse("no column of patients", why);
-    }
+    comparison.refused.extend(new.unlike_patients().filter(|_| old.has_list_of_patients()));
     if comparison.refused.is_empty() {
         return Ok(comparison.allowed);
     }

@@ -4,7 +4,10 @@
 //! spells out these tables' planes: how they are laid out here is part of the manifest's format.
 
 use crate::change::lost_value;
-use crate::{Column, Domain, Field, Layout, Schema, Table, TableGroup, TableLayout, TablePrivacy, Type};
+use crate::{
+    Change, Column, Domain, Field, Layout, Privacy, Schema, Table, TableGroup, TableLayout, TablePrivacy,
+    Type,
+};
 
 /// The name of the list of patients who have withdrawn.
 pub const WITHDRAWN_PATIENTS: &str = "the withdrawn patients";
@@ -94,6 +97,45 @@ impl Schema {
             List { name: WITHDRAWN_PATIENTS.into(), targets, is_unchecked: checked.is_none() }
         });
         keyed.map(deletions).chain(patients).collect()
+    }
+
+    /// Why no list of patients would reach some of its patients' columns.
+    pub(crate) fn unreached_patients(&self) -> Vec<String> {
+        let restricted = self.columns_that_are(Privacy::Counted).map(|columns| {
+            format!(
+                "`sensitive` or `identifier` would put {columns} out of reach of withdrawals and token keys. Declare each \
+                 'trefoil: patient' too, and repeat on it any pattern's `sensitive`. If it names no patient, declare it \
+                 `ordinary`"
+            )
+        });
+        restricted.into_iter().chain(self.unlike_patients().map(|it| it.to_string())).collect()
+    }
+
+    /// Its patient columns, if no list can reach them all, and why.
+    pub(crate) fn unlike_patients(&self) -> Option<Change> {
+        let why = "are so unlike that no list of patients could reach them; give one a type that holds the values of all";
+        let subject = self.columns_that_are(Privacy::Patient).filter(|_| !self.has_list_of_patients())?;
+        Some(Change { subject, description: why.to_owned() })
+    }
+
+    pub(crate) fn has_list_of_patients(&self) -> bool {
+        self.lists().iter().any(|it| it.name == WITHDRAWN_PATIENTS)
+    }
+
+    /// Its patient columns, if none is the patient in a `later` version. Its lists then cannot tell newer tables' patients.
+    pub fn patients_lost_in(&self, later: &Schema) -> Option<String> {
+        let patient = |table: &Table| table.patient_column().map(|it| table.columns[it].name.clone());
+        let keeps =
+            |it: &Table| patient(it).is_some() && later.table(&it.name).and_then(patient) == patient(it);
+        self.columns_that_are(Privacy::Patient).filter(|_| !self.tables.iter().any(keeps))
+    }
+
+    /// As a message names them, if there are any.
+    fn columns_that_are(&self, privacy: Privacy) -> Option<String> {
+        let all = self.tables.iter().flat_map(|table| table.columns.iter().map(move |it| (table, it)));
+        let found = all.filter(|(_, it)| it.privacy == privacy);
+        let names = Vec::from_iter(found.map(|(table, it)| format!("{}.{}", table.name, it.name)));
+        (!names.is_empty()).then(|| names.join(", "))
     }
 
     /// Whether some patient column may have been a `CHAR(n)`, and may still have that padding.

@@ -23,7 +23,7 @@ pub enum Privacy {
     /// It says whom the row is about.
     Patient,
     /// It has the patient's name, and is declared only as something stricter. The policy counts patients by it all the same.
-    /// No list of patients reaches it, and no token key.
+    /// No list of patients reaches it, and no token key, so only a stored schema may have it.
     Counted,
     /// It names a person, a visit or a record.
     Identifier,
@@ -69,13 +69,14 @@ impl TablePrivacy {
 
 impl Schema {
     /// Refuses a schema with a comment that looks like a declaration and is none, with a cast that cannot be
-    /// evaluated, or with a clause that nothing handles.
+    /// evaluated, with a clause that nothing handles, or with patients who could not withdraw.
     ///
     /// [`Schema::parse`] cannot, since a network may already be stored under such a schema. It takes the tables that the
     /// comment could mean for sensitive, a `CHECK` as the stored rows were checked, and the rows of the `INSERT`'s table
     /// for unknown.
     pub fn check_declarations(&self) -> Result<(), SchemaError> {
-        if self.unheeded.is_empty() { Ok(()) } else { Err(SchemaError::new(self.unheeded.join("; "))) }
+        let reasons = [self.unheeded.clone(), self.unreached_patients()].concat();
+        if reasons.is_empty() { Ok(()) } else { Err(SchemaError::new(reasons.join("; "))) }
     }
 
     /// The same tables, with whatever a `later` version declares more strictly of them.

@@ -128,6 +128,22 @@ impl SchemaVersion {
         Ok(())
     }
 
+    /// Fails if following `earlier` takes the last patient column of a standing `list`, which was sent under `own`.
+    pub fn check_reach_of(
+        &self,
+        list: impl std::fmt::Display,
+        own: &SchemaVersion,
+        earlier: &SchemaVersion,
+    ) -> Result<(), SchemaError> {
+        match [earlier, self].map(|it| own.schema.patients_lost_in(&it.schema)) {
+            [None, Some(columns)] => Err(SchemaError::new(format!(
+                "{columns} would cease to be the patient, and {list} keeps withdrawn patients out by that. Declare it \
+                 'trefoil: patient'. Another column can take its place only once all such lists are withdrawn"
+            ))),
+            _ => Ok(()),
+        }
+    }
+
     /// The same version with the layout that this release would choose. It is what the next merge writes.
     pub fn laid_out_anew(&self) -> Result<SchemaVersion, SchemaError> {
         let mut schema = Schema::clone(&self.schema);

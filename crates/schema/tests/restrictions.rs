@@ -1,6 +1,6 @@
 //! A further `sensitive` or `identifier` takes no restriction away, whatever else the schema declares.
 
-use trefoil_schema::{Schema, Table};
+use trefoil_schema::{Definition, Schema, Table};
 
 const TABLES: &str = "CREATE TABLE a (who INT, code SMALLINT, note VARCHAR(40)); CREATE INDEX ON a (who);
     CREATE TABLE b (who INT, code SMALLINT, note VARCHAR(40)); CREATE INDEX ON b (who);
@@ -124,9 +124,23 @@ fn the_patient_of_one_table_leaves_another_table_sensitive() {
 
 /// See journal/bugs/S3168.
 #[test]
-#[should_panic(expected = "takes a patient column")]
-fn known_issue_a_restriction_on_the_patient_s_column_takes_its_role() {
-    for more in comments("who", &["identifier", "sensitive"]) {
-        assert!(keeps_patients(&parse(&more).unwrap(), &parse("").unwrap()), "{more} takes a patient column");
+fn no_new_schema_has_a_restriction_that_takes_the_patient_s_role_and_a_stored_one_can_be_repaired() {
+    let any = comments("who", &["patient", "identifier", "sensitive"]);
+    let definition = |comments: &str| Definition {
+        ddl: format!("{TABLES} {comments}"),
+        hospitals: 1,
+        capacities: Vec::new(),
+    };
+    let has_all_patients = |schema: &Schema| schema.tables.iter().all(|it| it.patient_column() == Some(0));
+    for stored in any.iter().flat_map(|first| any.iter().map(move |second| format!("{first}{second}"))) {
+        let Some(schema) = parse(&stored) else { continue };
+        assert_eq!(schema.check_declarations().is_ok(), has_all_patients(&schema), "{stored}");
+        let Err(advice) = schema.check_declarations() else { continue };
+        let named = ["a.who", "b.who", "c.who"].into_iter().filter(|it| advice.to_string().contains(it));
+        let repaired = named
+            .fold(stored.clone(), |all, it| format!("{all}COMMENT ON COLUMN {it} IS 'trefoil: patient';"));
+        let schema = parse(&repaired).unwrap();
+        assert!(schema.check_declarations().is_ok() && has_all_patients(&schema), "{repaired}");
+        definition(&stored).changes_to(&definition(&repaired)).unwrap();
     }
 }

@@ -93,6 +93,9 @@ pub enum Request {
     /// Says that the log upholds the hospital's receipts, as it has seen since it was given these names.
     #[n(21)]
     Upheld(#[n(0)] BTreeSet<Digest>),
+    /// Fails unless the party's store erases what it deletes.
+    #[n(37)]
+    CheckErasing,
 }
 
 trefoil_wire::message!(from_client Request);

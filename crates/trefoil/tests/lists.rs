@@ -1,5 +1,9 @@
 //! Which rows a hospital's lists reach, and what a replacement must bring, against real processes.
 
+use trefoil_client::files::{Action, Export, Sources};
+use trefoil_client::upload::{Duplicates, Progress, Workspace};
+use trefoil_wire::Profile;
+
 use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
 use crate::support::{Ended, Network};
 
@@ -116,22 +120,69 @@ fn patients_withdraw_though_no_column_s_check_admits_them_all() {
     }
 }
 
+/// See journal/bugs/B2020 and S3168.
 #[test]
-#[should_panic(expected = "admits the values of all")]
-fn known_issue_no_patient_can_withdraw_if_the_first_schema_has_patients_of_two_kinds() {
-    let network = Network::with_schema(&with_labs("VARCHAR(20)"), &["--hospitals", "2"]);
+fn no_network_begins_with_patients_out_of_a_list_s_reach() {
+    let network = Network::with_schema(SCHEMA, &[]);
+    // It has no data, and so takes whatever a new network would.
+    alter(&network, &with_labs("VARCHAR(20)")).fails(2, &["no list of patients could reach", "labs.person"]);
+    let restricted = format!(r#"{SCHEMA} COMMENT ON COLUMN notes."*" IS 'trefoil: sensitive';"#);
+    alter(&network, &restricted)
+        .fails(2, &["visits.person, people.person, notes.person", "trefoil: patient"]);
+    let declared = format!("{restricted} COMMENT ON COLUMN notes.person IS 'trefoil: patient';");
+    alter(&network, &declared).succeeds();
+    upload(&network, 1, "a", &[("", "notes", "person,id 1,1 2,2")]).succeeds();
+    alter(&network, &restricted).fails(2, &["trefoil: patient"]);
     withdraw(&network, "--name out", "person 1").succeeds();
+    assert_eq!(rows(&network, "notes"), "2,2");
 }
 
 /// See journal/bugs/L3501.
 #[test]
-fn a_list_takes_no_rows_by_another_kind_of_column_that_becomes_the_patient() {
+fn no_other_column_becomes_the_patient_while_a_list_stands() {
     let tables =
         "CREATE TABLE t (person INT NOT NULL, visit INT NOT NULL); CREATE TABLE u (visit INT NOT NULL);";
     let network = Network::with_schema(&format!("{tables} CREATE INDEX ON t (person);"), &[]);
     upload(&network, 1, "a", &[("", "t", "person,visit 7,100 8,7"), ("", "u", "visit 7")]).succeeds();
     withdraw(&network, "--name list --wait", "person 7").succeeds();
-    alter(&network, &format!("{tables} CREATE INDEX ON t (visit); CREATE INDEX ON u (visit);")).succeeds();
+    let tables = format!("{tables} CREATE TABLE v (person INT NOT NULL);");
+    let by_visit = format!("{tables} CREATE INDEX ON t (visit); CREATE INDEX ON u (visit);");
+    let declaring = |column| format!("{by_visit} COMMENT ON COLUMN t.{column} IS 'trefoil: patient';");
+    for moved in [&by_visit, &declaring("visit")] {
+        alter(&network, moved).fails(2, &["t.person", "\"list\" of hospital 1"]);
+    }
+    alter(&network, &declaring("person")).succeeds();
+    upload(&network, 1, "b", &[("", "v", "person 7 8")]).succeeds();
+    let all_rows = || ["t", "u", "v"].map(|table| rows(&network, table));
+    assert_eq!(all_rows(), ["8,7", "7", "8"]);
+
+    withdraw(&network, "--name list --wait", "person 7").succeeds();
+    Ended::of(&mut network.client("withdraw --batch list", "hospital-1")).succeeds();
+    alter(&network, &declaring("visit")).succeeds();
+    assert_eq!(all_rows(), ["8,7", "7", "8"]);
+}
+
+#[test]
+fn a_list_that_a_new_patient_column_has_overtaken_says_so_and_takes_no_rows_by_that() {
+    let tables =
+        "CREATE TABLE t (person INT NOT NULL, visit INT NOT NULL); CREATE TABLE u (visit INT NOT NULL);";
+    let network = Network::with_schema(&format!("{tables} CREATE INDEX ON t (person);"), &[]);
+    upload(&network, 1, "a", &[("", "t", "person,visit 7,100 8,7"), ("", "u", "visit 7")]).succeeds();
+    let by_visit = format!("{tables} CREATE INDEX ON t (visit); CREATE INDEX ON u (visit);");
+    let overtake = |progress| {
+        if matches!(progress, Progress::StandingLists(_)) {
+            alter(&network, &by_visit).succeeds();
+        }
+    };
+    let profile = Profile::load(&network.path().join("profiles/hospital-1.toml")).unwrap();
+    let sources = Sources::Files(vec![(Action::Withdraw, network.write("list.csv", "person\n7\n"))]);
+    let export = Export { sources, dialect: Default::default(), replaces: None };
+    let workspace = Workspace::new(network.path().join("overtaken"));
+    let sent =
+        trefoil_client::upload::upload(&profile, "list", export, Duplicates::Allow, &workspace, overtake);
+    let failure = tokio::runtime::Runtime::new().unwrap().block_on(sent).unwrap_err().to_string();
+    assert!(failure.contains("reaches only t.person"), "{failure}");
+    alter(&network, &format!("{by_visit} CREATE TABLE v (n INT);")).succeeds();
     assert_eq!([rows(&network, "t"), rows(&network, "u")], ["8,7", "7"]);
 }
 

@@ -1,5 +1,10 @@
 //! No row counts twice by accident, and a repeated command is known as one, against real processes.
 
+use std::time::Duration;
+
+use trefoil_client::upload::{Duplicates, Progress, Workspace};
+use trefoil_wire::Profile;
+
 use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
 use crate::lists::alter;
 use crate::support::{Ended, Network, eventually};
@@ -85,6 +90,43 @@ fn an_export_is_compared_with_uploads_that_run_or_wait() {
     network.kill(|node| node["party"] == 1 && node["role"] == "worker");
     send("d", &second).fails(3, &[]);
     send("e", &second).fails(2, &["batch \"d\"", "still waits"]);
+}
+
+/// See journal/bugs/W3700.
+#[test]
+fn an_upload_that_was_paused_is_compared_with_those_that_went_ahead() {
+    /// The parties wait 20 s for an upload's shares.
+    const PAUSE: Duration = Duration::from_secs(21);
+    let network = &Network::with_schema(SCHEMA, TWO);
+    let paused_behind = |hospital: u32, own: &str, other: &str| {
+        let file =
+            |row: &str, name| network.write(&format!("{name}{hospital}.csv"), &format!("person,id\n{row}\n"));
+        let (once, other) = (std::sync::Once::new(), format!("notes={}", file(other, "other").display()));
+        let go_ahead = || {
+            std::thread::sleep(PAUSE);
+            let command = || network.client("upload --batch other", &format!("hospital-{hospital}"));
+            eventually(|| Ended::of(command().arg(&other)).code == Some(0));
+        };
+        let pause = |progress| {
+            if matches!(progress, Progress::Sending { .. }) {
+                once.call_once(go_ahead);
+            }
+        };
+        let profile =
+            Profile::load(&network.path().join(format!("profiles/hospital-{hospital}.toml"))).unwrap();
+        let files = [("notes".to_owned(), file(own, "own"))];
+        let workspace = Workspace::new(network.path().join(format!("paused-{hospital}")));
+        let sent =
+            trefoil_client::upload::upload(&profile, "paused", &files, Duplicates::Refuse, &workspace, pause);
+        tokio::runtime::Runtime::new().unwrap().block_on(sent).map(drop).map_err(|it| it.to_string())
+    };
+    let [stale, fresh] = std::thread::scope(|threads| {
+        [(1, "1,1", "1,1"), (2, "2,1", "2,2")]
+            .map(|(hospital, own, other)| threads.spawn(move || paused_behind(hospital, own, other)))
+            .map(|it| it.join().unwrap())
+    });
+    assert_eq!(rows(network, "notes"), "1,1 2,1 2,2", "{fresh:?}");
+    assert!(stale.as_ref().is_err_and(|it| it.contains("batch \"other\"")), "{stale:?}");
 }
 
 #[test]

@@ -135,15 +135,34 @@ fn set_versioning(store: &str, status: &str) {
     Ended::of(curl.arg(format!("http://{bucket}?versioning="))).succeeds();
 }
 
-#[test]
-fn no_erasure_is_confirmed_in_a_bucket_that_has_had_versioning() {
+fn with_versions_at_one_party() -> Network {
     let network = Network::loaded(&["--etcd-and-s3"]);
     let settings = fs::read_to_string(network.path().join("party-1/config/coordinator-0.toml")).unwrap();
     let store = settings.split('"').find(|value| value.ends_with("/shares")).unwrap();
     ["Enabled", "Suspended"].into_iter().for_each(|status| set_versioning(store, status));
+    network
+}
+
+#[test]
+fn no_erasure_is_confirmed_in_a_bucket_that_has_had_versioning() {
+    let network = with_versions_at_one_party();
     let list = network.write("list.csv", "person\n2\n");
     let waited = Ended::of(network.client("withdraw --wait", "hospital-1").arg("--patients").arg(list));
     assert!(waited.code == Some(3) && waited.stderr.contains("versioning"), "{waited:?}");
+}
+
+#[test]
+fn no_withdrawal_or_replacement_succeeds_in_a_bucket_that_has_had_versioning() {
+    let network = with_versions_at_one_party();
+    let mut withdrawal = network.client("withdraw --batch first", "hospital-1");
+    let mut replacement =
+        network.upload_command(2, "second", &[("visits", "person,hospital_id,day,ward,cost\n")]);
+    std::thread::scope(|threads| {
+        for command in [&mut withdrawal, replacement.args(["--replaces", "first"])] {
+            threads.spawn(|| Ended::of(command).fails(3, &["first is withdrawn", "versioning"]));
+        }
+    });
+    assert_eq!(crate::corrections::rows(&network, "visits"), "");
 }
 
 /// Party 1 moves to a server that can lose a request, and fills it from the other two.

@@ -4,6 +4,7 @@ mod losses;
 mod macs;
 mod party;
 mod receipts;
+mod recheck;
 mod recovery;
 mod resume_token;
 mod sharing;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use futures::future::{try_join, try_join_all};
 use party::{Conversation, Offer, Outcome};
 use receipts::{Options, Saved};
+use recheck::Recheck;
 pub use recovery::give_up;
 use resume_token::ResumeToken;
 use serde::{Deserialize, Serialize};
@@ -38,7 +40,7 @@ use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt, Wait};
 use trefoil_store::upload::{LostSharing, SignedReceipt, Stamp, Statement, check_name};
-use trefoil_store::{BatchName, Digest, SchemaId};
+use trefoil_store::{BatchKind, BatchName, Digest, RecordedSchema, SchemaId};
 use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
 
 /// How long the parties' lists may differ on a batch. They store a snapshot in turn.
@@ -165,27 +167,13 @@ pub async fn upload(
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Acknowledgment, Failure> {
-    let done = try_upload(profile, None, name, export.into(), duplicates, workspace, progress).await;
-    done.map(|done| done.acknowledgment).map_err(verdict::undecided)
+    let done = upload_after(profile, None, name, export.into(), duplicates, workspace, progress).await;
+    done.map(|done| done.acknowledgment)
 }
 
-/// As [`upload`], and saves the receipt. While the parties lack what the saved `receipts` say, it refuses all but the
+/// As [`upload`], and saves the receipt. While the parties lack what the `saved` receipts say, it refuses all but the
 /// next of those changes.
 pub async fn upload_after(
-    profile: &Profile,
-    receipts: &Notes,
-    name: &str,
-    export: Export,
-    duplicates: Duplicates,
-    workspace: &Workspace,
-    progress: impl Fn(Progress) + Sync,
-) -> Result<Done, Failure> {
-    try_upload(profile, Some(receipts), name, export, duplicates, workspace, progress)
-        .await
-        .map_err(verdict::undecided)
-}
-
-async fn try_upload(
     profile: &Profile,
     saved: Option<&Notes>,
     name: &str,
@@ -194,29 +182,36 @@ async fn try_upload(
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
-    let hospital = Hospital::with(profile, saved)?;
-    let name = hospital.batch_name(name)?;
-    if let Some(old) = &export.replaces
-        && hospital.batch_name(old)? == name
-    {
-        return Err(Failure::Refused(
-            "a name is used once, so a batch cannot replace itself; choose another".into(),
-        ));
-    }
-    let schema = hospital.schemas.newest().await.map_err(verdict::turned_away)?.1;
-    if hospital.number > schema.version.definition.hospitals {
-        let why = format!("the change that admits hospital {} has not taken effect yet", hospital.number);
-        return Err(Failure::Unavailable(why));
-    }
-    let input = Input {
-        profile: profile.clone(),
-        name: name.clone(),
-        workspace: workspace.clone(),
-        schema_id: schema.id,
-        schema: export.batch_schema(&schema.version.schema),
-        export,
+    let uploaded = async {
+        let hospital = Hospital::with(profile, saved)?;
+        let name = hospital.batch_name(name)?;
+        let schema = hospital.schema_for(&name, &export).await?;
+        let is_list = export.kind() == BatchKind::Patients;
+        let input = Input {
+            profile: profile.clone(),
+            name: name.clone(),
+            workspace: workspace.clone(),
+            schema_id: schema.id,
+            schema: export.batch_schema(&schema.version.schema),
+            export,
+        };
+        let done = send(&hospital, saved, input, duplicates, progress).await?;
+        if is_list {
+            hospital.check_reach(&name, &schema).await?;
+        }
+        Ok(done)
     };
-    let input = hospital.as_first_read(input).await?;
+    uploaded.await.map_err(verdict::undecided)
+}
+
+async fn send(
+    hospital: &Hospital,
+    saved: Option<&Notes>,
+    input: Input,
+    duplicates: Duplicates,
+    progress: impl Fn(Progress) + Sync,
+) -> Result<Done, Failure> {
+    let (name, input) = (input.name.clone(), hospital.as_first_read(input).await?);
     let (report, mut reported) = watch::channel(Progress::Reading { rows: 0 });
     let preparing = tokio::task::spawn_blocking({
         let input = input.clone();
@@ -249,24 +244,25 @@ async fn try_upload(
         let admitted = losses.admit_batch(&name.name, &options, standing_lists.is_some());
         let again = hospital.unless_in_the_way(admitted, options.replaces.as_deref()).await?;
         if let Some(receipt) = again.and_then(|lost| lost.awaited_rows()) {
-            return hospital.check_same_rows(receipt, &shared, &input).await.map(|()| (again, None));
+            return hospital.check_same_rows(receipt, &shared, &input).await.map(|()| (again, None, None));
         }
         check_new(&input, &shared, duplicates, &earlier)?;
         // Another batch may have come meanwhile. One that is in adds nothing, and blocked uploads may be waiting for it.
         let is_compared = duplicates == Duplicates::Refuse && !earlier.has(&name.name);
-        let turn = if is_compared { Turn::take(&workspace.folder).await? } else { None };
-        check_new(&input, &shared, duplicates, &hospital.earlier(&input).await?)?;
-        Ok((again, turn))
+        let turn = if is_compared { Turn::take(&input.workspace.folder).await? } else { None };
+        let recheck = Recheck::begin(hospital, &input, &shared).await?;
+        check_new(&input, &shared, duplicates, &recheck.earlier)?;
+        Ok((again, turn, is_compared.then_some(recheck)))
     };
     let admitted = admitted.await;
     if matches!(admitted, Err(Failure::Refused(_))) {
         shared.resume_token.spend();
     }
-    let keys = [&profile.key].into_iter().chain(&profile.earlier_keys);
+    let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
     let commands = Vec::from_iter(keys.map(|key| macs::command(key, &input, &shared.portions)));
-    let ((again, turn), stamp) = (admitted?, hospital.stamp(&commands).await?);
+    let ((again, turn, recheck), stamp) = (admitted?, hospital.stamp(&commands).await?);
 
-    let outcomes = hospital.submit(&shared, Offer::At(stamp), turn, &progress).await;
+    let outcomes = hospital.submit(&shared, Offer::At(stamp), turn, recheck, &progress).await;
     let effect = outcomes.as_deref().ok().and_then(verdict::effect);
     let receipts = match outcomes {
         Ok(outcomes) => match verdict::lost_sharing(&outcomes) {
@@ -285,7 +281,7 @@ async fn try_upload(
         other => other,
     });
     let acknowledgment = agree_on(&name, receipts?)?;
-    ResumeToken::spend_for(&workspace.folder, acknowledgment.receipt.content);
+    ResumeToken::spend_for(&input.workspace.folder, acknowledgment.receipt.content);
     if acknowledgment.receipt.fate.withdrawn.is_some() {
         return Err(Failure::Refused(format!(
             "{name} was withdrawn, and a name is used once; choose another"
@@ -359,6 +355,14 @@ pub async fn await_erasure(profile: &Profile, list: &str) -> Result<(), Failure>
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(list)?;
     verdict::of(|party| hospital.parties[party].await_erasure(&name.name)).await.map(drop)
+}
+
+/// Fails unless all three parties say that their stores erase a `withdrawn` batch when they delete it.
+pub async fn check_erasing(profile: &Profile, withdrawn: &str) -> Result<(), Failure> {
+    let hospital = Hospital::new(profile)?;
+    let checked = try_join_all(hospital.parties.iter().map(Conversation::check_erasing)).await;
+    let doubt = |why| format!("{withdrawn} is withdrawn, but its shares may not be erased: {why}");
+    checked.map(drop).map_err(doubt).map_err(Failure::Unavailable)
 }
 
 /// A hospital's batches, oldest first.
@@ -478,6 +482,36 @@ impl Hospital {
         Ok(Self { number, parties, schemas: SchemaClient::new(&endpoint) })
     }
 
+    /// The schema in force, unless the batch cannot be sent.
+    async fn schema_for(&self, name: &BatchName, export: &Export) -> Result<RecordedSchema, Failure> {
+        if let Some(old) = &export.replaces
+            && self.batch_name(old)? == *name
+        {
+            return Err(Failure::Refused(
+                "a name is used once, so a batch cannot replace itself; choose another".into(),
+            ));
+        }
+        let schema = self.schemas.newest().await.map_err(verdict::turned_away)?.1;
+        if self.number > schema.version.definition.hospitals {
+            let why = format!("the change that admits hospital {} has not taken effect yet", self.number);
+            return Err(Failure::Unavailable(why));
+        }
+        Ok(schema)
+    }
+
+    /// Fails if another column became the patient while a `list` was on its way. Once that stands, none can.
+    async fn check_reach(&self, list: &BatchName, own: &RecordedSchema) -> Result<(), Failure> {
+        let unknown = |why| Failure::Unavailable(format!("{list} is in, but the schema is not known: {why}"));
+        let newest = self.schemas.newest().await.map_err(unknown)?.1;
+        let Some(columns) = own.version.schema.patients_lost_in(&newest.version.schema) else {
+            return Ok(());
+        };
+        Err(Failure::Refused(format!(
+            "{list} is in, but reaches only {columns}, which has just ceased to be the patient. Send a list by the new \
+             column too, under a new name"
+        )))
+    }
+
     /// Hears from all three parties before any is asked for a change. A refusal here has changed nothing, whoever gives it.
     async fn stamp(&self, commands: &[Digest]) -> Result<Stamp, Failure> {
         let places = try_join_all(self.parties.iter().map(Conversation::places)).await;
@@ -590,7 +624,7 @@ impl Hospital {
             shared.map_err(|error| Failure::Unavailable(format!("cannot share the rows again: {error}")))?;
         let shared = Arc::new(shared.ok_or_else(|| other_rows(&name))?);
         let receipts = self
-            .submit(&shared, Offer::Instead(lost.folder), None, progress)
+            .submit(&shared, Offer::Instead(lost.folder), None, None, progress)
             .await
             .and_then(verdict::receipts);
         if !matches!(receipts, Err(Failure::Unavailable(_))) {
@@ -604,6 +638,7 @@ impl Hospital {
         shared: &Arc<SharedBatch>,
         offer: Offer,
         turn: Option<Turn>,
+        recheck: Option<Recheck<'_>>,
         progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Vec<Outcome>, Failure> {
         let needed: [u64; PARTIES] = std::array::from_fn(|party| shared.bytes_for(party));
@@ -625,7 +660,9 @@ impl Hospital {
                     }
                 });
             };
-            conversation.submit(shared, offer, &on_left, &|now| _ = wait.send_replace(now)).await
+            conversation
+                .submit(shared, offer, recheck.as_ref(), &on_left, &|now| _ = wait.send_replace(now))
+                .await
         };
         verdict::of(|party| submit(&self.parties[party])).await
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use trefoil_store::upload::{
 use trefoil_store::{Digest, Folder, ObjectId, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
+use super::recheck::Recheck;
 use super::sharing::SharedBatch;
 use crate::persist::persist;
 
@@ -133,6 +134,7 @@ impl Conversation {
         &self,
         shared: &Arc<SharedBatch>,
         offer: Offer,
+        recheck: Option<&Recheck<'_>>,
         on_left: &(impl Fn(u64) + Sync),
         on_wait: &(impl Fn(Wait) + Sync),
     ) -> Result<Outcome, Failure> {
@@ -141,20 +143,30 @@ impl Conversation {
             Offer::Instead(lost) => Request::Resend { batch, lost },
             Offer::At(stamp) => Request::SubmitAt(batch, stamp),
         };
+        let has_arrived = AtomicBool::new(false);
         let step = || async {
+            if let Some(recheck) = recheck.filter(|_| !has_arrived.load(Ordering::Relaxed))
+                && let Some(overtaken) = recheck.objection().await?
+            {
+                return Ok(Some(Err(overtaken)));
+            }
             let missing = match self.call(&request, CALL_TIMEOUT).await? {
                 Reply::Missing(missing) => missing,
-                Reply::Lost(sharing) => return Ok(Some(Outcome::Lost(sharing))),
+                Reply::Lost(sharing) => return Ok(Some(Ok(Outcome::Lost(sharing)))),
                 reply => {
                     if let Reply::Waiting(wait) = reply {
+                        has_arrived.store(true, Ordering::Relaxed);
                         on_wait(wait);
                     }
                     on_left(0);
                     let effect =
                         if let Reply::Added(_, effect) = &reply { Some(effect.clone()) } else { None };
-                    return Ok(self.receipt_in(reply)?.map(|receipt| Outcome::Held(receipt.into(), effect)));
+                    return Ok(self
+                        .receipt_in(reply)?
+                        .map(|receipt| Ok(Outcome::Held(receipt.into(), effect))));
                 }
             };
+            has_arrived.store(false, Ordering::Relaxed);
             let lacked = missing.iter().map(|id| shared.bytes_of(&id.commitment)).sum();
             let left = AtomicU64::new(lacked);
             let on_sent = |bytes: u64| on_left(left.fetch_sub(bytes, Ordering::Relaxed) - bytes);
@@ -167,7 +179,7 @@ impl Conversation {
                 sent => sent.map(|()| None),
             }
         };
-        persist(step).await
+        persist(step).await?
     }
 
     /// Asks for a batch to be withdrawn, and waits for the receipt.
@@ -183,6 +195,11 @@ impl Conversation {
             Ok(matches!(self.call(&request, CALL_TIMEOUT).await?, Reply::Erased).then_some(()))
         })
         .await
+    }
+
+    /// Fails unless the party says that its store erases what it deletes.
+    pub(super) async fn check_erasing(&self) -> Result<(), Failure> {
+        persist(|| async { self.call(&Request::CheckErasing, CALL_TIMEOUT).await.map(|_| Some(())) }).await
     }
 
     /// What the party says of each of the hospital's batches.

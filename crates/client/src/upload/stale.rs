@@ -126,6 +126,23 @@ pub(super) fn check_fresh(input: &Input, shared: &SharedBatch, earlier: &Earlier
     )))
 }
 
+/// The name of a batch that makes this one stale, and that the parties did not list at `first`.
+pub(super) fn overtaker(
+    input: &Input,
+    shared: &SharedBatch,
+    first: &Earlier,
+    mut now: Earlier,
+) -> Option<String> {
+    if now.has(&input.name.name) {
+        return None;
+    }
+    for list in &mut now.macs {
+        list.retain(|name, macs| first.macs.iter().filter(|it| it.get(name) == Some(macs)).count() < 2);
+    }
+    let batches = now.batches(input);
+    shared.portions.iter().find_map(|it| repeated(input, shared, &now, &batches, it)).cloned()
+}
+
 /// The name of the batch that makes this `portion` stale, if any does.
 fn repeated<'a>(
     input: &Input,

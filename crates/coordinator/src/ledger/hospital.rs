@@ -134,6 +134,7 @@ impl UploadSession {
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
             Request::AtStake(replaced) => self.at_stake(replaced).await.map(Reply::AtStake),
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
+            Request::CheckErasing => self.uploads.commit.check_erasing().await.map(|()| Reply::Noted),
         }
     }
 
@@ -549,6 +550,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         Request::Announce
         | Request::Places
         | Request::Restores
+        | Request::CheckErasing
         | Request::Logged(None)
         | Request::List(None)
         | Request::AtStake(None) => true,

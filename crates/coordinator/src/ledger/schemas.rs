@@ -7,7 +7,7 @@
 //! Manifests name a schema's record by its digest. Every party keeps the records for ever, in its store beside the
 //! shares that they describe, and fetches from the others any that it has lost.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trefoil_protocol::schema::{self, Description, SchemaChange};
 use trefoil_schema::{Definition, SchemaError, SchemaVersion};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Files, Manifest, RecordedSchema, SchemaId, StoreError};
+use trefoil_store::{BatchName, Files, Manifest, RecordedSchema, SchemaId, StoreError};
 
 use super::merge::STANDING_LISTS_FORMAT;
 use super::parties::Request;
@@ -60,6 +60,8 @@ pub(super) struct Targets {
     changed: Option<Result<Arc<RecordedSchema>, SchemaError>>,
     /// Whether that is a new first version, which no batch of this one could follow.
     starts_over: bool,
+    /// The schemas of the standing lists of patients that the next version was compared with.
+    lists: BTreeSet<SchemaId>,
 }
 
 impl Targets {
@@ -74,7 +76,15 @@ impl Targets {
         let changed = (!version.has_definition(wanted)).then(|| version.next(wanted).and_then(checked));
         let anew = recorded(version.laid_out_anew()?);
         let unchanged = if anew.id == current.id { current.clone() } else { anew };
-        Ok(Self { current: current.id, finalized, format, unchanged, changed, starts_over: false })
+        Ok(Self {
+            current: current.id,
+            finalized,
+            format,
+            unchanged,
+            changed,
+            starts_over: false,
+            lists: BTreeSet::new(),
+        })
     }
 
     /// The next version, if the network file asks for one that the data can follow.
@@ -242,7 +252,9 @@ impl Ledger {
         let (known, is_empty) = (self.parts.schemas.targets.lock().clone(), !self.has_had_a_batch());
         let finalized = self.parts.finalized_format.now();
         if let Some(targets) = known.filter(|it| {
-            (it.current, it.finalized) == (manifest.schema, finalized) && (is_empty || !it.starts_over)
+            (it.current, it.finalized) == (manifest.schema, finalized)
+                && (is_empty || !it.starts_over)
+                && (it.changed.is_none() || self.standing_lists_by_schema().keys().eq(&it.lists))
         }) {
             return Ok(targets);
         }
@@ -253,9 +265,14 @@ impl Ledger {
         let mut targets = targets.map_err(|error| Failure::Refused(error.to_string()))?;
         drop(turn);
         targets.unchanged = self.for_lists(targets.unchanged).await?;
-        if let Some(Ok(next)) = &mut targets.changed {
-            *next = self.for_lists(next.clone()).await?;
+        let lists = self.standing_lists_by_schema();
+        if let Some(next) = targets.next_version().cloned() {
+            targets.changed = Some(match self.stranded_list(&lists, &current, &next).await? {
+                Some(why) => Err(why),
+                None => Ok(self.for_lists(next).await?),
+            });
         }
+        targets.lists = lists.into_keys().collect();
         if is_empty && matches!(targets.changed, Some(Err(_))) {
             let first =
                 RecordedSchema::in_format(first.version.clone().in_format(targets.format), targets.format);
@@ -266,6 +283,30 @@ impl Ledger {
         }
         *self.parts.schemas.targets.lock() = Some(targets.clone());
         Ok(targets)
+    }
+
+    /// One of the standing lists of patients for each schema that has any.
+    fn standing_lists_by_schema(&self) -> BTreeMap<SchemaId, BatchName> {
+        let history = self.log.history();
+        let standing =
+            history.batches().filter(|(it, fate)| fate.withdrawn.is_none() && history.stands(&it.name));
+        standing.map(|(it, _)| (it.manifest.schema, it.name.clone())).collect()
+    }
+
+    /// Why `next` may not follow `current`, if it would take the last patient column of one of these `lists`.
+    async fn stranded_list(
+        self: &Arc<Self>,
+        lists: &BTreeMap<SchemaId, BatchName>,
+        current: &RecordedSchema,
+        next: &RecordedSchema,
+    ) -> Result<Option<SchemaError>, Failure> {
+        for (&id, list) in lists {
+            let own = self.schema_named(id).await?;
+            if let Err(why) = next.version.check_reach_of(list, &own.version, &current.version) {
+                return Ok(Some(why));
+            }
+        }
+        Ok(None)
     }
 
     /// The next version that this party's network file asks for. The proposer waits until all three name the same.

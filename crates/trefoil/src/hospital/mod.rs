@@ -116,6 +116,10 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
     let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
     let done = arguments.sending.send(&arguments.profile, &name, export, duplicates).await?;
     let number = done.acknowledgment.receipt.fate.added.number;
+    if let Some(old) = &done.replaced {
+        let is_in = |_: &_| warn(&format!("{name} is in, so keep its name."));
+        upload::check_erasing(&profile, old).await.inspect_err(is_in)?;
+    }
     let replaced = done.replaced.map(|old| format!(" It has replaced {old}, which is withdrawn."));
     confirm(&format!(
         "All three parties hold {name}, since snapshot {number}.{}",
@@ -166,9 +170,16 @@ impl Sending {
             )),
         };
         let (receipts, workspace) = (profile.notes(), self.workspace());
-        let done =
-            upload::upload_after(&profile.load()?, &receipts, name, export, duplicates, &workspace, show)
-                .await?;
+        let done = upload::upload_after(
+            &profile.load()?,
+            Some(&receipts),
+            name,
+            export,
+            duplicates,
+            &workspace,
+            show,
+        )
+        .await?;
         drop(line);
         standing_lists.get().inspect(|&&count| warn_of_lists(kind, count));
         warn_if_unsaved(&done);
@@ -261,6 +272,7 @@ pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
     let done = upload::withdraw_after(&profile, &arguments.profile.notes(), batch).await?;
     drop(line);
     warn_if_unsaved(&done);
+    upload::check_erasing(&profile, batch).await?;
     confirm(&format!("{batch} is withdrawn."));
     Ok(())
 }

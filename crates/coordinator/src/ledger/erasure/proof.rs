@@ -143,11 +143,8 @@ impl Commit {
         } else if self.has_objects_of(&span).await? {
             // A query that had begun may put the erasure off, for a time that has its own limit.
             self.ledger.oldest_with_withdrawn() < span.listed
-        } else if self.ledger.parts.shares.keeps_versions().await? {
-            return Err(not_erased(
-                "its bucket has had versioning, so its operator must copy the store to a new one, and delete the old",
-            ));
         } else {
+            self.check_erasing().await.map_err(not_erased)?;
             self.ledger.parts.term.confirm().await?;
             let deleted = self.ledger.parts.jobs.delete_idle_scratch().await;
             return deleted.map(|()| true).map_err(|error| not_erased(format!("checkpoints stay: {error}")));
@@ -159,6 +156,16 @@ impl Commit {
             .waits
             .check(list, Progress { stage: span.rewritten, changes, is_active }, limit)
             .map(|()| false)
+    }
+
+    /// Fails if this party's store keeps what it deletes.
+    pub(in crate::ledger) async fn check_erasing(&self) -> Result<(), Failure> {
+        let why = "its bucket has had versioning, so its operator must copy the store to a new one, and delete the old";
+        if self.ledger.parts.shares.keeps_versions().await? {
+            Err(Failure::Unavailable(why.into()))
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether a merge is under way, which is the rewrite or comes before it. Each party judges that by itself, since
