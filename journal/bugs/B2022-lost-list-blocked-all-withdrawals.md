@@ -9,5 +9,6 @@
 **Fix.** `merged_again` names the hospitals whose batches a change needs, and only their losses hold it up. A hospital with most of all rows no longer has everything merged anew, though that read fewer rows.
 
 **Open.** If both hospitals have rows in a table without `hospital_id`, the timeline cannot tell them apart. Both are then merged again, and without the list its patients would come back.
+Only the timeline still has the list's effect, so a fix must take the leaving rows out of that by their values, one for one. No circuit does so today.
 
 **Test.** Three tests named `a_lost_list_holds_up_...`, and `known_issue_a_lost_list_holds_up_a_withdrawal_from_a_shared_table_without_hospitals`, in `trefoil/tests/repeats.rs`.

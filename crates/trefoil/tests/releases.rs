@@ -165,21 +165,61 @@ fn a_patient_whom_6f922d06_missed_is_erased_though_it_made_the_column_a_varchar(
     assert_eq!(visits(&site), 1);
 }
 
-#[test]
-fn a_lost_batch_holds_up_no_other_hospital_while_padded_keys_are_matched_anew() {
+/// Hospital 1 has corrections of padded keys. A batch of `loser` is lost, and after `finalize` the `other` uploads.
+fn upload_beside_a_lost_batch(loser: u32, other: u32) {
     let mut site = unpack("6f922d06-padded");
     site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
     site.ok("upgrade install");
     start_all(&mut site);
     eventually(|| json(&site.ok("totals --profile 1 --json"))[0]["rows"] == 2);
-    site.write("x.csv", "person,hospital_id,id\nx,2,x\n");
-    site.write("y.csv", "person,hospital_id,id\ny,1,y\n");
+    let upload = |site: &Site, it| {
+        site.write("x.csv", &format!("person,hospital_id,id\nx,{it},x\n"));
+        format!("upload --profile {it} --work-dir work-{it} --batch x visits=x.csv")
+    };
     shell(&site, "ls store-0/uploads >before");
-    site.ok("upload --profile 2 --work-dir work-2 --batch x visits=x.csv");
+    site.ok(&upload(&site, loser));
     offline(&mut site, "rm -r $(ls -d store-?/uploads/* | grep -vFf before)");
-    assert_eq!(Ended::of(&mut site.command("batches --profile 2")).code, Some(3));
+    assert_eq!(Ended::of(&mut site.command(&format!("batches --profile {loser}"))).code, Some(3));
     finalize(&site);
-    Ended::of(&mut site.command("upload --profile 1 --work-dir work-1 --batch y visits=y.csv")).succeeds();
+    Ended::of(&mut site.command(&upload(&site, other))).succeeds();
+}
+
+#[test]
+fn a_lost_batch_holds_up_no_other_hospital_while_padded_keys_are_matched_anew() {
+    upload_beside_a_lost_batch(2, 1);
+}
+
+/// See journal/bugs/B3185.
+#[test]
+#[should_panic(expected = "stays pending")]
+fn known_issue_a_lost_batch_of_a_hospital_with_padded_corrections_holds_up_all_after_finalize() {
+    upload_beside_a_lost_batch(1, 2);
+}
+
+/// How a `command` ends on a batch of one visit that 6f922d06 has read with a token key and a time zone, and the visits then.
+fn after_a_batch_of_6f922d06(command: &str) -> (i32, Value) {
+    let mut site = unpack("6f922d06-files");
+    start_all(&mut site);
+    await_status(&site, Some(0), "");
+    site.write("out.csv", "person\n7\n");
+    let code = site.run(&format!("{command} --profile 1 --work-dir work-1")).0;
+    (code, json(&site.ok("totals --profile 1 --json"))[0]["rows"].take())
+}
+
+/// See journal/bugs/S2301.
+#[test]
+#[should_panic(expected = "the patient stays")]
+fn known_issue_a_list_without_the_token_key_of_a_batch_of_6f922d06_is_taken() {
+    let (code, visits) = after_a_batch_of_6f922d06("withdraw --name out --patients out.csv");
+    assert!(code == 2 || visits == 0, "the patient stays");
+}
+
+/// See journal/bugs/W3124.
+#[test]
+#[should_panic(expected = "counts twice")]
+fn known_issue_a_file_whose_times_6f922d06_misread_is_not_known_as_stale() {
+    let stale = "upload --batch stale --token-key token.key --time-zone America/Vancouver visits=first.csv";
+    assert_eq!(after_a_batch_of_6f922d06(stale).1, 1, "the visit counts twice");
 }
 
 #[test]

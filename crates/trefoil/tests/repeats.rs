@@ -353,13 +353,47 @@ fn an_update_may_repeat_a_part_of_the_table_s_last_batch() {
 }
 
 #[test]
-#[should_panic(expected = "those of batch")]
-fn known_issue_an_unchanged_deletion_may_come_beside_a_fresh_update() {
+fn an_unchanged_correction_may_come_beside_a_fresh_one_only_if_it_changes_no_row() {
     let network = Network::with_schema(SCHEMA, TWO);
-    for (name, row) in [("a", "1,1,10,1"), ("b", "1,1,11,1")] {
-        upload(&network, 1, name, &[("--update", "visits", &visits(row)), ("--delete", "visits", "id 12")])
-            .succeeds();
+    let part = visits("2,1,20,1");
+    for (name, unchanged, shared_key) in
+        [("a", ("--delete", "visits", "id 12"), 12), ("b", ("--update", "visits", &*part), 20)]
+    {
+        let send = |night: u32, id: u32| {
+            let fresh = visits(&format!("{shared_key},1,{id},{night}"));
+            upload(&network, 1, &format!("{name}{night}"), &[unchanged, ("--update", "visits", &fresh)])
+        };
+        (1..=3).for_each(|night| _ = send(night, 10).succeeds());
+        if unchanged.0 == "--delete" {
+            send(4, shared_key).succeeds();
+            send(5, 10).fails(2, &["looks stale"]);
+        } else {
+            send(4, shared_key).fails(2, &["looks stale"]);
+        }
     }
+    // As an update, it would take out the older row of its key.
+    let (added, deletion) = (visits("3,1,20,1"), |keys| ("--delete", "visits", keys));
+    upload(&network, 1, "c", &[("", "visits", &added), deletion("id 98")]).succeeds();
+    upload(&network, 1, "d", &[("--update", "visits", &added), deletion("id 99")]).fails(2, &["looks stale"]);
+    assert_eq!(rows(&network, "visits"), "12,1,12,4 2,1,20,1 20,1,10,3 3,1,20,1");
+}
+
+/// See journal/bugs/W3681.
+#[test]
+fn two_files_of_one_batch_have_the_same_rows_only_if_that_is_meant() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let [part, copy] = ["1,1,10,1 2,1,11,1", "2,1,11,1 1,1,10,1"].map(visits);
+    let send = |name, [first, second]: [&str; 2]| {
+        upload(&network, 1, name, &[(first, "visits", &part), (second, "visits", &copy)])
+    };
+    for options in [["", ""], ["", "--update"], ["--update"; 2]] {
+        send("a", options).fails(2, &["1.csv has just the rows of", "0.csv"]);
+    }
+    for name in ["a --allow-duplicates", "a"] {
+        send(name, ["", ""]).succeeds();
+    }
+    upload(&network, 1, "b", &[("--delete", "visits", "id 11"); 2]).succeeds();
+    assert_eq!(rows(&network, "visits"), "1,1,10,1 1,1,10,1");
 }
 
 #[test]

@@ -1,14 +1,16 @@
-//! Finds the rows of a batch that repeat a `PRIMARY KEY` or a `UNIQUE` key, in bounded memory.
+//! Finds the rows of a batch that repeat a `PRIMARY KEY` or a `UNIQUE` key, and the corrected tables of which two
+//! sources name the same rows, in bounded memory.
 //!
 //! Each key's hash is put with its row's place on one of many piles, which go to a spool. Equal keys share a pile, so
 //! the piles are searched one at a time.
 
+use std::collections::BTreeSet;
 use std::collections::hash_map::{Entry, HashMap};
 use std::io;
 
-use trefoil_schema::{Datum, Table, UniqueKey};
+use trefoil_schema::{Column, Datum, Table};
 
-use super::{OnProblem, Problem, RowPlace};
+use super::{Action, OnProblem, Problem, RowPlace};
 use crate::upload::spool::{Slot, Spool};
 
 /// Of the largest batch, each gets four million keys.
@@ -21,6 +23,8 @@ const SORTED_REPEATS: usize = 1 << 16;
 type Sighting = [u64; 5];
 /// A number in [`Keys::watched`], the row, and its line or 0.
 type Place = [u64; 3];
+/// It begins the place of a key by which rows are corrected. A number in [`Keys::actions`] follows.
+const ROW_KEY: u64 = u64::MAX;
 
 /// The keys of all rows so far.
 pub(crate) struct Keys {
@@ -29,56 +33,85 @@ pub(crate) struct Keys {
     piles: Vec<(Vec<Slot>, Vec<Sighting>)>,
     /// The names of a source and of one of its table's keys. Those of the current source come last.
     watched: Vec<(String, String)>,
+    /// That of each source so far.
+    actions: Vec<Action>,
+    /// The tables whose sources are compared by their row keys, and have none in common so far.
+    compared: BTreeSet<String>,
     bytes: Vec<u8>,
 }
 
 impl Keys {
     pub(crate) fn new(spool: Spool) -> Self {
         let piles = std::iter::repeat_with(Default::default).take(PILES).collect();
-        Self { spool, piles, watched: Vec::new(), bytes: Vec::new() }
+        let (watched, actions, compared, bytes) = Default::default();
+        Self { spool, piles, watched, actions, compared, bytes }
+    }
+
+    /// It is to find out, too, for which of these `tables` no two sources have a row key in common.
+    pub(crate) fn comparing(self, tables: BTreeSet<String>) -> Self {
+        Self { compared: tables, ..self }
     }
 
     /// The rows that follow come from `source`.
-    pub(super) fn begin(&mut self, source: &str, table: &Table) {
+    pub(super) fn begin(&mut self, source: &str, table: &Table, action: &Action) {
         self.watched.extend(table.unique_keys.iter().map(|key| (source.to_owned(), key.describe(table))));
+        self.actions.push(action.clone());
     }
 
     /// Notes a row whose values fit their columns.
     pub(super) fn add(&mut self, table: &Table, row: RowPlace, values: &[Datum]) -> io::Result<()> {
         let first = self.watched.len() - table.unique_keys.len();
+        let cell = |&column: &usize| (&table.columns[column], &values[column]);
         for (number, key) in table.unique_keys.iter().enumerate().filter(|(_, key)| key.applies_to(values)) {
-            let [high, low] = self.hash(table, number, key, values);
-            let (blocks, block) = &mut self.piles[high as usize % PILES];
-            block.push([high, low, (first + number) as u64, row.number, row.line.unwrap_or(0)]);
-            if block.len() == BLOCK_SIGHTINGS {
-                blocks.push(self.spool.put(bytemuck::cast_slice(block).to_vec().into())?);
-                block.clear();
+            let hash = Self::hash(&mut self.bytes, &table.name, number as u64, key.columns.iter().map(cell));
+            self.note(hash, [(first + number) as u64, row.number, row.line.unwrap_or(0)])?;
+        }
+        let hash = match self.actions.last().filter(|it| self.compared.contains(it.table())) {
+            Some(Action::Delete(name)) => {
+                Self::hash(&mut self.bytes, name, ROW_KEY, table.columns.iter().zip(values))
             }
+            Some(_) => Self::hash(&mut self.bytes, &table.name, ROW_KEY, table.row_key.iter().map(cell)),
+            None => return Ok(()),
+        };
+        self.note(hash, [ROW_KEY, self.actions.len() as u64 - 1, 0])
+    }
+
+    fn note(&mut self, [high, low]: [u64; 2], [key, row, line]: Place) -> io::Result<()> {
+        let (blocks, block) = &mut self.piles[high as usize % PILES];
+        block.push([high, low, key, row, line]);
+        if block.len() == BLOCK_SIGHTINGS {
+            blocks.push(self.spool.put(bytemuck::cast_slice(block).to_vec().into())?);
+            block.clear();
         }
         Ok(())
     }
 
     /// Equal values hash alike, however they were spelled.
-    fn hash(&mut self, table: &Table, number: usize, key: &UniqueKey, values: &[Datum]) -> [u64; 2] {
-        self.bytes.clear();
+    fn hash<'a>(
+        bytes: &mut Vec<u8>,
+        table: &str,
+        number: u64,
+        key: impl Iterator<Item = (&'a Column, &'a Datum)>,
+    ) -> [u64; 2] {
+        bytes.clear();
         let mut put = |part: Option<&[u8]>| {
-            self.bytes.extend(part.map_or(u32::MAX, |part| part.len() as u32).to_le_bytes());
-            self.bytes.extend(part.unwrap_or_default());
+            bytes.extend(part.map_or(u32::MAX, |part| part.len() as u32).to_le_bytes());
+            bytes.extend(part.unwrap_or_default());
         };
-        put(Some(table.name.as_bytes()));
+        put(Some(table.as_bytes()));
         put(Some(&number.to_le_bytes()));
-        for (column, value) in key.columns.iter().map(|&column| (&table.columns[column], &values[column])) {
+        for (column, value) in key {
             match value {
                 Datum::Text(text) => put(Some(column.compared(text).as_bytes())),
                 _ => put(column.ty.ordinal(value).map(i128::to_le_bytes).as_ref().map(|bytes| &bytes[..])),
             }
         }
-        let hash = blake3::hash(&self.bytes);
+        let hash = blake3::hash(bytes);
         [0, 1].map(|word| u64::from_le_bytes(hash.as_bytes().as_chunks().0[word]))
     }
 
-    /// Reports each row whose key an earlier row has.
-    pub(crate) fn check(self, on_problem: OnProblem<'_>) -> Result<(), Problem> {
+    /// Reports each row whose key an earlier row has. Returns the compared tables whose sources have no key in common.
+    pub(crate) fn check(mut self, on_problem: OnProblem<'_>) -> Result<BTreeSet<String>, Problem> {
         let (mut firsts, mut repeats) = (HashMap::new(), Vec::new());
         for (blocks, last) in &self.piles {
             firsts.clear();
@@ -89,6 +122,11 @@ impl Keys {
                     let [high, low, place @ ..]: Sighting = bytemuck::pod_read_unaligned(sighting);
                     match firsts.entry((high, low)) {
                         Entry::Vacant(first) => _ = first.insert(place),
+                        Entry::Occupied(first) if place[0] == ROW_KEY => {
+                            if place != *first.get() {
+                                self.compared.remove(self.actions[place[1] as usize].table());
+                            }
+                        }
                         Entry::Occupied(first) => repeats.push((place, *first.get())),
                     }
                 }
@@ -97,7 +135,7 @@ impl Keys {
                 }
             }
         }
-        self.report(&mut repeats, on_problem)
+        self.report(&mut repeats, on_problem).map(|()| self.compared)
     }
 
     fn report(&self, repeats: &mut Vec<(Place, Place)>, on_problem: OnProblem<'_>) -> Result<(), Problem> {

@@ -168,7 +168,7 @@ pub fn check_export(
     let mut reading =
         Reading::new(schema, &export.dialect, &mut builder, &mut keys, &mut forget, &mut carry_on);
     let (read, good_rows) = (read_sources(&export.sources, &mut reading), reading.good_rows);
-    read.and_then(|()| keys.check(&mut carry_on)).unwrap_or_else(report);
+    read.and_then(|()| keys.check(&mut carry_on).map(drop)).unwrap_or_else(report);
     good_rows
 }
 

@@ -13,10 +13,14 @@ pub(crate) struct Portion {
     /// The table or list that gets the rows.
     pub destination: String,
     pub tally: TableTally,
+    /// The file or query, unless it is a sum.
+    pub source: Option<String>,
+    /// Whether the export corrects this table, and no two of its sources for it have a key in common.
+    pub has_own_keys: bool,
 }
 
 impl Portion {
-    pub(super) fn empty(schema: &Schema, action: &Action, destination: &Table) -> Self {
+    pub(super) fn empty(schema: &Schema, action: &Action, destination: &Table, source: &str) -> Self {
         let destination = destination.name.clone();
         let listed = schema.tables.iter().find(|it| it.deletions_name() == destination);
         let action = match action {
@@ -25,7 +29,13 @@ impl Portion {
             Action::Delete(_) => Action::Delete(listed.expect("deletions are from a table").name.clone()),
             Action::Withdraw => Action::Withdraw,
         };
-        Self { action, destination, tally: TableTally::default() }
+        Self {
+            action,
+            destination,
+            tally: TableTally::default(),
+            source: Some(source.to_owned()),
+            has_own_keys: false,
+        }
     }
 
     /// The sum for each action, and then the `sources` themselves. None is empty.
@@ -35,7 +45,7 @@ impl Portion {
         for source in &sources {
             match sums.iter_mut().find(|sum| sum.action == source.action) {
                 Some(sum) => sum.tally += source.tally,
-                None => sums.push(source.clone()),
+                None => sums.push(Self { source: None, ..source.clone() }),
             }
         }
         [sums, sources].concat()

@@ -93,8 +93,9 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
             ));
         }
         let table = &schema.tables[table_number];
-        reading.keys.begin(&source, table);
-        reading.portions.push(Portion::empty(schema, action, table));
+        let portion = Portion::empty(schema, action, table, &source);
+        reading.keys.begin(&source, table, &portion.action);
+        reading.portions.push(portion);
         let columns = table.columns.iter().map(|column| ColumnReader::new(column, dialect)).collect();
         let (row, values) = (RowPlace::default(), vec![Datum::Null; table.columns.len()]);
         Ok(Sink { reading, source, table, table_number, list, columns, row, values, faulty: Vec::new() })

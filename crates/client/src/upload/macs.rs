@@ -2,7 +2,8 @@
 //!
 //! Each covers the batch's nonce, so the parties cannot tell that two batches, or two tries under one name, have rows in
 //! common. Their number follows from the schema alone. First comes one for each table, empty or not. Then come short ones
-//! for the [portions](Portion), filled up with others that look the same.
+//! for the [portions](Portion), and a second for each correction that has its own keys. They are filled up
+//! with others that look the same.
 //! The last covers no nonce. It is that of the whole [command], and shows only that a try repeats an earlier one.
 //!
 //! [`Batch::table_macs`]: trefoil_store::Batch::table_macs
@@ -21,7 +22,7 @@ type Short = [u8; 8];
 /// The same for every try at one name with the same rows and actions, whatever the schema is by then.
 pub(super) fn command(key: &PrivateKey, input: &Input, portions: &[Portion]) -> Digest {
     let mut sums = std::collections::BTreeMap::new();
-    for Portion { action, destination, tally } in portions {
+    for Portion { action, destination, tally, .. } in portions {
         sums.entry((destination, matches!(action, Action::Update(_)))).or_insert((tally.rows, tally.values));
     }
     let message = encode(&(&input.name, &input.export.replaces, sums));
@@ -46,7 +47,10 @@ impl Macs {
             input.schema.tables.iter().zip(tallies).map(|(it, tally)| self.of_table(&it.name, tally));
         let command = command(&input.profile.key, input, portions);
         let mut seen = std::collections::BTreeSet::new();
-        let portions = portions.iter().map(|it| self.of_portion(it)).filter(|&mac| seen.insert(mac));
+        let whole = portions.iter().filter(|it| it.has_own_keys && !matches!(it.action, Action::Insert(_)));
+        let whole = whole.map(|it| self.of_whole_correction(it));
+        let portions =
+            portions.iter().map(|it| self.of_portion(it)).chain(whole).filter(|&mac| seen.insert(mac));
         let mut bytes = portions.flatten().chain((0_u64..).flat_map(|filler| self.of(&("", filler)).0));
         let packed = std::iter::repeat_with(|| {
             Digest(std::array::from_fn(|_| bytes.next().expect("they are endless")))
@@ -62,10 +66,19 @@ impl Macs {
     /// Whether that batch has this portion too. Those of earlier releases have MACs only of whole tables.
     pub fn have_portion(&self, stored: &[Digest], portion: &Portion) -> bool {
         let (mac, table) = (self.of_portion(portion), portion.action.table());
-        stored.iter().any(|it| it.0.as_chunks().0.contains(&mac))
+        contains(stored, mac)
             || self.have_table(stored, &portion.destination, &portion.tally)
                 // Beside rows, a list's entries may be those of an update.
                 && (!matches!(portion.action, Action::Delete(_)) || self.have_table(stored, table, &TableTally::default()))
+    }
+
+    /// Whether that batch has this correction too, and nothing else in it names one of its keys.
+    pub fn have_whole_correction(&self, stored: &[Digest], portion: &Portion) -> bool {
+        contains(stored, self.of_whole_correction(portion))
+    }
+
+    fn of_whole_correction(&self, portion: &Portion) -> Short {
+        self.of(&(self.of_portion(portion), "whole correction")).0.as_chunks().0[0]
     }
 
     fn of_table(&self, table: &str, tally: &TableTally) -> Digest {
@@ -79,4 +92,8 @@ impl Macs {
     fn of(&self, message: &impl Serialize) -> Digest {
         Digest(blake3::keyed_hash(&self.key, &encode(&(self.nonce, message))).into())
     }
+}
+
+fn contains(stored: &[Digest], mac: Short) -> bool {
+    stored.iter().any(|it| it.0.as_chunks().0.contains(&mac))
 }

@@ -64,21 +64,32 @@ pub(super) struct Input {
 }
 
 impl Input {
+    fn corrected_tables(&self) -> impl Iterator<Item = &Table> {
+        self.schema
+            .tables
+            .iter()
+            .filter(|table| self.export.actions_on(table).any(|it| !matches!(it, Action::Insert(_))))
+    }
+
     /// The names of the lists that the export has entries for, each with those of its columns.
     pub(super) fn listed_columns(&self) -> BTreeSet<(&String, &String)> {
-        let corrects =
-            |table: &&Table| self.export.actions_on(table).any(|it| !matches!(it, Action::Insert(_)));
         let list_of = |table| self.schema.table(&Table::deletions_name(table)).unwrap_or(table);
-        let lists = self.schema.tables.iter().filter(corrects).map(list_of);
+        let lists = self.corrected_tables().map(list_of);
         lists.flat_map(|list| list.columns.iter().map(|column| (&list.name, &column.name))).collect()
     }
 }
 
 impl SharedBatch {
     pub(super) fn prepare(input: &Input, progress: &dyn Fn(Progress)) -> Result<Self, Failure> {
-        let mut keys = Keys::new(input.workspace.spool());
-        let ((runs, sizes, tallies), portions) = read_runs(input, &mut keys, progress)?;
-        let bad_keys = keys.check(&mut Err).err();
+        let corrected = input.corrected_tables().map(|it| it.name.clone()).collect();
+        let mut keys = Keys::new(input.workspace.spool()).comparing(corrected);
+        let ((runs, sizes, tallies), mut portions) = read_runs(input, &mut keys, progress)?;
+        let checked = keys.check(&mut Err);
+        for portion in &mut portions {
+            portion.has_own_keys =
+                checked.as_ref().is_ok_and(|tables| tables.contains(portion.action.table()));
+        }
+        let bad_keys = checked.err();
         let (mut done, total) = (0, sizes.table_groups.iter().map(|extent| 2 * extent.chunks as u64).sum());
         let mut step = || {
             done += 1;

@@ -95,8 +95,25 @@ pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), 
     Ok(())
 }
 
+/// Fails if two sources bring just the same rows, as a file and its compressed copy do.
+fn check_no_copies(portions: &[Portion]) -> Result<(), Failure> {
+    let mut seen = std::collections::HashMap::new();
+    for Portion { action, source, tally, .. } in portions {
+        if let (Action::Insert(table) | Action::Update(table), Some(source)) = (action, source)
+            && let Some(first) = seen.insert((table, tally.rows, tally.values), source)
+        {
+            return Err(Failure::Refused(format!(
+                "{source} has just the rows of {first}, so nothing was sent; leave one out, or give --allow-duplicates \
+                 to count those rows twice"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Fails if an earlier batch had some portion of this one, which would count twice or undo a later change.
 pub(super) fn check_fresh(input: &Input, shared: &SharedBatch, earlier: &Earlier) -> Result<(), Failure> {
+    check_no_copies(&shared.portions)?;
     let batches = earlier.batches(input);
     let repeats =
         shared.portions.iter().filter_map(|it| Some((it, repeated(input, shared, earlier, &batches, it)?)));
@@ -171,8 +188,12 @@ fn repeated<'a>(
         let passes_list = matches!(portion.action, Action::Update(_))
             && table.patient_column().is_some()
             && earlier.two_say(|word| word.batches_before_lists.contains(it.name));
+        let changes_nothing = it.macs.have_whole_correction(it.stored, portion)
+            && (portion.has_own_keys || matches!(portion.action, Action::Delete(_)));
         earlier.two_say(|word| word.last_changes.iter().any(|last| last.get(&table.name) == Some(it.name)))
-            && (only_puts_rows || own.all(|(name, tally)| it.macs.have_table(it.stored, name, tally)))
+            && (changes_nothing
+                || only_puts_rows
+                || own.all(|(name, tally)| it.macs.have_table(it.stored, name, tally)))
             && !passes_list
     };
     let is_harmless = match portion.action {
