@@ -539,11 +539,14 @@ impl Hospital {
         }
     }
 
-    async fn earlier(&self, Input { name, export, .. }: &Input) -> Result<stale::Earlier, Failure> {
+    async fn earlier(&self, input: &Input) -> Result<stale::Earlier, Failure> {
+        self.ask_for_earlier(input).await.map_err(verdict::turned_away)
+    }
+
+    async fn ask_for_earlier(&self, Input { name, export, .. }: &Input) -> Result<stale::Earlier, Failure> {
         let macs = try_join_all(self.parties.iter().map(|party| party.table_macs(&name.name)));
         let at_stake = try_join_all(self.parties.iter().map(|party| party.at_stake(export.replaces.clone())));
-        let both = async { Ok(stale::Earlier { macs: macs.await?, at_stake: at_stake.await? }) };
-        both.await.map_err(verdict::turned_away)
+        Ok(stale::Earlier { macs: macs.await?, at_stake: at_stake.await? })
     }
 
     /// Fails if a party has gone back on an `earlier` acknowledgment.

@@ -143,19 +143,21 @@ impl Conversation {
             Offer::Instead(lost) => Request::Resend { batch, lost },
             Offer::At(stamp) => Request::SubmitAt(batch, stamp),
         };
-        let has_arrived = AtomicBool::new(false);
+        let has_lacked = AtomicBool::new(true);
         let step = || async {
-            if let Some(recheck) = recheck.filter(|_| !has_arrived.load(Ordering::Relaxed))
-                && let Some(overtaken) = recheck.objection().await?
+            if let Some(recheck) = recheck
+                && let Some(overtaken) = recheck.objection(has_lacked.load(Ordering::Relaxed)).await?
             {
                 return Ok(Some(Err(overtaken)));
             }
-            let missing = match self.call(&request, CALL_TIMEOUT).await? {
+            let reply = self.call(&request, CALL_TIMEOUT).await?;
+            has_lacked.store(matches!(reply, Reply::Missing(_)), Ordering::Relaxed);
+            let missing = match reply {
                 Reply::Missing(missing) => missing,
                 Reply::Lost(sharing) => return Ok(Some(Ok(Outcome::Lost(sharing)))),
                 reply => {
                     if let Reply::Waiting(wait) = reply {
-                        has_arrived.store(true, Ordering::Relaxed);
+                        recheck.inspect(|it| it.note_admitted());
                         on_wait(wait);
                     }
                     on_left(0);
@@ -166,7 +168,6 @@ impl Conversation {
                         .map(|receipt| Ok(Outcome::Held(receipt.into(), effect))));
                 }
             };
-            has_arrived.store(false, Ordering::Relaxed);
             let lacked = missing.iter().map(|id| shared.bytes_of(&id.commitment)).sum();
             let left = AtomicU64::new(lacked);
             let on_sent = |bytes: u64| on_left(left.fetch_sub(bytes, Ordering::Relaxed) - bytes);
