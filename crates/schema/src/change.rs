@@ -41,7 +41,7 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
     }
     comparison.presumed_patient(old, new);
     comparison.public_tables(old, new);
-    comparison.refused.extend(new.unlike_patients().filter(|_| old.has_list_of_patients()));
+    comparison.refused.extend(new.unlike_patients().filter(|_| old.unlike_patients().is_none()));
     if comparison.refused.is_empty() {
         return Ok(comparison.allowed);
     }

@@ -114,12 +114,9 @@ impl Schema {
     /// Its patient columns, if no list can reach them all, and why.
     pub(crate) fn unlike_patients(&self) -> Option<Change> {
         let why = "are so unlike that no list of patients could reach them; give one a type that holds the values of all";
-        let subject = self.columns_that_are(Privacy::Patient).filter(|_| !self.has_list_of_patients())?;
+        let has_list = self.lists().iter().any(|it| it.name == WITHDRAWN_PATIENTS);
+        let subject = self.columns_that_are(Privacy::Patient).filter(|_| !has_list)?;
         Some(Change { subject, description: why.to_owned() })
-    }
-
-    pub(crate) fn has_list_of_patients(&self) -> bool {
-        self.lists().iter().any(|it| it.name == WITHDRAWN_PATIENTS)
     }
 
     /// Its patient columns, if none is the patient in a `later` version. Its lists then cannot tell newer tables' patients.

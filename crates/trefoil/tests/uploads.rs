@@ -24,7 +24,7 @@ fn alter(network: &Network, ddl: &str) -> Ended {
 fn a_repeat_is_known_by_its_rows_under_any_later_schema() {
     let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
     network.upload_files(1, "all", &[("t", ROWS)]).succeeds();
-    let later = "CREATE TABLE e (id BIGINT); CREATE TABLE t (z INT, id DECIMAL(25, 2) NOT NULL, day TIMESTAMP,
+    let later = "CREATE TABLE e (id DECIMAL(25, 2)); CREATE TABLE t (z INT, id DECIMAL(25, 2) NOT NULL, day TIMESTAMP,
                  code VARCHAR(3) CHECK (code IN ('a', 'b', 'c')), note VARCHAR(12)); CREATE INDEX ON t (id, day);";
     alter(&network, later).succeeds();
 
