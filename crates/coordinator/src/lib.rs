@@ -29,8 +29,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
+use parking_lot::Mutex;
 use tokio::net::TcpListener;
-use tokio::sync::OnceCell;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::{Config, CoordinatorConfig, NodeError, monitor};
 use trefoil_protocol::audit::{Incomplete, Page};
@@ -63,6 +63,7 @@ use crate::vocabularies::Vocabularies;
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1500);
 const PORT_TIMEOUT: Duration = Duration::from_secs(10);
 const PORT_RETRY_PAUSE: Duration = Duration::from_millis(25);
+const VERSIONING_PERIOD: Duration = Duration::from_secs(10);
 const COMPACTION_PERIOD: Duration = Duration::from_secs(10);
 /// While its metrics are read, a coordinator tests itself this often.
 const SELF_TEST_PERIOD: Duration = Duration::from_secs(10);
@@ -75,7 +76,7 @@ struct Coordinator {
     term: Arc<Term>,
     prober: Arc<Prober>,
     self_tests: SelfTests,
-    store_warnings: OnceCell<Vec<String>>,
+    store_warnings: Mutex<Vec<String>>,
     jobs: Jobs,
     ledger: Arc<Ledger>,
     storage: Arc<Storage>,
@@ -213,7 +214,7 @@ async fn stand_and_serve(
             term: term.clone(),
             prober: prober.clone(),
             self_tests: SelfTests::default(),
-            store_warnings: OnceCell::new(),
+            store_warnings: Mutex::default(),
             jobs: jobs.clone(),
             ledger: storage.ledger.clone(),
             storage,
@@ -283,9 +284,12 @@ impl Coordinator {
     async fn inspect_storage(&self, shares: &Shares, catalog: &str) -> std::convert::Infallible {
         let mut warnings = shares.inspect().await;
         warnings.extend(trefoil_store::inspect_catalog(catalog));
-        warnings.iter().for_each(|warning| tracing::warn!("the {warning}"));
-        _ = self.store_warnings.set(warnings);
-        std::future::pending().await
+        loop {
+            let known = std::mem::replace(&mut *self.store_warnings.lock(), warnings.clone());
+            warnings.iter().filter(|it| !known.contains(it)).for_each(|it| tracing::warn!("the {it}"));
+            tokio::time::sleep(VERSIONING_PERIOD).await;
+            shares.inspect_erasing(&mut warnings).await;
+        }
     }
 
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
@@ -433,7 +437,7 @@ impl Coordinator {
             probes,
             standbys: self.prober.standbys(),
             self_test,
-            store_warnings: self.store_warnings.get().cloned().unwrap_or_default(),
+            store_warnings: self.store_warnings.lock().clone(),
             ..status
         }
     }

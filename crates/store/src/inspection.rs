@@ -20,6 +20,7 @@ const UNSYNCED_SERVER: &str =
     "it is SeaweedFS, which acknowledges a write before it is on the disk, unless its folder is synchronous";
 const UNCHECKED_WRITES: &str = "it stores a write that does not match its checksum, so one that is broken off may replace a \
                                 sound object; try `AWS_CHECKSUM_ALGORITHM=sha256`";
+const UNKNOWN_VERSIONING: &str = "store confirms no erasure";
 const KEPT_VERSIONS: &str = "store does not erase withdrawn batches: its bucket has had versioning; copy it to a new one, and delete the old";
 
 /// The reason to doubt that the catalog at `location` keeps what it acknowledges. It begins with "catalog".
@@ -88,12 +89,19 @@ impl Shares {
         let others = [volatility, self.unsynced_server().await, self.unchecked_writes().await];
         doubts.extend(others.into_iter().flatten().map(Into::into));
         let mut warnings = Vec::from_iter(doubts.iter().map(|why| format!("store may lose data: {why}")));
-        match self.keeps_versions().await {
-            Ok(true) => warnings.push(KEPT_VERSIONS.into()),
-            Err(StoreError::Configuration(why)) => warnings.push(format!("store confirms no erasure: {why}")),
-            Ok(false) | Err(_) => {}
-        }
+        self.inspect_erasing(&mut warnings).await;
         warnings
+    }
+
+    /// Brings the `warnings` of an inspection up to date on versioning, unless the store does not answer.
+    pub async fn inspect_erasing(&self, warnings: &mut Vec<String>) {
+        let warning = match self.keeps_versions().await {
+            Ok(keeps_versions) => keeps_versions.then(|| KEPT_VERSIONS.to_owned()),
+            Err(StoreError::Configuration(why)) => Some(format!("{UNKNOWN_VERSIONING}: {why}")),
+            Err(_) => return,
+        };
+        warnings.retain(|it| it != KEPT_VERSIONS && !it.starts_with(UNKNOWN_VERSIONING));
+        warnings.extend(warning);
     }
 
     /// A server that does not know a kind of checksum may ignore it.

@@ -152,6 +152,12 @@ fn no_erasure_is_confirmed_in_a_bucket_that_has_had_versioning() {
 }
 
 #[test]
+fn status_names_versioning_that_began_while_the_coordinator_ran() {
+    let network = with_versions_at_one_party();
+    eventually(|| Ended::of(&mut network.client("status", "researcher")).stdout.contains("versioning"));
+}
+
+#[test]
 fn no_withdrawal_or_replacement_succeeds_in_a_bucket_that_has_had_versioning() {
     let network = with_versions_at_one_party();
     let mut withdrawal = network.client("withdraw --batch first", "hospital-1");
