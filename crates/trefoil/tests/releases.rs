@@ -196,6 +196,24 @@ fn known_issue_a_lost_batch_of_a_hospital_with_padded_corrections_holds_up_all_a
     upload_beside_a_lost_batch(1, 2);
 }
 
+/// See journal/bugs/W3666.
+#[test]
+fn a_file_that_6f922d06_sent_is_stale_after_a_type_has_widened() {
+    let mut site = unpack("6f922d06");
+    site.write("schema.sql", &site.read("schema.sql").replace("DECIMAL(6, 2)", "DECIMAL(8, 3)"));
+    site.agree(POLICY);
+    start_all(&mut site);
+    site.write("describe.sql", "\\d visits\n");
+    eventually(|| {
+        let input = File::open(site.folder.path().join("describe.sql")).unwrap();
+        Ended::of(site.command("shell --profile ada").stdin(input)).stdout.replace(' ', "").contains("(8,3)")
+    });
+    let upload = "upload --profile 1 --work-dir work-1 --batch again visits=first.csv";
+    site.expect(upload, 2, "looks stale");
+    site.write("first.csv", &site.read("first.csv").replace(",40,40", ",40.001,40"));
+    site.ok(upload);
+}
+
 /// How a `command` ends on a batch of one visit that 6f922d06 has read with a token key and a time zone, and the visits then.
 fn after_a_batch_of_6f922d06(command: &str) -> (i32, Value) {
     let mut site = unpack("6f922d06-files");

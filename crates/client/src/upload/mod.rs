@@ -229,6 +229,9 @@ async fn send(
         both = try_join(prepared, hospital.earlier(&input)) => both?,
         never = hospital.parties[PROPOSER].keep_announcing() => match never {},
     };
+    if duplicates == Duplicates::Refuse {
+        shared = hospital.with_retyped_tallies(shared, &input, &earlier).await?;
+    }
     let (losses, options) = (hospital.losses(saved).await?, Options::of(&input.export));
     let (standing_lists, spares) = (earlier.standing_lists(), losses.must_not_stand(&name.name, &options));
     shared.batch.spares_later_batches = spares && standing_lists.is_some();
@@ -313,6 +316,10 @@ fn check_new(
         (None, Duplicates::Allow) => Ok(()),
     };
     verdict.and(stale::check_replacement(input, earlier)).inspect_err(|_| shared.resume_token.spend())
+}
+
+fn cannot_compare(error: std::io::Error) -> Failure {
+    Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}"))
 }
 
 fn other_rows(name: &BatchName) -> Failure {
@@ -573,9 +580,7 @@ impl Hospital {
         let (content, earlier) = (receipt.content, self.under_schema(receipt.schema, &input).await?);
         let compared = tokio::task::spawn_blocking(move || sent.has_content(content, &input, &earlier)).await;
         let compared = compared.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
-        compared.map_err(|error| {
-            Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}"))
-        })
+        compared.map_err(cannot_compare)
     }
 
     /// An update's list is made by the table's key, and a list's file has the key's columns. So if the batch is in the log,
@@ -589,17 +594,48 @@ impl Hospital {
         if !self.earlier(&input).await?.has(&input.name.name) {
             return Ok(input);
         }
-        let logs = try_join_all(self.parties.iter().map(Conversation::logged))
-            .await
-            .map_err(verdict::turned_away)?;
-        let ids = Vec::from_iter(
-            logs.iter().filter_map(|log| Some(log.iter().find(|it| it.name == input.name)?.schema)),
-        );
-        let Some(&id) = ids.iter().find(|&id| ids.iter().filter(|&it| it == id).count() >= 2) else {
+        let Some(id) = self.schemas_of(|it| it.name == input.name).await?.pop_first() else {
             return Ok(input);
         };
         let first = self.under_schema(id, &input).await?;
         Ok(if first.listed_columns() == input.listed_columns() { input } else { first })
+    }
+
+    /// Adds the tallies by which batches of earlier releases are known, though a column's type has changed since.
+    async fn with_retyped_tallies(
+        &self,
+        mut shared: SharedBatch,
+        input: &Input,
+        earlier: &stale::Earlier,
+    ) -> Result<SharedBatch, Failure> {
+        if input.schema_id.version <= 1
+            || earlier.has(&input.name.name)
+            || !token_key::is_unknown(input, earlier)
+        {
+            return Ok(shared);
+        }
+        for id in self.schemas_of(|it| earlier.has_typed_macs(it)).await? {
+            let (now, then) = (input.schema.clone(), self.under_schema(id, input).await?.schema);
+            let tallied =
+                tokio::task::spawn_blocking(move || shared.tally_under(&now, &then).map(|()| shared));
+            let tallied = tallied.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+            shared = tallied.map_err(cannot_compare)?;
+        }
+        Ok(shared)
+    }
+
+    /// The schemas of the `wanted` batches, as two parties' logs have them.
+    async fn schemas_of(&self, wanted: impl Fn(&Receipt) -> bool) -> Result<BTreeSet<SchemaId>, Failure> {
+        let logs = try_join_all(self.parties.iter().map(Conversation::logged)).await;
+        let ids =
+            |log: &Vec<Receipt>| BTreeSet::from_iter(log.iter().filter(|it| wanted(it)).map(|it| it.schema));
+        let said = Vec::from_iter(logs.map_err(verdict::turned_away)?.iter().map(ids));
+        Ok(said
+            .iter()
+            .flatten()
+            .filter(|id| said.iter().filter(|it| it.contains(id)).count() >= 2)
+            .copied()
+            .collect())
     }
 
     async fn under_schema(&self, id: SchemaId, input: &Input) -> Result<Input, Failure> {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use trefoil_bits::Plane;
 use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, TableTally, rows_in};
-use trefoil_schema::{Datum, Schema, Sizes, Table};
+use trefoil_schema::{Column, Datum, Schema, Sizes, Table};
 use trefoil_store::upload::LostSharing;
 use trefoil_store::{
     Batch, BatchKind, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId, Seed,
@@ -31,6 +31,8 @@ pub(super) struct SharedBatch {
     pub(super) resume_token: ResumeToken,
     pub(super) tallies: Vec<TableTally>,
     pub(super) portions: Vec<Portion>,
+    /// The tallies of some tables under the types that their columns had in batches of earlier releases.
+    pub(super) retyped: Vec<TableTally>,
     /// Why the rows' keys are not known to be unique. A new batch is refused for that.
     pub(super) bad_keys: Option<Problem>,
     spool: Spool,
@@ -144,7 +146,17 @@ impl SharedBatch {
             kind,
             spares_later_batches: false,
         };
-        Ok(Self { batch, resume_token, tallies, portions, bad_keys: None, spool, plain, objects })
+        Ok(Self {
+            batch,
+            resume_token,
+            tallies,
+            portions,
+            retyped: Vec::new(),
+            bad_keys: None,
+            spool,
+            plain,
+            objects,
+        })
     }
 
     /// Whether `content` is the MAC of these rows, which were read as `input`, under the schema of `earlier`.
@@ -156,6 +168,28 @@ impl SharedBatch {
             return Ok(false);
         };
         Ok(Chunks::merge(earlier, runs, sizes, &mut || ())?.contents.contains(&content))
+    }
+
+    /// Tallies each table of `schema` once more, if its columns had other types in the `earlier` one.
+    pub(super) fn tally_under(&mut self, schema: &Schema, earlier: &Schema) -> io::Result<()> {
+        for (number, table) in schema.tables.iter().enumerate() {
+            let old_type = |it: &Column| Some(earlier.table(&table.name)?.column(&it.name)?.ty);
+            let retyped = |it: &Column| Column { ty: old_type(it).unwrap_or(it.ty), ..it.clone() };
+            let columns = Vec::from_iter(table.columns.iter().map(retyped));
+            if columns == table.columns {
+                continue;
+            }
+            let ((size, slots), mut tally) =
+                (&self.plain.table_groups[table.table_group], TableTally::default());
+            for slot in slots {
+                let planes = Vec::from_iter(planes_in(&self.plain.spool.get(slot)?, *size));
+                for row in rows_in(schema, number, &planes) {
+                    tally.add(&columns, &row);
+                }
+            }
+            self.retyped.push(tally);
+        }
+        Ok(())
     }
 
     /// These rows shared afresh, under the schema of `earlier`, unless they are not those of the `lost` sharing.

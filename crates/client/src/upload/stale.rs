@@ -4,7 +4,7 @@
 //! No [portion](Portion) of an export may repeat one of an earlier batch, unless that can change no row.
 
 use trefoil_store::Digest;
-use trefoil_store::upload::{AtStake, Failure, TableMacs};
+use trefoil_store::upload::{AtStake, Failure, Receipt, TableMacs};
 
 use super::macs::Macs;
 use super::sharing::{Input, SharedBatch};
@@ -20,6 +20,12 @@ pub(super) struct Earlier {
 impl Earlier {
     pub fn has(&self, name: &str) -> bool {
         self.macs.iter().filter(|list| list.contains_key(name)).count() >= 2
+    }
+
+    /// Whether an earlier release has sent it. Its one MAC for each table then depends on the columns' types.
+    pub fn has_typed_macs(&self, batch: &Receipt) -> bool {
+        let lists = self.macs.iter().filter_map(|list| list.get(&batch.name.name));
+        lists.filter(|(_, macs)| macs.len() == batch.table_rows.len()).count() >= 2
     }
 
     /// The middle one of the parties' words on [`AtStake::standing_lists`].
@@ -173,7 +179,10 @@ fn repeated<'a>(
         Some(it.name) == input.export.replaces.as_ref()
             || earlier.two_say(|word| word.forerunners.iter().flatten().any(|name| name == it.name))
     };
-    let alike = batches.iter().filter(|it| it.macs.have_portion(it.stored, portion));
+    let retyped = shared.retyped.iter().filter(|it| it.values == portion.tally.values);
+    let forms =
+        Vec::from_iter(retyped.chain([&portion.tally]).map(|&tally| Portion { tally, ..portion.clone() }));
+    let alike = batches.iter().filter(|it| forms.iter().any(|form| it.macs.have_portion(it.stored, form)));
     let (forerunners, others): (Vec<_>, Vec<_>) = alike.partition(gives_way);
     // All rows of a table's last batch are there. But a key that it deleted may be that of one of those rows, and an
     // update takes out all rows that share its key.
