@@ -1,5 +1,10 @@
 //! No row counts twice by accident, and a repeated command is known as one, against real processes.
 
+use std::time::Duration;
+
+use trefoil_client::upload::{Duplicates, Progress, Workspace};
+use trefoil_wire::Profile;
+
 use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
 use crate::lists::alter;
 use crate::support::{Ended, Network, eventually};
@@ -85,6 +90,43 @@ fn an_export_is_compared_with_uploads_that_run_or_wait() {
     network.kill(|node| node["party"] == 1 && node["role"] == "worker");
     send("d", &second).fails(3, &[]);
     send("e", &second).fails(2, &["batch \"d\"", "still waits"]);
+}
+
+/// See journal/bugs/W3700.
+#[test]
+fn an_upload_that_was_paused_is_compared_with_those_that_went_ahead() {
+    /// The parties wait 20 s for an upload's shares.
+    const PAUSE: Duration = Duration::from_secs(21);
+    let network = &Network::with_schema(SCHEMA, TWO);
+    let paused_behind = |hospital: u32, own: &str, other: &str| {
+        let file =
+            |row: &str, name| network.write(&format!("{name}{hospital}.csv"), &format!("person,id\n{row}\n"));
+        let (once, other) = (std::sync::Once::new(), format!("notes={}", file(other, "other").display()));
+        let go_ahead = || {
+            std::thread::sleep(PAUSE);
+            let command = || network.client("upload --batch other", &format!("hospital-{hospital}"));
+            eventually(|| Ended::of(command().arg(&other)).code == Some(0));
+        };
+        let pause = |progress| {
+            if matches!(progress, Progress::Sending { .. }) {
+                once.call_once(go_ahead);
+            }
+        };
+        let profile =
+            Profile::load(&network.path().join(format!("profiles/hospital-{hospital}.toml"))).unwrap();
+        let files = [("notes".to_owned(), file(own, "own"))];
+        let workspace = Workspace::new(network.path().join(format!("paused-{hospital}")));
+        let sent =
+            trefoil_client::upload::upload(&profile, "paused", &files, Duplicates::Refuse, &workspace, pause);
+        tokio::runtime::Runtime::new().unwrap().block_on(sent).map(drop).map_err(|it| it.to_string())
+    };
+    let [stale, fresh] = std::thread::scope(|threads| {
+        [(1, "1,1", "1,1"), (2, "2,1", "2,2")]
+            .map(|(hospital, own, other)| threads.spawn(move || paused_behind(hospital, own, other)))
+            .map(|it| it.join().unwrap())
+    });
+    assert_eq!(rows(network, "notes"), "1,1 2,1 2,2", "{fresh:?}");
+    assert!(stale.as_ref().is_err_and(|it| it.contains("batch \"other\"")), "{stale:?}");
 }
 
 #[test]
@@ -311,13 +353,47 @@ fn an_update_may_repeat_a_part_of_the_table_s_last_batch() {
 }
 
 #[test]
-#[should_panic(expected = "those of batch")]
-fn known_issue_an_unchanged_deletion_may_come_beside_a_fresh_update() {
+fn an_unchanged_correction_may_come_beside_a_fresh_one_only_if_it_changes_no_row() {
     let network = Network::with_schema(SCHEMA, TWO);
-    for (name, row) in [("a", "1,1,10,1"), ("b", "1,1,11,1")] {
-        upload(&network, 1, name, &[("--update", "visits", &visits(row)), ("--delete", "visits", "id 12")])
-            .succeeds();
+    let part = visits("2,1,20,1");
+    for (name, unchanged, shared_key) in
+        [("a", ("--delete", "visits", "id 12"), 12), ("b", ("--update", "visits", &*part), 20)]
+    {
+        let send = |night: u32, id: u32| {
+            let fresh = visits(&format!("{shared_key},1,{id},{night}"));
+            upload(&network, 1, &format!("{name}{night}"), &[unchanged, ("--update", "visits", &fresh)])
+        };
+        (1..=3).for_each(|night| _ = send(night, 10).succeeds());
+        if unchanged.0 == "--delete" {
+            send(4, shared_key).succeeds();
+            send(5, 10).fails(2, &["looks stale"]);
+        } else {
+            send(4, shared_key).fails(2, &["looks stale"]);
+        }
     }
+    // As an update, it would take out the older row of its key.
+    let (added, deletion) = (visits("3,1,20,1"), |keys| ("--delete", "visits", keys));
+    upload(&network, 1, "c", &[("", "visits", &added), deletion("id 98")]).succeeds();
+    upload(&network, 1, "d", &[("--update", "visits", &added), deletion("id 99")]).fails(2, &["looks stale"]);
+    assert_eq!(rows(&network, "visits"), "12,1,12,4 2,1,20,1 20,1,10,3 3,1,20,1");
+}
+
+/// See journal/bugs/W3681.
+#[test]
+fn two_files_of_one_batch_have_the_same_rows_only_if_that_is_meant() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let [part, copy] = ["1,1,10,1 2,1,11,1", "2,1,11,1 1,1,10,1"].map(visits);
+    let send = |name, [first, second]: [&str; 2]| {
+        upload(&network, 1, name, &[(first, "visits", &part), (second, "visits", &copy)])
+    };
+    for options in [["", ""], ["", "--update"], ["--update"; 2]] {
+        send("a", options).fails(2, &["1.csv has just the rows of", "0.csv"]);
+    }
+    for name in ["a --allow-duplicates", "a"] {
+        send(name, ["", ""]).succeeds();
+    }
+    upload(&network, 1, "b", &[("--delete", "visits", "id 11"); 2]).succeeds();
+    assert_eq!(rows(&network, "visits"), "1,1,10,1 1,1,10,1");
 }
 
 #[test]

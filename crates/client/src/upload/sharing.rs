@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use trefoil_bits::Plane;
 use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, TableTally, rows_in};
-use trefoil_schema::{Datum, Schema, Sizes, Table};
+use trefoil_schema::{Column, Datum, Schema, Sizes, Table};
 use trefoil_store::upload::LostSharing;
 use trefoil_store::{
     Batch, BatchKind, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId, Seed,
@@ -31,6 +31,8 @@ pub(super) struct SharedBatch {
     pub(super) resume_token: ResumeToken,
     pub(super) tallies: Vec<TableTally>,
     pub(super) portions: Vec<Portion>,
+    /// The tallies of some tables under the types that their columns had in batches of earlier releases.
+    pub(super) retyped: Vec<TableTally>,
     /// Why the rows' keys are not known to be unique. A new batch is refused for that.
     pub(super) bad_keys: Option<Problem>,
     spool: Spool,
@@ -64,21 +66,32 @@ pub(super) struct Input {
 }
 
 impl Input {
+    fn corrected_tables(&self) -> impl Iterator<Item = &Table> {
+        self.schema
+            .tables
+            .iter()
+            .filter(|table| self.export.actions_on(table).any(|it| !matches!(it, Action::Insert(_))))
+    }
+
     /// The names of the lists that the export has entries for, each with those of its columns.
     pub(super) fn listed_columns(&self) -> BTreeSet<(&String, &String)> {
-        let corrects =
-            |table: &&Table| self.export.actions_on(table).any(|it| !matches!(it, Action::Insert(_)));
         let list_of = |table| self.schema.table(&Table::deletions_name(table)).unwrap_or(table);
-        let lists = self.schema.tables.iter().filter(corrects).map(list_of);
+        let lists = self.corrected_tables().map(list_of);
         lists.flat_map(|list| list.columns.iter().map(|column| (&list.name, &column.name))).collect()
     }
 }
 
 impl SharedBatch {
     pub(super) fn prepare(input: &Input, progress: &dyn Fn(Progress)) -> Result<Self, Failure> {
-        let mut keys = Keys::new(input.workspace.spool());
-        let ((runs, sizes, tallies), portions) = read_runs(input, &mut keys, progress)?;
-        let bad_keys = keys.check(&mut Err).err();
+        let corrected = input.corrected_tables().map(|it| it.name.clone()).collect();
+        let mut keys = Keys::new(input.workspace.spool()).comparing(corrected);
+        let ((runs, sizes, tallies), mut portions) = read_runs(input, &mut keys, progress)?;
+        let checked = keys.check(&mut Err);
+        for portion in &mut portions {
+            portion.has_own_keys =
+                checked.as_ref().is_ok_and(|tables| tables.contains(portion.action.table()));
+        }
+        let bad_keys = checked.err();
         let (mut done, total) = (0, sizes.table_groups.iter().map(|extent| 2 * extent.chunks as u64).sum());
         let mut step = || {
             done += 1;
@@ -125,7 +138,17 @@ impl SharedBatch {
         let (replaces, kind) = (input.export.replaces.clone(), input.export.kind());
         let batch =
             Batch { table_macs, replaces, kind, ..Batch::new(name, plain.contents[0], nonce, manifest) };
-        Ok(Self { batch, resume_token, tallies, portions, bad_keys: None, spool, plain, objects })
+        Ok(Self {
+            batch,
+            resume_token,
+            tallies,
+            portions,
+            retyped: Vec::new(),
+            bad_keys: None,
+            spool,
+            plain,
+            objects,
+        })
     }
 
     /// Whether `content` is the MAC of these rows, which were read as `input`, under the schema of `earlier`.
@@ -137,6 +160,28 @@ impl SharedBatch {
             return Ok(false);
         };
         Ok(Chunks::merge(earlier, runs, sizes, &mut || ())?.contents.contains(&content))
+    }
+
+    /// Tallies each table of `schema` once more, if its columns had other types in the `earlier` one.
+    pub(super) fn tally_under(&mut self, schema: &Schema, earlier: &Schema) -> io::Result<()> {
+        for (number, table) in schema.tables.iter().enumerate() {
+            let old_type = |it: &Column| Some(earlier.table(&table.name)?.column(&it.name)?.ty);
+            let retyped = |it: &Column| Column { ty: old_type(it).unwrap_or(it.ty), ..it.clone() };
+            let columns = Vec::from_iter(table.columns.iter().map(retyped));
+            if columns == table.columns {
+                continue;
+            }
+            let ((size, slots), mut tally) =
+                (&self.plain.table_groups[table.table_group], TableTally::default());
+            for slot in slots {
+                let planes = Vec::from_iter(planes_in(&self.plain.spool.get(slot)?, *size));
+                for row in rows_in(schema, number, &planes) {
+                    tally.add(&columns, &row);
+                }
+            }
+            self.retyped.push(tally);
+        }
+        Ok(())
     }
 
     /// These rows shared afresh, under the schema of `earlier`, unless they are not those of the `lost` sharing.

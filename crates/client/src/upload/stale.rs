@@ -4,7 +4,7 @@
 //! No [portion](Portion) of an export may repeat one of an earlier batch, unless that can change no row.
 
 use trefoil_store::Digest;
-use trefoil_store::upload::{AtStake, Failure, TableMacs};
+use trefoil_store::upload::{AtStake, Failure, Receipt, TableMacs};
 
 use super::macs::Macs;
 use super::sharing::{Input, SharedBatch};
@@ -20,6 +20,12 @@ pub(super) struct Earlier {
 impl Earlier {
     pub fn has(&self, name: &str) -> bool {
         self.macs.iter().filter(|list| list.contains_key(name)).count() >= 2
+    }
+
+    /// Whether an earlier release has sent it. Its one MAC for each table then depends on the columns' types.
+    pub fn has_typed_macs(&self, batch: &Receipt) -> bool {
+        let lists = self.macs.iter().filter_map(|list| list.get(&batch.name.name));
+        lists.filter(|(_, macs)| macs.len() == batch.table_rows.len()).count() >= 2
     }
 
     /// The middle one of the parties' words on [`AtStake::standing_lists`].
@@ -95,8 +101,25 @@ pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), 
     Ok(())
 }
 
+/// Fails if two sources bring just the same rows, as a file and its compressed copy do.
+fn check_no_copies(portions: &[Portion]) -> Result<(), Failure> {
+    let mut seen = std::collections::HashMap::new();
+    for Portion { action, source, tally, .. } in portions {
+        if let (Action::Insert(table) | Action::Update(table), Some(source)) = (action, source)
+            && let Some(first) = seen.insert((table, tally.rows, tally.values), source)
+        {
+            return Err(Failure::Refused(format!(
+                "{source} has just the rows of {first}, so nothing was sent; leave one out, or give --allow-duplicates \
+                 to count those rows twice"
+            )));
+        }
+    }
+    Ok(())
+}
+
 /// Fails if an earlier batch had some portion of this one, which would count twice or undo a later change.
 pub(super) fn check_fresh(input: &Input, shared: &SharedBatch, earlier: &Earlier) -> Result<(), Failure> {
+    check_no_copies(&shared.portions)?;
     let batches = earlier.batches(input);
     let repeats =
         shared.portions.iter().filter_map(|it| Some((it, repeated(input, shared, earlier, &batches, it)?)));
@@ -126,6 +149,23 @@ pub(super) fn check_fresh(input: &Input, shared: &SharedBatch, earlier: &Earlier
     )))
 }
 
+/// The name of a batch that makes this one stale, and that the parties did not list at `first`.
+pub(super) fn overtaker(
+    input: &Input,
+    shared: &SharedBatch,
+    first: &Earlier,
+    mut now: Earlier,
+) -> Option<String> {
+    if now.has(&input.name.name) {
+        return None;
+    }
+    for list in &mut now.macs {
+        list.retain(|name, macs| first.macs.iter().filter(|it| it.get(name) == Some(macs)).count() < 2);
+    }
+    let batches = now.batches(input);
+    shared.portions.iter().find_map(|it| repeated(input, shared, &now, &batches, it)).cloned()
+}
+
 /// The name of the batch that makes this `portion` stale, if any does.
 fn repeated<'a>(
     input: &Input,
@@ -139,7 +179,10 @@ fn repeated<'a>(
         Some(it.name) == input.export.replaces.as_ref()
             || earlier.two_say(|word| word.forerunners.iter().flatten().any(|name| name == it.name))
     };
-    let alike = batches.iter().filter(|it| it.macs.have_portion(it.stored, portion));
+    let retyped = shared.retyped.iter().filter(|it| it.values == portion.tally.values);
+    let forms =
+        Vec::from_iter(retyped.chain([&portion.tally]).map(|&tally| Portion { tally, ..portion.clone() }));
+    let alike = batches.iter().filter(|it| forms.iter().any(|form| it.macs.have_portion(it.stored, form)));
     let (forerunners, others): (Vec<_>, Vec<_>) = alike.partition(gives_way);
     // All rows of a table's last batch are there. But a key that it deleted may be that of one of those rows, and an
     // update takes out all rows that share its key.
@@ -154,8 +197,12 @@ fn repeated<'a>(
         let passes_list = matches!(portion.action, Action::Update(_))
             && table.patient_column().is_some()
             && earlier.two_say(|word| word.batches_before_lists.contains(it.name));
+        let changes_nothing = it.macs.have_whole_correction(it.stored, portion)
+            && (portion.has_own_keys || matches!(portion.action, Action::Delete(_)));
         earlier.two_say(|word| word.last_changes.iter().any(|last| last.get(&table.name) == Some(it.name)))
-            && (only_puts_rows || own.all(|(name, tally)| it.macs.have_table(it.stored, name, tally)))
+            && (changes_nothing
+                || only_puts_rows
+                || own.all(|(name, tally)| it.macs.have_table(it.stored, name, tally)))
             && !passes_list
     };
     let is_harmless = match portion.action {
