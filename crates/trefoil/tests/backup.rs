@@ -182,6 +182,23 @@ fn parties_that_get_new_disks_in_turn_as_soon_as_all_are_ready_lose_nothing() {
     assert_eq!(ask(network, "fetch", &[&ticket]).succeeds(), answer);
 }
 
+/// See journal/bugs/X3750.
+#[test]
+fn a_ticket_s_snapshot_that_nobody_can_make_whole_keeps_no_party_from_being_ready() {
+    let network = &Network::loaded(&[]);
+    let ticket = detach(network, &["--detach", COUNT]);
+    let answer = ask(network, "fetch", &[&ticket]).succeeds();
+    shell(network, "ls party-0/store/timelines >replaced");
+    network.upload(1, "later", "9,1,2024-03-01,a,1\n").succeeds();
+    network.kill(|_| true);
+    // Two parties lose the share that they have in common, and keep their others.
+    let lose = "for name in $(cat replaced); do for file in party-0/store/timelines/$name/*; do
+        other=party-1/${file#party-0/}; if [ -f $other ]; then rm $file $other; touch lost; fi; done; done; rm lost";
+    shell(network, lose);
+    start(network);
+    assert_eq!(ask(network, "fetch", &[&ticket]).succeeds(), answer);
+}
+
 #[test]
 fn a_loss_that_a_second_machine_finds_takes_the_hospital_s_confirmation_back() {
     let network = Network::loaded(&[]);

@@ -363,7 +363,7 @@ impl Leases {
         self.ledger.await_caught_up().await?;
         let timelines = self.ledger.timelines_of([number]);
         if !self.has_deleted(&timelines).await? {
-            self.repair.restore(&timelines).await?;
+            self.repair.restore_what_is_left(&timelines).await?;
         }
         Ok(())
     }

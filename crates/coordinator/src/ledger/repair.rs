@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trefoil_node::monitor::metrics::{EVENTS, count};
@@ -105,7 +105,7 @@ impl Repair {
     /// Also fetches the kept snapshots, whose leases may have come after the start.
     pub(crate) async fn restore_all(self: &Arc<Self>) -> Result<(), Failure> {
         self.await_restored().await?;
-        self.restore(&self.ledger.retained_timelines()).await.map(drop)
+        self.restore_what_is_left(&self.ledger.retained_timelines()).await
     }
 
     /// Makes sure that this party has a sound copy of an object that a worker could not read.
@@ -119,12 +119,18 @@ impl Repair {
 
     /// Reads an object, and repairs it if need be.
     pub(super) async fn examine(self: &Arc<Self>, id: ObjectId) -> Result<Condition, Failure> {
+        // The reader was late, and nothing is lost.
+        let deleted = || Failure::Unavailable(format!("{id} has been replaced, and is deleted"));
+        self.examine_unless_deleted(id).await?.ok_or_else(deleted)
+    }
+
+    async fn examine_unless_deleted(self: &Arc<Self>, id: ObjectId) -> Result<Option<Condition>, Failure> {
         let turn = self.repairing.turn(id);
         let (_turn, _room) = (turn.lock().await, self.repairing.room.acquire().await);
-        let condition = self.read_or_fetch(id).await?;
+        let Some(condition) = self.read_or_fetch(id).await? else { return Ok(None) };
         if !matches!(condition, Condition::Lost) {
             self.lost.lock().remove(&id);
-            return Ok(condition);
+            return Ok(Some(condition));
         }
         if self.lost.lock().insert(id) {
             tracing::error!(%id, "an object is damaged, and its other holder has no sound copy");
@@ -132,27 +138,23 @@ impl Repair {
         }
         self.ledger.intake.await_again(id.folder);
         self.remerge_if_newest(id.folder);
-        Ok(condition)
+        Ok(Some(condition))
     }
 
-    async fn read_or_fetch(self: &Arc<Self>, id: ObjectId) -> Result<Condition, Failure> {
+    async fn read_or_fetch(self: &Arc<Self>, id: ObjectId) -> Result<Option<Condition>, Failure> {
         match self.ledger.parts.shares.get(&id).await {
-            Ok(object) => return Ok(Condition::Sound(object.bytes().len())),
+            Ok(object) => return Ok(Some(Condition::Sound(object.bytes().len()))),
             Err(StoreError::Damaged(_)) => {}
             Err(error) => return Err(error.into()),
         }
         let holder = self.other_holder(&id).inspect_err(|_| self.ledger.custodian.note_spoiled(id.folder))?;
         let Some(object) = self.borrow(holder, id).await? else {
-            if !self.is_needed(&id) {
-                // The reader was late, and nothing is lost.
-                return Err(Failure::Unavailable(format!("{id} has been replaced, and is deleted")));
-            }
-            return Ok(Condition::Lost);
+            return Ok(self.is_needed(&id).then_some(Condition::Lost));
         };
         self.ledger.parts.shares.put(id.folder, &object).await?;
         tracing::warn!(%id, holder, "repaired a missing or damaged object");
         count(&EVENTS.damaged_objects, "repaired");
-        Ok(Condition::Repaired)
+        Ok(Some(Condition::Repaired))
     }
 
     pub(super) fn other_holder(&self, id: &ObjectId) -> Result<Party, Failure> {
@@ -241,6 +243,14 @@ impl Repair {
         let examined = futures::stream::iter(self.ledger.missing(datasets).await?).map(|id| self.examine(id));
         let conditions: Vec<_> = examined.buffer_unordered(OBJECTS_AT_ONCE).try_collect().await?;
         Ok(!conditions.iter().any(|condition| matches!(condition, Condition::Lost)))
+    }
+
+    /// The same, but passes over those that the parties have deleted.
+    pub(super) async fn restore_what_is_left(self: &Arc<Self>, datasets: &[Dataset]) -> Result<(), Failure> {
+        let missing = futures::stream::iter(self.ledger.missing(datasets).await?).map(Ok);
+        missing
+            .try_for_each_concurrent(OBJECTS_AT_ONCE, |id| self.examine_unless_deleted(id).map_ok(drop))
+            .await
     }
 
     /// Reads all of this party's objects of `datasets`, and repairs what it can. Returns the folders with a lost one.
