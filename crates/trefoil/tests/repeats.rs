@@ -378,6 +378,18 @@ fn an_unchanged_correction_may_come_beside_a_fresh_one_only_if_it_changes_no_row
     assert_eq!(rows(&network, "visits"), "12,1,12,4 2,1,20,1 20,1,10,3 3,1,20,1");
 }
 
+/// See journal/bugs/L3770.
+#[test]
+fn an_unchanged_update_is_stale_once_the_key_has_changed() {
+    let network = Network::with_schema(&SCHEMA.replace("key (id)", "key (person, id)"), TWO);
+    upload(&network, 1, "all", &[("", "visits", &visits("1,1,10,1 2,1,10,2"))]).succeeds();
+    let update = |name| upload(&network, 1, name, &[("--update", "visits", &visits("1,1,10,5"))]);
+    update("monday").succeeds();
+    alter(&network, SCHEMA).succeeds();
+    update("tuesday").fails(2, &["looks stale"]);
+    assert_eq!(rows(&network, "visits"), "1,1,10,5 2,1,10,2");
+}
+
 /// See journal/bugs/W3681.
 #[test]
 fn two_files_of_one_batch_have_the_same_rows_only_if_that_is_meant() {

@@ -48,7 +48,7 @@ impl Macs {
         let command = command(&input.profile.key, input, portions);
         let mut seen = std::collections::BTreeSet::new();
         let whole = portions.iter().filter(|it| it.has_own_keys && !matches!(it.action, Action::Insert(_)));
-        let whole = whole.map(|it| self.of_whole_correction(it));
+        let whole = whole.map(|it| self.of_whole_correction(input, it));
         let portions =
             portions.iter().map(|it| self.of_portion(it)).chain(whole).filter(|&mac| seen.insert(mac));
         let mut bytes = portions.flatten().chain((0_u64..).flat_map(|filler| self.of(&("", filler)).0));
@@ -72,13 +72,17 @@ impl Macs {
                 && (!matches!(portion.action, Action::Delete(_)) || self.have_table(stored, table, &TableTally::default()))
     }
 
-    /// Whether that batch has this correction too, and nothing else in it names one of its keys.
-    pub fn have_whole_correction(&self, stored: &[Digest], portion: &Portion) -> bool {
-        contains(stored, self.of_whole_correction(portion))
+    /// Whether that batch has this correction too, by the same key, and nothing else in it names one of its keys.
+    pub fn have_whole_correction(&self, stored: &[Digest], input: &Input, portion: &Portion) -> bool {
+        contains(stored, self.of_whole_correction(input, portion))
     }
 
-    fn of_whole_correction(&self, portion: &Portion) -> Short {
-        self.of(&(self.of_portion(portion), "whole correction")).0.as_chunks().0[0]
+    fn of_whole_correction(&self, input: &Input, portion: &Portion) -> Short {
+        let table = input.schema.table(portion.action.table());
+        let key = table.map(|it| {
+            std::collections::BTreeSet::from_iter(it.row_key.iter().map(|&at| &it.columns[at].name))
+        });
+        self.of(&(self.of_portion(portion), key, "whole correction")).0.as_chunks().0[0]
     }
 
     fn of_table(&self, table: &str, tally: &TableTally) -> Digest {

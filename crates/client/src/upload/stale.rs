@@ -197,7 +197,7 @@ fn repeated<'a>(
         let passes_list = matches!(portion.action, Action::Update(_))
             && table.patient_column().is_some()
             && earlier.two_say(|word| word.batches_before_lists.contains(it.name));
-        let changes_nothing = it.macs.have_whole_correction(it.stored, portion)
+        let changes_nothing = it.macs.have_whole_correction(it.stored, input, portion)
             && (portion.has_own_keys || matches!(portion.action, Action::Delete(_)));
         earlier.two_say(|word| word.last_changes.iter().any(|last| last.get(&table.name) == Some(it.name)))
             && (changes_nothing

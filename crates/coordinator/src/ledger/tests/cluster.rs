@@ -67,6 +67,15 @@ pub async fn delay_receipt(ledger: &Ledger) {
     }
 }
 
+/// The signing keys of the parties that fail to lend a result, and how often each has.
+pub static FAILED_LOANS: parking_lot::Mutex<BTreeMap<PublicKey, usize>> =
+    parking_lot::Mutex::new(BTreeMap::new());
+
+pub fn fail_loan(ledger: &Ledger) -> Result<(), trefoil_store::StoreError> {
+    let failed = FAILED_LOANS.lock().get_mut(&ledger.parts.signing_key.public()).map(|count| *count += 1);
+    failed.map_or(Ok(()), |()| Err(trefoil_store::StoreError::Configuration("it does not lend".into())))
+}
+
 pub struct Cluster {
     nodes: parking_lot::Mutex<BTreeMap<(Party, &'static str), Node>>,
     pub keys: DevNetwork,

@@ -93,6 +93,23 @@ fn reassemble(
     })
 }
 
+/// Why a lost result has not come back.
+#[derive(PartialEq)]
+pub(super) enum NoLoan {
+    Impossible,
+    /// It may come later.
+    Unanswered,
+}
+
+/// How a round of repairs has ended.
+#[derive(Default)]
+pub(super) struct Repairs {
+    /// Each result was ready for the next party's loss before it.
+    pub were_needless: bool,
+    /// No result is lacking for want of another party's answer.
+    pub are_settled: bool,
+}
+
 impl Queries {
     /// This party's receipt for the share that `holder` has too.
     pub async fn receipt(
@@ -115,6 +132,8 @@ impl Queries {
 
     /// The share that `holder` has had too. The log names the `key` that asked for it.
     pub async fn lend(&self, holder: Party, key: PublicKey, name: &str) -> Result<Option<Loan>, StoreError> {
+        #[cfg(test)]
+        crate::ledger::tests::cluster::fail_loan(&self.ledger)?;
         let slot = self.detached.slots.get(name).unwrap_or_default();
         Ok(self.detached.shares(name, &slot).await?.and_then(|file| {
             let side = self.side_of(holder)?;
@@ -163,30 +182,31 @@ impl Queries {
     }
 
     /// Stores the outcome on which both other parties have ended, if they can lend it. Returns its lineage.
-    pub(super) async fn borrow(&self, name: &str, label: Digest) -> Result<Option<Digest>, StoreError> {
+    pub(super) async fn borrow(&self, name: &str, label: Digest) -> Result<Result<Digest, NoLoan>, StoreError> {
         let (endpoint, detached) = (self.ledger.endpoint(), &self.detached);
         let (peers, before) = (Peers::new(endpoint), detached.slots.get(name).unwrap_or_default());
-        let has_ended = |it: &Standing| !it.is_running && it.is_current;
-        if !peers.ask(label).await.iter().all(|it| it.as_ref().is_some_and(has_ended)) {
-            return Ok(None);
+        let [Some(next), Some(previous)] = peers.ask(label).await else { return Ok(Err(NoLoan::Unanswered)) };
+        if [next, previous].iter().any(|it| it.is_running || !it.is_current) {
+            return Ok(Err(NoLoan::Impossible));
         }
         let loans = peers.call_within(RetentionRequest::Lend(name.into()), READ_TIMEOUT).await;
-        let [Some(Some(next)), Some(Some(previous))] = loans else { return Ok(None) };
+        let [Some(next), Some(previous)] = loans else { return Ok(Err(NoLoan::Unanswered)) };
+        let (Some(next), Some(previous)) = (next, previous) else { return Ok(Err(NoLoan::Impossible)) };
         let Some(file) = reassemble([previous, next], label, endpoint.party(), endpoint.network()) else {
-            return Ok(None);
+            return Ok(Err(NoLoan::Impossible));
         };
         let lineage = file.outcome.lineage;
         {
             // The ticket names the file first, or a sweep could delete that.
             let _turn = detached.changing.lock().await;
             if before.record.is_none() || detached.slots.get(name).as_ref() != Some(&before) {
-                return Ok(None);
+                return Ok(Err(NoLoan::Impossible));
             }
             detached.write(name, Slot { lineages: vec![lineage], ..before }).await?;
         }
         self.replace_file(name, &file_of(name, Some(&lineage)), &file).await?;
         tracing::warn!(query = ?label, "took the lost shares of a result from the other parties");
-        Ok(Some(lineage))
+        Ok(Ok(lineage))
     }
 
     /// Leaves nothing behind if the ticket is discarded meanwhile.
@@ -199,41 +219,48 @@ impl Queries {
         }
     }
 
-    /// Borrows a finished result if its shares are lost, or are of another run than the other parties'. Returns whether
-    /// this party then has the result.
-    pub(super) async fn repair_result(&self, name: &str) -> Result<bool, StoreError> {
+    /// Borrows a finished result if its shares are lost, or are of another run than the other parties'.
+    pub(super) async fn repair_result(&self, name: &str) -> Result<Result<(), NoLoan>, StoreError> {
         let _turn = self.detached.repairing.lock().await;
         let slot = self.detached.slots.get(name).unwrap_or_default();
-        let Some(record) = slot.finished() else { return Ok(false) };
+        let Some(record) = slot.finished() else { return Ok(Err(NoLoan::Impossible)) };
         let standings = Peers::new(self.ledger.endpoint()).ask(record.label).await;
         let has_another =
             |it: &&Standing| !it.is_running && !it.lineages.is_empty() && it.lineages != slot.lineages;
         if standings.iter().flatten().filter(has_another).count() < 2
             && self.detached.shares(name, &slot).await?.is_some()
         {
-            return Ok(true);
+            return Ok(Ok(()));
         }
-        let Some(lineage) = self.borrow(name, record.label).await? else { return Ok(false) };
-        self.collect_receipts(name, &Slot { lineages: vec![lineage], ..slot }).await.map(|()| true)
+        match self.borrow(name, record.label).await? {
+            Ok(lineage) => {
+                self.collect_receipts(name, &Slot { lineages: vec![lineage], ..slot }).await.map(Ok)
+            }
+            Err(why) => Ok(Err(why)),
+        }
     }
 
-    /// Readies each finished result for the next party's loss. Returns whether all were ready before.
-    pub(super) async fn repair_results(&self) -> Result<bool, StoreError> {
+    /// Readies each finished result for the next party's loss.
+    pub(super) async fn repair_results(&self) -> Result<Repairs, StoreError> {
         let detached = &self.detached;
         let (slots, files) = (detached.slots.all(), detached.result_store.list().await?);
         detached.with_receipts.lock().retain(|file| files.contains(file));
-        let mut were_ready = true;
+        let mut repairs = Repairs { were_needless: true, are_settled: true };
         // A file that has no lineage is of a format with no room for receipts.
         for (name, slot) in slots.iter().filter(|(_, it)| it.finished().is_some() && !it.lineages.is_empty())
         {
-            let is_ready = detached.with_receipts.lock().contains(&file_of(name, slot.lineages.first()));
-            were_ready &= is_ready;
-            if !is_ready && self.repair_result(name).await? {
+            if detached.with_receipts.lock().contains(&file_of(name, slot.lineages.first())) {
+                continue;
+            }
+            let repaired = self.repair_result(name).await?;
+            repairs.were_needless = false;
+            repairs.are_settled &= repaired != Err(NoLoan::Unanswered);
+            if repaired.is_ok() {
                 let _turn = detached.repairing.lock().await;
                 self.collect_receipts(name, &detached.slots.get(name).unwrap_or_default()).await?;
             }
         }
-        Ok(were_ready)
+        Ok(repairs)
     }
 }
 

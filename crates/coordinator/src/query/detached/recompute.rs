@@ -82,7 +82,7 @@ impl Queries {
         let was_unknown = self.detached.slots.get(&name).is_none();
         self.detached.restore_ticket(&name, &peers).await?;
         let was_lost = self.detached.check_stored(researcher, ticket).await.is_err();
-        let has_result = self.repair_result(&name).await?;
+        let has_result = self.repair_result(&name).await?.is_ok();
         let slot = self.detached.slots.get(&name).unwrap_or_default();
         let Some(record) = slot.finished() else {
             return Ok(slot.record.is_some_and(|record| record.ending.is_none()));
@@ -103,7 +103,7 @@ impl Queries {
     ) -> Result<Option<Prerequisites>, Failure> {
         let name = name_of(researcher, ticket);
         self.detached.restore_ticket(&name, &Peers::new(self.ledger.endpoint())).await?;
-        let has_result = self.repair_result(&name).await?;
+        let has_result = self.repair_result(&name).await?.is_ok();
         let slot = self.detached.slots.get(&name).unwrap_or_default();
         let Some(record) = slot.live() else { return Ok(None) };
         let missing_table = match self.check_recomputing(&slot, record).await {

@@ -104,12 +104,13 @@ impl Queries {
                 pause = LONGEST_PAUSE.min(2 * pause);
             }
             pause = SWEEP_PERIOD;
-            let repaired = self.repair_results().await;
-            let mut is_whole = repaired.is_ok();
-            if repaired
+            let repairs = self
+                .repair_results()
+                .await
                 .inspect_err(|error| tracing::warn!(%error, "cannot repair the stored results"))
-                .unwrap_or(false)
-            {
+                .unwrap_or_default();
+            let mut is_whole = repairs.are_settled;
+            if repairs.were_needless {
                 repair_pause = LONGEST_PAUSE;
             } else {
                 (pause, repair_pause) = (repair_pause, SWEEP_PERIOD.min(2 * repair_pause));

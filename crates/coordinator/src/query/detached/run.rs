@@ -227,7 +227,7 @@ impl Queries {
     }
 
     async fn borrow_for(&self, run: &Run) -> Option<Digest> {
-        let lineage = self.borrow(&run.name, run.record.label).await.ok()??;
+        let lineage = self.borrow(&run.name, run.record.label).await.ok()?.ok()?;
         let record = || self.audit.end_detached(run.record.question.identity(), Ending::Stored);
         run.keep_writing(Duration::MAX, record).await.ok().map(|()| lineage)
     }

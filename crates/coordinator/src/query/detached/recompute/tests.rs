@@ -16,7 +16,7 @@ use super::super::ResultFile;
 use super::super::restore::Finished;
 use super::*;
 use crate::audit::DAY_S;
-use crate::ledger::tests::cluster::{Cluster, SCHEMA, SLOW_TO_READ};
+use crate::ledger::tests::cluster::{Cluster, FAILED_LOANS, SCHEMA, SLOW_TO_READ};
 use crate::testing::{eventually, take_away};
 
 const SQL: &str = "SELECT COUNT(*) FROM visits";
@@ -389,6 +389,24 @@ async fn the_loan_of_a_result_s_share_is_counted() {
         let status = Status::ask(&endpoint, lender, Duration::from_secs(60)).await.unwrap();
         assert!(status.lent_objects[0] > 0);
     }
+}
+
+/// See journal/bugs/L3752.
+#[tokio::test]
+async fn a_party_is_not_ready_while_a_lender_of_its_result_is_silent() {
+    let scene = Scene::new().await;
+    scene.finished().await;
+    scene.await_receipts().await;
+    let lender = scene.cluster.network.parties[1].signing_key;
+    FAILED_LOANS.lock().insert(lender, 0);
+    scene.offline(0, LOSE_RESULTS);
+    let endpoint = Endpoint::client(&scene.cluster.hospitals[&1]).unwrap();
+    let status = async || Status::ask(&endpoint, 0, Duration::from_secs(60)).await.unwrap();
+    eventually(async || FAILED_LOANS.lock()[&lender] > 1).await;
+    let waiting = status().await;
+    assert!(!waiting.ready && waiting.obstacles.iter().any(|it| it.contains("still fetching")));
+    FAILED_LOANS.lock().remove(&lender);
+    eventually(async || status().await.ready).await;
 }
 
 /// As K1682.
