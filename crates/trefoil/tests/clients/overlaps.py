@@ -15,7 +15,7 @@ ENTRY = {"ConditionOccurrence": {"CorrelatedCriteria": {"Type": "ALL", "Criteria
 
 with console(sys.argv[1]) as page:
     asked: list[str] = []
-    page.on("request", lambda request: request.url.endswith("/api/run") and asked.append(request.post_data))
+    page.on("request", lambda request: asked.append(request.post_data) if request.url.endswith("/api/run") else None)
     tab = visit(page, "ATLAS")
     tab.get_by_label("No person's observation periods overlap").check()
     fill(tab, "Circe's JSON", json.dumps({"PrimaryCriteria": {"CriteriaList": [ENTRY]}}))
