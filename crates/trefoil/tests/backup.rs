@@ -3,6 +3,7 @@
 mod attacks;
 mod disasters;
 mod reruns;
+mod tickets;
 
 use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -49,15 +49,17 @@ impl RetentionClient {
 
     /// This researcher's detached queries, oldest first, each as far as the party that is furthest behind.
     pub async fn parked(&self) -> Result<Vec<StoredResult>, Failure> {
+        let lists = self.all::<Vec<StoredResult>>(&RetentionRequest::StoredResult).await?;
         let mut parked: Vec<StoredResult> = Vec::new();
-        for other in
-            self.all::<Vec<StoredResult>>(&RetentionRequest::StoredResult).await?.into_iter().flatten()
-        {
+        for other in lists.iter().flatten().cloned() {
             match parked.iter_mut().find(|known| known.ticket == other.ticket) {
                 Some(known) if readiness(&other.stage) < readiness(&known.stage) => *known = other,
                 Some(_) => {}
                 None => parked.push(other),
             }
+        }
+        for lost in parked.iter_mut().filter(|it| is_lost(it.ticket, &lists)) {
+            lost.stage = Stage::Failed(ticket_lost(lost.ticket).into());
         }
         parked.sort_by_key(|parked| parked.since_s);
         Ok(parked)
@@ -85,7 +87,14 @@ impl RetentionClient {
             self.store_missing_tables(ticket, &progress).await?;
             if !self.all::<bool>(&RetentionRequest::Recover(ticket)).await?.contains(&true) {
                 // The parties may have recovered by themselves meanwhile.
-                return self.fetch_stored(ticket, &progress).await?;
+                let ended = self.fetch_stored(ticket, &progress).await;
+                if let Err(Failure::Refused(_)) = ended
+                    && let Ok(lists) = self.all(&RetentionRequest::StoredResult).await
+                    && is_lost(ticket, &lists)
+                {
+                    return Err(ticket_lost(ticket).into());
+                }
+                return ended?;
             }
         }
     }
@@ -215,6 +224,19 @@ fn readiness(stage: &Stage) -> (u8, usize) {
         Stage::Waiting => (3, 0),
         Stage::Ready => (4, 0),
     }
+}
+
+/// Whether only one party has the ticket of a result. A query that still runs may be on its way to the other two.
+fn is_lost(ticket: Ticket, lists: &[Vec<StoredResult>; PARTIES]) -> bool {
+    let copies = Vec::from_iter(lists.iter().filter_map(|list| list.iter().find(|it| it.ticket == ticket)));
+    matches!(copies[..], [StoredResult { stage: Stage::Ready | Stage::Waiting, .. }])
+}
+
+fn ticket_lost(ticket: Ticket) -> Failure {
+    Failure::Refused(format!(
+        "two parties have no query with the ticket {ticket}, as after the loss of their disks, and the third cannot \
+         bring it back alone; discard it, and ask the query again"
+    ))
 }
 
 /// Fetching again cannot help, so a script must not be told to try the same call again.
