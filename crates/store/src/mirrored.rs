@@ -23,6 +23,8 @@ use crate::{StoreError, decode, encode};
 pub(crate) const ROOT: &str = "records";
 /// A client waits meanwhile, and a deletion that the store has lost is not sent again.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
+/// For a record that cannot be decoded.
+const REMEDY: &str = "run the release that wrote it, or restore this party from a backup";
 
 /// A value of which two copies make one, that says all that either does.
 pub trait Merge: Clone + PartialEq + Serialize + DeserializeOwned {
@@ -278,16 +280,17 @@ async fn copies_in<T: Merge>(
         copies.files.push(file);
     }
     match copies.iter().find(|(_, it)| it.in_catalog.is_none() && it.in_store.is_none()) {
-        Some((name, _)) => Err(undecodable(&format!("{prefix}{name}"))),
+        Some((name, _)) => Err(StoreError::Configuration(format!(
+            "the catalog's record {prefix}{name} cannot be decoded, and the store has no sound copy. If it is a ticket, \
+             start with an empty catalog, and the other parties give it back. Otherwise {REMEDY}"
+        ))),
         None => Ok(copies),
     }
 }
 
 /// Such a record must not pass for one that was never written.
 fn undecodable(place: &str) -> StoreError {
-    StoreError::Configuration(format!(
-        "the record {place} cannot be decoded: run the release that wrote it, or restore this party from a backup"
-    ))
+    StoreError::Configuration(format!("the record {place} cannot be decoded: {REMEDY}"))
 }
 
 fn merged<T: Merge>(known: Option<T>, value: T) -> T {
@@ -333,7 +336,8 @@ mod tests {
         sets.put("a", [1].into()).await.unwrap();
         sets.term.write(&[("sets/a", Some(&[9]))]).await.unwrap();
         assert_eq!(peek(&store).await.unwrap()["a"], [1].into());
-        assert!(peek(&empty_store).await.unwrap_err().to_string().contains("sets/a"));
+        let error = peek(&empty_store).await.unwrap_err().to_string();
+        assert!(error.contains("sets/a") && error.contains("empty catalog"), "{error}");
 
         let file = Path::from(format!("{}/other", folder_of("sets/")));
         sets.reserve.put_checked(&file, encode(&("b", 9_u8))).await.unwrap();

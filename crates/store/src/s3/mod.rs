@@ -88,8 +88,11 @@ pub(crate) fn is_withheld(error: &object_store::Error) -> bool {
     };
     let is_silence =
         |error: &HttpError| matches!(error.kind(), HttpErrorKind::Connect | HttpErrorKind::Timeout);
-    causes(error)
-        .any(|it| it.downcast_ref().is_some_and(is_refusal) || it.downcast_ref().is_some_and(is_silence))
+    causes(error).any(|it| {
+        it.downcast_ref().is_some_and(is_refusal)
+            || it.downcast_ref().is_some_and(is_silence)
+            || it.is::<transport::NoSuchBucket>()
+    })
 }
 
 /// The region in the name of one of AWS's servers, which takes no other.

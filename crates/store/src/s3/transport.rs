@@ -82,13 +82,17 @@ impl HttpService for Transport {
     }
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("the bucket does not exist (404 NoSuchBucket)")]
+pub(super) struct NoSuchBucket;
+
 /// The library takes every 404 for a missing file. One for the whole bucket says nothing of that, and is an outage.
 async fn unless_bucket_is_missing(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
-    let (mut head, body) = reply.into_parts();
+    let (head, body) = reply.into_parts();
     let body = body.bytes().await?;
     if String::from_utf8_lossy(&body).contains("<Code>NoSuchBucket</Code>") {
-        // Unlike a server's error, it is not tried again for long.
-        head.status = StatusCode::FORBIDDEN;
+        // The library does not try again after an error of this kind.
+        return Err(HttpError::new(HttpErrorKind::Unknown, NoSuchBucket));
     }
     Ok(HttpResponse::from_parts(head, body.into()))
 }
@@ -142,6 +146,12 @@ mod tests {
             });
             let read = crate::Scratch::open(&location).unwrap().get_unless_lost("job", "file").await;
             assert_eq!(matches!(read, Ok(None)), is_lost, "{read:?}");
+            if let Err(error) = read.map_err(|error| error.to_string()) {
+                assert!(
+                    error.contains("the bucket does not exist") && !error.contains("Forbidden"),
+                    "{error}"
+                );
+            }
         }
     }
 
