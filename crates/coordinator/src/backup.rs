@@ -50,6 +50,8 @@ pub struct Operator<'a> {
 pub struct Restored {
     /// The number of the newest snapshot.
     pub snapshot: u64,
+    /// Whether the backup has later snapshots.
+    pub is_cut_short: bool,
     /// How many share objects were damaged in the backup.
     pub damaged: usize,
     /// The snapshots of which the backup has every batch.
@@ -164,6 +166,7 @@ impl Operator<'_> {
         }
         let report = Restored {
             snapshot: restored.snapshot,
+            is_cut_short: restored.is_cut_short,
             damaged: restored.damaged,
             restorable: restored.restorable.clone(),
             gap,

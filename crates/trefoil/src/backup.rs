@@ -102,10 +102,16 @@ pub async fn restore(Restore { config, from, up_to }: Restore) -> Result<(), Fai
             .into_iter()
             .try_for_each(|it| check_owner(it, 0))?;
     }
-    let Restored { snapshot, damaged, restorable, gap } =
+    let Restored { snapshot, is_cut_short, damaged, restorable, gap } =
         operator(&config).await?.restore(&from, up_to).await?;
     println!("This party is back at snapshot {snapshot}, as of {}.", moment(gap.from_s));
     report_restorable(&restorable);
+    if is_cut_short {
+        eprintln!(
+            "The backup still has the later snapshots, whose numbers will be used again. Once queries are answered, replace \
+             it by `trefoil backup --accept-loss`. Until then, restore it only with --up-to {snapshot}."
+        );
+    }
     if damaged > 0 {
         eprintln!(
             "Share objects that are damaged in the backup, and will be fetched from their other holders: {damaged}."

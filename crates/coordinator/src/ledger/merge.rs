@@ -12,10 +12,11 @@ use trefoil_gates::Graph;
 use trefoil_ingest::{Merge, Origin};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
+use trefoil_store::backup::FIRST_SNAPSHOT_KEY;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
-    Revision, SchemaId, Snapshot, shares_of,
+    Revision, SchemaId, Snapshot, encode, shares_of,
 };
 use trefoil_wire::{Party, Signature};
 
@@ -465,6 +466,13 @@ impl Commit {
         let number = snapshot.position().number;
         self.ration_empty_entries(number, draft.changes_no_row && snapshot.change == Change::default())?;
         self.record_signature(number, folders).await?;
+        if number == 1 {
+            self.ledger
+                .parts
+                .term
+                .write(&[(FIRST_SNAPSHOT_KEY, Some(&encode(&snapshot.position())))])
+                .await?;
+        }
         self.repair.await_restored().await?;
         self.ledger.restore_schemas().await?;
         self.ledger.parts.schemas.store(&draft.schema).await?;

@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, select_all};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use trefoil_store::backup::{Inventory, PeerBackup};
+use trefoil_store::backup::{FIRST_SNAPSHOT_KEY, Inventory, PeerBackup};
 use trefoil_store::commit::{PROPOSER, Question};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, ObjectId, SchemaId, encode};
@@ -124,15 +124,20 @@ impl Storage {
     /// Releases before this format left no note of a backup, so a party of their time cannot say that it has none.
     const NOTED_BACKUPS_FORMAT: u32 = 3;
 
+    /// Only a catalog that is as old as the log knows that there is none.
     async fn last_backup(&self) -> Result<Option<Inventory>, Failure> {
-        let inventory = Inventory::read(self.ledger.parts.term.catalog()).await?;
-        let first = self.ledger.log.history().snapshot(1).map(|it| it.manifest.clone());
-        if let (None, Some(first)) = (&inventory, first)
-            && self.ledger.schema_of(&first).await?.format() < Self::NOTED_BACKUPS_FORMAT
-        {
-            return Err(Failure::Unavailable("it may have a backup that an earlier release took".into()));
+        let catalog = self.ledger.parts.term.catalog();
+        if let Some(inventory) = Inventory::read(catalog).await? {
+            return Ok(Some(inventory));
         }
-        Ok(inventory)
+        let first = self.ledger.log.history().snapshot(1).map(|it| (it.position(), it.manifest.clone()));
+        if let Some((position, manifest)) = first
+            && catalog.get(FIRST_SNAPSHOT_KEY).await? == Some(encode(&position))
+            && self.ledger.schema_of(&manifest).await?.format() >= Self::NOTED_BACKUPS_FORMAT
+        {
+            return Ok(None);
+        }
+        Err(Failure::Unavailable("it may have a backup of which its catalog has no note".into()))
     }
 
     pub(super) fn answer(self: Arc<Self>, asker: Party, request: Request) -> BoxFuture<'static, Reply> {

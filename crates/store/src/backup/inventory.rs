@@ -12,6 +12,8 @@ use crate::catalog::Catalog;
 use crate::{Batch, BatchKind, Folder, History, ObjectId, Position, StoreError, decode, encode};
 
 pub(super) const KEY: &str = "backup/inventory";
+/// The cell in which a party notes snapshot 1 before it signs that. A catalog without it may have lost an [`Inventory`].
+pub const FIRST_SNAPSHOT_KEY: &str = "backup/first-snapshot";
 
 /// What a party tells the others of its last backup. All of it is public.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::SigningKeys;
 
-pub use self::inventory::{Inventory, PeerBackup};
+pub use self::inventory::{FIRST_SNAPSHOT_KEY, Inventory, PeerBackup};
 pub use self::restore::{Restored, restore};
 pub use self::take::{Scope, Taken, take};
 use crate::bucket::Bucket;

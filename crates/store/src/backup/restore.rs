@@ -20,6 +20,8 @@ pub struct Restored {
     pub taken_s: u64,
     /// The number of their newest snapshot.
     pub snapshot: u64,
+    /// Whether the backup has later snapshots.
+    pub is_cut_short: bool,
     /// See [`super::Scope::note`].
     pub note: Vec<u8>,
     /// How many share objects were damaged in the backup. Each has another holder.
@@ -43,6 +45,7 @@ impl Restored {
 pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> Result<Restored, BackupError> {
     let (runs, run) = open(disks, location).await?;
     let mut index: Index = runs.read(&run, INDEX).await?;
+    let is_cut_short = up_to.is_some_and(|last| last < index.head().number);
     let (mut history, mut taken_s) = (History::default(), index.taken_s);
     for entry in index.log.drain(..) {
         match up_to {
@@ -70,7 +73,17 @@ pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> R
         inventory.publish(disks.catalog).await?;
     }
     let (snapshot, restorable) = (history.head().number, inventory.restorable(&history));
-    Ok(Restored { taken_s, snapshot, note: index.note, damaged, restorable, was_finished, owner, attempt })
+    Ok(Restored {
+        taken_s,
+        snapshot,
+        is_cut_short,
+        note: index.note,
+        damaged,
+        restorable,
+        was_finished,
+        owner,
+        attempt,
+    })
 }
 
 /// Returns how many share objects are damaged in the backup.

@@ -256,6 +256,36 @@ fn a_backup_says_for_whom_it_keeps_erased_patients_until_its_operator_drops_them
     assert!(scene.has_only_what_the_store_has(1));
 }
 
+/// See journal/bugs/L3760.
+#[test]
+fn a_backup_waits_for_a_party_that_was_started_on_empty_disks() {
+    let mut scene = Scene::start();
+    scene.back_up(2, "");
+    scene.back_up(0, "");
+    let before = scene.objects_in("backup-2");
+    scene.erase(1);
+    wipe(&scene.network, &[0]);
+    start(&scene.network);
+    let printed = scene.back_up(2, "");
+    assert!(printed.contains("until party 0"), "{printed}");
+    let dropped = &before - &scene.objects_in("backup-2");
+    assert!(dropped.iter().all(|object| object.starts_with("timelines")), "{dropped:?}");
+}
+
+/// See journal/bugs/B3761.
+#[test]
+fn a_restore_that_gives_snapshots_up_says_how_to_replace_its_backup() {
+    let mut scene = Scene::start();
+    let first = back_up(&scene.network, 0);
+    scene.upload(2);
+    let last = back_up(&scene.network, 0);
+    for up_to in [last, first] {
+        wipe(&scene.network, &[0]);
+        let ended = operate(&scene.network, 0, &format!("restore --from backup-0 --up-to {up_to}"));
+        assert_eq!((ended.code, ended.stderr.contains("--accept-loss")), (Some(0), up_to < last));
+    }
+}
+
 #[test]
 fn a_revision_outlasts_the_withdrawal_of_a_later_batch() {
     let mut scene = Scene::start();
