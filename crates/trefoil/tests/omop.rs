@@ -231,7 +231,8 @@ fn periods_that_are_said_to_be_disjoint_are_counted_first() {
     // Only the attrition names this table. A party logs a query before it admits it.
     let asked =
         || call("audit --profile net/profiles/auditor.toml").unwrap().matches("condition_occurrence").count();
-    after_upload("once").unwrap();
+    // The name is a reserved word: see journal/bugs/B3780.
+    after_upload("case").unwrap();
     let without_overlaps = asked();
     // All but a few overlap: see journal/bugs/W3540.
     let file = network.folder().join("data/hospital-1/night-0/observation_period.csv");

@@ -127,7 +127,9 @@ impl Network {
         command
             .args(verb.split(' '))
             .arg("--profile")
-            .arg(self.path().join(format!("profiles/{profile}.toml")));
+            .arg(self.path().join(format!("profiles/{profile}.toml")))
+            // Uploads that share a work folder take turns, and would wait for other tests' networks.
+            .env("TREFOIL_WORK_DIR", self.path().join("uploads-work"));
         command
     }
 
