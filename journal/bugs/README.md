@@ -29,6 +29,14 @@
 | 4819ca24 | the fixes of errors in SQL | 1,200 joins and subqueries against PostgreSQL | W3560 to X3562 |
 | 4819ca24 | the fixes of the policy, budgets and models | bursts at a budget's end, 26 honest models, earlier networks | S3580 to S3584 |
 | after 4819ca24 | the fixes of corrections | 146 changes and 415 queries against a model; 1,115 calls under 21 faults, with two refused reads that were not traced. Not S2112, B3099, S2116 or L2103 | S3500, L3501 |
+| 9cfd8cd5 | the fixes of lists and of errors in SQL | 163 queries, 6 histories of lists | none |
+| f81ec9e0 | the core, against [all 218 promises](../last-check.md) | about 435 directed checks; 11,108 calls under 130 faults, with no wrong answer, lost batch or panic | B3640 to L3642 |
+| f81ec9e0 | the operators' tools | upgrades from 6f922d06, 132 random steps of backups, etcd and S3 with TLS. One read of a released snapshot exited 3 after a switch, which 977 later reads did not repeat | S3660 to L3667 |
+| f81ec9e0 | the clients | 158 variants of files and 110 other inputs, 111 random changes, 884 statements against PostgreSQL, JDBC, R, the guides' commands; no ODBC or asyncpg | S3680 to W3685 |
+| 37049066 | the fixes of readiness, `finalize` and files | rebuilds, five old histories, a switch and its rollback, 60 files. For six small fixes only the scripts were run again | X3750, L3752 |
+| 5eeb92ff | the fixes of lists and stale exports | 163 random corrections, 7 widenings, paused uploads; not S2116, S3663, W3681 or S3168 | L3770 to S3772 |
+| 5eeb92ff | the fixes of the proxy and of SQL | 120 texts and 251 queries against PostgreSQL; W3524 and S3710 only read | B3780, B3781 |
+| 5eeb92ff | the fixes of the policy | about 270 queries, 24 ATLAS definitions, 17 models; B3166 only read | S3790 to B3793 |
 
 ## Changed tests
 
@@ -55,8 +63,14 @@
 | backups after a repair; `repeats_in_the_clear`; `NotPassed` in transcripts | B3240, W3400 | the tester of corrections | the first had lost a check, which is back. The last is a little looser |
 | the judge's verdicts, floors and layouts | T2704 | the tester of SQL | stricter, once one loosening was undone |
 | the outside check; `TicketNames` in transcripts; panics | T2701 to T2706 | the same | as strict or stricter, once two loosenings were undone. Traffic under a policy is now compared under a study |
-| the cheat's arena; the random disasters, which replace an earlier test | the check of keys; issue 55 | nobody | |
-| tests of traffic give queries no room for checkpoints; the fork's test picks a receipt by name; `histories` has a fixed seed | the first two failed now and then | nobody | |
+| the cheat's arena; the random disasters, which replace an earlier test | the check of keys; issue 55 | the mender of the protocol's tests | the arena is as strict. The disasters are stricter on the whole, but a backup may now exit 3 |
+| tests of traffic give queries no room for checkpoints; the fork's test picks a receipt by name; `histories` has a fixed seed | the first two failed now and then | the tester of 9cfd8cd5 | the same assertions, on fewer cases. T3741 has brought the checkpoints back |
+| `unreached.slt` | W14, W74 | the mender of models and SQL | each outcome is PostgreSQL's. Two cases were weakened, whose originals are W200's known issue |
+| the thousand models judge linear ones by exact fractions; the known issues of W14 and W74 use `SQRT` | R was off by up to 0.11 standard errors; the earlier queries now pass | the tester of the proxy | stricter; fair |
+| overlapping periods; restored tickets | S3710, W3524 | the same | stricter, but the first now always saves its cohort |
+| lists, repeats and restrictions; one schema in `uploads.rs`; threads in `more_updates_...`; the start of SeaweedFS | L3501, B2020, S3168, B3125, T3740 | the tester of lists | as strict, or stricter |
+| the budget's tests; the old archives' setup | B3640; written once | the tester of readiness | as strict |
+| the outside check refuses `--upgrade-from` with `--corrections` | it took earlier lists as standing, and raised false alarms | nobody | |
 
 With load averages of 300 to 490 on 32 cores, five tests failed or timed out that pass on a quiet machine: the faults that never let up (X1842), the upgrade under load, the traffic of models, and two of the judge's.
 
