@@ -69,9 +69,16 @@ pub enum Request {
     /// Asks for the patients of the list with this name to be erased at once, and whether they are.
     #[n(7)]
     Erase(#[n(0)] String),
-    /// Asks what a new batch could undo, which replaces the one with this name, if any.
+    /// Asks what a new batch could undo.
     #[n(8)]
-    AtStake(#[n(0)] Option<String>),
+    AtStake {
+        /// The name of the batch that it replaces.
+        #[n(0)]
+        replaced: Option<String>,
+        /// Its own name, which earlier clients do not give.
+        #[n(1)]
+        own: Option<String>,
+    },
     /// Asks what the hospital's next [`Stamp`] is made from.
     #[n(9)]
     Places,
@@ -170,7 +177,7 @@ pub struct AtStake {
     /// The batches that are not in yet, and may go in.
     #[n(11)]
     pub waiting: Option<Vec<String>>,
-    /// For each table, the batch that changes it last, counting those that wait.
+    /// For each table, the batch that changes it last, counting those that wait under other names than the new batch's.
     #[n(12)]
     pub last_changes: Option<BTreeMap<String, String>>,
     /// Those batches of [`Request::TableMacs`] that are withdrawn or replaced.

@@ -378,6 +378,20 @@ fn an_unchanged_correction_may_come_beside_a_fresh_one_only_if_it_changes_no_row
     assert_eq!(rows(&network, "visits"), "12,1,12,4 2,1,20,1 20,1,10,3 3,1,20,1");
 }
 
+/// See journal/bugs/B3771.
+#[test]
+fn an_upload_s_own_waiting_try_does_not_make_it_stale() {
+    let network = Network::with_schema(SCHEMA, TWO);
+    let update = |name, row| upload(&network, 1, name, &[("--update", "visits", &visits(row))]);
+    update("sunday", "1,1,10,1").succeeds();
+    update("monday", "1,1,10,2").succeeds();
+    network.kill(|node| node["party"] == 1 && node["role"] == "worker");
+    for _try in 0..2 {
+        update("tuesday", "1,1,10,2").fails(3, &[]);
+    }
+    update("tuesday", "1,1,10,1").fails(2, &["batch \"sunday\"", "looks stale"]);
+}
+
 /// See journal/bugs/L3770.
 #[test]
 fn an_unchanged_update_is_stale_once_the_key_has_changed() {

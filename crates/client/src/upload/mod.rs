@@ -556,7 +556,9 @@ impl Hospital {
 
     async fn ask_for_earlier(&self, Input { name, export, .. }: &Input) -> Result<stale::Earlier, Failure> {
         let macs = try_join_all(self.parties.iter().map(|party| party.table_macs(&name.name)));
-        let at_stake = try_join_all(self.parties.iter().map(|party| party.at_stake(export.replaces.clone())));
+        let at_stake = try_join_all(
+            self.parties.iter().map(|party| party.at_stake(&name.name, export.replaces.clone())),
+        );
         Ok(stale::Earlier { macs: macs.await?, at_stake: at_stake.await? })
     }
 

@@ -64,8 +64,10 @@ impl<'a> Earlier<'a> {
     }
 
     /// The latest of those that have or may get an effect, beginning with the one whose effect comes last.
-    fn by_effect(&self) -> Vec<Batch> {
-        let mut batches = Vec::from_iter(self.waiting.iter().copied().chain(self.live()));
+    /// A try that waits under the asker's `own` name is not among them, since only one batch of a name goes in.
+    fn by_effect(&self, own: Option<&String>) -> Vec<Batch> {
+        let waiting = self.waiting.iter().copied().filter(|it| Some(&it.name.name) != own);
+        let mut batches = Vec::from_iter(waiting.chain(self.live()));
         batches.sort_by_key(|it| std::cmp::Reverse(self.turn(it)));
         batches.into_iter().take(COMPARED_BATCHES).cloned().collect()
     }
@@ -107,6 +109,7 @@ impl Ledger {
         self: &Arc<Self>,
         hospital: u32,
         replaced: Option<String>,
+        own: Option<String>,
     ) -> Result<AtStake, Failure> {
         let (mut at_stake, replaced, latest) = {
             let (offered, history) = (self.offered_by(hospital), self.log.history());
@@ -126,7 +129,7 @@ impl Ledger {
                 ..AtStake::default()
             };
             let replaced = replaced.filter(|(_, fate)| fate.withdrawn.is_none());
-            (at_stake, replaced.map(|(it, _)| it.manifest.clone()), earlier.by_effect())
+            (at_stake, replaced.map(|(it, _)| it.manifest.clone()), earlier.by_effect(own.as_ref()))
         };
         if let Some(manifest) = replaced {
             let recorded = self.schema_of(&manifest).await?;

@@ -132,7 +132,7 @@ impl UploadSession {
             }
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
-            Request::AtStake(replaced) => self.at_stake(replaced).await.map(Reply::AtStake),
+            Request::AtStake { replaced, own } => self.at_stake(replaced, own).await.map(Reply::AtStake),
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
             Request::CheckErasing => self.uploads.commit.check_erasing().await.map(|()| Reply::Noted),
         }
@@ -420,9 +420,9 @@ impl UploadSession {
         Ok(self.ledger.table_macs(&BatchName { hospital: self.hospital, name }))
     }
 
-    async fn at_stake(&self, replaced: Option<String>) -> Result<AtStake, Failure> {
+    async fn at_stake(&self, replaced: Option<String>, own: Option<String>) -> Result<AtStake, Failure> {
         self.uploads.repair.await_restored().await?;
-        self.ledger.at_stake(self.hospital, replaced).await
+        self.ledger.at_stake(self.hospital, replaced, own).await
     }
 
     /// This hospital's next few batches, by name.
@@ -543,17 +543,18 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         | Request::Logged(Some(name))
         | Request::List(Some(name))
         | Request::TableMacs(name)
-        | Request::AtStake(Some(name))
         | Request::Erase(name) => {
             return check_name(name);
+        }
+        Request::AtStake { replaced, own } => {
+            return replaced.iter().chain(own).try_for_each(|name| check_name(name));
         }
         Request::Announce
         | Request::Places
         | Request::Restores
         | Request::CheckErasing
         | Request::Logged(None)
-        | Request::List(None)
-        | Request::AtStake(None) => true,
+        | Request::List(None) => true,
     };
     if fits { Ok(()) } else { Err(Failure::Refused("that request does not fit any upload".into())) }
 }
