@@ -137,6 +137,23 @@ fn no_network_begins_with_patients_out_of_a_list_s_reach() {
     assert_eq!(rows(&network, "notes"), "2,2");
 }
 
+/// See journal/bugs/L3810.
+#[test]
+fn a_file_of_one_column_takes_no_rows_by_a_point_that_may_separate_thousands() {
+    let network = Network::with_schema(
+        "CREATE TABLE t (person INT NOT NULL, id INT PRIMARY KEY); CREATE INDEX ON t (person);",
+        &[],
+    );
+    upload(&network, 1, "a", &[("", "t", "person,id 12,34 12000,1 2,34000 7,2")]).succeeds();
+    let delete = |name| upload(&network, 1, name, &[("--delete", "t", "id 34.000")]);
+    withdraw(&network, "--name out", "person 12.000").fails(2, &["--decimal-mark"]);
+    delete("b").fails(2, &["--decimal-mark"]);
+    withdraw(&network, "--name out --decimal-mark comma", "person 12.000").succeeds();
+    delete("b --decimal-mark comma").succeeds();
+    withdraw(&network, "--name float", "person 7.0").succeeds();
+    assert_eq!(rows(&network, "t"), "12,34");
+}
+
 /// See journal/bugs/L3501.
 #[test]
 fn no_other_column_becomes_the_patient_while_a_list_stands() {

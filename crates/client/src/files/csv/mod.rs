@@ -84,10 +84,10 @@ fn read_header<'d>(
     let in_file = || columns.iter().flatten().map(|&column| &sink.table.columns[column]);
     let needs_value = in_file().any(|column| !column.nullable || column.name == HOSPITAL_COLUMN);
     let keeps_empty_rows = dialect.keeps_empty_rows.or(needs_value.then_some(false));
-    // Where a comma comes before the decimals, spreadsheets put semicolons between fields, or tabs.
+    // Where a comma comes before the decimals, spreadsheets put semicolons between fields, or tabs. One column shows neither.
     let delimiter = records.delimiter();
     for (reader, column) in sink.columns.iter_mut().zip(&sink.table.columns) {
-        let is_odd = |scale| delimiter == b';' || delimiter != b',' && scale < 3;
+        let is_odd = |scale| columns.len() == 1 || delimiter == b';' || delimiter != b',' && scale < 3;
         reader.doubts_points = dialect.decimal_mark.is_none() && column.ty.scale().is_some_and(is_odd);
     }
     let is_settled = [&dialect.nulls, &dialect.not_nulls].iter().any(|marks| marks.contains(&String::new()));
