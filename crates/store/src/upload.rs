@@ -69,16 +69,9 @@ pub enum Request {
     /// Asks for the patients of the list with this name to be erased at once, and whether they are.
     #[n(7)]
     Erase(#[n(0)] String),
-    /// Asks what a new batch could undo.
+    /// Asks what a new batch could undo. The names are of the batch that it replaces, if any, and then its own.
     #[n(8)]
-    AtStake {
-        /// The name of the batch that it replaces.
-        #[n(0)]
-        replaced: Option<String>,
-        /// Its own name, which earlier clients do not give.
-        #[n(1)]
-        own: Option<String>,
-    },
+    AtStake(#[n(0)] Option<String>, #[n(1)] Option<String>),
     /// Asks what the hospital's next [`Stamp`] is made from.
     #[n(9)]
     Places,

@@ -118,7 +118,7 @@ impl Conversation {
     }
 
     pub(super) async fn at_stake(&self, name: &str, replaced: Option<String>) -> Result<AtStake, Failure> {
-        let request = Request::AtStake { replaced, own: Some(name.to_owned()) };
+        let request = Request::AtStake(replaced, Some(name.to_owned()));
         let ask = || async {
             match self.call(&request, CALL_TIMEOUT).await? {
                 Reply::AtStake(at_stake) => Ok(Some(at_stake)),

@@ -132,7 +132,7 @@ impl UploadSession {
             }
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
-            Request::AtStake { replaced, own } => self.at_stake(replaced, own).await.map(Reply::AtStake),
+            Request::AtStake(replaced, own) => self.at_stake(replaced, own).await.map(Reply::AtStake),
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
             Request::CheckErasing => self.uploads.commit.check_erasing().await.map(|()| Reply::Noted),
         }
@@ -546,7 +546,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         | Request::Erase(name) => {
             return check_name(name);
         }
-        Request::AtStake { replaced, own } => {
+        Request::AtStake(replaced, own) => {
             return replaced.iter().chain(own).try_for_each(|name| check_name(name));
         }
         Request::Announce
