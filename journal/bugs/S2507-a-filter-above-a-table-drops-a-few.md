@@ -9,9 +9,8 @@
 **Fix.** `policy/src/filters.rs` counts at every filter and every further condition of an inner or semi join, and counts whom each step of an excluding side picks. Dropped rows without a patient count as one. Each count reads that step's input once more.
 
 **Joins of events.** The first fix left out joins of three tables, those with over two further conditions, and filters above a window over pairs. They are now counted.
-Where the count would list pairs, self-service refuses the query. One side is left out: a side of a join with over two further conditions which the cells only test for a match,
-as a count of distinct patients does. That join is an `EXISTS`, whose inner rows were never counted, since the rows that it loses change no cell.
+So are [dropped pairs](S3790-a-join-drops-one-patient-s-pair.md). Where a count would list pairs, [a lower bound](B3793-readmissions-need-a-study.md) takes its place.
 
-**Cost.** Of the 1,330 queries in `workload/` that are on the allow-list, 30 get further counts, and [one](B3720-a-join-of-three-tables-needs-a-study.md) is now refused. The dearest takes 17 times its former gates.
+**Cost.** Of the 1,330 queries in `workload/` that are on the allow-list, 30 get further counts for joins of events. The dearest takes 17 times its former gates.
 
 **Test.** `a_filter_that_drops_the_rows_of_a_few_masks_wherever_it_lies` and the three after it in `judge/tests/policy/dropped_rows.rs`. `oracle.rs` generates such joins and windows too.

@@ -9,6 +9,6 @@
 **Fix.** `few_pick_a_cell` in `models/src/disclosure.rs` fails the query if a partition has 11 pairs or more, and fewer than 11 patients in an arm. Smaller partitions pass, or fine exact matching would be refused.
 A query that is built for it can still put a few patients' partners into one cell, by a filter or from several small partitions.
 
-**Cost.** One more sort, for a matching with `PARTITION BY` whose rows may repeat a patient.
+**Cost.** One more sort, for a matching with `PARTITION BY` whose rows may repeat a patient. Some harmless matchings [now fail](B3792-one-repeated-patient-fails-a-matching.md).
 
 **Test.** `nor_do_they_within_a_partition` in `judge/tests/models/attacks.rs`.

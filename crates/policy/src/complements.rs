@@ -125,7 +125,7 @@ impl Guard<'_> {
         let (rows, keys, patient) = ((**input).clone(), keys.clone(), patients_of(&across.rows)[0]);
         let inside = self.count(&mut across, patient, Scalar::TRUE);
         let (is_unique, of_rows, mut counts) = (across.is_unique(patient), across.rows.clone(), Vec::new());
-        let (asked, mut node, mut sum) = (across.node.clone(), across.finish(), inside.clone());
+        let (mut node, mut sum) = (across.finish(), inside.clone());
         let less = |all: &Scalar, some: Scalar| {
             Scalar::Call(
                 Function::Greatest,
@@ -161,7 +161,7 @@ impl Guard<'_> {
             }
         }
         let outside = least(counts.iter().map(|count| self.unless_nobody(count.clone())));
-        let mut supports = self.outside_filters(&asked);
+        let mut supports = self.outside_filters(&rows);
         groups.chosen_by.extend(supports.iter().filter(|_| !self.disclosure.suppresses));
         supports.extend((!counts.is_empty()).then(|| Support::exactly(node.materialize(outside, self.ids))));
         groups

@@ -5,43 +5,68 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, ColumnIds, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type,
-    WindowFunction,
+    Aggregate, ColumnIds, ColumnSet, Comparison, Function, JoinKind, Rel, Scalar, Type, WindowFunction,
 };
 
 use crate::complements::is_not_true;
 use crate::counting::{count_of, least};
-use crate::lookups::sources;
+use crate::joins::can_repeat;
 use crate::support::{Set, Support};
 use crate::{Guard, coalesce};
 
+/// How self-service counts the patients whose rows the conditions between two tables of events drop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Dropped {
+    /// Those who lose a row of either side, and those who lose a pair.
+    Exactly,
+    /// Those who lose all their pairs, which is as easy to plan as the join. They are among each of the exact counts,
+    /// so if they are enough, none of those is small. Otherwise the cells are masked, even if they are none.
+    AtLeast,
+}
+
 impl Guard<'_> {
-    /// The patients whose rows each filter below some `groups` drops. If those whom it keeps can exclude rows, also them:
+    /// The patients whose rows each filter below some `rows` drops. If those whom it keeps can exclude rows, also them:
     /// `NOT IN` a few leaves out a few.
-    pub(crate) fn outside_filters(&mut self, groups: &Rel) -> Set {
+    pub(crate) fn outside_filters(&mut self, rows: &Rel) -> Set {
         let (mut checked, mut supports) = (Vec::new(), BTreeSet::new());
-        let mut sets = Vec::new();
-        groups.walk(&mut |node| sets.extend(read_as_a_set(node)));
-        for_each_node(groups, Role::Kept, &ColumnSet::new(), &mut |node, role, excludes| {
-            let read = sets.iter().find(|it| std::ptr::eq(it.0, node)).map(|it| &it.1);
-            let picked = picked_by(node).filter(|_| role == Role::Excluding).map(|it| (it, true));
-            let matched = self.matched_by(node).filter(|_| excludes);
-            for (rows, is_picked) in
-                self.dropped_by(node, read).into_iter().chain(matched).map(|it| (it, false)).chain(picked)
-            {
+        for_each_node(rows, Role::Kept, &ColumnSet::new(), &mut |node, role, excludes| {
+            let picked = picked_by(node).filter(|_| role == Role::Excluding);
+            let picked = picked.map(|it| (it, !self.disclosure.shows_zeros));
+            let matched = self.matched_by(node).filter(|_| excludes).map(|it| (it, false));
+            let dropped = match self.wholly_dropped_by(node) {
+                Some(rows) => vec![(rows, true)],
+                None => self.dropped_by(node).into_iter().map(|it| (it, false)).collect(),
+            };
+            for (rows, needed) in dropped.into_iter().chain(matched).chain(picked) {
                 let alike = rows.duplicate(&mut ColumnIds::default()).0;
                 if !checked.contains(&alike) {
                     checked.push(alike);
-                    supports.insert(self.patients_in_all(rows, is_picked && !self.disclosure.shows_zeros));
+                    supports.insert(self.patients_in_all(rows, needed));
                 }
             }
         });
         supports
     }
 
-    /// The rows that a condition of `node` drops. Of a join, those of each side whose patient the other side has.
-    /// `read` has the columns that are read of it, if it does not matter how often a row is there.
-    fn dropped_by(&mut self, node: &Rel, read: Option<&ColumnSet>) -> Vec<Rel> {
+    /// The rows of [`Dropped::AtLeast`], if that is how `node` is counted.
+    fn wholly_dropped_by(&mut self, node: &Rel) -> Option<Rel> {
+        let Rel::Join { kind: JoinKind::Inner, left, right, on } = node else { return None };
+        let (link, others) = self.link_and_others(on, right);
+        if self.dropped == Dropped::Exactly
+            || others.is_empty()
+            || !(self.has_events(left, &link) && self.has_events(right, &link))
+        {
+            return None;
+        }
+        let patient = link.conjuncts().first()?.as_equality_with(&right.columns())?.0.as_column()?;
+        let (kept, names) = self.copy(&node.clone().aggregate(vec![patient], Vec::new()));
+        let same = Scalar::from(patient).compare(Comparison::Eq, names[&patient].into());
+        Some(left.clone().join(JoinKind::Semi, (**right).clone(), link).join(JoinKind::Anti, kept, same))
+    }
+
+    /// The rows that a condition of `node` drops. Of a join, those of each side whose patient the other side has,
+    /// and those that lose any of their pairs.
+    fn dropped_by(&mut self, node: &Rel) -> Vec<Rel> {
         let (kind, left, right, on) = match node {
             Rel::Filter { input, predicate } => return vec![self.failing(input, predicate)],
             Rel::Join { kind: kind @ (JoinKind::Inner | JoinKind::Semi), left, right, on } => {
@@ -52,20 +77,8 @@ impl Guard<'_> {
         let (link, others) = self.link_and_others(on, right);
         // A side that events only look up loses no patient whom they do not.
         let sides = match [left, right].map(|side| self.has_events(side, &link)) {
-            _ if others.is_empty() => Vec::new(),
+            _ if others.is_empty() => return Vec::new(),
             _ if *kind == JoinKind::Semi => vec![(left, right)],
-            // A side that is only tested for a match bears on no cell by the rows that it loses, as under `EXISTS`.
-            // With so many conditions, the planner might find those rows only by listing pairs.
-            [true, true]
-                if others.len() > 2
-                    && let Some(read) = read.map(|it| it - &self.names_in(node))
-                    && let Some(sides) = [(left, right), (right, left)]
-                        .into_iter()
-                        .filter(|(_, tested)| read.is_disjoint(&tested.columns()))
-                        .min_by_key(|(ours, _)| has_inner_join(ours)) =>
-            {
-                vec![sides]
-            }
             [true, true] => vec![(left, right), (right, left)],
             [_, has_events] if has_events || matches!(left, Rel::Values { .. }) => vec![(right, left)],
             _ => vec![(left, right)],
@@ -75,7 +88,17 @@ impl Guard<'_> {
             let linked = ours.clone().join(JoinKind::Semi, copy, link.clone().rename(&names));
             linked.join(JoinKind::Anti, theirs.clone(), on.clone())
         };
-        sides.into_iter().map(unmatched).collect()
+        let mut dropped = Vec::from_iter(sides.into_iter().map(unmatched));
+        // A row that keeps one match can lose another, and a sum changes with each.
+        if *kind == JoinKind::Inner
+            && link != Scalar::TRUE
+            && can_repeat(left, &link)
+            && can_repeat(right, &link)
+        {
+            let failing = Scalar::all([link, fails(&Scalar::all(others))]);
+            dropped.push(left.clone().join(JoinKind::Semi, right.clone(), failing));
+        }
+        dropped
     }
 
     /// The columns that name the patient in each of some `rows`.
@@ -141,7 +164,7 @@ impl Guard<'_> {
     }
 
     fn has_events(&self, side: &Rel, on: &Scalar) -> bool {
-        crate::self_service::has_events(side, self.schema) && crate::joins::can_repeat(side, on)
+        crate::self_service::has_events(side, self.schema) && can_repeat(side, on)
     }
 
     /// The patients of some `rows`. Those that name nobody count as one, and none are large unless they are `needed`.
@@ -180,17 +203,6 @@ fn picked_by(node: &Rel) -> Option<Rel> {
     }
 }
 
-/// If `node` is an aggregate that ignores repeats, the rows below its projections, and the columns that it reads of them.
-fn read_as_a_set(node: &Rel) -> Option<(&Rel, ColumnSet)> {
-    use AggregateFunction::{Max, Min};
-    let Rel::Aggregate { input, aggregates, .. } = node else { return None };
-    let (mut rows, mut read) = (&**input, node.columns_read());
-    while let Rel::Project { input, columns } = rows {
-        (rows, read) = (input, sources(columns, &read));
-    }
-    aggregates.iter().all(|(_, of)| of.distinct || matches!(of.function, Min | Max)).then_some((rows, read))
-}
-
 /// `condition IS NOT TRUE`, in terms that the planner can take apart.
 fn fails(condition: &Scalar) -> Scalar {
     match condition {
@@ -201,12 +213,6 @@ fn fails(condition: &Scalar) -> Scalar {
         }
         _ => is_not_true(condition.clone()),
     }
-}
-
-fn has_inner_join(rel: &Rel) -> bool {
-    rel.fold(&|node, inputs| {
-        matches!(node, Rel::Join { kind: JoinKind::Inner, .. }) || inputs.contains(&true)
-    })
 }
 
 /// What the rows of a relation do to those that are aggregated.

@@ -15,7 +15,7 @@ use crate::regrouped::Origin;
 use crate::scales::Scales;
 use crate::self_service::Bounds;
 use crate::support::{Set, Support, Supports};
-use crate::{Clearance, Disclosure};
+use crate::{Clearance, Disclosure, Dropped};
 
 /// A relation, and what its rows rest on.
 pub(crate) type Side = (Rel, Supports);
@@ -58,6 +58,7 @@ impl Place {
 /// The adding of the checks to one query.
 pub(crate) struct Guard<'a> {
     pub disclosure: Disclosure,
+    pub dropped: Dropped,
     pub schema: &'a Schema,
     pub ids: &'a mut ColumnIds,
     /// Whether the answer has a `LIMIT` or an `OFFSET`.

@@ -46,6 +46,7 @@ use trefoil_sql::{
 };
 
 pub use answer::Guarded;
+pub use filters::Dropped;
 use guard::{Guard, Place, Side};
 
 /// What the policy demands of one query.
@@ -84,7 +85,7 @@ impl Disclosure {
     /// Refuses a query that may not be asked, and adds to any other the checks that depend on data.
     pub fn guard(
         self,
-        rel: Rel,
+        (rel, dropped): (Rel, Dropped),
         fields: &[Field],
         implied_order: &ColumnSet,
         places: &Places,
@@ -105,7 +106,8 @@ impl Disclosure {
         let with_ties = (!is_self_service && rel.has_open_ties()).then(|| rel.clone());
         let guarded = |rel, ids: &mut ColumnIds| {
             let (is_paged, known, totals, findings) = Default::default();
-            let mut guard = Guard { disclosure: self, schema, ids, is_paged, known, totals, findings };
+            let mut guard =
+                Guard { disclosure: self, dropped, schema, ids, is_paged, known, totals, findings };
             Ok::<_, SqlError>((guard.answer(rel, fields, implied_order)?, guard.findings.copies_ties))
         };
         // A copy that counts patients must choose among peers as its original does. Self-service has no open ties.
@@ -132,7 +134,17 @@ impl Disclosure {
             if is_model {
                 return self.guard_model(rel, &query.fields, schema, &mut ids);
             }
-            Ok((self.guard(rel, &query.fields, &query.implied_order, &query.places, schema, &mut ids)?, None))
+            Ok((
+                self.guard(
+                    (rel, Dropped::Exactly),
+                    &query.fields,
+                    &query.implied_order,
+                    &query.places,
+                    schema,
+                    &mut ids,
+                )?,
+                None,
+            ))
         };
         if guarded(stricter)? == guarded(schema)? {
             return Ok(());

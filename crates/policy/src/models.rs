@@ -26,7 +26,8 @@ impl Disclosure {
         let rel = break_ties(rel, &variables, Ties::All, ids);
         let (disclosure, (is_paged, known, totals, findings)) =
             (Disclosure { suppresses: false, ..self }, Default::default());
-        Guard { disclosure, schema, ids, is_paged, known, totals, findings }.model_rows(rel, variables)
+        Guard { disclosure, dropped: crate::Dropped::Exactly, schema, ids, is_paged, known, totals, findings }
+            .model_rows(rel, variables)
     }
 
     fn check_study(self) -> Result<()> {

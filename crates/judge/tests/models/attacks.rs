@@ -145,6 +145,18 @@ fn nor_do_they_within_a_partition() {
     }
 }
 
+/// See journal/bugs/B3792.
+#[test]
+#[should_panic(expected = "in a partition")]
+fn known_issue_one_repeated_patient_fails_a_matching_by_site() {
+    let ddl = "CREATE TABLE t (id BIGINT NOT NULL, site SMALLINT NOT NULL, x SMALLINT NOT NULL, age SMALLINT NOT NULL);
+        CREATE INDEX ON t (id);";
+    let row = |k: usize| format!("{},{},{},{}", if k == 2 { 0 } else { k }, k / 22, k % 2, k % 22 / 2);
+    let text = "SELECT x::text, COUNT(*) FROM (SELECT *, MATCHED_PAIR(x, age, 5) OVER (PARTITION BY site ORDER BY id) AS pair FROM t) s
+        WHERE pair IS NOT NULL GROUP BY 1";
+    fit(&engine(ddl, (0..88).map(row)).guarded(Some(11)), text).unwrap();
+}
+
 #[test]
 #[ignore = "takes minutes"]
 fn few_ordinary_models_are_withheld_for_their_contrasts() {

@@ -30,9 +30,13 @@ fn gates(path: &Path, disclosure: Option<Disclosure>) -> Result<f64, String> {
 }
 
 fn gates_at(rows: [usize; 3], path: &Path, disclosure: Option<Disclosure>) -> Result<f64, String> {
+    gates_of(rows, &std::fs::read_to_string(path).unwrap(), disclosure)
+}
+
+fn gates_of(rows: [usize; 3], sql: &str, disclosure: Option<Disclosure>) -> Result<f64, String> {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let sizes = Sizes::new(&schema, rows.to_vec());
-    let sql = format!("{SUPPRESS} {}", std::fs::read_to_string(path).unwrap());
+    let sql = format!("{SUPPRESS} {sql}");
     let plan = trefoil_plan::compile(&schema, &sizes, &sql, &Options { disclosure, ..Options::default() });
     plan.map(|plan| plan.graph.cost().gates as f64 / rows.iter().sum::<usize>() as f64)
         .map_err(|error| error.message)
@@ -94,7 +98,8 @@ fn known_issue_some_counts_of_patients_cost_more_than_their_query() {
 
 #[test]
 fn counting_dropped_rows_makes_no_plan_list_its_pairs() {
-    let names = ["first_left_join", "first_pair_index", "readmitted_within_thirty_days_people"];
+    let names =
+        ["first_left_join", "first_pair_index", "readmitted_within_thirty_days_people", "three_tables"];
     for name in names {
         let path =
             queries_in(&workload()).into_iter().find(|path| path.file_stem().unwrap() == name).unwrap();
@@ -121,11 +126,12 @@ fn nor_a_filter_over_two_left_joins() {
     assert_self_service_takes("survey/long_stay_then_death_or_return");
 }
 
-/// See journal/bugs/B3720.
 #[test]
-#[should_panic(expected = "pairs of rows")]
-fn known_issue_three_tables_with_two_bounds_on_a_patient_are_refused() {
-    gates(&workload().join("more/three_tables.sql"), Some(Disclosure::self_service(11))).unwrap();
+fn nor_readmissions_however_they_are_asked() {
+    for sql in super::dropped_rows::readmissions("a.enc_type = 'IP' AND b.enc_type = 'IP'") {
+        gates_of(FULL, &sql, Some(Disclosure::self_service(11)))
+            .unwrap_or_else(|error| panic!("{sql}: {error}"));
+    }
 }
 
 /// See journal/bugs/B3167.

@@ -49,6 +49,84 @@ fn so_do_three_conditions_between_events_and_a_filter_above_a_window_of_pairs() 
     }
 }
 
+/// Sixty patients. Each has `visits` of one day, and `fills`, on the days of January that are given for that patient.
+fn with_events(
+    disclosure: Disclosure,
+    visits: impl Fn(usize) -> Vec<usize>,
+    fills: impl Fn(usize) -> Vec<usize>,
+) -> Network {
+    let mut tables = [const { Vec::new() }; 3];
+    for who in 0..60 {
+        tables[0].push(format!("{who},1,1950,F,white,230,"));
+        for day in visits(who) {
+            tables[1].push(format!(
+                "{who},1,{},2020-01-{day:02},1,IP,{},E041,7,{day}",
+                100 * who + day,
+                3 + who / 40
+            ));
+        }
+        tables[2].extend(fills(who).iter().map(|day| format!("{who},1,1,2020-01-{day:02},21,30")));
+    }
+    Network::of(disclosure, SCHEMA, |schema| data_of(schema, &tables))
+}
+
+#[test]
+fn a_condition_that_drops_the_pairs_of_a_few_masks_though_each_row_keeps_a_match() {
+    let with_second_visits = |patients| {
+        let visits = |who| if who < patients { vec![1, 15] } else { vec![1] };
+        with_events(Disclosure::self_service(11), visits, |_| vec![10, 20])
+    };
+    let queries = [
+        "SELECT SUM(charge) FROM encounters JOIN medications USING (patient_id) WHERE start_date >= admit_date",
+        "SELECT COUNT(*) FROM medications JOIN encounters USING (patient_id) WHERE start_date BETWEEN admit_date AND admit_date + 30",
+        "SELECT SUM(charge) FILTER (WHERE start_date >= admit_date) FROM encounters JOIN medications USING (patient_id)",
+    ];
+    with_second_visits(10).hides(&queries);
+    with_second_visits(11).answers(&queries);
+}
+
+#[test]
+fn a_third_condition_unmasks_no_count_of_patients() {
+    let with_late_fills = |patients| {
+        let fills = |who| if who < patients { vec![30] } else { vec![5, 30] };
+        with_events(Disclosure::self_service(11), |_| vec![1], fills)
+    };
+    let queries = ["medications m JOIN encounters e", "encounters e JOIN medications m"].map(|tables| {
+        format!(
+            "SELECT COUNT(DISTINCT patient_id) FROM {tables} USING (patient_id)
+             WHERE dx_group = 3 AND start_date BETWEEN admit_date AND admit_date + 9 AND m.hospital_id = e.hospital_id"
+        )
+    });
+    let queries = queries.each_ref().map(String::as_str);
+    with_late_fills(1).hides(&queries);
+    with_late_fills(11).answers(&queries);
+}
+
+/// Only a list of pairs would tell which stays of `b` follow no other.
+pub(super) fn readmissions(filter: &str) -> [String; 4] {
+    let (people, left) = ("COUNT(DISTINCT a.patient_id)", "a.admit_date + COALESCE(a.length_of_stay, 0)");
+    [(people, "a", "b"), (people, "b", "a"), ("COUNT(*)", "a", "b"), ("AVG(b.length_of_stay)", "a", "b")].map(|(cell, first, second)| {
+        format!(
+            "SELECT {cell} FROM encounters {first} JOIN encounters {second} ON a.patient_id = b.patient_id AND a.encounter_id <> b.encounter_id
+             WHERE {filter} AND b.admit_date BETWEEN {left} + 1 AND {left} + 30"
+        )
+    })
+}
+
+#[test]
+fn readmissions_are_shown_unless_all_but_a_few_have_one() {
+    let queries = readmissions("a.dx_group = 3");
+    let queries = queries.each_ref().map(String::as_str);
+    let with_one_stay = |patients, shows_zeros| {
+        let visits = |who| if who < patients { vec![1] } else { vec![1, 15] };
+        with_events(Disclosure { shows_zeros, ..Disclosure::self_service(11) }, visits, |_| vec![1])
+    };
+    with_one_stay(11, false).answers(&queries);
+    with_one_stay(10, false).declines("withheld", &queries[..2]);
+    // That nobody loses every pair does not say how many lose some.
+    with_one_stay(0, true).declines("withheld", &queries[2..3]);
+}
+
 #[test]
 fn a_few_are_not_excluded_however_they_are_picked() {
     let mut network = Network::new(Disclosure::self_service(11));

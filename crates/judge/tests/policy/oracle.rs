@@ -73,6 +73,8 @@ const SOURCES: [Source; 9] = [
              GROUP BY patient_id HAVING MAX(drug_id) + 2 >= MAX(dx_group) + {n}",
             "{patients} JOIN {medications} USING (patient_id) JOIN {encounters} USING (patient_id)
              GROUP BY patient_id HAVING MIN(drug_id) + 2 >= MIN(dx_group) + {n}",
+            "{patients} JOIN {medications} USING (patient_id) JOIN {encounters} USING (patient_id)
+             WHERE drug_id + 2 >= dx_group + {n}",
         ],
     },
     Source {

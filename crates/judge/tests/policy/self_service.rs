@@ -515,8 +515,7 @@ fn the_patients_of_all_groups_are_counted_once_each() {
 #[test]
 fn groups_that_share_patients_do_not_pass_for_all_but_a_few() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
-    // On large tables this query is refused. See journal/bugs/B3720.
-    let sizes = Sizes::new(&schema, vec![400, 3_000, 900]);
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
     let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
     let sql = format!("{SUPPRESS} {}", include_str!("../../../../workload/more/three_tables.sql"));
     let plan = trefoil_plan::compile(&schema, &sizes, &sql, &options).unwrap();

@@ -35,6 +35,7 @@ use condition::Term;
 pub(crate) use keys::Orders;
 pub(crate) use large_groups::{LeastCounts, filtered_out, off_the_page};
 pub(crate) use max_rows::Bounds;
+pub(crate) use pairs::TOO_MANY_PAIRS;
 
 /// Builds the circuits of operators that sort.
 pub(crate) struct General<'a> {

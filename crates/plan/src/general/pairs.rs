@@ -279,9 +279,12 @@ impl General<'_> {
     }
 }
 
+/// Part of the error of every join that lists its pairs.
+pub(crate) const TOO_MANY_PAIRS: &str = "pairs of rows, the public bound that it was given";
+
 fn overflow_message(room: usize) -> String {
     format!(
-        "a join has more than {room} pairs of rows, the public bound that it was given; \
+        "a join has more than {room} {TOO_MANY_PAIRS}; \
          to raise it, put a line such as `SET join_rows = {};` before the query",
         4 * room
     )

@@ -249,8 +249,14 @@ fn guarded(source: &Arc<SharedRel>, schema: &Schema, options: &Options) -> Resul
     let count = rows.aggregate(Vec::new(), vec![(column, Aggregate::count_rows())]);
     let (fields, (order, places)) =
         ([Field { name: String::new(), column, declared: None }], &Default::default());
-    let count =
-        Disclosure { suppresses: false, ..disclosure }.guard(count, &fields, order, places, schema, ids)?;
+    let count = Disclosure { suppresses: false, ..disclosure }.guard(
+        (count, trefoil_policy::Dropped::Exactly),
+        &fields,
+        order,
+        places,
+        schema,
+        ids,
+    )?;
     let mut widest = source;
     count.rel.walk(&mut |node| match node {
         Rel::Shared { source, .. } if *source == *widest && source.outputs.len() >= widest.outputs.len() => {

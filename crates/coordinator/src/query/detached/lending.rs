@@ -182,7 +182,11 @@ impl Queries {
     }
 
     /// Stores the outcome on which both other parties have ended, if they can lend it. Returns its lineage.
-    pub(super) async fn borrow(&self, name: &str, label: Digest) -> Result<Result<Digest, NoLoan>, StoreError> {
+    pub(super) async fn borrow(
+        &self,
+        name: &str,
+        label: Digest,
+    ) -> Result<Result<Digest, NoLoan>, StoreError> {
         let (endpoint, detached) = (self.ledger.endpoint(), &self.detached);
         let (peers, before) = (Peers::new(endpoint), detached.slots.get(name).unwrap_or_default());
         let [Some(next), Some(previous)] = peers.ask(label).await else { return Ok(Err(NoLoan::Unanswered)) };
