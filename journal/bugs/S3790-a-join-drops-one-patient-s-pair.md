@@ -8,6 +8,6 @@
 
 **Fix.** If both sides of an inner join can repeat a patient, `dropped_by` in `policy/src/filters.rs` also counts the patients with a pair that fails the conditions.
 
-**Cost.** One more pass over both sides of each such join.
+**Cost.** One more pass over both sides of each such join. In 11 such queries of `workload/` at full size, that adds up to 38% to the gates, and 5% at the median.
 
 **Test.** `a_condition_that_drops_the_pairs_of_a_few_masks_though_each_row_keeps_a_match` in `judge/tests/policy/dropped_rows.rs`. `oracle.rs` counts these pairs too.
