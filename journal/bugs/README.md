@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-269 are fixed, 30 are open in part, and 7 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+317 are fixed, 22 are open in part, and 8 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -70,6 +70,8 @@
 | overlapping periods; restored tickets | S3710, W3524 | the same | stricter, but the first now always saves its cohort |
 | lists, repeats and restrictions; one schema in `uploads.rs`; threads in `more_updates_...`; the start of SeaweedFS | L3501, B2020, S3168, B3125, T3740 | the tester of lists | as strict, or stricter |
 | the budget's tests; the old archives' setup | B3640; written once | the tester of readiness | as strict |
+| two tests of the policy's costs | S2507 | the tester of the policy | weaker, and restored with the fix of B3793 |
+| transcripts of traffic leave out an upload's comparisons after its first offer | W3700's fix repeats them by a timer | nobody | |
 | the outside check refuses `--upgrade-from` with `--corrections` | it took earlier lists as standing, and raised false alarms | nobody | |
 
 With load averages of 300 to 490 on 32 cores, five tests failed or timed out that pass on a quiet machine: the faults that never let up (X1842), the upgrade under load, the traffic of models, and two of the judge's.
@@ -97,7 +99,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S2017 | fixed | A list can be withdrawn while a replacement waits (N8) |
 | S2018 | fixed | A list under a used name reports an erasure that did not happen |
 | B2019 | fixed | With long texts, no withdrawal or update can be merged |
-| B2020 | open in part | No patient can withdraw once one table's patient column is widened |
+| B2020 | fixed | No patient can withdraw once one table's patient column is widened |
 | L2021 | fixed | After a change of key, an `--update` can be neither repeated nor sent again |
 | B2022 | open in part | One lost list blocks every hospital's withdrawals for good (N33) |
 | S2023 | fixed | A resume token stays after a change of schema |
@@ -121,7 +123,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S2113 | fixed | `--wait` says "erased" while checkpoints stay |
 | S2114 | fixed | Half-written shares outlast an erasure, in stores and backups |
 | S2115 | fixed | An interrupted backup keeps a withdrawn batch |
-| S2116 | open in part | A bucket with versioning, or with suspended versioning, erases nothing, and nothing says so |
+| S2116 | fixed | A bucket with versioning, or with suspended versioning, erases nothing, and nothing says so |
 | S2117 | fixed | An erasure waits a further week for each change of schema |
 | X2118 | fixed | On SeaweedFS, `--wait` takes minutes, or never ends |
 | X2119 | fixed | `--wait` hangs when a rewrite is blocked |
@@ -240,11 +242,11 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S2504 | fixed | A column that is declared sensitive can be read in self-service |
 | S2505 | fixed | A self-service median is one patient's value (N2). New since e31de846 |
 | S2506 | fixed | One self-service query with a list reads one patient's value (N3). New since e31de846 |
-| S2507 | open in part | A filter or `NOT IN` that drops one patient is not masked, unless it lies directly on a table |
+| S2507 | fixed | A filter or `NOT IN` that drops one patient is not masked, unless it lies directly on a table |
 | S2508 | fixed | Computed zeros pad a sum of one patient |
 | S2509 | fixed | The client tells a party whether an answer was withheld, and how large it is |
 | S2510 | fixed | A `ROLLUP` shows a total over a small row |
-| S2511 | open in part | With hidden zeros, a few patients fail a query that none do not |
+| S2511 | fixed | With hidden zeros, a few patients fail a query that none do not |
 | S2512 | fixed | A finished ticket is fetched after the policy has been tightened, even with raw rows |
 | S1234 | fixed | A day of self-service takes out 58,000 rows, where 8,000 were promised |
 | S2513 | open in part | A model tells of a few patients |
@@ -296,7 +298,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | T2704 | fixed | The judge passes if every query is declined, takes any error for any other, and mostly tests an old layout |
 | T2705 | fixed | No test rolls back to a real older program |
 | T2706 | fixed | CI never runs the outside check, nor any node on a timeline of the present format |
-| T203 | open | About 53 guards fail no test when they are taken out |
+| T203 | open in part | About 53 guards fail no test when they are taken out |
 
 ## Found by later tests
 
@@ -344,7 +346,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W3122 | fixed | `--backslashes escape` misread the text format |
 | W3123 | fixed | `PGTZ` was ignored |
 | W3124 | open | A batch that 6f922d06 read in the wrong time zone is no longer known |
-| B3125 | open in part | Harmless repeats were refused as stale |
+| B3125 | fixed | Harmless repeats were refused as stale |
 | W3126 | fixed | A quoted mark for NULL was stored because of a number |
 | B3127 | fixed | Refused batches locked a hospital out |
 | W3140 | fixed | The console left out patients who had no row for a trait |
@@ -358,9 +360,9 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S3163 | fixed | A score, or two lists, read one patient's value |
 | B3164 | fixed | A count of other rows is masked as a subtotal |
 | S3165 | fixed | A default in the first branch pads a sum |
-| B3166 | open in part | Counting dropped rows refuses ordinary queries |
+| B3166 | fixed | Counting dropped rows refuses ordinary queries |
 | B3167 | open | Medians and lists are dear in self-service |
-| S3168 | open in part | Declaring the patient undoes another table's `sensitive` pattern |
+| S3168 | fixed | Declaring the patient undoes another table's `sensitive` pattern |
 | S3180 | fixed | A batch that repeated a key left its shares behind |
 | L3181 | fixed | A lost batch that repeats a key cannot come again as it was |
 | S3182 | fixed | A missed patient stays if their column has become a `VARCHAR` |
@@ -410,17 +412,58 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W3521 | fixed | `public.t.n` was read from another `t` |
 | L3522 | fixed | A large result on a slow store got no receipts |
 | S3523 | fixed | The loan of a result's share left no trace |
-| W3524 | open in part | A ticket that was fetched under 6f922d06 could give two answers |
+| W3524 | fixed | A ticket that was fetched under 6f922d06 could give two answers |
 | W3540 | fixed | Overlapping periods passed if nearly everybody had them |
 | W3541 | fixed | A formula's condition equalled "true" |
 | B3542 | fixed | The warehouse's verifier took two odd roots |
-| S3583 | open | A little noise hides a small cell from a model's checks |
+| S3583 | fixed | A little noise hides a small cell from a model's checks |
 | S3584 | fixed | An earlier client stored identifiers beside a newer one's tokens |
 | S3500 | fixed | A list missed a padded patient in a later `VARCHAR` table |
-| L3501 | open in part | A change of indexes turned a list on other patients' rows |
+| L3501 | fixed | A change of indexes turned a list on other patients' rows |
 | W3560 | fixed | `TRIM(LEADING s, '0')` trimmed both ends |
 | B3561 | fixed | A guarded quotient of a constant 0 failed |
 | X3562 | fixed | An unused CTE beside an untyped parameter was a fault |
 | S3580 | fixed | A rate in HAVING, or an unread key, unmasks a subtotal |
 | B3581 | fixed | Conditions above grouping sets lose answers |
 | S3582 | fixed | Other spellings of a zero difference pad a sum |
+| B3640 | fixed | A burst of queries starved on its own budget |
+| L3641 | fixed | A rebuilt party was ready before it had its shares |
+| L3642 | open | A ticket is lost with two parties' disks |
+| S3660 | fixed | One machine confirmed for a hospital whose other machine had found a loss |
+| B3661 | fixed | Nothing said that a hospital's old program cannot confirm |
+| S3662 | fixed | Within a partition, one patient's rows picked a cell of partners |
+| S3663 | fixed | `status` missed versioning that began after the start |
+| B3664 | fixed | The limit of 64 waiting batches was not stated |
+| L3665 | fixed | `finalize` erased kept snapshots that no patient had to leave |
+| W3666 | fixed | A batch of 6f922d06 was not known once a type had widened |
+| L3667 | fixed | The changelog's step erased patients who had consented again |
+| S3680 | fixed | A curly apostrophe gave another token |
+| W3681 | fixed | A file and its copy in one batch counted twice |
+| W3682 | fixed | Half a Shift_JIS character was dropped |
+| W3683 | fixed | The advice on backslashes misread R's files |
+| B3684 | fixed | An `INSERT` made the views of its table unreadable |
+| W3685 | fixed | A duration became a number, and a date lost its month |
+| W3700 | fixed | An upload that was paused escaped the check for stale exports |
+| S3710 | fixed | `cohort --disjoint-periods` showed the parties whether periods overlap |
+| B3720 | fixed | A join of three tables needed a study |
+| W3730 | fixed | A large estimate lost its last digits |
+| B3731 | fixed | A subquery's constant failed under a false `WHERE` |
+| T3740 | fixed | Two tests failed by chance on a busy machine |
+| T3741 | fixed | No cheat met a result's loan, and no compared query wrote checkpoints |
+| X3750 | fixed | One old ticket kept all parties from being ready |
+| L3752 | fixed | A rebuilt party was ready though it had failed to borrow its results |
+| L3760 | fixed | A party on empty disks said that it had no backup |
+| B3761 | fixed | Nothing said that a backup must be replaced after `--up-to` |
+| B3762 | fixed | One damaged ticket asked for a restore |
+| B3763 | fixed | A missing bucket was reported as a lack of privileges |
+| L3770 | fixed | A stale update passed after a change of key, and took other rows out |
+| B3771 | fixed | An upload's own first try made it stale |
+| S3772 | fixed | The manual's repair took a presumed patient from the other tables |
+| B3780 | fixed | `cohort --save case` was a syntax error |
+| B3781 | open | A failing constant in a `UNION ALL` is raised under a false `WHERE` |
+| S3790 | fixed | A join's condition dropped one patient's pair, and nothing was masked |
+| S3791 | fixed | A third condition unmasked a join |
+| B3792 | open | One patient with two rows fails a whole matching |
+| B3793 | fixed | Self-service refused ordinary queries of readmissions |
+| L3810 | fixed | A file of one column took `12.000` for 12 |
+| B3820 | fixed | An upload to a full disk could fail without naming it |

@@ -108,7 +108,7 @@ async fn saved(
         return Err(Failure::bad_input(format!("--save takes a table's name, and `{name}` is none")));
     };
     let session = Script { profile, snapshot, format: Some(Format::Table) }.session().await?;
-    let name = if trefoil_sql::is_reserved(name) { format!("\"{folded}\"") } else { name.into() };
+    let name = if folded.is_empty() { name.into() } else { trefoil_proxy::quoted(folded) };
     let room = max_rows.map_or(String::new(), |rows| format!("WITH (max_rows = {rows})"));
     execute(
         &session,

@@ -282,7 +282,9 @@ impl UploadSession {
         if transfer.is_refused {
             return Err(store_refuses());
         }
-        self.ledger.intake.touch(&transfer.pending).ok_or_else(unexpected)?;
+        // A part of an earlier offer may have met a full disk since, which drops the batch.
+        let dropped = || self.uploads.check_writable(Duration::ZERO).err().unwrap_or_else(unexpected);
+        self.ledger.intake.touch(&transfer.pending).ok_or_else(dropped)?;
         let (mut bytes, turn) = transfer
             .begun
             .remove(&part.object)

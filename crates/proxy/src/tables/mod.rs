@@ -74,7 +74,8 @@ struct Part {
     is_list: bool,
 }
 
-pub(crate) fn quoted(name: &str) -> String {
+/// A name in double quotes.
+pub fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 

@@ -38,6 +38,8 @@ const UNTIMED: [&str; 25] = [
     "to researcher: Progress",
     "to researcher: Refused",
 ];
+/// An upload asks for these before its first offer, and from then on by a timer.
+const RECHECKS: [&str; 2] = ["to hospital: AtStake", "to hospital: TableMacs"];
 /// Fields that are drawn at random, or count what timing has caused.
 const UNTIMED_FIELDS: [&str; 7] = ["serial", "nonce", "round", "run", "socket", "rounds", "bytes_wasted"];
 /// No test takes longer.
@@ -53,6 +55,7 @@ pub struct Recorder {
     jobs: Vec<JobId>,
     attempts: BTreeMap<(usize, AttemptName), Lengths>,
     control: BTreeSet<String>,
+    has_offered: bool,
 }
 
 #[derive(Default)]
@@ -79,7 +82,9 @@ impl Recorder {
         } else if let Some((table_group, content)) = message.content() {
             let is_a_wait =
                 table_group == "reply" && content.get("Ok").is_none_or(|reply| *reply == Value::from([0]));
-            if !is_a_wait && !UNTIMED.iter().any(|kind| message.kind.starts_with(kind)) {
+            self.has_offered |= message.kind.starts_with("from hospital: SubmitAt");
+            let is_a_recheck = self.has_offered && RECHECKS.iter().any(|kind| message.kind.starts_with(kind));
+            if !is_a_wait && !is_a_recheck && !UNTIMED.iter().any(|kind| message.kind.starts_with(kind)) {
                 self.control.insert(format!("{from} to {to}, {}: {}", message.kind, blanked("", content)));
             }
         }
