@@ -25,16 +25,19 @@ Outside the loads, *held* often rests on one case, and not on every clause. Its 
 
 ## The cost
 
-6f922d06 and f81ec9e0 ran in turn, three times each, on an otherwise idle machine of 32 cores (AMD EPYC). Each figure is the median, with the range.
+6f922d06 and 18ba8061 ran in turn, three times each, on an otherwise idle machine of 32 cores (AMD EPYC). Each figure is the median, with the range.
 
     bench/load DIR 3000000 --delay-ms 5 --policy guarded --schema workload/schema.sql
     bench/hour DIR --queries workload/analysts/queries/cohort --clients 4 --count 100
 
-| | 6f922d06 | f81ec9e0 |
+| | 6f922d06 | 18ba8061 |
 | --- | --- | --- |
-| queries an hour | 11,061 (10,949 to 11,127) | 10,929 (10,800 to 10,999) |
+| queries an hour | 10,678 (10,286 to 11,227) | 11,023 (9,419 to 11,078) |
 | bytes a row, geometric mean | 26.30 | 26.38 |
-| the first load, s | 43 (42 to 46) | 43 (43 to 43) |
-| a night, s | 30 (30 to 31) | 31 (30 to 31) |
+| the first load, s | 44 (43 to 46) | 45 (42 to 48) |
+| a night, s | 30 (30 to 30) | 32 (30 to 33) |
+| all of it, processor seconds | 1,688 (1,628 to 1,780) | 1,812 (1,598 to 1,959) |
+
+The same comparison with f81ec9e0 had a quieter host, and differences of 1 to 3%.
 
 These queries run under a study. Self-service pays more for its new checks: see B3167 and S2507.

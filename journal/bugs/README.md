@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-317 are fixed, 22 are open in part, and 8 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+316 are fixed, 23 are open in part, and 10 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -37,6 +37,8 @@
 | 5eeb92ff | the fixes of lists and stale exports | 163 random corrections, 7 widenings, paused uploads; not S2116, S3663, W3681 or S3168 | L3770 to S3772 |
 | 5eeb92ff | the fixes of the proxy and of SQL | 120 texts and 251 queries against PostgreSQL; W3524 and S3710 only read | B3780, B3781 |
 | 5eeb92ff | the fixes of the policy | about 270 queries, 24 ATLAS definitions, 17 models; B3166 only read | S3790 to B3793 |
+| 18ba8061 | the fixes of those finds, of backups and of tickets | 14 fixes on running nodes, one run for each case; B3820's race was not reached | none |
+| 18ba8061 | the later fixes of the policy | about 70 joins against PostgreSQL, 24 ATLAS definitions; no console | B3840, S3841 |
 
 ## Changed tests
 
@@ -71,8 +73,9 @@
 | lists, repeats and restrictions; one schema in `uploads.rs`; threads in `more_updates_...`; the start of SeaweedFS | L3501, B2020, S3168, B3125, T3740 | the tester of lists | as strict, or stricter |
 | the budget's tests; the old archives' setup | B3640; written once | the tester of readiness | as strict |
 | two tests of the policy's costs | S2507 | the tester of the policy | weaker, and restored with the fix of B3793 |
-| transcripts of traffic leave out an upload's comparisons after its first offer | W3700's fix repeats them by a timer | nobody | |
-| the outside check refuses `--upgrade-from` with `--corrections` | it took earlier lists as standing, and raised false alarms | nobody | |
+| transcripts of traffic leave out an upload's comparisons after its first offer | W3700's fix repeats them by a timer | the tester of 18ba8061 | acceptable: the first replies are still compared. `NotPassed`, `HasLost` and `HasRoom` could still fail such a test by chance |
+| most tests' uploads have a work folder of their own | they waited for each other's lock | the same | as strict |
+| the outside check refuses `--upgrade-from` with `--corrections` | it took earlier lists as standing, and raised false alarms | the tester of 18ba8061 | **narrower**: such a run had shown L3665 and W3666 |
 
 With load averages of 300 to 490 on 32 cores, five tests failed or timed out that pass on a quiet machine: the faults that never let up (X1842), the upgrade under load, the traffic of models, and two of the judge's.
 
@@ -242,7 +245,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S2504 | fixed | A column that is declared sensitive can be read in self-service |
 | S2505 | fixed | A self-service median is one patient's value (N2). New since e31de846 |
 | S2506 | fixed | One self-service query with a list reads one patient's value (N3). New since e31de846 |
-| S2507 | fixed | A filter or `NOT IN` that drops one patient is not masked, unless it lies directly on a table |
+| S2507 | open in part | A filter or `NOT IN` that drops one patient is not masked, unless it lies directly on a table |
 | S2508 | fixed | Computed zeros pad a sum of one patient |
 | S2509 | fixed | The client tells a party whether an answer was withheld, and how large it is |
 | S2510 | fixed | A `ROLLUP` shows a total over a small row |
@@ -467,3 +470,5 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B3793 | fixed | Self-service refused ordinary queries of readmissions |
 | L3810 | fixed | A file of one column took `12.000` for 12 |
 | B3820 | fixed | An upload to a full disk could fail without naming it |
+| B3840 | open | Self-service withholds a join of three tables along their keys |
+| S3841 | open | A `FILTER` within each patient's total drops one patient's row unmasked |

@@ -129,6 +129,26 @@ fn readmissions_are_shown_unless_all_but_a_few_have_one() {
     with_one_stay(0, true).declines("withheld", &queries[2..3]);
 }
 
+/// See journal/bugs/S3841.
+#[test]
+#[should_panic(expected = "Right")]
+fn known_issue_a_condition_within_a_patient_s_total_drops_the_rows_of_a_few() {
+    let visits = |who| if who == 0 { vec![1, 15] } else { vec![1] };
+    with_events(60, Disclosure::self_service(11), visits, |_| vec![1]).hides(&[
+        "SELECT SUM(n) FROM (SELECT patient_id, SUM(charge) FILTER (WHERE EXTRACT(DAY FROM admit_date) <> 15) AS n
+         FROM encounters GROUP BY 1) AS t",
+    ]);
+}
+
+/// See journal/bugs/B3840.
+#[test]
+#[should_panic(expected = "withheld")]
+fn known_issue_a_join_of_three_tables_along_their_keys_is_withheld() {
+    with_events(1_000, Disclosure::self_service(11), |_| vec![1, 2, 3], |_| vec![1, 2])
+        .answers(&["SELECT COUNT(*) FROM patients JOIN encounters USING (patient_id, hospital_id)
+         JOIN medications USING (patient_id, hospital_id, encounter_id)"]);
+}
+
 #[test]
 fn a_few_are_not_excluded_however_they_are_picked() {
     let mut network = Network::new(Disclosure::self_service(11));
