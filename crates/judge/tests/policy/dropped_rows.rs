@@ -66,7 +66,9 @@ fn with_events(
                 3 + who / 40
             ));
         }
-        tables[2].extend(fills(who).iter().map(|day| format!("{who},1,1,2020-01-{day:02},21,30")));
+        tables[2].extend(
+            fills(who).iter().map(|day| format!("{who},1,{},2020-01-{day:02},21,30", 100 * who + day)),
+        );
     }
     Network::of(disclosure, SCHEMA, |schema| data_of(schema, &tables))
 }
@@ -131,7 +133,7 @@ fn readmissions_are_shown_unless_all_but_a_few_have_one() {
 
 /// See journal/bugs/S3841.
 #[test]
-#[should_panic(expected = "Right")]
+#[should_panic(expected = "60.00")]
 fn known_issue_a_condition_within_a_patient_s_total_drops_the_rows_of_a_few() {
     let visits = |who| if who == 0 { vec![1, 15] } else { vec![1] };
     with_events(60, Disclosure::self_service(11), visits, |_| vec![1]).hides(&[
@@ -144,8 +146,10 @@ fn known_issue_a_condition_within_a_patient_s_total_drops_the_rows_of_a_few() {
 #[test]
 #[should_panic(expected = "withheld")]
 fn known_issue_a_join_of_three_tables_along_their_keys_is_withheld() {
-    with_events(1_000, Disclosure::self_service(11), |_| vec![1, 2, 3], |_| vec![1, 2])
-        .answers(&["SELECT COUNT(*) FROM patients JOIN encounters USING (patient_id, hospital_id)
+    let mut network = with_events(1_000, Disclosure::self_service(11), |_| vec![1, 2, 3], |_| vec![1, 2]);
+    let control = "SELECT COUNT(*) FROM encounters JOIN medications USING (patient_id, encounter_id)";
+    assert!(network.ask(control).is_ok());
+    network.answers(&["SELECT COUNT(*) FROM patients JOIN encounters USING (patient_id, hospital_id)
          JOIN medications USING (patient_id, hospital_id, encounter_id)"]);
 }
 
