@@ -14,6 +14,9 @@ Outside the loads, *held* often rests on one case, and not on every clause. Its 
 
 [The list of bugs](bugs/README.md) says which of those are fixed.
 
+The same check on 18ba8061, with new seeds, gave 192 held and 10 broken. Open bugs broke six: W2226, B2423, B2424, L3107 and L3642.
+Two cases broke the other four: a query exited 3 when a party was stopped five seconds into it, and one metric was not yet there. Both may be the check's timing.
+
 ## Long runs
 
 | run | result |
@@ -21,6 +24,7 @@ Outside the loads, *held* often rests on one case, and not on every clause. Its 
 | 1,000 odd models | 906 agree with R or with exact fractions, and 94 fail for a stated reason |
 | `judge random`: 2,750 seeds of `failing`, and 200 of each other class | no wrong answer; three divisions by zero that PostgreSQL does not raise (W14, W74) |
 | 3,520 generated queries under the policy | three differed on the way, and all pass now |
+| switches between 6f922d06 and 18ba8061, with 2,175 calls | every promise that was met held |
 | the long test of cheating | no wrong answer in over 750 trials. An honest wait then timed out, at a load average of 275 |
 
 ## The cost

@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-316 are fixed, 23 are open in part, and 10 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+315 are fixed, 24 are open in part, and 10 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -277,7 +277,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | X2607 | fixed | One slow deletion blocks all tickets (N21) |
 | X2608 | fixed | A query on a lost timeline stalls, and blames the store (N22) |
 | X2609 | fixed | A worker in a crash loop fails sorts, beside a sound worker |
-| X1842 | fixed | Merges starve beside other programs, and begin again at each takeover |
+| X1842 | open in part | Merges starve beside other programs, and begin again at each takeover |
 | X253 | open | A study's join passes 120 s under faults, since its planning begins again at each takeover |
 | X1841 | open in part | So does a model |
 | X2610 | open | A merge of 42,000 rows takes 4 GB on a worker of 1 GB |

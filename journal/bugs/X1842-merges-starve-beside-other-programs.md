@@ -8,3 +8,4 @@
 - **Test.** `no_job_gives_up_most_of_its_share_to_other_programs`.
 - **Cost.** A short query beside a long job gets less of a processor that both have a turn at. The busiest hour has not been measured again.
 - **Not explained by this.** In the same runs coordinators lost their leases, and were away too long in a switch. That stays with [X253](X253-a-study-s-join-is-slow.md).
+- **Open in part,** since those 137 s are still over the limit of 120.
