@@ -17,7 +17,7 @@ mod study;
 mod tests;
 
 use serde::{Deserialize, Serialize};
-use trefoil_schema::{Column, Domain, Schema, Table, Type};
+use trefoil_schema::{Column, Domain, HOSPITAL_COLUMN, Schema, Table, Type};
 
 pub use atlas::Atlas;
 use filter::Events;
@@ -153,8 +153,9 @@ fn entry_rows(schema: &Schema, entry: &Events) -> Result<(String, String)> {
     let source = Source::of(schema, &entry.table)?;
     let date = source.date().ok_or_else(|| format!("{} is not kept by date", entry.table))?;
     let mut terms = entry.conditions(&source)?;
-    // An event without a date is no entry.
-    terms.extend(date.nullable.then(|| format!("t.{} IS NOT NULL", quoted(&date.name))));
+    // An event without a patient or a date is no entry.
+    let nullable = [source.patient(), date].into_iter().filter(|it| it.nullable);
+    terms.extend(nullable.map(|it| format!("t.{} IS NOT NULL", quoted(&it.name))));
     let filter = if terms.is_empty() { String::new() } else { format!("\n  WHERE {}", terms.join(" AND ")) };
     Ok((quoted(&date.name), format!("{} t{filter}", quoted(&entry.table))))
 }
@@ -176,8 +177,18 @@ impl<'a> Source<'a> {
         Ok(Source { schema, table: table.ok_or_else(|| format!("{name} is no table of patients' rows"))? })
     }
 
+    fn patient(&self) -> &'a Column {
+        &self.table.columns[self.table.patient_column().expect("the table is about patients")]
+    }
+
     fn key(&self) -> String {
-        quoted(&self.table.columns[self.table.patient_column().expect("the table is about patients")].name)
+        quoted(&self.patient().name)
+    }
+
+    /// Whether the schema gives each hospital one row of a patient.
+    fn is_keyed_by_patient(&self) -> bool {
+        let key = self.table.row_key.iter().copied();
+        key.filter(|&it| self.table.columns[it].name != HOSPITAL_COLUMN).eq(self.table.patient_column())
     }
 
     /// The date that its rows are kept in the order of.

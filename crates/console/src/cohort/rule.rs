@@ -82,11 +82,14 @@ impl Criterion {
         let mut terms = events.conditions(&source)?;
         if let Some(window) = window {
             let date = source.column(&window.column)?;
-            if source.table.order_column.is_none() && date.ty == Type::Date && at_least == 1 {
+            if source.table.order_column.is_some() || date.ty != Type::Date || at_least > 1 {
+                terms.push(window.term(&source)?);
+            } else if source.is_keyed_by_patient() {
                 // Such a date, of death for one, is a fact about the person. It is cheap once there is only one.
                 return Ok(if_known(window.days.test(&source.least(date, &terms), day)?));
+            } else {
+                terms.push(window.test()?);
             }
-            terms.push(window.term(&source)?);
         }
         Ok(match (at_least, excludes) {
             (1, false) => format!("EXISTS ({})", source.select("1", &terms)),
@@ -159,6 +162,10 @@ impl Window {
                 source.table.name
             ));
         }
+        self.test()
+    }
+
+    fn test(&self) -> Result<String> {
         self.days.test(&format!("t.{}", quoted(&self.column)), day)
     }
 

@@ -55,6 +55,57 @@ fn the_answers_equal_postgresqls() {
     }
 }
 
+/// See journal/bugs/W3900.
+#[test]
+fn any_row_meets_a_window_unless_the_patient_is_the_table_s_key() {
+    let rows = "INSERT INTO c SELECT n, '2021-01-15' FROM generate_series(1, 5) n;
+        INSERT INTO shots VALUES (1, 1, '2017-10-15'), (1, 2, '2020-10-15'), (2, 1, '2020-10-15'),
+            (3, 1, '2017-10-15'), (4, 1, NULL);";
+    for (key, meet) in [
+        ("", 2),
+        ("trefoil: key (hospital_id)", 2),
+        ("trefoil: key (patient_id)", 1),
+        ("trefoil: key (hospital_id, patient_id)", 1),
+    ] {
+        let ddl = format!(
+            "CREATE TABLE c (patient_id BIGINT NOT NULL, index_date DATE NOT NULL);
+            CREATE TABLE shots (patient_id BIGINT NOT NULL, hospital_id INT NOT NULL, given DATE);
+            CREATE INDEX ON c (patient_id); CREATE INDEX ON shots (patient_id); COMMENT ON TABLE shots IS '{key}';"
+        );
+        let mut postgres = trefoil_judge::Postgres::start().unwrap();
+        postgres.load(&format!("{ddl}{rows}")).unwrap();
+        for (excludes, stay) in [(false, meet), (true, 5 - meet)] {
+            let rule = json!({
+                "kind": "events", "excludes": excludes, "events": {"table": "shots", "filters": []}, "at_least": 1,
+                "window": {"column": "given", "days": {"from": -365, "to": -1}},
+            });
+            let rule: rule::Rule = serde_json::from_value(rule).unwrap();
+            let sql = format!(
+                "SELECT 1 FROM c WHERE {}",
+                rule.condition(&Schema::parse(&ddl, 2).unwrap()).unwrap()
+            );
+            assert_eq!(postgres.run(&sql).unwrap().unwrap().rows.len(), stay, "{key}: {sql}");
+        }
+    }
+}
+
+/// See journal/bugs/W3906.
+#[test]
+fn rows_without_a_patient_are_no_member() {
+    let ddl =
+        "CREATE TABLE stays (patient_id BIGINT, day DATE NOT NULL); CREATE INDEX ON stays (patient_id, day);";
+    fn cohort(schema: &Schema) -> Query {
+        query(schema, json!({"entry": {"table": "stays", "filters": []}, "rules": [], "strata": []})).unwrap()
+    }
+    passes_the_policy_and_sorts_nothing(ddl, |schema| vec![cohort(schema).sql]);
+    let mut postgres = trefoil_judge::Postgres::start().unwrap();
+    postgres
+        .load(&format!("{ddl} INSERT INTO stays VALUES (1, '2021-01-01'), (NULL, '2021-01-01')"))
+        .unwrap();
+    let members = cohort(&Schema::parse(ddl, 1).unwrap()).members;
+    assert_eq!(postgres.run(&members).unwrap().unwrap().rows.len(), 1);
+}
+
 #[test]
 fn what_is_typed_cannot_become_sql() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();

@@ -230,7 +230,7 @@ fn arms_view(arms: &[Named; 2], key: &str, has_exit: bool) -> String {
 ), study_arms AS (
   SELECT {key}, LEAST(target_entry, comparator_entry) AS index_date,
     CASE WHEN {is_treated} THEN 1 ELSE 0 END AS treated{}
-  FROM study_entries WHERE target_entry IS DISTINCT FROM comparator_entry
+  FROM study_entries WHERE {key} IS NOT NULL AND target_entry IS DISTINCT FROM comparator_entry
 )",
         firsts("entry"),
         if_exit(firsts("exit")),

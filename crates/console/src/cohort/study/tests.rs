@@ -118,6 +118,7 @@ fn the_table_follows_the_manual() {
     let rows = "CREATE TABLE a (who BIGINT, since DATE, till DATE); CREATE TABLE b (LIKE a);
         INSERT INTO a SELECT n, '2020-01-01', NULL FROM generate_series(1, 7) n;
         INSERT INTO a VALUES (6, '2020-02-01', '2020-02-10'), (7, '2020-01-01', '2020-01-08');
+        INSERT INTO a VALUES (NULL, '2020-01-01', NULL);
         INSERT INTO stays VALUES (5, '2019-06-01'), (6, '2020-03-01');
         INSERT INTO people VALUES (1, 'white', '2019-12-31'), (2, 'white', '2020-01-01'),
             (3, 'white', '2019-12-31'), (3, 'white', '2020-01-05'), (4, NULL, '2020-01-03'),
