@@ -2,7 +2,7 @@
 //!
 //! All queries see the database as it was at one moment. A snapshot alone does not give that: a table that is truncated
 //! or replaced afterwards looks empty to it. So the tables are locked at the start and stay locked, and rows count only if
-//! each locked table is still the one that the snapshot has.
+//! each locked table, and each function, is still the one that the snapshot has.
 
 mod link;
 mod settings;
@@ -26,9 +26,20 @@ use super::{Action, Dialect, Escapes, Problem, Reading, Sink, csv, times};
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL datestyle = 'ISO';
     SET LOCAL extra_float_digits = 1";
 /// The locked tables and views whose file, name or definition is not the snapshot's, or that have lost or become a
-/// partition. The catalog's tables are read as of the snapshot, and its functions give the present. A row of the snapshot
-/// is outdated if its `xmax` has committed. That has only the low 32 bits of a transaction's number.
-const REPLACED_TABLES: &str = "SELECT l.relation::regclass::text
+/// partition or a child. Then all replaced functions, since no lock tells which were called.
+///
+/// The catalog's tables are read as of the snapshot, and its functions give the present. A row of the snapshot is
+/// outdated if its `xmax` has committed. That has only the low 32 bits of a transaction's number.
+const REPLACED: &str = "WITH outdated AS (
+        SELECT relation, function FROM (SELECT inhparent, NULL::text, xmax::text::bigint FROM pg_inherits
+                UNION ALL SELECT attrelid, NULL, xmax::text::bigint FROM pg_attribute WHERE NOT xmax = 0
+                UNION ALL SELECT ev_class, NULL, xmax::text::bigint FROM pg_rewrite
+                UNION ALL SELECT NULL, proname, xmax::text::bigint FROM pg_proc
+                WHERE prokind <> 'p' AND prorettype <> 'trigger'::regtype AND NOT pg_is_other_temp_schema(pronamespace)
+            ) r (relation, function, ended), txid_snapshot_xmin(txid_current_snapshot()) oldest
+        WHERE CASE WHEN ended <> 0 AND ((ended - oldest) & 4294967295) < 2147483648
+            THEN txid_status(oldest + ((ended - oldest) & 4294967295)) = 'committed' END)
+    SELECT l.relation::regclass::text
     FROM pg_locks l LEFT JOIN pg_class c ON c.oid = l.relation LEFT JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE l.pid = pg_backend_pid() AND l.locktype = 'relation' AND l.relation >= 16384
     AND pg_get_indexdef(l.relation) IS NULL
@@ -36,11 +47,8 @@ const REPLACED_TABLES: &str = "SELECT l.relation::regclass::text
         OR quote_ident(n.nspname) || '.' || quote_ident(c.relname)
             IS DISTINCT FROM (pg_identify_object('pg_class'::regclass, l.relation, 0)).identity
         OR NOT c.relispartition AND pg_partition_root(l.relation)::oid <> l.relation
-        OR EXISTS (SELECT FROM (SELECT xmax::text::bigint FROM pg_inherits WHERE inhparent = l.relation
-                UNION ALL SELECT xmax::text::bigint FROM pg_rewrite WHERE ev_class = l.relation) r (ended),
-                txid_snapshot_xmin(txid_current_snapshot()) oldest
-            WHERE CASE WHEN ended <> 0 AND ((ended - oldest) & 4294967295) < 2147483648
-                THEN txid_status(oldest + ((ended - oldest) & 4294967295)) = 'committed' END))";
+        OR l.relation IN (SELECT relation FROM outdated))
+    UNION ALL SELECT 'the function ' || function FROM outdated WHERE function IS NOT NULL";
 /// A reload that is under way at the start ends before the locks are granted, and after the snapshot.
 const MAX_BEGINNINGS: u32 = 3;
 
@@ -103,7 +111,7 @@ fn in_savepoint<T>(link: &Link<'_>, work: impl FnOnce() -> Result<T, Fault>) -> 
 }
 
 fn check_tables(link: &Link<'_>) -> Result<(), Fault> {
-    let replaced = link.wait(link.client.query(REPLACED_TABLES, &[]))?;
+    let replaced = link.wait(link.client.query(REPLACED, &[]))?;
     let Some(row) = replaced.first() else { return Ok(()) };
     let table: &str = row.try_get(0)?;
     Err(Fault::transient(format!("{table} was reloaded meanwhile; run the command again")))

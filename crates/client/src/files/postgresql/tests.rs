@@ -67,6 +67,34 @@ fn a_table_that_is_reloaded_meanwhile_is_never_read_as_empty() {
     }
 }
 
+/// See journal/bugs/W3903.
+#[test]
+fn a_reload_that_no_lock_holds_up_is_noticed() {
+    for (change, is_noticed) in [
+        ("CREATE OR REPLACE FUNCTION f() RETURNS INT LANGUAGE sql STABLE AS 'SELECT 2'", true),
+        ("DELETE FROM ONLY b; ALTER TABLE a INHERIT b", true),
+        ("BEGIN; DROP FUNCTION f; ALTER TABLE a INHERIT b; ROLLBACK", false),
+        ("CREATE FUNCTION g() RETURNS INT LANGUAGE sql AS 'SELECT 2'; ANALYZE b; DROP TABLE a", false),
+    ] {
+        let mut server = Postgres::start().unwrap();
+        let others = "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); SELECT pg_advisory_lock(1);
+            CREATE FUNCTION f() RETURNS INT LANGUAGE sql STABLE AS 'SELECT 1'";
+        server.load(&format!("{TABLES} {others}")).unwrap();
+        let database = at(server.address());
+        let queries = ["SELECT 1 AS n FROM pg_advisory_lock(1)", "SELECT n FROM b WHERE n = f()"];
+        let upload = thread::spawn(move || read(database, queries));
+        while waiting(&mut server) < 1 && !upload.is_finished() {}
+        server.execute(change).unwrap();
+        server.execute("SELECT pg_advisory_unlock(1)").unwrap();
+        match upload.join().unwrap() {
+            Ok(rows) => assert!(!is_noticed && rows == [1, 1], "{change}: {rows:?}"),
+            Err(it) => {
+                assert!(is_noticed && it.is_transient && it.message.contains("reloaded"), "{change}: {it}")
+            }
+        }
+    }
+}
+
 #[test]
 fn a_date_format_does_not_swap_day_and_month_of_the_database_s_own_dates() {
     let server = Postgres::start().unwrap();
