@@ -119,18 +119,23 @@ impl Schema {
         Some(Change { subject, description: why.to_owned() })
     }
 
-    /// Its patient columns, if none is the patient in a `later` version. Its lists then cannot tell newer tables' patients.
+    /// Its patient columns that are none in a `later` version. Its lists would go on matching those.
     pub fn patients_lost_in(&self, later: &Schema) -> Option<String> {
-        let patient = |table: &Table| table.patient_column().map(|it| table.columns[it].name.clone());
-        let keeps =
-            |it: &Table| patient(it).is_some() && later.table(&it.name).and_then(patient) == patient(it);
-        self.columns_that_are(Privacy::Patient).filter(|_| !self.tables.iter().any(keeps))
+        let is_patient = |column: &Column| column.privacy == Privacy::Patient;
+        self.columns_where(|table, column| {
+            let later = later.table(&table.name).and_then(|it| it.column(&column.name));
+            is_patient(column) && !later.is_some_and(is_patient)
+        })
+    }
+
+    fn columns_that_are(&self, privacy: Privacy) -> Option<String> {
+        self.columns_where(|_, column| column.privacy == privacy)
     }
 
     /// As a message names them, if there are any.
-    fn columns_that_are(&self, privacy: Privacy) -> Option<String> {
+    fn columns_where(&self, holds: impl Fn(&Table, &Column) -> bool) -> Option<String> {
         let all = self.tables.iter().flat_map(|table| table.columns.iter().map(move |it| (table, it)));
-        let found = all.filter(|(_, it)| it.privacy == privacy);
+        let found = all.filter(|(table, it)| holds(table, it));
         let names = Vec::from_iter(found.map(|(table, it)| format!("{}.{}", table.name, it.name)));
         (!names.is_empty()).then(|| names.join(", "))
     }

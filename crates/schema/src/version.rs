@@ -128,15 +128,19 @@ impl SchemaVersion {
         Ok(())
     }
 
-    /// Fails if following `earlier` takes the last patient column of a standing `list`, which was sent under `own`.
+    /// Fails if following `earlier` takes a patient column from a standing `list`, which was sent under `own`.
     pub fn check_reach_of(
         &self,
         list: impl std::fmt::Display,
         own: &SchemaVersion,
         earlier: &SchemaVersion,
     ) -> Result<(), SchemaError> {
-        match [earlier, self].map(|it| own.schema.patients_lost_in(&it.schema)) {
-            [None, Some(columns)] => Err(SchemaError::new(format!(
+        // The list has come to reach the tables that were added since, unless they are unlike or it is stranded already.
+        let reaches_all = own.schema.patients_lost_in(&earlier.schema).is_none()
+            && earlier.schema.unlike_patients().is_none();
+        let reached = if reaches_all { earlier } else { own };
+        match [earlier, self].map(|it| reached.schema.patients_lost_in(&it.schema)) {
+            [before, Some(columns)] if before.as_ref() != Some(&columns) => Err(SchemaError::new(format!(
                 "{columns} would cease to be the patient, and {list} keeps withdrawn patients out by that. Declare it \
                  'trefoil: patient'. Another column can take its place only once all such lists are withdrawn"
             ))),

@@ -65,3 +65,28 @@ fn a_revision_outlasts_all_that_a_later_hospital_takes_back() {
     withdraw_batch(&network, 2, "late");
     assert_eq!(ask_kept(&network, &revised).succeeds(), "person,hospital_id\n2,1\n");
 }
+
+/// See journal/bugs/S3895.
+#[test]
+fn no_table_s_patient_moves_while_a_list_stands() {
+    let first = format!("{SCHEMA} COMMENT ON COLUMN visits.person IS 'trefoil: patient';");
+    let with_claims = |patient| {
+        format!(
+            "{first} CREATE TABLE claims (payer BIGINT NOT NULL, member BIGINT NOT NULL);
+            COMMENT ON COLUMN claims.{patient} IS 'trefoil: patient';"
+        )
+    };
+    for ddl in [&first, &with_claims("payer")] {
+        let network = Network::with_schema(ddl, &["--hospitals", "2"]);
+        withdraw(&network, "--name out --wait", "person 7").succeeds();
+        if *ddl == first {
+            alter(&network, &with_claims("payer")).succeeds();
+        }
+        alter(&network, &with_claims("member")).fails(2, &["claims.payer", "\"out\" of hospital 1"]);
+        withdraw_batch(&network, 1, "out");
+        alter(&network, &with_claims("member")).succeeds();
+        withdraw(&network, "--name again", "person 7").succeeds();
+        upload(&network, 1, "b", &[("", "claims", "payer,member 3,7 7,9")]).succeeds();
+        assert_holds(&network, "claims", "7,9");
+    }
+}

@@ -293,7 +293,7 @@ impl Ledger {
         standing.map(|(it, _)| (it.manifest.schema, it.name.clone())).collect()
     }
 
-    /// Why `next` may not follow `current`, if it would take the last patient column of one of these `lists`.
+    /// Why `next` may not follow `current`, if it would take a patient column from one of these `lists`.
     async fn stranded_list(
         self: &Arc<Self>,
         lists: &BTreeMap<SchemaId, BatchName>,
