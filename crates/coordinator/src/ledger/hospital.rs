@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -44,6 +44,8 @@ pub(super) struct UploadSession {
     sender: Sender,
     connection: u64,
     transfer: Mutex<Option<Transfer>>,
+    /// Whether the store has refused the last object that this connection brought, for whichever offer.
+    was_refused: AtomicBool,
     /// The change whose outcome this connection has last asked for, and since when.
     awaited: Mutex<Option<(Digest, Instant)>>,
     /// Of raw shares, before receipts.
@@ -57,8 +59,6 @@ struct Transfer {
     pending: Digest,
     wanted: HashSet<ObjectId>,
     begun: HashMap<ObjectId, (Vec<u8>, OwnedSemaphorePermit)>,
-    /// Whether the store has refused one. The parts that were on their way then fail for the same reason.
-    is_refused: bool,
 }
 
 impl Drop for UploadSession {
@@ -77,6 +77,7 @@ impl UploadSession {
             sender,
             connection: CONNECTIONS.fetch_add(1, Ordering::Relaxed),
             transfer: Mutex::new(None),
+            was_refused: AtomicBool::new(false),
             awaited: Mutex::new(None),
             inspections: Readings::default(),
             searches: Readings::default(),
@@ -178,12 +179,8 @@ impl UploadSession {
                 return self.uploads.check_writable(Duration::ZERO).map(|()| Reply::Noted);
             };
             let wanted = missing.iter().copied().collect();
-            *self.transfer.lock() = Some(Transfer {
-                pending: pending.digest(),
-                wanted,
-                begun: HashMap::new(),
-                is_refused: false,
-            });
+            *self.transfer.lock() =
+                Some(Transfer { pending: pending.digest(), wanted, begun: HashMap::new() });
             if !missing.is_empty() {
                 return Ok(Reply::Missing(missing));
             }
@@ -256,9 +253,10 @@ impl UploadSession {
         let Some((pending, bytes, _turn)) = self.assemble(part, turn)? else { return Ok(()) };
         let object = blocking(move || Object::verify(&id, bytes)).await?;
         let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
-        if let Err(error) = self.ledger.parts.shares.put(id.folder, &object).await {
+        let stored = self.ledger.parts.shares.put(id.folder, &object).await;
+        self.was_refused.store(stored.is_err(), Ordering::Relaxed);
+        if let Err(error) = stored {
             tracing::warn!(%error, "cannot store an upload");
-            self.transfer.lock().iter_mut().for_each(|transfer| transfer.is_refused = true);
             self.uploads.note_lack_of_room();
             if self.ledger.intake.drop_if_arriving(&pending) {
                 self.uploads.collector.discard(id.folder).await?;
@@ -275,16 +273,15 @@ impl UploadSession {
         part: Part,
         turn: Option<OwnedSemaphorePermit>,
     ) -> Result<Option<(Digest, Bytes, OwnedSemaphorePermit)>, Failure> {
-        let unexpected = || Failure::Unavailable("that part was not expected; submit the batch again".into());
+        // A refusal drops the batch, and leaves parts on their way that may arrive even after the next offer.
+        let unexpected = || match self.was_refused.load(Ordering::Relaxed) {
+            true => store_refuses(),
+            false => Failure::Unavailable("that part was not expected; submit the batch again".into()),
+        };
         let mut transfer = self.transfer.lock();
         let transfer =
             transfer.as_mut().filter(|it| it.wanted.contains(&part.object)).ok_or_else(unexpected)?;
-        if transfer.is_refused {
-            return Err(store_refuses());
-        }
-        // A part of an earlier offer may have met a full disk since, which drops the batch.
-        let dropped = || self.uploads.check_writable(Duration::ZERO).err().unwrap_or_else(unexpected);
-        self.ledger.intake.touch(&transfer.pending).ok_or_else(dropped)?;
+        self.ledger.intake.touch(&transfer.pending).ok_or_else(unexpected)?;
         let (mut bytes, turn) = transfer
             .begun
             .remove(&part.object)

@@ -253,7 +253,8 @@ async fn each_part_that_follows_one_which_the_store_has_refused_is_told_why() {
     // No file can be made below a file.
     let folder = cluster.path(2, &format!("store/{}", missing[0].folder));
     fs::create_dir_all(folder.parent().unwrap()).and_then(|()| fs::write(&folder, "")).unwrap();
-    for &object in &missing[..2] {
+    // An object comes twice if a part of an earlier offer arrives after the next offer.
+    for object in [missing[0], missing[1], missing[0]] {
         let bytes = objects.iter().find(|it| it.commitment() == object.commitment).unwrap().bytes().clone();
         let reply =
             client.call(&upload::Request::Put(Part { object, offset: 0, bytes, last: true }), LONG).await;
