@@ -62,6 +62,8 @@ impl Network {
     pub fn call(&self, arguments: &[impl AsRef<std::ffi::OsStr>]) -> Result<String> {
         let mut command = Command::new(&self.trefoil);
         command.args(arguments).current_dir(&self.folder).env("TREFOIL_VOCABULARIES", "vocabularies");
+        // Uploads that share a work folder take turns, and would wait for other networks.
+        command.env("TREFOIL_WORK_DIR", "uploads-work");
         let output = command.output().with_context(|| format!("cannot run {}", self.trefoil.display()))?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)

@@ -17,7 +17,8 @@ use crate::{Config, CoordinatorConfig, Duty, WorkerConfig};
 
 /// Below the ports that the system hands out, so that no connection takes a coordinator's while it is down.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
-const PORT_MARK_LIFE: Duration = Duration::from_secs(300);
+/// As long as the longest test may run.
+const PORT_MARK_LIFE: Duration = Duration::from_secs(1200);
 
 /// The name of a guarded network's one steward.
 pub const STEWARD: &str = "steward";

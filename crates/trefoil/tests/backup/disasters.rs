@@ -5,6 +5,7 @@ mod random;
 use std::collections::BTreeSet;
 
 use super::*;
+use crate::support::first_of;
 
 /// Each version has wider patients, one more listed code and one more table.
 fn schema(version: u32) -> String {
@@ -89,8 +90,7 @@ impl Scene {
 
     /// Asks until the parties have made again what the query reads.
     fn query(&self, words: &[&str]) -> Ended {
-        eventually(|| ask(&self.network, "query", words).code != Some(3));
-        ask(&self.network, "query", words)
+        first_of(|| Some(ask(&self.network, "query", words)).filter(|ended| ended.code != Some(3)))
     }
 
     fn read(&self, options: &[&str]) -> Content {
@@ -108,6 +108,7 @@ impl Scene {
         assert_eq!(self.read(&[]), self.newest);
         for (number, content) in &self.kept {
             let told = self.query(&["--snapshot", number, COUNT]).stderr;
+            eprintln!("snapshot {number}: {told}");
             let moved = told
                 .split_once("as snapshot ")
                 .and_then(|(_, rest)| rest.split(|c: char| !c.is_numeric()).next());

@@ -22,6 +22,7 @@ import psycopg
 
 judge = psycopg.connect(sys.argv[1], port=5432, autocommit=True)
 program, folder, chance = sys.argv[2], Path(sys.argv[3]), random.Random(int(sys.argv[4]))
+os.environ["TREFOIL_WORK_DIR"] = str(folder / "uploads-work")
 
 
 def command(member: str, *words: object) -> list[str]:

@@ -30,10 +30,26 @@ pub fn trefoil() -> Command {
     Command::new(env!("CARGO_BIN_EXE_trefoil"))
 }
 
+/// The program, for the network in `folder`. Uploads that share a work folder take turns, so each network has its own.
+fn trefoil_for(folder: &Path) -> Command {
+    let mut command = trefoil();
+    command.env("TREFOIL_WORK_DIR", folder.join("uploads-work"));
+    command
+}
+
 #[track_caller]
 pub fn eventually(holds: impl Fn() -> bool) {
+    first_of(|| holds().then_some(()));
+}
+
+/// The first thing that `look` finds. A second look might find nothing, if another party answers it first.
+#[track_caller]
+pub fn first_of<T>(mut look: impl FnMut() -> Option<T>) -> T {
     let deadline = Instant::now() + Duration::from_secs(120);
-    while !holds() {
+    loop {
+        if let Some(found) = look() {
+            return found;
+        }
         assert!(Instant::now() < deadline, "it never happened");
         std::thread::sleep(Duration::from_millis(50));
     }
@@ -123,13 +139,11 @@ impl Network {
     }
 
     pub fn client(&self, verb: &str, profile: &str) -> Command {
-        let mut command = trefoil();
+        let mut command = trefoil_for(self.path());
         command
             .args(verb.split(' '))
             .arg("--profile")
-            .arg(self.path().join(format!("profiles/{profile}.toml")))
-            // Uploads that share a work folder take turns, and would wait for other tests' networks.
-            .env("TREFOIL_WORK_DIR", self.path().join("uploads-work"));
+            .arg(self.path().join(format!("profiles/{profile}.toml")));
         command
     }
 

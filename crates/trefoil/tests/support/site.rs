@@ -136,7 +136,7 @@ impl Site {
     }
 
     pub fn command(&self, line: &str) -> Command {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_trefoil"));
+        let mut command = super::trefoil_for(self.folder.path());
         command.args(line.split_whitespace()).current_dir(&self.folder).envs(self.environment.clone());
         command
     }

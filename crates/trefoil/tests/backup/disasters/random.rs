@@ -218,7 +218,7 @@ impl Story {
             let is_behind = self.list(hospital).code == Some(4);
             assert_eq!(self.upload(hospital, "").code, Some(if is_behind { 2 } else { 0 }));
         }
-        eventually(|| [1, 2].map(|hospital| self.follow_advice(hospital)) == [true; 2]);
+        self.follow_all_advice();
         lost.iter()
             .for_each(|&party| _ = operate(&self.scene.network, party, REOPEN_AFTER_HOSPITALS).succeeds());
         start(&self.scene.network);
@@ -230,8 +230,20 @@ impl Story {
         self.act(hospital, "batches")
     }
 
+    /// Each command is a merge or several, so the wait begins again with each that succeeds for the first time.
+    fn follow_all_advice(&self) {
+        let (mut done, mut is_over) = (BTreeSet::new(), false);
+        while !is_over {
+            let before = done.len();
+            is_over = first_of(|| {
+                let is_over = [1, 2].map(|hospital| self.follow_advice(hospital, &mut done)) == [true; 2];
+                (is_over || done.len() > before).then_some(is_over)
+            });
+        }
+    }
+
     /// Does what `batches` says, as far as the other hospital lets it. Returns whether there was nothing to do.
-    fn follow_advice(&self, hospital: u32) -> bool {
+    fn follow_advice(&self, hospital: u32, done: &mut BTreeSet<String>) -> bool {
         let listed = self.act(hospital, "batches");
         let said = unwrapped(&listed.stderr);
         let commands = match (said.split_once("in this order:"), said.split_once("have lost shares of")) {
@@ -243,8 +255,14 @@ impl Story {
             }
             _ => Vec::new(),
         };
-        let failed = commands.iter().map(|command| self.act(hospital, command)).find(|it| it.code != Some(0));
-        assert!(failed.as_ref().is_none_or(|it| it.code == Some(3)), "{failed:?}");
+        for command in commands {
+            let ended = self.act(hospital, command);
+            if ended.code == Some(3) {
+                break;
+            }
+            ended.succeeds();
+            done.insert(command.to_owned());
+        }
         listed.code == Some(0)
     }
 
