@@ -7,6 +7,7 @@ use trefoil_wire::Profile;
 
 use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
 use crate::lists::alter;
+use crate::obstacles::lose_at_two_parties;
 use crate::support::{Ended, Network, eventually};
 
 const TWO: &[&str] = &["--hospitals", "2"];
@@ -247,12 +248,12 @@ fn withdraw_beside_a_lost_list(table: &str, lines: &str, is_shared: bool) -> (Ne
     }
     // After one rewrite, the next is not due for days.
     withdraw(&network, "--name first --wait", "person 1").succeeds();
-    let uploads = |party| network.path().join(format!("party-{party}/store/uploads"));
-    let folders = || Vec::from_iter(uploads(1).read_dir().unwrap().map(|it| it.unwrap().file_name()));
+    let uploads = network.path().join("party-1/store/uploads");
+    let folders = || Vec::from_iter(uploads.read_dir().unwrap().map(|it| it.unwrap().file_name()));
     let before = folders();
     withdraw(&network, "--name second", "person 2").succeeds();
     for lost in folders().iter().filter(|it| !before.contains(it)) {
-        [1, 2].into_iter().for_each(|party| std::fs::remove_dir_all(uploads(party).join(lost)).unwrap());
+        lose_at_two_parties(&network, &[&format!("uploads/{}", lost.display())]);
     }
     assert_eq!(Ended::of(&mut network.client("batches", "hospital-1")).code, Some(3));
     let ended = Ended::of(&mut network.client("withdraw --batch wrong", "hospital-2"));
