@@ -26,8 +26,8 @@ use crate::query::{Answer, QueryError, SealedAnswer, alike};
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a party that gives signs of life may work on a request, as on a slow disk. Time on the way is not counted.
 const WORK_TIMEOUT: Duration = Duration::from_secs(90);
-/// More than honest parties grant.
-const MAX_RECOVERIES: usize = 5;
+/// More than honest parties grant. Each has three tries, and a recovery may find all but one of them still trying.
+const MAX_RECOVERIES: usize = 3 * PARTIES + 1;
 const POLL: Duration = Duration::from_millis(200);
 
 /// A researcher's connections to the three parties.
@@ -252,15 +252,19 @@ fn ended_badly(error: QueryError) -> QueryError {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::AtomicUsize;
+
     use trefoil_node::Duty;
     use trefoil_node::dev::DevNetwork;
+    use trefoil_protocol::retention::Prerequisites;
     use trefoil_wire::{Policy, Role};
 
     use super::*;
 
-    /// See journal/bugs/B3200.
-    #[tokio::test]
-    async fn a_party_that_is_slow_to_write_is_waited_for() {
+    /// A client of three parties that give this `answer`.
+    fn client_of<F: Future<Output = RetentionReply> + Send + 'static>(
+        answer: fn(Party, RetentionRequest) -> F,
+    ) -> RetentionClient {
         let (keys, folder) =
             (DevNetwork::generate(String::new(), 1, Policy::Open, 1).unwrap(), tempfile::tempdir().unwrap());
         for party in 0..PARTIES {
@@ -268,15 +272,39 @@ mod tests {
             let Duty::Coordinator(own) = &config.duty else { unreachable!() };
             let listener = trefoil_node::asynchronous(trefoil_node::listen(own.listen).unwrap().0).unwrap();
             let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
-            let write = |_: RetentionRequest| async {
-                sleep(Duration::from_secs(20)).await;
-                RetentionReply::Ok(message::encode(&()).into())
-            };
+            let answer = move |request| answer(party, request);
             tokio::spawn(async move {
-                endpoint.listen(listener, move |_, channel| rpc::serve(channel, write)).await
+                endpoint.listen(listener, move |_, channel| rpc::serve(channel, answer)).await
             });
         }
-        let client = RetentionClient::new(&keys.profile(Role::Researcher("ada".into())).unwrap()).unwrap();
+        RetentionClient::new(&keys.profile(Role::Researcher("ada".into())).unwrap()).unwrap()
+    }
+
+    /// See journal/bugs/B3200.
+    #[tokio::test]
+    async fn a_party_that_is_slow_to_write_is_waited_for() {
+        let client = client_of(|_, _| async {
+            sleep(Duration::from_secs(20)).await;
+            Ok(message::encode(&()).into())
+        });
         client.all::<()>(&RetentionRequest::Detach(Ticket(Default::default()))).await.unwrap();
+    }
+
+    /// See journal/bugs/T3852.
+    #[tokio::test]
+    async fn a_fetch_learns_why_it_fails_though_the_parties_spend_their_three_tries_in_turn() {
+        static RECOVERIES: [AtomicUsize; PARTIES] = [const { AtomicUsize::new(0) }; PARTIES];
+        let client = client_of(|party, request| async move {
+            match request {
+                RetentionRequest::Prerequisites(_) => Ok(message::encode(&None::<Prerequisites>).into()),
+                RetentionRequest::Recover(_) => match RECOVERIES[party].fetch_add(1, Ordering::Relaxed) {
+                    ..9 => Ok(message::encode(&true).into()),
+                    _ => Err(Failure::Refused("the answer could differ".into())),
+                },
+                _ => Err(Failure::Refused("its shares are lost".into())),
+            }
+        });
+        let error = client.fetch(Ticket(0), drop).await.map(drop).unwrap_err().to_string();
+        assert!(error.contains("could differ"), "{error}");
     }
 }
