@@ -224,10 +224,11 @@ async fn stand_and_serve(
             enrolment,
             scheduler,
         });
+        let rebuild = || coordinator.queries.note_store_replaced();
         tokio::select! {
             () = coordinator.work(&endpoint, listener, schedule, monitor) => {}
             never = coordinator.inspect_storage(&shares, &own.catalog) => match never {},
-            foreign = ownership::keep_marking(&owner, &scratch) => return Err(foreign.into()),
+            foreign = ownership::keep_marking(&owner, &scratch, rebuild) => return Err(foreign.into()),
             () = keep_alarms => unreachable!("it keeps them for ever"),
             never = revocations.keep_storing(&term, &endpoint) => match never {},
             release = coordinator.serve_until_switch() => return Err(NodeError::Superseded(release)),

@@ -39,14 +39,24 @@ pub(crate) async fn await_replacement(catalog: &dyn Catalog) -> StoreError {
     }
 }
 
-/// Marks the store again whenever it has been emptied. Returns when it has become another's.
-pub(crate) async fn keep_marking(owner: &Owner, scratch: &Scratch) -> StoreError {
+/// Marks the store again whenever it has been emptied, and tells of a token that has gone or changed. Returns when the
+/// store has become another's.
+pub(crate) async fn keep_marking(owner: &Owner, scratch: &Scratch, note_replaced: impl Fn()) -> StoreError {
+    // What the last look found, unless a token has been written since. So a store that takes none counts only once.
+    let mut last: Option<StoreToken> = None;
     loop {
         sleep(PERIOD).await;
         match owner.claim_store().await {
             Err(error @ StoreError::Configuration(_)) => return error,
-            Ok(()) if matches!(scratch.token().await, Ok(None)) => _ = scratch.renew_token().await,
-            _ => {}
+            Err(_) => continue,
+            Ok(()) => {}
+        }
+        let Ok(token) = scratch.token().await else { continue };
+        if last.replace(token).map_or(token.is_none(), |last| last != token) {
+            note_replaced();
+        }
+        if token.is_none() && scratch.renew_token().await.is_ok() {
+            last = None;
         }
     }
 }
@@ -104,7 +114,7 @@ mod tests {
         let store = store.path().to_str().unwrap();
         let [own, other] = [0, 1].map(|party| Owner::new(party, keys.network.signing_keys(), store).unwrap());
         other.claim_store().await.unwrap();
-        let ended = timeout(30 * PERIOD, keep_marking(&own, &Scratch::open(store).unwrap())).await;
+        let ended = timeout(30 * PERIOD, keep_marking(&own, &Scratch::open(store).unwrap(), || {})).await;
         assert!(matches!(ended, Ok(StoreError::Configuration(_))));
     }
 }

@@ -102,10 +102,10 @@ impl Repair {
         await_flag(&self.restored, "it is still comparing its data with the other parties'").await
     }
 
-    /// Also fetches the kept snapshots, whose leases may have come after the start.
+    /// Fetches all that is missing now. Since the start, leases may have come, or the store may have been emptied.
     pub(crate) async fn restore_all(self: &Arc<Self>) -> Result<(), Failure> {
         self.await_restored().await?;
-        self.restore_what_is_left(&self.ledger.retained_timelines()).await
+        self.restore_what_is_left(&self.needed_datasets()).await
     }
 
     /// Makes sure that this party has a sound copy of an object that a worker could not read.

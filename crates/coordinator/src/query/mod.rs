@@ -13,7 +13,6 @@ mod turns;
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::panic::AssertUnwindSafe;
-use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -86,8 +85,7 @@ pub(crate) struct Queries {
     in_charge_since: Instant,
     /// While it is set, new queries wait.
     is_holding: watch::Sender<bool>,
-    /// Whether it has fetched, since its start, all that it lacked of what the other two parties have.
-    is_whole: AtomicBool,
+    rebuilds: detached::Rebuilds,
 }
 
 /// It is cancelled when the last connection that is attached to it lets go.
@@ -147,7 +145,7 @@ impl Queries {
             inherited: Mutex::default(),
             in_charge_since: Instant::now(),
             is_holding: watch::Sender::new(false),
-            is_whole: AtomicBool::new(false),
+            rebuilds: detached::Rebuilds::default(),
         })
     }
 

@@ -33,6 +33,7 @@ use trefoil_wire::{PublicKey, Signature};
 use self::in_force::Checked;
 use self::lending::Receipt;
 use self::recompute::Recomputation;
+pub(super) use self::restore::Rebuilds;
 pub(super) use self::run::Peers;
 use self::run::Running;
 use super::stewards::with_key;

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::retention::RetentionRequest;
 use trefoil_store::upload::Failure;
@@ -86,18 +87,35 @@ impl Detached {
     }
 }
 
+/// Whether a party has fetched, into the store that it has now, all that it lacked of what the other two have.
+#[derive(Default)]
+pub(crate) struct Rebuilds {
+    /// How often the store has been replaced under this coordinator.
+    replacements: watch::Sender<u64>,
+    /// That count at the beginning of the last pass that fetched everything.
+    whole_after: Mutex<Option<u64>>,
+}
+
 impl Queries {
+    /// The store has been emptied, or an old copy is in its place. The party is rebuilt, as after a start.
+    pub(crate) fn note_store_replaced(&self) {
+        tracing::warn!("the store has been emptied or replaced");
+        self.rebuilds.replacements.send_modify(|count| *count += 1);
+    }
+
     /// Why the network might not outlast the loss of another party's disks.
     pub(crate) fn rebuilding(&self) -> Option<String> {
         let why = "it is still fetching any shares and results that it lacks, so no other party's disks may be replaced";
-        (!self.is_whole.load(Relaxed)).then(|| why.into())
+        let replacements = *self.rebuilds.replacements.borrow();
+        (*self.rebuilds.whole_after.lock() != Some(replacements)).then(|| why.into())
     }
 
     /// At a start, and from then on now and again, since a store can go back under a running coordinator.
     pub(super) async fn keep_restoring_tickets(&self) -> Infallible {
         let (peers, mut repair_pause) = (Peers::new(self.ledger.endpoint()), LONGEST_PAUSE);
+        let mut replacements = self.rebuilds.replacements.subscribe();
         loop {
-            let mut pause = FIRST_PAUSE;
+            let (began_after, mut pause) = (*replacements.borrow_and_update(), FIRST_PAUSE);
             while let Err(failure) = self.restore_tickets(&peers).await {
                 tracing::debug!(%failure, "cannot compare tickets with the other parties");
                 tokio::time::sleep(pause).await;
@@ -123,11 +141,11 @@ impl Queries {
             }
             if self.rebuilding().is_some() {
                 match is_whole && self.repair.restore_all().await.is_ok() {
-                    true => self.is_whole.store(true, Relaxed),
+                    true => *self.rebuilds.whole_after.lock() = Some(began_after),
                     false => pause = LONGEST_PAUSE,
                 }
             }
-            tokio::time::sleep(pause).await;
+            _ = tokio::time::timeout(pause, replacements.changed()).await;
         }
     }
 
