@@ -11,7 +11,7 @@ use trefoil_node::Config;
 use trefoil_records::LeaseStatus;
 use trefoil_store::backup::{self, BackupError, Cells, Disks, PeerBackup, Scope, Taken};
 use trefoil_store::catalog::{Catalog, Term};
-use trefoil_store::{History, Owner, Shares, StoreError, decode, encode};
+use trefoil_store::{History, LogCopy, Owner, Shares, StoreError, StoredLog, decode, encode};
 use trefoil_wire::{Party, Release};
 
 use crate::audit::{DAY_S, now_s};
@@ -182,11 +182,20 @@ impl Operator<'_> {
         accepts: impl FnOnce(Gap, Vec<u32>) -> bool,
     ) -> Result<Option<Gap>, BackupError> {
         let Some(record) = self.continuity().await? else { return Ok(None) };
-        let silent = record.silent(&*self.catalog, &self.config.network.hospitals).await?;
-        if record.open_gap().is_some_and(|gap| accepts(gap, silent)) {
+        let Some(gap) = record.open_gap() else { return Ok(None) };
+        if accepts(gap, record.silent(&*self.catalog, &self.hospitals().await?).await?) {
             record.accept_gaps(&*self.catalog).await?;
         }
-        Ok(record.open_gap())
+        Ok(Some(gap))
+    }
+
+    /// The members, and those that have left but have batches in the log. They may have withdrawn those before they left.
+    async fn hospitals(&self) -> Result<Vec<u32>, StoreError> {
+        let Disks { keys, store, catalog, .. } = self.disks();
+        let history = StoredLog { catalog, copy: &LogCopy::open(store)? }.history(&keys).await?;
+        let mut hospitals = BTreeSet::from_iter(history.live_batches().map(|batch| batch.name.hospital));
+        hospitals.extend(&self.config.network.hospitals);
+        Ok(Vec::from_iter(hospitals))
     }
 
     async fn continuity(&self) -> Result<Option<Record>, StoreError> {

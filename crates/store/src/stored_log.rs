@@ -81,6 +81,11 @@ impl StoredLog<'_> {
         Ok((history, strays))
     }
 
+    /// The log, as far as any copy has it sound.
+    pub async fn history(self, keys: &[SigningKeys; 3]) -> Result<History, StoreError> {
+        Ok(self.read(keys).await?.0)
+    }
+
     /// The positions of the log's entries, and of the strays.
     pub async fn positions(self, keys: &[SigningKeys; 3]) -> Result<[Vec<Position>; 2], StoreError> {
         let (history, strays) = self.read(keys).await?;

@@ -2,8 +2,9 @@
 
 use std::fs;
 
-use crate::restores::{founded, shell};
+use crate::restores::{DISKS, founded, shell};
 use crate::support::eventually;
+use crate::support::site::stop;
 
 /// See journal/bugs/L3896.
 #[test]
@@ -23,4 +24,29 @@ fn a_party_whose_store_is_emptied_while_it_runs_is_ready_only_with_its_shares() 
     site.spawn("coordinator-2");
     site.ok("status --profile ada");
     assert!(!batches.is_empty() && batches.lines().all(|file| store.join(file).exists()));
+}
+
+/// See journal/bugs/S3890.
+#[test]
+fn reopen_awaits_a_hospital_that_has_left_if_its_batches_are_back() {
+    let mut site = founded(None);
+    site.enrol("hospital", "2", [1; 3]);
+    site.ok("upload --profile 2 --work-dir work-2 --batch theirs visits=visits.csv");
+    site.ok("backup --config coordinator-0 --to backup");
+    site.ok("withdraw --profile 2 --batch theirs");
+    site.nodes.values_mut().for_each(stop);
+    site.ok("network draft --schema schema.sql --hospitals 1 --min-cell 0 --replaces network --out network \
+             party-0 party-1 party-2");
+    (0..3).for_each(|party| site.sign(&format!("keys-{party}"), "network"));
+
+    shell(&site, &format!("mkdir dead-disks; mv {DISKS} dead-disks"));
+    site.ok(&format!(
+        "party coordinator --keys keys-0 --network network --store store-0 --catalog catalog-0 --revoked revoked-0 \
+         --name a --listen 127.0.0.1:{} --out coordinator-0",
+        site.ports[0]
+    ));
+    site.ok("restore --config coordinator-0 --from backup");
+    let reopen = "reopen --config coordinator-0 --accept-loss --forgive-budgets --without-hospitals";
+    site.expect(&format!("{reopen} 1"), 2, "nothing is missing: 2.");
+    site.expect(&format!("{reopen} 1,2"), 0, "answers queries again");
 }
