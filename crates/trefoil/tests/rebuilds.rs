@@ -2,9 +2,20 @@
 
 use std::fs;
 
-use crate::restores::{DISKS, founded, shell};
+use crate::restores::{DISKS, founded, offline, shell};
 use crate::support::eventually;
-use crate::support::site::stop;
+use crate::support::site::{COUNT, Site, stop};
+
+/// Asks for a kept snapshot until it has been made again, and returns its new number.
+fn successor_of(site: &Site, number: &str) -> String {
+    let words = "lives on without them as snapshot ";
+    let told = site.expect(&format!("{COUNT} ada --snapshot {number}"), 2, words);
+    told.split_once(words).unwrap().1.chars().take_while(char::is_ascii_digit).collect()
+}
+
+fn count_in(site: &Site, number: &str) -> String {
+    site.ok(&format!("{COUNT} ada --snapshot {number}")).lines().nth(1).unwrap().to_owned()
+}
 
 /// See journal/bugs/L3896.
 #[test]
@@ -49,4 +60,32 @@ fn reopen_awaits_a_hospital_that_has_left_if_its_batches_are_back() {
     let reopen = "reopen --config coordinator-0 --accept-loss --forgive-budgets --without-hospitals";
     site.expect(&format!("{reopen} 1"), 2, "nothing is missing: 2.");
     site.expect(&format!("{reopen} 1,2"), 0, "answers queries again");
+}
+
+/// See journal/bugs/L3894.
+#[test]
+fn a_revision_that_two_parties_lose_is_made_again() {
+    let mut site = founded(None);
+    let kept = site.ok("snapshots keep --profile ada");
+    site.write("later.csv", "person\n4\n5\n");
+    site.ok("upload --profile 1 --work-dir work --batch later visits=later.csv");
+    site.write("out.csv", "person\n3\n");
+    site.ok("withdraw --profile 1 --work-dir work --name out --patients out.csv --wait");
+    let mut revision = successor_of(&site, kept.lines().next().unwrap());
+    // The proposer first goes by the other two's word, and then by its own loss.
+    for parties in ["12", "01"] {
+        assert_eq!(count_in(&site, &revision), "2");
+        offline(&mut site, &format!("rm -r store-[{parties}]/timelines/{revision}-*"));
+        // A party that is ready has looked for all its shares.
+        eventually(|| are_all_ready(&site));
+        revision = successor_of(&site, &revision);
+    }
+    assert_eq!(count_in(&site, &revision), "2");
+    site.ok("backup --config coordinator-1 --to backup");
+}
+
+fn are_all_ready(site: &Site) -> bool {
+    let printed = site.command("status --json --profile ada").output().unwrap().stdout;
+    let statuses: serde_json::Value = serde_json::from_slice(&printed).unwrap_or_default();
+    (0..3).all(|party| statuses[party]["ready"] == true)
 }

@@ -106,16 +106,16 @@ impl Commit {
     }
 
     async fn due_erasure(self: &Arc<Self>) -> Option<Erasure> {
-        let mut snapshots = self.erasures.snapshots.lock().clone();
-        for &number in &snapshots {
-            if self.ledger.lacks_revision(number) {
-                self.ledger.lists_before_revision(number).iter().for_each(|list| self.hasten(list));
+        let (snapshots, mut due) = (self.erasures.snapshots.lock().clone(), Vec::new());
+        for number in snapshots {
+            if self.lacks_revision(number).await {
+                let lists = self.ledger.lists_before_revision(number);
+                lists.iter().for_each(|list| self.hasten(list));
+                due.extend(lists.is_empty().then_some(Erasure::Snapshot(number)));
             } else {
                 self.erasures.snapshots.lock().remove(&number);
             }
         }
-        snapshots.retain(|&number| self.ledger.is_revision_due(number));
-        let mut due = Vec::from_iter(snapshots.into_iter().map(Erasure::Snapshot));
         if !self.due_batches(&BTreeSet::new()).is_empty() {
             due.extend(
                 self.due_batches(&self.repair.batches_lost_anywhere().await)
@@ -153,9 +153,24 @@ impl Commit {
         by_list.into_values().map(|(names, _)| names).collect()
     }
 
+    /// Whether a researcher keeps this snapshot, which patients have left, and it has no revision that can be read.
+    async fn lacks_revision(&self, number: u64) -> bool {
+        let form = self.ledger.log.history().form_of(number);
+        match form {
+            _ if form == Some(number) || !self.ledger.is_leased(number) => false,
+            Some(revision) => self.repair.is_snapshot_lost_anywhere(revision).await,
+            None => true,
+        }
+    }
+
+    /// Whether it can be made again now.
+    pub(super) async fn is_revision_due(&self, number: u64) -> bool {
+        self.lacks_revision(number).await && self.ledger.lists_before_revision(number).is_empty()
+    }
+
     /// At the proposer: a researcher has asked for this snapshot.
     pub(super) fn want_revision(&self, number: u64) {
-        if self.ledger.lacks_revision(number) {
+        if self.ledger.is_leased(number) {
             self.erasures.snapshots.lock().insert(number);
             self.erasures.is_wanted.notify_one();
         }
@@ -278,16 +293,6 @@ impl Ledger {
                 format!("the patients of {} are overdue to be erased from {}", list.name, batch.name)
             })
         })
-    }
-
-    /// Whether a researcher keeps this snapshot, which patients have left, and it has yet to be made again.
-    fn lacks_revision(&self, number: u64) -> bool {
-        self.is_leased(number) && self.log.history().form_of(number).is_none()
-    }
-
-    /// Whether it can be made again now.
-    pub(super) fn is_revision_due(&self, number: u64) -> bool {
-        self.lacks_revision(number) && self.lists_before_revision(number).is_empty()
     }
 
     /// The lists whose patients must be erased from this snapshot's batches before it is made again. They are of later

@@ -407,7 +407,7 @@ impl Leases {
         let is_new = number >= newest.position.number && origin == number;
         let refusal = match withdrawn {
             Some(batch) => format!("snapshot {number} is erased: it had {batch}, which was withdrawn"),
-            None if is_erased => {
+            None if is_erased || origin != number && self.needs_successor(number).await? => {
                 let failure = self.why_revised(number);
                 if matches!(failure, Failure::Unavailable(_)) {
                     // If it does not get through, the next query asks again.
@@ -420,6 +420,10 @@ impl Leases {
             None if is_new || self.ledger.retained_numbers().contains(&number) => {
                 return self.ledger.pin_named(number);
             }
+            // Its successor may have come into the log since the first look.
+            None if origin != number && self.needs_successor(number).await? => {
+                return Err(self.why_revised(number));
+            }
             None if self.ledger.saved_numbers(&self.ledger.records().state()).contains(&number) => format!(
                 "snapshot {number} is not kept, but its files are still there; `trefoil snapshots keep {number}` renews it"
             ),
@@ -428,14 +432,28 @@ impl Leases {
         Err(Failure::Refused(refusal))
     }
 
-    /// What a researcher is told of a snapshot that is erased, though it had no batch that is withdrawn.
-    fn why_revised(&self, number: u64) -> Failure {
-        let (origin, form) = {
+    /// Whether this revision of a kept snapshot has given way to another, or has to.
+    async fn needs_successor(&self, revision: u64) -> Result<bool, Failure> {
+        let (origin, is_outdated) = {
             let history = self.ledger.log.history();
-            (history.origin_of(number), history.form_of(number))
+            (history.origin_of(revision), history.form_of(revision) != Some(revision))
         };
-        let why = format!("snapshot {number} is erased: it had patients who have withdrawn");
-        match form {
+        Ok(self.ledger.is_leased(origin) && (is_outdated || self.repair.is_lost_for_good(revision).await?))
+    }
+
+    /// What a researcher is told of such a revision, or of a snapshot that is erased though it had no batch that is withdrawn.
+    fn why_revised(&self, number: u64) -> Failure {
+        let (origin, form, is_erased) = {
+            let history = self.ledger.log.history();
+            (history.origin_of(number), history.form_of(number), history.erasure_of(number).is_some())
+        };
+        let why = match is_erased {
+            true => format!("snapshot {number} is erased: it had patients who have withdrawn"),
+            false => format!(
+                "snapshot {number}, which was made when patients left snapshot {origin}, has lost shares"
+            ),
+        };
+        match form.filter(|&form| form != number) {
             _ if !self.ledger.is_leased(origin) => Failure::Refused(why),
             Some(new) => Failure::Refused(format!("{why}. It lives on without them as snapshot {new}")),
             None => Failure::Unavailable(format!(

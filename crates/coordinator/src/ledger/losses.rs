@@ -98,6 +98,16 @@ impl Repair {
         snapshot.is_some_and(|snapshot| self.has_lost(&snapshot.readable().datasets))
     }
 
+    /// Whether part of this snapshot or revision is lost here, or at both other parties.
+    pub(super) async fn is_snapshot_lost_anywhere(&self, number: u64) -> bool {
+        let request = Request::HasLostSnapshot(number);
+        self.has_lost_snapshot(number)
+            || join_all(self.ledger.peers().map(|peer| self.ledger.ask(peer, &request)))
+                .await
+                .iter()
+                .all(|it| *it == Ok(true))
+    }
+
     pub(super) fn has_lost(&self, datasets: &[Dataset]) -> bool {
         let lost = self.lost.lock();
         let mut objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.ledger.party));

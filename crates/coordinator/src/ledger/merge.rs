@@ -237,6 +237,13 @@ impl Commit {
         while self.repair.await_restored().await.is_err() {}
         let parent = self.ledger.for_own_work(self.ledger.pin(order.parent.number).await?);
         let (change, changes_no_row) = self.change_for(&order, &parent)?;
+        if let Some(Erasure::Snapshot(number)) = order.erasure
+            && !self.is_revision_due(number).await
+        {
+            return Err(Failure::Unavailable(
+                "a merge was proposed for a snapshot that needs no revision".into(),
+            ));
+        }
         if order.is_empty(&parent.manifest) {
             self.ledger.empty_entries.note_tried(order.parent.number + 1);
         }
@@ -425,14 +432,10 @@ impl Commit {
                 PendingChange::Withdraw(name) => change.withdrawn.push(name),
             }
         }
-        if let Some(erasure) = &order.erasure {
-            if !names.is_empty() || order.anew || order.schema != parent.manifest.schema {
-                return stale("that would erase and change rows too");
-            }
-            drop(history);
-            if matches!(*erasure, Erasure::Snapshot(number) if !self.ledger.is_revision_due(number)) {
-                return stale("for a snapshot that needs no revision");
-            }
+        if order.erasure.is_some()
+            && (!names.is_empty() || order.anew || order.schema != parent.manifest.schema)
+        {
+            return stale("that would erase and change rows too");
         }
         let keeps_rows = names.len() == resent && !order.anew && order.schema == parent.manifest.schema;
         if resent > 0 && !keeps_rows {

@@ -8,7 +8,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use trefoil_store::commit::PROPOSER;
@@ -128,12 +127,7 @@ impl Commit {
     /// Whether part of this snapshot's timelines is lost here, or at both other parties.
     pub(super) async fn is_lost_anywhere(self: &Arc<Self>, number: u64) -> bool {
         let number = self.ledger.log.history().without_revisions(number);
-        let request = Request::HasLostSnapshot(number);
-        self.repair.has_lost_snapshot(number)
-            || join_all(self.ledger.peers().map(|peer| self.ledger.ask(peer, &request)))
-                .await
-                .iter()
-                .all(|it| *it == Ok(true))
+        self.repair.is_snapshot_lost_anywhere(number).await
     }
 
     fn take_turn_to_remerge(&self, number: u64) -> bool {
