@@ -2,7 +2,9 @@
 
 use std::fs;
 
+use crate::releases::unpack;
 use crate::restores::{DISKS, founded, offline, shell};
+use crate::support::aged::start_all;
 use crate::support::eventually;
 use crate::support::site::{COUNT, Site, stop};
 
@@ -13,7 +15,7 @@ fn successor_of(site: &Site, number: &str) -> String {
     told.split_once(words).unwrap().1.chars().take_while(char::is_ascii_digit).collect()
 }
 
-fn count_in(site: &Site, number: &str) -> String {
+fn answer_in(site: &Site, number: &str) -> String {
     site.ok(&format!("{COUNT} ada --snapshot {number}")).lines().nth(1).unwrap().to_owned()
 }
 
@@ -74,13 +76,13 @@ fn a_revision_that_two_parties_lose_is_made_again() {
     let mut revision = successor_of(&site, kept.lines().next().unwrap());
     // The proposer first goes by the other two's word, and then by its own loss.
     for parties in ["12", "01"] {
-        assert_eq!(count_in(&site, &revision), "2");
+        assert_eq!(answer_in(&site, &revision), "2");
         offline(&mut site, &format!("rm -r store-[{parties}]/timelines/{revision}-*"));
         // A party that is ready has looked for all its shares.
         eventually(|| are_all_ready(&site));
         revision = successor_of(&site, &revision);
     }
-    assert_eq!(count_in(&site, &revision), "2");
+    assert_eq!(answer_in(&site, &revision), "2");
     site.ok("backup --config coordinator-1 --to backup");
 }
 
@@ -88,4 +90,18 @@ fn are_all_ready(site: &Site) -> bool {
     let printed = site.command("status --json --profile ada").output().unwrap().stdout;
     let statuses: serde_json::Value = serde_json::from_slice(&printed).unwrap_or_default();
     (0..3).all(|party| statuses[party]["ready"] == true)
+}
+
+/// See journal/bugs/W3897.
+#[test]
+fn a_revision_of_6f922d06_is_made_again_only_if_it_took_a_later_schema() {
+    let mut site = unpack("6f922d06-revised");
+    start_all(&mut site);
+    eventually(|| are_all_ready(&site));
+    let revisions = site.read("revisions.said");
+    let (wrong, right) = revisions.trim().split_once('\n').unwrap();
+    let numbers = [&successor_of(&site, wrong), right];
+    assert_eq!(numbers.map(|number| answer_in(&site, number)), ["59", "59"]);
+    site.write("count.sql", "SELECT MAX(code) FROM codes");
+    assert_eq!(numbers.map(|number| answer_in(&site, number)), ["0", "1"]);
 }

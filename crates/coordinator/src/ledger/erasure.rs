@@ -158,7 +158,10 @@ impl Commit {
         let form = self.ledger.log.history().form_of(number);
         match form {
             _ if form == Some(number) || !self.ledger.is_leased(number) => false,
-            Some(revision) => self.repair.is_snapshot_lost_anywhere(revision).await,
+            Some(revision) => {
+                self.ledger.has_later_schema(revision)
+                    || self.repair.is_snapshot_lost_anywhere(revision).await
+            }
             None => true,
         }
     }
@@ -293,6 +296,14 @@ impl Ledger {
                 format!("the patients of {} are overdue to be erased from {}", list.name, batch.name)
             })
         })
+    }
+
+    /// Whether an earlier release has made this revision under a later schema than its origin's, and so perhaps with other
+    /// public tables. It is not read, but stays until it is replaced.
+    pub(super) fn has_later_schema(&self, revision: u64) -> bool {
+        let history = self.log.history();
+        let version = |number| history.snapshot(number).map(|it| it.readable().schema.version);
+        version(revision) > version(history.origin_of(revision))
     }
 
     /// The lists whose patients must be erased from this snapshot's batches before it is made again. They are of later

@@ -438,7 +438,10 @@ impl Leases {
             let history = self.ledger.log.history();
             (history.origin_of(revision), history.form_of(revision) != Some(revision))
         };
-        Ok(self.ledger.is_leased(origin) && (is_outdated || self.repair.is_lost_for_good(revision).await?))
+        Ok(self.ledger.is_leased(origin)
+            && (is_outdated
+                || self.ledger.has_later_schema(revision)
+                || self.repair.is_lost_for_good(revision).await?))
     }
 
     /// What a researcher is told of such a revision, or of a snapshot that is erased though it had no batch that is withdrawn.
@@ -450,7 +453,7 @@ impl Leases {
         let why = match is_erased {
             true => format!("snapshot {number} is erased: it had patients who have withdrawn"),
             false => format!(
-                "snapshot {number}, which was made when patients left snapshot {origin}, has lost shares"
+                "snapshot {number}, which was made when patients left snapshot {origin}, has lost shares or the wrong schema"
             ),
         };
         match form.filter(|&form| form != number) {
