@@ -1,0 +1,107 @@
+//! What a party fetches, awaits or makes again after a loss, before it says that all is well.
+
+use std::fs;
+
+use crate::releases::unpack;
+use crate::restores::{DISKS, founded, offline, shell};
+use crate::support::aged::start_all;
+use crate::support::eventually;
+use crate::support::site::{COUNT, Site, stop};
+
+/// Asks for a kept snapshot until it has been made again, and returns its new number.
+fn successor_of(site: &Site, number: &str) -> String {
+    let words = "lives on without them as snapshot ";
+    let told = site.expect(&format!("{COUNT} ada --snapshot {number}"), 2, words);
+    told.split_once(words).unwrap().1.chars().take_while(char::is_ascii_digit).collect()
+}
+
+fn answer_in(site: &Site, number: &str) -> String {
+    site.ok(&format!("{COUNT} ada --snapshot {number}")).lines().nth(1).unwrap().to_owned()
+}
+
+/// See journal/bugs/L3896.
+#[test]
+fn a_party_whose_store_is_emptied_while_it_runs_is_ready_only_with_its_shares() {
+    let mut site = founded(None);
+    site.ok("status --profile ada");
+    let batches = shell(&site, "cd store-1; find uploads -type f ! -name '*#*'");
+    let store = site.folder.path().join("store-1");
+
+    // Without party 2, the rebuild cannot end before it is seen.
+    site.nodes.get_mut("coordinator-2").map(stop);
+    fs::rename(&store, site.folder.path().join("dead-disk")).unwrap();
+    eventually(|| {
+        let status = site.command("status --profile ada").output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains("no other party's disks may be replaced")
+    });
+    site.spawn("coordinator-2");
+    site.ok("status --profile ada");
+    assert!(!batches.is_empty() && batches.lines().all(|file| store.join(file).exists()));
+}
+
+/// See journal/bugs/S3890.
+#[test]
+fn reopen_awaits_a_hospital_that_has_left_if_its_batches_are_back() {
+    let mut site = founded(None);
+    site.enrol("hospital", "2", [1; 3]);
+    site.ok("upload --profile 2 --work-dir work-2 --batch theirs visits=visits.csv");
+    site.ok("backup --config coordinator-0 --to backup");
+    site.ok("withdraw --profile 2 --batch theirs");
+    site.nodes.values_mut().for_each(stop);
+    site.ok("network draft --schema schema.sql --hospitals 1 --min-cell 0 --replaces network --out network \
+             party-0 party-1 party-2");
+    (0..3).for_each(|party| site.sign(&format!("keys-{party}"), "network"));
+
+    shell(&site, &format!("mkdir dead-disks; mv {DISKS} dead-disks"));
+    site.ok(&format!(
+        "party coordinator --keys keys-0 --network network --store store-0 --catalog catalog-0 --revoked revoked-0 \
+         --name a --listen 127.0.0.1:{} --out coordinator-0",
+        site.ports[0]
+    ));
+    site.ok("restore --config coordinator-0 --from backup");
+    let reopen = "reopen --config coordinator-0 --accept-loss --forgive-budgets --without-hospitals";
+    site.expect(&format!("{reopen} 1"), 2, "nothing is missing: 2.");
+    site.expect(&format!("{reopen} 1,2"), 0, "answers queries again");
+}
+
+/// See journal/bugs/L3894.
+#[test]
+fn a_revision_that_two_parties_lose_is_made_again() {
+    let mut site = founded(None);
+    let kept = site.ok("snapshots keep --profile ada");
+    site.write("later.csv", "person\n4\n5\n");
+    site.ok("upload --profile 1 --work-dir work --batch later visits=later.csv");
+    site.write("out.csv", "person\n3\n");
+    site.ok("withdraw --profile 1 --work-dir work --name out --patients out.csv --wait");
+    let mut revision = successor_of(&site, kept.lines().next().unwrap());
+    // The proposer first goes by the other two's word, and then by its own loss.
+    for parties in ["12", "01"] {
+        assert_eq!(answer_in(&site, &revision), "2");
+        offline(&mut site, &format!("rm -r store-[{parties}]/timelines/{revision}-*"));
+        // A party that is ready has looked for all its shares.
+        eventually(|| are_all_ready(&site));
+        revision = successor_of(&site, &revision);
+    }
+    assert_eq!(answer_in(&site, &revision), "2");
+    site.ok("backup --config coordinator-1 --to backup");
+}
+
+fn are_all_ready(site: &Site) -> bool {
+    let printed = site.command("status --json --profile ada").output().unwrap().stdout;
+    let statuses: serde_json::Value = serde_json::from_slice(&printed).unwrap_or_default();
+    (0..3).all(|party| statuses[party]["ready"] == true)
+}
+
+/// See journal/bugs/W3897.
+#[test]
+fn a_revision_of_6f922d06_is_made_again_only_if_it_took_a_later_schema() {
+    let mut site = unpack("6f922d06-revised");
+    start_all(&mut site);
+    eventually(|| are_all_ready(&site));
+    let revisions = site.read("revisions.said");
+    let (wrong, right) = revisions.trim().split_once('\n').unwrap();
+    let numbers = [&successor_of(&site, wrong), right];
+    assert_eq!(numbers.map(|number| answer_in(&site, number)), ["59", "59"]);
+    site.write("count.sql", "SELECT MAX(code) FROM codes");
+    assert_eq!(numbers.map(|number| answer_in(&site, number)), ["0", "1"]);
+}
