@@ -30,6 +30,7 @@ mod postgres;
 mod procedures;
 mod random_schemas;
 mod real_network;
+mod receipts;
 mod records;
 mod releases;
 mod repeats;

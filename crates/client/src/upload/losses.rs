@@ -3,7 +3,7 @@
 //! A log can go back, as when all three parties are restored. The changes that it has lost must then be made again in
 //! their first order, with their first effect, and before any other. Nothing but the receipts knows of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_schema::Schema;
 use trefoil_store::SchemaId;
@@ -216,6 +216,8 @@ pub(super) struct Losses {
     all: Vec<Missing>,
     /// That of the next acknowledgment.
     era: u32,
+    /// The changes that the log has, and whose loss would be noticed.
+    upheld: Vec<Saved>,
     pub(super) logged: Logged,
 }
 
@@ -231,7 +233,8 @@ impl Losses {
         let comparison = Comparison { saved, changes, logged: &logged, id, schema };
         let mut all = Vec::from_iter(comparison.changes.values().filter_map(|it| comparison.missing(it)));
         all.sort_by_key(|it| (it.place, it.saved.place(schema)));
-        Self { all, era, logged }
+        let upheld = comparison.changes.values().filter(|it| !it.is_given_up && comparison.is_upheld(it));
+        Self { all, era, upheld: upheld.map(|&it| it.clone()).collect(), logged }
     }
 
     /// Those that are not given up, in their order.
@@ -314,6 +317,23 @@ impl Losses {
         let index = effect.as_ref().map_or(0, |it| it.index).saturating_add(options.is_some().into());
         let place = again.map_or(Place { era, snapshot, index }, |it| it.place);
         Saved { acknowledgment, era, place: Some(place), options, effect, is_given_up: false }
+    }
+
+    /// Files, as yet without effects, for those of the `listed` changes whose loss would go unnoticed.
+    pub(super) fn files_for(&self, listed: &[Acknowledgment]) -> Vec<Saved> {
+        let mut known = BTreeSet::from_iter(self.upheld.iter().map(|it| (it.name(), it.is_withdrawal())));
+        known.extend(self.upheld.iter().filter_map(|it| Some((it.replaces()?, true))));
+        let files = listed.iter().cloned().map(Saved::from);
+        let files = files.filter(|it| !known.contains(&(it.name(), it.is_withdrawal())));
+        files.map(|it| Saved { era: self.era_of(it.receipt()), ..it }).collect()
+    }
+
+    /// A change that the log has may be from before the log went back. It is no younger than any that follows it.
+    fn era_of(&self, change: &Receipt) -> u32 {
+        let follows =
+            |it: &&Saved| it.is_in(&self.logged) && it.receipt().fate.latest() >= change.fate.latest();
+        let eras = self.upheld.iter().filter(follows).map(|it| it.place.map_or(it.era, |place| place.era));
+        eras.min().unwrap_or(self.era)
     }
 }
 

@@ -379,6 +379,8 @@ pub struct Listing {
     pub acknowledged: Vec<Acknowledgment>,
     /// Those of which both holders have lost some share. Nobody has signed these receipts.
     pub lost: Vec<Receipt>,
+    /// Why a receipt that this machine lacks could not be saved.
+    pub unsaved: Option<String>,
 }
 
 impl Listing {
@@ -409,15 +411,17 @@ pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment])
     list_against(profile, |_| Ok(own.cloned().map(Saved::from).collect())).await
 }
 
-/// As [`list_batches_against`] the saved `receipts`. Parties that wait to be reopened are told whether those are upheld.
+/// As [`list_batches_against`] the saved `receipts`, to which it adds those that are lacking. Parties that wait to be
+/// reopened are told whether the receipts are upheld.
 pub async fn list_batches_after(profile: &Profile, receipts: &Notes) -> Result<Listing, Failure> {
     let listing = list_against(profile, |hospital| receipts::read(receipts, hospital)).await;
     let hospital = Hospital::with(profile, Some(receipts))?;
     if let Err(Failure::Tampered(_)) = listing {
         hospital.retract_upheld().await;
     }
-    let listing = listing?;
-    hospital.completed(receipts).await?;
+    let mut listing = listing?;
+    let files = hospital.unsaved(&listing.acknowledged, receipts).await?;
+    listing.unsaved = files.iter().find_map(|it| it.save_as_listed(receipts).err()).map(|it| it.to_string());
     hospital.report_upheld(receipts).await.map(|()| listing)
 }
 

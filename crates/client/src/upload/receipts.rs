@@ -1,6 +1,6 @@
 //! The receipts that a hospital has saved, a file for each change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,8 @@ use crate::files::{Action, Export};
 use crate::notes::Notes;
 
 const PREFIX: &str = "receipt-";
+/// Ends the name of a file that a listing has saved. Copied to another machine, it so overwrites no command's own.
+const LISTED: &str = ".listed.json";
 
 /// What a log says of each of the hospital's batches, by name.
 pub(super) type Logged = BTreeMap<String, Receipt>;
@@ -140,6 +142,13 @@ impl Saved {
         notes.change(&self.file_name(notes)?, |file: &mut Option<Self>| _ = file.get_or_insert(self))
     }
 
+    /// It counts until the change's own command saves a file, which knows more.
+    pub(super) fn save_as_listed(&self, notes: &Notes) -> io::Result<()> {
+        let (latest, content) = (self.receipt().fate.latest(), self.receipt().content);
+        let name = format!("{PREFIX}{:08}-{content:?}.{:?}{LISTED}", latest.number, latest.digest);
+        notes.change(&name, |file: &mut Option<Self>| _ = file.get_or_insert_with(|| self.clone()))
+    }
+
     pub(super) fn complete(&mut self, effect: Effect, notes: &Notes) -> io::Result<()> {
         self.effect = Some(effect);
         notes.change(&self.file_name(notes)?, |file: &mut Option<Self>| {
@@ -154,8 +163,16 @@ impl Saved {
 
 /// All of one hospital's files. They were checked when they were saved, so a key that is retired since changes nothing.
 pub(super) fn read(notes: &Notes, hospital: u32) -> Result<Vec<Saved>, Failure> {
+    let files = |names: Vec<String>| -> io::Result<Vec<Saved>> {
+        names.iter().filter_map(|name| notes.read::<Option<_>>(name).transpose()).collect()
+    };
     let all = || -> io::Result<Vec<Saved>> {
-        notes.names(PREFIX)?.iter().filter_map(|name| notes.read::<Option<_>>(name).transpose()).collect()
+        let (listed, own) = notes.names(PREFIX)?.into_iter().partition(|name| name.ends_with(LISTED));
+        let change = |it: &Saved| (it.receipt().name.clone(), it.receipt().fate.latest());
+        let mut all = files(own)?;
+        let known = BTreeSet::from_iter(all.iter().map(change));
+        all.extend(files(listed)?.into_iter().filter(|it| !known.contains(&change(it))));
+        Ok(all)
     };
     match all() {
         Ok(all) => Ok(all.into_iter().filter(|it| it.receipt().name.hospital == hospital).collect()),

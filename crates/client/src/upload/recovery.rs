@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use futures::future::{join_all, try_join_all};
-use trefoil_store::upload::{EFFECTS_PER_REQUEST, Failure, Receipt, Statement};
+use trefoil_store::upload::{EFFECTS_PER_REQUEST, Effect, Failure, Receipt, Statement};
 use trefoil_wire::{Network, Profile};
 
 use super::losses::{Losses, Missing};
 use super::party::Conversation;
-use super::receipts::{self, Logged, Saved};
-use super::{Hospital, verdict};
+use super::receipts::{self, Logged, Options, Saved};
+use super::{Acknowledgment, Hospital, verdict};
 use crate::notes::Notes;
 
 /// Accepts the loss of the first missing change to the batch with this name, and returns a description of that change.
@@ -64,26 +64,58 @@ impl Hospital {
     }
 
     /// The saved receipts. Those that lack their batch's effect or schema get it, while the parties still have it.
-    pub(super) async fn completed(&self, notes: &Notes) -> Result<Vec<Saved>, Failure> {
+    async fn completed(&self, notes: &Notes) -> Result<Vec<Saved>, Failure> {
         let mut saved = receipts::read(notes, self.number)?;
-        let mut bare = Vec::from_iter(saved.iter_mut().filter(|it| it.lacks_effect()));
-        for files in bare.chunks_mut(EFFECTS_PER_REQUEST) {
-            let asked = Vec::from_iter(files.iter().map(|it| it.receipt().clone()));
-            let answers = try_join_all(self.parties.iter().map(|party| party.effects(asked.clone()))).await;
-            let answers = answers.map_err(verdict::turned_away)?;
-            for (at, file) in files.iter_mut().enumerate() {
-                if let Some(effect) =
-                    verdict::said_twice(answers.iter().filter_map(|it| it.get(at)?.as_ref()))
-                {
-                    // A folder that takes no writes stops no change, and the next command asks again.
-                    _ = file.complete(effect, notes);
-                }
-            }
+        for (file, effect) in self.effects_for(&mut saved).await? {
+            // A folder that takes no writes stops no change, and the next command asks again.
+            _ = file.complete(effect, notes);
         }
         for id in BTreeSet::from_iter(saved.iter().map(|it| it.receipt().schema)) {
             self.schemas.save(id).await;
         }
         Ok(saved)
+    }
+
+    /// Those of the `files` that lack their batch's effect, each with the one that two parties give.
+    async fn effects_for<'a>(&self, files: &'a mut [Saved]) -> Result<Vec<(&'a mut Saved, Effect)>, Failure> {
+        let (bare, mut effects) =
+            (Vec::from_iter(files.iter_mut().filter(|it| it.lacks_effect())), Vec::new());
+        for files in bare.chunks(EFFECTS_PER_REQUEST) {
+            let asked = Vec::from_iter(files.iter().map(|it| it.receipt().clone()));
+            let answers = try_join_all(self.parties.iter().map(|party| party.effects(asked.clone()))).await;
+            let answers = answers.map_err(verdict::turned_away)?;
+            for at in 0..files.len() {
+                effects.push(verdict::said_twice(answers.iter().filter_map(|it| it.get(at)?.as_ref())));
+            }
+        }
+        Ok(bare.into_iter().zip(effects).filter_map(|(file, effect)| Some((file, effect?))).collect())
+    }
+
+    /// Files for the `listed` changes that have none, as when a change goes in after its command was interrupted.
+    pub(super) async fn unsaved(
+        &self,
+        listed: &[Acknowledgment],
+        notes: &Notes,
+    ) -> Result<Vec<Saved>, Failure> {
+        // With the receipts of a log that has gone back, this machine would go on to report that nothing is missing.
+        if receipts::read(notes, self.number)?.is_empty() {
+            let restores = try_join_all(self.parties.iter().map(Conversation::restores)).await?;
+            if !restores.iter().all(BTreeSet::is_empty) {
+                return Ok(Vec::new());
+            }
+        }
+        let mut files = self.losses(Some(notes)).await?.files_for(listed);
+        for (file, effect) in self.effects_for(&mut files).await? {
+            file.options = effect.stands.then(|| Options { is_list: true, ..Options::default() });
+            file.effect = Some(effect);
+        }
+        // A replacement is one change, and its own receipt tells of it.
+        let replaced = BTreeSet::from_iter(files.iter().filter_map(Saved::replaces).map(str::to_owned));
+        files.retain(|it| !(it.is_withdrawal() && replaced.contains(it.name())));
+        for id in BTreeSet::from_iter(files.iter().map(|it| it.receipt().schema)) {
+            self.schemas.save(id).await;
+        }
+        Ok(files)
     }
 
     /// What two parties lack, so that none alone can hide a loss or have a change refused.

@@ -248,6 +248,9 @@ pub async fn batches(arguments: Batches) -> Result<(), Failure> {
         return Ok(());
     }
     let listing = upload::list_batches_after(&profile, &receipts).await?;
+    if let Some(error) = &listing.unsaved {
+        warn(&format!("A receipt could not be saved: {error}"));
+    }
     let (batches, headings) =
         (&listing.acknowledged, ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in"]);
     let rows = batches.iter().map(|batch| row(&batch.receipt));
