@@ -73,6 +73,16 @@ struct Known<'a> {
 /// which that one took some.
 pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), Failure> {
     let Some(old) = &input.export.replaces else { return Ok(()) };
+    // The parties name its tables only once it is in, and it may go in before the offer. Earlier releases say neither.
+    if earlier.two_say(|it| it.waiting.is_some() && it.forerunners.is_none()) {
+        let waits = match earlier.two_say(|it| it.waiting.iter().flatten().any(|name| name == old)) {
+            true => ". It still waits, and may go in; replace it once `trefoil batches` lists it",
+            false => "",
+        };
+        return Err(Failure::Refused(format!(
+            "there is no batch {old:?} to replace, so nothing was sent{waits}"
+        )));
+    }
     for table in &input.schema.tables {
         let (name, actions) = (&table.name, || input.export.actions_on(table));
         if earlier.two_say(|it| it.replaced_tables.contains(name))

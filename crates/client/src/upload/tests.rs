@@ -5,11 +5,12 @@ use tempfile::TempDir;
 use trefoil_bits::Plane;
 use trefoil_ingest::BatchBuilder;
 use trefoil_node::dev::DevNetwork;
+use trefoil_store::upload::{AtStake, Failure};
 use trefoil_store::{BatchName, Digest, Object, Shares};
 use trefoil_wire::{Policy, Profile, Role};
 
 use super::sharing::{Input, SharedBatch};
-use super::stale::Earlier;
+use super::stale::{Earlier, check_replacement};
 use super::{Workspace, token_key};
 use crate::files::{Action, Dialect, Export, Keys, Sources, read_export};
 use crate::synth::{Format, Population, SCHEMA};
@@ -156,4 +157,35 @@ fn a_list_after_unmarked_batches_does_not_settle_the_token_key() {
         assert_eq!(token_key::is_unknown(&input, &earlier), warns);
         assert_eq!(token_key::check(&input, &right.tallies, &earlier).is_ok(), passes);
     }
+}
+
+#[test]
+fn a_batch_is_replaced_only_once_two_parties_have_named_its_tables() {
+    let ddl = "CREATE TABLE t (id BIGINT NOT NULL); CREATE INDEX ON t (id);";
+    let profile =
+        DevNetwork::generate(ddl.into(), 1, Policy::Open, 1).unwrap().profile(Role::Hospital(1)).unwrap();
+    let sources = Sources::Files(vec![(Action::Insert("t".into()), "unread.csv".into())]);
+    let input = Input {
+        name: BatchName { hospital: 1, name: "new".into() },
+        workspace: Workspace::new("unused"),
+        schema_id: Default::default(),
+        schema: crate::schema::of_profile(&profile).unwrap().into(),
+        export: Export { sources, dialect: Dialect::default(), replaces: Some("old".into()) },
+        profile,
+    };
+    let check = |at_stake: [AtStake; 3]| {
+        check_replacement(&input, &Earlier { macs: Vec::new(), at_stake: at_stake.into() })
+    };
+    for logs in 0..=3 {
+        let old = || Some(vec!["old".to_owned()]);
+        let verdict = check([0, 1, 2].map(|party| match party < logs {
+            true => AtStake { forerunners: old(), waiting: Some(Vec::new()), ..AtStake::default() },
+            false => AtStake { waiting: old(), ..AtStake::default() },
+        }));
+        match logs {
+            0 | 1 => assert!(matches!(verdict, Err(Failure::Refused(why)) if why.contains("still waits"))),
+            _ => assert_eq!(verdict, Ok(())),
+        }
+    }
+    assert_eq!(check(Default::default()), Ok(()), "an earlier release does not say");
 }
