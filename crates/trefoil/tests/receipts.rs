@@ -1,6 +1,7 @@
 //! What a hospital's receipts must know, so that lost changes come again with their first effect.
 
 use crate::restores::{DISKS, founded, offline, shell};
+use crate::support::eventually;
 use crate::support::site::{COUNT, Site};
 
 const LIST: &str = "withdraw --name list --patients list.csv";
@@ -15,6 +16,35 @@ fn back_up(site: &mut Site) {
 
 fn go_back(site: &mut Site) {
     offline(site, &format!("rm -r {DISKS}; cp -a old/* ."));
+}
+
+/// Signs a network file with these columns and this key. It takes effect when the nodes next start.
+fn declare(site: &Site, columns: &str, key: &str) {
+    let table = format!("CREATE TABLE visits ({columns}); CREATE INDEX ON visits (person);");
+    let patient = "COMMENT ON COLUMN visits.person IS 'trefoil: patient';";
+    site.write(
+        "schema.sql",
+        &format!("{table} {patient} COMMENT ON TABLE visits IS 'trefoil: key ({key})';"),
+    );
+    site.agree("--min-cell 0");
+}
+
+fn start(site: &mut Site) {
+    for party in 0..3 {
+        ["coordinator", "worker"].into_iter().for_each(|role| _ = site.start(party, role));
+        let name = format!("coordinator-{party}");
+        site.write(&name, &site.read(&name).replace("queries_per_day = 20", "queries_per_day = 100000"));
+        site.spawn(&name);
+    }
+}
+
+fn founded_with(columns: &str, key: &str) -> Site {
+    let mut site = Site::new();
+    declare(&site, columns, key);
+    start(&mut site);
+    site.enrol("hospital", "1", [1; 3]);
+    site.enrol("researcher", "ada", [1; 3]);
+    site
 }
 
 /// What `batches` says of the lost changes, on one line.
@@ -59,4 +89,24 @@ fn a_listing_saves_the_receipts_that_no_command_has_saved() {
     assert_advice("trefoil upload --batch new --replaces one visits=FILE");
     change(&site);
     assert_recovered(&site, "1");
+}
+
+#[test]
+fn a_batch_without_shares_gives_its_turn_to_its_lost_replacement() {
+    let mut site = founded_with("person INT NOT NULL", "person");
+    site.write("gone.csv", "person\n1\n");
+    site.write("right.csv", "person\n1\n2\n3\n4\n");
+    let replacement = "upload --batch right --replaces wrong visits=right.csv";
+    send(&site, "upload --batch wrong visits=visits.csv");
+    shell(&site, "ls -d store-?/uploads/* >shares");
+    send(&site, "upload --batch deletion --delete visits=gone.csv");
+    back_up(&mut site);
+    send(&site, replacement);
+    shell(&site, "cd old; rm -r $(cat ../shares)");
+    go_back(&mut site);
+    eventually(|| advice(&site).contains("The shares of \"wrong\" are lost"));
+    site.expect("withdraw --batch wrong --profile 1", 2, "lost changes");
+    assert!(!advice(&site).contains("withdraw it"));
+    send(&site, replacement);
+    assert_recovered(&site, "3");
 }

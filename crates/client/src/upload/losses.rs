@@ -159,6 +159,14 @@ impl Comparison<'_> {
             .filter(|it| it.is_given_up && !is_back(it))
     }
 
+    /// The batch that had `name` when `change` was made, if the log has it as withdrawn.
+    fn withdrawn_before(&self, name: &str, change: &Saved) -> Option<&Saved> {
+        self.logged.get(name)?.fate.withdrawn?;
+        self.uploads_of(name)
+            .filter(|it| it.place(self.schema) < change.place(self.schema))
+            .max_by_key(|it| it.place(self.schema))
+    }
+
     /// The batch that `change` has yet to withdraw or replace. In the place of one that is given up stands the one that
     /// it had replaced, if any.
     fn taken_out_by(&self, change: &Saved) -> Option<String> {
@@ -172,11 +180,12 @@ impl Comparison<'_> {
     }
 
     /// The change at whose place `change` is repeated. A replacement has the turn of the first batch that it succeeds.
-    /// The parties see to that, unless all those batches are given up.
+    /// The parties see to that, unless all those batches are given up or withdrawn.
     fn turn_of<'a>(&'a self, change: &'a Saved) -> &'a Saved {
         let mut first = change;
         while let Some(name) = first.replaces() {
-            let Some(void) = self.given_up_before(name, first) else { return change };
+            let void = self.given_up_before(name, first).or_else(|| self.withdrawn_before(name, first));
+            let Some(void) = void else { return change };
             first = void;
         }
         first
@@ -186,9 +195,11 @@ impl Comparison<'_> {
     fn overtakes(&self, logged: &Receipt, lost: &Saved) -> bool {
         let (turn, mut own) = (self.turn_of(lost), self.uploads_of(&logged.name.name));
         let came_first = |it: &Saved| self.turn_of(it).place(self.schema) <= turn.place(self.schema);
-        let still_stands = |it: &Saved| it.stands() && logged.fate.withdrawn.is_none();
+        let is_harmless = |it: &Saved| {
+            if logged.fate.withdrawn.is_none() { it.stands() } else { self.turn_of(it).name() == turn.name() }
+        };
         is_later(logged, turn.receipt())
-            && !own.any(|it| if it.is_in(self.logged) { still_stands(it) } else { came_first(it) })
+            && !own.any(|it| if it.is_in(self.logged) { is_harmless(it) } else { came_first(it) })
             && !(self.only_adds(logged) && self.only_adds(lost.receipt()))
     }
 
@@ -240,6 +251,11 @@ impl Losses {
     /// Those that are not given up, in their order.
     pub(super) fn missing(&self) -> impl Iterator<Item = &Missing> {
         self.all.iter().filter(|it| !it.saved.is_given_up)
+    }
+
+    /// The missing batch that is to take the place of this one. It can have that one's turn only by replacing it.
+    pub(super) fn replacement_of(&self, name: &str) -> Option<&Missing> {
+        self.missing().find(|it| matches!(&it.step, Step::Send { replaces: Some(old) } if old == name))
     }
 
     /// Says what the hospital must do.
@@ -410,6 +426,23 @@ mod tests {
         saved.push(again.clone());
         assert!(admits(losses(&saved, &[&again]), "deletion"));
         assert!(losses(&saved, &[]).missing().map(Missing::name).eq(["right", "deletion"]));
+    }
+
+    #[test]
+    fn the_replacement_of_a_batch_that_is_withdrawn_since_does_not_follow_a_later_deletion() {
+        let wrong = file(&Losses::default(), acknowledgment("wrong", 5, 1, &[16]), 0);
+        let deletion = Saved::from(acknowledgment("deletion", 6, 2, &[0, 16]));
+        let effect = Some(Effect { replaced: Some("wrong".into()), ..Effect::default() });
+        let right = Saved { effect, ..acknowledgment("right", 7, 3, &[16, 16]).into() };
+        let withdrawn = withdrawal(&Losses::default(), &wrong, 8);
+        let mut saved = vec![wrong, deletion.clone(), right];
+        let admits = |losses: Losses, name| losses.admit_batch(name, &Options::default(), true).is_ok();
+        assert!(!admits(losses(&saved, &[&withdrawn, &deletion]), "right"));
+
+        assert!(losses(&saved, &[&withdrawn]).missing().map(Missing::name).eq(["right", "deletion"]));
+        let again = file(&losses(&saved, &[&withdrawn]), acknowledgment("right", 9, 3, &[16, 16]), 0);
+        saved.push(again.clone());
+        assert!(admits(losses(&saved, &[&withdrawn, &again]), "deletion"));
     }
 
     #[test]

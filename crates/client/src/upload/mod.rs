@@ -343,7 +343,8 @@ async fn try_withdraw(profile: &Profile, saved: Option<&Notes>, name: &str) -> R
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
     let losses = hospital.losses(saved).await?;
-    let again = hospital.unless_in_the_way(losses.admit_withdrawal(&name.name), Some(&name.name)).await?;
+    let unreplaced = losses.replacement_of(&name.name).is_none().then_some(&*name.name);
+    let again = hospital.unless_in_the_way(losses.admit_withdrawal(&name.name), unreplaced).await?;
     let stamp = hospital.stamp(&[name.intent_to_withdraw()]).await?;
     let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name, stamp)).await?;
     let acknowledgment = agree_on(&name, receipts)?;

@@ -181,8 +181,12 @@ impl Hospital {
             );
         }
         for name in without_shares(lists).keys() {
+            let way_out = match losses.replacement_of(name) {
+                Some(new) => format!("repeat its replacement {:?}", new.name()),
+                None => "withdraw it".into(),
+            };
             why.push_str(&format!(
-                "The shares of {name:?} are lost, so first upload it again, or withdraw it. "
+                "The shares of {name:?} are lost, so first upload it again, or {way_out}. "
             ));
         }
         Err(Failure::Tampered(why + &losses.instructions()))
