@@ -110,3 +110,74 @@ fn a_batch_without_shares_gives_its_turn_to_its_lost_replacement() {
     send(&site, replacement);
     assert_recovered(&site, "3");
 }
+
+const PADDED: &str = "person CHAR(4) NOT NULL, line INT NOT NULL";
+const UNPADDED: &str = "person VARCHAR(4) NOT NULL, line INT NOT NULL";
+
+/// Waits until the schema in force has this column.
+fn await_column(site: &Site, column: &str) {
+    site.write("column.sql", &format!("SELECT COUNT({column}) FROM visits"));
+    eventually(|| site.run("query --file column.sql --profile ada").0 == 0);
+}
+
+/// The last of the `columns` must be new.
+fn alter(site: &mut Site, columns: &str, key: &str) {
+    declare(site, columns, key);
+    start(site);
+    await_column(site, columns.rsplit(' ').nth(1).unwrap());
+}
+
+/// Two patients have two rows each. The `change` is sent under a second schema, which the backup may have. A third has these
+/// `columns` and this `key`, and is in force again after the restore.
+fn lose_before_a_new_schema(change: &str, columns: &str, key: &str, backup_has_its_schema: bool) -> Site {
+    let mut site = founded_with(PADDED, "person");
+    site.write("base.csv", "person,line\na   ,1\na   ,2\nb   ,1\nb   ,2\n");
+    site.write("list.csv", "person\na   \n");
+    site.write("fix.csv", "person,line\na,1\n");
+    send(&site, "upload --batch base --spaces keep visits=base.csv");
+    if !backup_has_its_schema {
+        back_up(&mut site);
+    }
+    alter(&mut site, &format!("{PADDED}, x INT"), "person");
+    if backup_has_its_schema {
+        back_up(&mut site);
+    }
+    send(&site, change);
+    alter(&mut site, &format!("{columns}, x INT, y INT"), key);
+    go_back(&mut site);
+    await_column(&site, "y");
+    site
+}
+
+#[test]
+fn a_lost_list_names_the_same_patients_after_a_change_of_their_type() {
+    let list = format!("{LIST} --spaces keep");
+    for backup_has_its_schema in [true, false] {
+        let site = lose_before_a_new_schema(&list, UNPADDED, "person", backup_has_its_schema);
+        for _ in 0..2 {
+            send(&site, &list);
+            assert_recovered(&site, "2");
+        }
+    }
+}
+
+const UPDATE: &str = "upload --batch fix --update visits=fix.csv";
+
+#[test]
+fn a_lost_update_goes_by_the_key_that_it_had() {
+    let site = lose_before_a_new_schema(UPDATE, PADDED, "person, line", true);
+    for _ in 0..2 {
+        send(&site, UPDATE);
+        assert_recovered(&site, "3");
+    }
+}
+
+/// See journal/bugs/L3910.
+#[test]
+#[should_panic(expected = "cannot be repeated")]
+fn known_issue_a_lost_update_cannot_go_by_a_key_whose_schema_is_lost_too() {
+    let site = lose_before_a_new_schema(UPDATE, PADDED, "person, line", false);
+    let (code, said) = site.run(&format!("{UPDATE} --profile 1 --work-dir work"));
+    assert!(code != 2, "the update cannot be repeated: {said}");
+    assert_recovered(&site, "3");
+}

@@ -229,6 +229,8 @@ pub(super) struct Losses {
     era: u32,
     /// The changes that the log has, and whose loss would be noticed.
     upheld: Vec<Saved>,
+    /// Each batch's first receipt, since its name was last given up.
+    first: Logged,
     pub(super) logged: Logged,
 }
 
@@ -245,12 +247,33 @@ impl Losses {
         let mut all = Vec::from_iter(comparison.changes.values().filter_map(|it| comparison.missing(it)));
         all.sort_by_key(|it| (it.place, it.saved.place(schema)));
         let upheld = comparison.changes.values().filter(|it| !it.is_given_up && comparison.is_upheld(it));
-        Self { all, era, upheld: upheld.map(|&it| it.clone()).collect(), logged }
+        let mut first = Logged::new();
+        for it in comparison.saved.iter().filter(|it| !it.is_withdrawal()) {
+            match it.is_given_up {
+                true => _ = first.remove(it.name()),
+                false => _ = first.entry(it.name().to_owned()).or_insert_with(|| it.receipt().clone()),
+            }
+        }
+        Self { all, era, upheld: upheld.map(|&it| it.clone()).collect(), first, logged }
     }
 
     /// Those that are not given up, in their order.
     pub(super) fn missing(&self) -> impl Iterator<Item = &Missing> {
         self.all.iter().filter(|it| !it.saved.is_given_up)
+    }
+
+    /// The receipt of the batch with this name, if its rows must come again.
+    pub(super) fn awaited(&self, name: &str) -> Option<&Receipt> {
+        let lost = self.missing().find(|it| it.name() == name && matches!(it.step, Step::Send { .. }));
+        lost.filter(|_| !self.logged.contains_key(name))?.awaited_rows()
+    }
+
+    /// The first receipt of the batch with this name, if that must come again, or has done so in another form.
+    pub(super) fn first_of(&self, name: &str) -> Option<&Receipt> {
+        self.first.get(name).filter(|first| match self.logged.get(name) {
+            Some(now) => !now.upholds(first),
+            None => self.awaited(name).is_some(),
+        })
     }
 
     /// The missing batch that is to take the place of this one. It can have that one's turn only by replacing it.

@@ -46,6 +46,7 @@ use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
 /// How long the parties' lists may differ on a batch. They store a snapshot in turn.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const AGREEMENT_PAUSE: Duration = Duration::from_millis(100);
+const GIVE_UP_FIRST: &str = "To send these in its place, first run `trefoil batches --give-up` with its name";
 
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -211,6 +212,7 @@ async fn send(
     duplicates: Duplicates,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
+    let input = hospital.as_first_sent(input, saved).await?;
     let (name, input) = (input.name.clone(), hospital.as_first_read(input).await?);
     let (report, mut reported) = watch::channel(Progress::Reading { rows: 0 });
     let preparing = tokio::task::spawn_blocking({
@@ -233,6 +235,9 @@ async fn send(
         shared = hospital.with_retyped_tallies(shared, &input, &earlier).await?;
     }
     let (losses, options) = (hospital.losses(saved).await?, Options::of(&input.export));
+    if let Some(lost) = losses.first_of(&name.name).filter(|it| it.schema != input.schema_id) {
+        shared = hospital.with_first_values(shared, lost, &input).await?;
+    }
     let (standing_lists, spares) = (earlier.standing_lists(), losses.must_not_stand(&name.name, &options));
     shared.batch.spares_later_batches = spares && standing_lists.is_some();
     if losses.missing().any(|it| it.name() == name.name && it.may_repeat_keys()) {
@@ -320,6 +325,13 @@ fn check_new(
 
 fn cannot_compare(error: std::io::Error) -> Failure {
     Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}"))
+}
+
+fn cannot_compare_with(lost: &Receipt, failure: &Failure) -> Failure {
+    Failure::Unavailable(format!(
+        "{} was lost, and these rows cannot be compared with it under its schema: {failure}. {GIVE_UP_FIRST}",
+        lost.name
+    ))
 }
 
 fn other_rows(name: &BatchName) -> Failure {
@@ -541,18 +553,28 @@ impl Hospital {
         rows: &Arc<SharedBatch>,
         input: &Input,
     ) -> Result<(), Failure> {
-        let way_out = "To send these in its place, first run `trefoil batches --give-up` with its name";
         match self.is_repeat(lost, rows.clone(), input.clone()).await {
             Ok(true) => Ok(()),
             Ok(false) => Err(Failure::Refused(format!(
-                "{} was lost, and had other rows or options, or a key that this profile lacks. {way_out}",
+                "{} was lost, and had other rows or options, or a key that this profile lacks. {GIVE_UP_FIRST}",
                 lost.name
             ))),
-            Err(failure) => Err(Failure::Unavailable(format!(
-                "{} was lost, and these rows cannot be compared with it under its schema: {failure}. {way_out}",
-                lost.name
-            ))),
+            Err(failure) => Err(cannot_compare_with(lost, &failure)),
         }
+    }
+
+    /// For a `lost` batch that must come again under another schema than its own.
+    async fn with_first_values(
+        &self,
+        rows: SharedBatch,
+        lost: &Receipt,
+        input: &Input,
+    ) -> Result<SharedBatch, Failure> {
+        let first =
+            self.under_schema(lost.schema, input).await.map_err(|it| cannot_compare_with(lost, &it))?;
+        let input = input.clone();
+        let read = tokio::task::spawn_blocking(move || rows.without_padding_of(&first.schema, &input)).await;
+        read.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())).map_err(cannot_compare)
     }
 
     async fn earlier(&self, input: &Input) -> Result<stale::Earlier, Failure> {

@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 
 use futures::future::{join_all, try_join_all};
+use trefoil_schema::TablePrivacy;
+use trefoil_store::SchemaId;
 use trefoil_store::upload::{EFFECTS_PER_REQUEST, Effect, Failure, Receipt, Statement};
 use trefoil_wire::{Network, Profile};
 
 use super::losses::{Losses, Missing};
 use super::party::Conversation;
 use super::receipts::{self, Logged, Options, Saved};
+use super::sharing::Input;
 use super::{Acknowledgment, Hospital, verdict};
 use crate::notes::Notes;
 
@@ -140,6 +143,42 @@ impl Hospital {
         seconded.sort_by_key(|it| it.fate.withdrawn);
         let schema = self.schemas.newest().await.map_err(verdict::turned_away)?.1;
         Ok(Losses::new(&saved, by_name(seconded), (schema.id, &schema.version.schema)))
+    }
+
+    /// Under another schema the same files can name other rows. So a lost batch is sent under its own, if the parties
+    /// take that. They convert it as they did before.
+    pub(super) async fn as_first_sent(&self, input: Input, notes: Option<&Notes>) -> Result<Input, Failure> {
+        let saved = notes.map(|it| receipts::read(it, self.number)).transpose()?.unwrap_or_default();
+        if !saved.iter().any(|it| it.name() == input.name.name && it.receipt().schema != input.schema_id) {
+            return Ok(input);
+        }
+        match self.losses(notes).await?.awaited(&input.name.name).map(|it| it.schema) {
+            Some(id) if id != input.schema_id && self.has_had_rows_under(id).await? => {
+                self.under_schema(id, &input).await
+            }
+            _ => Ok(input),
+        }
+    }
+
+    /// Whether the log is found to have rows under this schema. The parties then take batches under it.
+    async fn has_had_rows_under(&self, id: SchemaId) -> Result<bool, Failure> {
+        if self.schemas_of(|it| it.schema == id).await?.contains(&id) {
+            return Ok(true);
+        }
+        let mut numbers = 1..self.schemas.newest().await.map_err(verdict::turned_away)?.0.snapshot + 1;
+        while !numbers.is_empty() {
+            let middle = numbers.start.midpoint(numbers.end);
+            let (said, recorded) = self.schemas.snapshot(Some(middle)).await.map_err(verdict::turned_away)?;
+            let mut tables = recorded.version.schema.tables.iter().zip(said.table_rows);
+            if said.schema == id && tables.any(|(it, rows)| rows > 0 && it.privacy != TablePrivacy::Public) {
+                return Ok(true);
+            }
+            match said.schema == id || said.schema.version < id.version {
+                true => numbers.start = middle + 1,
+                false => numbers.end = middle,
+            }
+        }
+        Ok(false)
     }
 
     /// Lifts a refusal if the change takes out a batch whose shares are lost, since no other may be possible before it.

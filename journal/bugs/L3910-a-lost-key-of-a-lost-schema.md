@@ -1,0 +1,13 @@
+# L3910. A lost correction cannot go by a key whose schema is lost too
+
+**Open.** It is what remains of L3892.
+
+**Found by** a model, while it fixed L3892.
+
+**How it shows.** A restore loses a change of the schema, an `--update` under that schema, and then a change of the table's key. The repeated update exits 2. Given up and sent anew, it goes by the new key, and may take out fewer rows. The hospital must delete the others by the new key.
+
+**Cause.** The parties go from the backup's schema straight to the network file's, and take no batch under the one between. The same refusal comes if the backup has no rows at all, or if the hospital has no batch under the schema and a revision's entry, which shows an older schema, misleads the bisection.
+
+**Tried.** The client converts the values itself, but a list of the old key's columns has no form under the new key. A fix needs the parties to take a schema that their log never had, which changes the protocol.
+
+**Test.** `receipts::known_issue_a_lost_update_cannot_go_by_a_key_whose_schema_is_lost_too`.
