@@ -3,6 +3,7 @@
 //! A log can go back, as when all three parties are restored. The changes that it has lost must then be made again in
 //! their first order, with their first effect, and before any other. Nothing but the receipts knows of them.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_schema::Schema;
@@ -36,6 +37,12 @@ impl Missing {
     fn only_adds(&self) -> bool {
         self.step == Step::Send { replaces: None }
             && self.saved.options.as_ref().is_some_and(Options::only_adds)
+    }
+
+    /// Whether either may come first. No receipt tells the order of the withdrawals in one merge.
+    fn commutes_with(&self, other: &Self) -> bool {
+        self.only_adds() && other.only_adds()
+            || self.saved.is_withdrawal() && other.saved.is_withdrawal() && self.place == other.place
     }
 
     /// The receipt for the rows that must come again, unless they are given up.
@@ -245,7 +252,12 @@ impl Losses {
         let changes = BTreeMap::from_iter(saved.iter().map(|&it| ((it.name(), it.is_withdrawal()), it)));
         let comparison = Comparison { saved, changes, logged: &logged, id, schema };
         let mut all = Vec::from_iter(comparison.changes.values().filter_map(|it| comparison.missing(it)));
-        all.sort_by_key(|it| (it.place, it.saved.place(schema)));
+        all.sort_by_cached_key(|it| {
+            // Withdrawals of one merge share a place. A deleted row can come back only once its key is free again.
+            let batch = it.saved.is_withdrawal().then(|| it.saved.receipt());
+            let rank = batch.map(|batch| (!comparison.only_adds(batch), Reverse(batch.fate.added)));
+            (it.place, it.saved.place(schema), rank)
+        });
         let upheld = comparison.changes.values().filter(|it| !it.is_given_up && comparison.is_upheld(it));
         let mut first = Logged::new();
         for it in comparison.saved.iter().filter(|it| !it.is_withdrawal()) {
@@ -298,7 +310,7 @@ impl Losses {
     fn admit(&self, is_it: impl Fn(&Missing) -> bool) -> Result<Option<&Missing>, Failure> {
         let own = self.all.iter().find(|it| is_it(it));
         let mut earlier = self.all.iter().take_while(|it| !is_it(it)).filter(|it| !it.saved.is_given_up);
-        match earlier.all(|it| it.only_adds() && own.is_some_and(Missing::only_adds)) {
+        match earlier.all(|it| own.is_some_and(|own| own.commutes_with(it))) {
             // One that is given up can still take its place, until the others are in.
             true => Ok(own.filter(|_| self.missing().next().is_some())),
             false => Err(self.refusal("the parties have lost changes that must come before this one")),
@@ -502,6 +514,19 @@ mod tests {
         assert!(losses(&bare, &[]).missing().map(Missing::name).eq(["fix", "night", "a-list"]));
         let replacing = Options { replaces: Some("old".into()), ..Options::default() };
         assert!(losses(&bare, &[]).admit_batch("fix", &replacing, true).is_ok(), "its options are not known");
+    }
+
+    #[test]
+    fn withdrawals_of_one_merge_come_in_any_order_and_a_deletion_s_is_named_last() {
+        let batches = [acknowledgment("deletion", 2, 1, &[0, 16]), acknowledgment("rows", 3, 2, &[16])];
+        let [deletion, rows] = &batches.map(Saved::from);
+        for (second, order) in [(5, ["rows", "deletion"]), (6, ["deletion", "rows"])] {
+            let saved =
+                [(deletion, 5), (rows, second)].map(|(of, at)| withdrawal(&Losses::default(), of, at));
+            let now = losses(&saved, &[deletion, rows]);
+            assert_eq!(Vec::from_iter(now.missing().map(Missing::name)), order);
+            assert_eq!(order.map(|name| now.admit_withdrawal(name).is_ok()), [true, second == 5]);
+        }
     }
 
     #[test]
