@@ -31,6 +31,7 @@ mod procedures;
 mod random_schemas;
 mod real_network;
 mod rebuilds;
+mod receipts;
 mod records;
 mod releases;
 mod repeats;

@@ -3,7 +3,8 @@
 //! A log can go back, as when all three parties are restored. The changes that it has lost must then be made again in
 //! their first order, with their first effect, and before any other. Nothing but the receipts knows of them.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_schema::Schema;
 use trefoil_store::SchemaId;
@@ -36,6 +37,12 @@ impl Missing {
     fn only_adds(&self) -> bool {
         self.step == Step::Send { replaces: None }
             && self.saved.options.as_ref().is_some_and(Options::only_adds)
+    }
+
+    /// Whether either may come first. No receipt tells the order of the withdrawals in one merge.
+    fn commutes_with(&self, other: &Self) -> bool {
+        self.only_adds() && other.only_adds()
+            || self.saved.is_withdrawal() && other.saved.is_withdrawal() && self.place == other.place
     }
 
     /// The receipt for the rows that must come again, unless they are given up.
@@ -159,6 +166,14 @@ impl Comparison<'_> {
             .filter(|it| it.is_given_up && !is_back(it))
     }
 
+    /// The batch that had `name` when `change` was made, if the log has it as withdrawn.
+    fn withdrawn_before(&self, name: &str, change: &Saved) -> Option<&Saved> {
+        self.logged.get(name)?.fate.withdrawn?;
+        self.uploads_of(name)
+            .filter(|it| it.place(self.schema) < change.place(self.schema))
+            .max_by_key(|it| it.place(self.schema))
+    }
+
     /// The batch that `change` has yet to withdraw or replace. In the place of one that is given up stands the one that
     /// it had replaced, if any.
     fn taken_out_by(&self, change: &Saved) -> Option<String> {
@@ -172,11 +187,12 @@ impl Comparison<'_> {
     }
 
     /// The change at whose place `change` is repeated. A replacement has the turn of the first batch that it succeeds.
-    /// The parties see to that, unless all those batches are given up.
+    /// The parties see to that, unless all those batches are given up or withdrawn.
     fn turn_of<'a>(&'a self, change: &'a Saved) -> &'a Saved {
         let mut first = change;
         while let Some(name) = first.replaces() {
-            let Some(void) = self.given_up_before(name, first) else { return change };
+            let void = self.given_up_before(name, first).or_else(|| self.withdrawn_before(name, first));
+            let Some(void) = void else { return change };
             first = void;
         }
         first
@@ -186,9 +202,11 @@ impl Comparison<'_> {
     fn overtakes(&self, logged: &Receipt, lost: &Saved) -> bool {
         let (turn, mut own) = (self.turn_of(lost), self.uploads_of(&logged.name.name));
         let came_first = |it: &Saved| self.turn_of(it).place(self.schema) <= turn.place(self.schema);
-        let still_stands = |it: &Saved| it.stands() && logged.fate.withdrawn.is_none();
+        let is_harmless = |it: &Saved| {
+            if logged.fate.withdrawn.is_none() { it.stands() } else { self.turn_of(it).name() == turn.name() }
+        };
         is_later(logged, turn.receipt())
-            && !own.any(|it| if it.is_in(self.logged) { still_stands(it) } else { came_first(it) })
+            && !own.any(|it| if it.is_in(self.logged) { is_harmless(it) } else { came_first(it) })
             && !(self.only_adds(logged) && self.only_adds(lost.receipt()))
     }
 
@@ -216,6 +234,10 @@ pub(super) struct Losses {
     all: Vec<Missing>,
     /// That of the next acknowledgment.
     era: u32,
+    /// The changes that the log has, and whose loss would be noticed.
+    upheld: Vec<Saved>,
+    /// Each batch's first receipt, since its name was last given up.
+    first: Logged,
     pub(super) logged: Logged,
 }
 
@@ -230,13 +252,45 @@ impl Losses {
         let changes = BTreeMap::from_iter(saved.iter().map(|&it| ((it.name(), it.is_withdrawal()), it)));
         let comparison = Comparison { saved, changes, logged: &logged, id, schema };
         let mut all = Vec::from_iter(comparison.changes.values().filter_map(|it| comparison.missing(it)));
-        all.sort_by_key(|it| (it.place, it.saved.place(schema)));
-        Self { all, era, logged }
+        all.sort_by_cached_key(|it| {
+            // Withdrawals of one merge share a place. A deleted row can come back only once its key is free again.
+            let batch = it.saved.is_withdrawal().then(|| it.saved.receipt());
+            let rank = batch.map(|batch| (!comparison.only_adds(batch), Reverse(batch.fate.added)));
+            (it.place, it.saved.place(schema), rank)
+        });
+        let upheld = comparison.changes.values().filter(|it| !it.is_given_up && comparison.is_upheld(it));
+        let mut first = Logged::new();
+        for it in comparison.saved.iter().filter(|it| !it.is_withdrawal()) {
+            match it.is_given_up {
+                true => _ = first.remove(it.name()),
+                false => _ = first.entry(it.name().to_owned()).or_insert_with(|| it.receipt().clone()),
+            }
+        }
+        Self { all, era, upheld: upheld.map(|&it| it.clone()).collect(), first, logged }
     }
 
     /// Those that are not given up, in their order.
     pub(super) fn missing(&self) -> impl Iterator<Item = &Missing> {
         self.all.iter().filter(|it| !it.saved.is_given_up)
+    }
+
+    /// The receipt of the batch with this name, if its rows must come again.
+    pub(super) fn awaited(&self, name: &str) -> Option<&Receipt> {
+        let lost = self.missing().find(|it| it.name() == name && matches!(it.step, Step::Send { .. }));
+        lost.filter(|_| !self.logged.contains_key(name))?.awaited_rows()
+    }
+
+    /// The first receipt of the batch with this name, if that must come again, or has done so in another form.
+    pub(super) fn first_of(&self, name: &str) -> Option<&Receipt> {
+        self.first.get(name).filter(|first| match self.logged.get(name) {
+            Some(now) => !now.upholds(first),
+            None => self.awaited(name).is_some(),
+        })
+    }
+
+    /// The missing batch that is to take the place of this one. It can have that one's turn only by replacing it.
+    pub(super) fn replacement_of(&self, name: &str) -> Option<&Missing> {
+        self.missing().find(|it| matches!(&it.step, Step::Send { replaces: Some(old) } if old == name))
     }
 
     /// Says what the hospital must do.
@@ -256,7 +310,7 @@ impl Losses {
     fn admit(&self, is_it: impl Fn(&Missing) -> bool) -> Result<Option<&Missing>, Failure> {
         let own = self.all.iter().find(|it| is_it(it));
         let mut earlier = self.all.iter().take_while(|it| !is_it(it)).filter(|it| !it.saved.is_given_up);
-        match earlier.all(|it| it.only_adds() && own.is_some_and(Missing::only_adds)) {
+        match earlier.all(|it| own.is_some_and(|own| own.commutes_with(it))) {
             // One that is given up can still take its place, until the others are in.
             true => Ok(own.filter(|_| self.missing().next().is_some())),
             false => Err(self.refusal("the parties have lost changes that must come before this one")),
@@ -314,6 +368,23 @@ impl Losses {
         let index = effect.as_ref().map_or(0, |it| it.index).saturating_add(options.is_some().into());
         let place = again.map_or(Place { era, snapshot, index }, |it| it.place);
         Saved { acknowledgment, era, place: Some(place), options, effect, is_given_up: false }
+    }
+
+    /// Files, as yet without effects, for those of the `listed` changes whose loss would go unnoticed.
+    pub(super) fn files_for(&self, listed: &[Acknowledgment]) -> Vec<Saved> {
+        let mut known = BTreeSet::from_iter(self.upheld.iter().map(|it| (it.name(), it.is_withdrawal())));
+        known.extend(self.upheld.iter().filter_map(|it| Some((it.replaces()?, true))));
+        let files = listed.iter().cloned().map(Saved::from);
+        let files = files.filter(|it| !known.contains(&(it.name(), it.is_withdrawal())));
+        files.map(|it| Saved { era: self.era_of(it.receipt()), ..it }).collect()
+    }
+
+    /// A change that the log has may be from before the log went back. It is no younger than any that follows it.
+    fn era_of(&self, change: &Receipt) -> u32 {
+        let follows =
+            |it: &&Saved| it.is_in(&self.logged) && it.receipt().fate.latest() >= change.fate.latest();
+        let eras = self.upheld.iter().filter(follows).map(|it| it.place.map_or(it.era, |place| place.era));
+        eras.min().unwrap_or(self.era)
     }
 }
 
@@ -393,6 +464,23 @@ mod tests {
     }
 
     #[test]
+    fn the_replacement_of_a_batch_that_is_withdrawn_since_does_not_follow_a_later_deletion() {
+        let wrong = file(&Losses::default(), acknowledgment("wrong", 5, 1, &[16]), 0);
+        let deletion = Saved::from(acknowledgment("deletion", 6, 2, &[0, 16]));
+        let effect = Some(Effect { replaced: Some("wrong".into()), ..Effect::default() });
+        let right = Saved { effect, ..acknowledgment("right", 7, 3, &[16, 16]).into() };
+        let withdrawn = withdrawal(&Losses::default(), &wrong, 8);
+        let mut saved = vec![wrong, deletion.clone(), right];
+        let admits = |losses: Losses, name| losses.admit_batch(name, &Options::default(), true).is_ok();
+        assert!(!admits(losses(&saved, &[&withdrawn, &deletion]), "right"));
+
+        assert!(losses(&saved, &[&withdrawn]).missing().map(Missing::name).eq(["right", "deletion"]));
+        let again = file(&losses(&saved, &[&withdrawn]), acknowledgment("right", 9, 3, &[16, 16]), 0);
+        saved.push(again.clone());
+        assert!(admits(losses(&saved, &[&withdrawn, &again]), "deletion"));
+    }
+
+    #[test]
     fn a_standing_list_that_was_withdrawn_is_not_repeated_after_a_later_batch() {
         let (list, night) = (standing_list("out", 5), acknowledgment("night", 5, 2, &[16]).into());
         for is_given_up in [false, true] {
@@ -426,6 +514,19 @@ mod tests {
         assert!(losses(&bare, &[]).missing().map(Missing::name).eq(["fix", "night", "a-list"]));
         let replacing = Options { replaces: Some("old".into()), ..Options::default() };
         assert!(losses(&bare, &[]).admit_batch("fix", &replacing, true).is_ok(), "its options are not known");
+    }
+
+    #[test]
+    fn withdrawals_of_one_merge_come_in_any_order_and_a_deletion_s_is_named_last() {
+        let batches = [acknowledgment("deletion", 2, 1, &[0, 16]), acknowledgment("rows", 3, 2, &[16])];
+        let [deletion, rows] = &batches.map(Saved::from);
+        for (second, order) in [(5, ["rows", "deletion"]), (6, ["deletion", "rows"])] {
+            let saved =
+                [(deletion, 5), (rows, second)].map(|(of, at)| withdrawal(&Losses::default(), of, at));
+            let now = losses(&saved, &[deletion, rows]);
+            assert_eq!(Vec::from_iter(now.missing().map(Missing::name)), order);
+            assert_eq!(order.map(|name| now.admit_withdrawal(name).is_ok()), [true, second == 5]);
+        }
     }
 
     #[test]

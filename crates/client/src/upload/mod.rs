@@ -46,6 +46,7 @@ use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
 /// How long the parties' lists may differ on a batch. They store a snapshot in turn.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const AGREEMENT_PAUSE: Duration = Duration::from_millis(100);
+const GIVE_UP_FIRST: &str = "To send these in its place, first run `trefoil batches --give-up` with its name";
 
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -211,6 +212,7 @@ async fn send(
     duplicates: Duplicates,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
+    let input = hospital.as_first_sent(input, saved).await?;
     let (name, input) = (input.name.clone(), hospital.as_first_read(input).await?);
     let (report, mut reported) = watch::channel(Progress::Reading { rows: 0 });
     let preparing = tokio::task::spawn_blocking({
@@ -233,6 +235,9 @@ async fn send(
         shared = hospital.with_retyped_tallies(shared, &input, &earlier).await?;
     }
     let (losses, options) = (hospital.losses(saved).await?, Options::of(&input.export));
+    if let Some(lost) = losses.first_of(&name.name).filter(|it| it.schema != input.schema_id) {
+        shared = hospital.with_first_values(shared, lost, &input).await?;
+    }
     let (standing_lists, spares) = (earlier.standing_lists(), losses.must_not_stand(&name.name, &options));
     shared.batch.spares_later_batches = spares && standing_lists.is_some();
     if losses.missing().any(|it| it.name() == name.name && it.may_repeat_keys()) {
@@ -322,6 +327,13 @@ fn cannot_compare(error: std::io::Error) -> Failure {
     Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}"))
 }
 
+fn cannot_compare_with(lost: &Receipt, failure: &Failure) -> Failure {
+    Failure::Unavailable(format!(
+        "{} was lost, and these rows cannot be compared with it under its schema: {failure}. {GIVE_UP_FIRST}",
+        lost.name
+    ))
+}
+
 fn other_rows(name: &BatchName) -> Failure {
     Failure::Refused(format!(
         "{name} was uploaded before with other rows, or with a key that this profile lacks, and that batch is in. \
@@ -343,7 +355,8 @@ async fn try_withdraw(profile: &Profile, saved: Option<&Notes>, name: &str) -> R
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
     let losses = hospital.losses(saved).await?;
-    let again = hospital.unless_in_the_way(losses.admit_withdrawal(&name.name), Some(&name.name)).await?;
+    let unreplaced = losses.replacement_of(&name.name).is_none().then_some(&*name.name);
+    let again = hospital.unless_in_the_way(losses.admit_withdrawal(&name.name), unreplaced).await?;
     let stamp = hospital.stamp(&[name.intent_to_withdraw()]).await?;
     let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name, stamp)).await?;
     let acknowledgment = agree_on(&name, receipts)?;
@@ -379,6 +392,8 @@ pub struct Listing {
     pub acknowledged: Vec<Acknowledgment>,
     /// Those of which both holders have lost some share. Nobody has signed these receipts.
     pub lost: Vec<Receipt>,
+    /// Why a receipt that this machine lacks could not be saved.
+    pub unsaved: Option<String>,
 }
 
 impl Listing {
@@ -409,15 +424,17 @@ pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment])
     list_against(profile, |_| Ok(own.cloned().map(Saved::from).collect())).await
 }
 
-/// As [`list_batches_against`] the saved `receipts`. Parties that wait to be reopened are told whether those are upheld.
+/// As [`list_batches_against`] the saved `receipts`, to which it adds those that are lacking. Parties that wait to be
+/// reopened are told whether the receipts are upheld.
 pub async fn list_batches_after(profile: &Profile, receipts: &Notes) -> Result<Listing, Failure> {
     let listing = list_against(profile, |hospital| receipts::read(receipts, hospital)).await;
     let hospital = Hospital::with(profile, Some(receipts))?;
     if let Err(Failure::Tampered(_)) = listing {
         hospital.retract_upheld().await;
     }
-    let listing = listing?;
-    hospital.completed(receipts).await?;
+    let mut listing = listing?;
+    let files = hospital.unsaved(&listing.acknowledged, receipts).await?;
+    listing.unsaved = files.iter().find_map(|it| it.save_as_listed(receipts).err()).map(|it| it.to_string());
     hospital.report_upheld(receipts).await.map(|()| listing)
 }
 
@@ -536,18 +553,28 @@ impl Hospital {
         rows: &Arc<SharedBatch>,
         input: &Input,
     ) -> Result<(), Failure> {
-        let way_out = "To send these in its place, first run `trefoil batches --give-up` with its name";
         match self.is_repeat(lost, rows.clone(), input.clone()).await {
             Ok(true) => Ok(()),
             Ok(false) => Err(Failure::Refused(format!(
-                "{} was lost, and had other rows or options, or a key that this profile lacks. {way_out}",
+                "{} was lost, and had other rows or options, or a key that this profile lacks. {GIVE_UP_FIRST}",
                 lost.name
             ))),
-            Err(failure) => Err(Failure::Unavailable(format!(
-                "{} was lost, and these rows cannot be compared with it under its schema: {failure}. {way_out}",
-                lost.name
-            ))),
+            Err(failure) => Err(cannot_compare_with(lost, &failure)),
         }
+    }
+
+    /// For a `lost` batch that must come again under another schema than its own.
+    async fn with_first_values(
+        &self,
+        rows: SharedBatch,
+        lost: &Receipt,
+        input: &Input,
+    ) -> Result<SharedBatch, Failure> {
+        let first =
+            self.under_schema(lost.schema, input).await.map_err(|it| cannot_compare_with(lost, &it))?;
+        let input = input.clone();
+        let read = tokio::task::spawn_blocking(move || rows.without_padding_of(&first.schema, &input)).await;
+        read.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())).map_err(cannot_compare)
     }
 
     async fn earlier(&self, input: &Input) -> Result<stale::Earlier, Failure> {
