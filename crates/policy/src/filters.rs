@@ -28,7 +28,7 @@ impl Guard<'_> {
     /// The patients whose rows each filter below some `rows` drops. If those whom it keeps can exclude rows, also them:
     /// `NOT IN` a few leaves out a few.
     pub(crate) fn outside_filters(&mut self, rows: &Rel) -> Set {
-        let (mut checked, mut supports) = (Vec::new(), BTreeSet::new());
+        let mut counted = Vec::from_iter(self.dropped_within_totals(rows).into_iter().map(|it| (it, false)));
         for_each_node(rows, Role::Kept, &ColumnSet::new(), &mut |node, role, excludes| {
             let picked = picked_by(node).filter(|_| role == Role::Excluding);
             let picked = picked.map(|it| (it, !self.disclosure.shows_zeros));
@@ -37,14 +37,16 @@ impl Guard<'_> {
                 Some(rows) => vec![(rows, true)],
                 None => self.dropped_by(node).into_iter().map(|it| (it, false)).collect(),
             };
-            for (rows, needed) in dropped.into_iter().chain(matched).chain(picked) {
-                let alike = rows.duplicate(&mut ColumnIds::default()).0;
-                if !checked.contains(&alike) {
-                    checked.push(alike);
-                    supports.insert(self.patients_in_all(rows, needed));
-                }
-            }
+            counted.extend(dropped.into_iter().chain(matched).chain(picked));
         });
+        let (mut checked, mut supports) = (Vec::new(), BTreeSet::new());
+        for (rows, needed) in counted {
+            let alike = rows.duplicate(&mut ColumnIds::default()).0;
+            if !checked.contains(&alike) {
+                checked.push(alike);
+                supports.insert(self.patients_in_all(rows, needed));
+            }
+        }
         supports
     }
 
@@ -108,7 +110,7 @@ impl Guard<'_> {
 
     /// Rows of just the patients who have one among the `rows` that fails a `predicate`. Above a join, the plain negation
     /// can make the planner list pairs, which self-service refuses.
-    fn failing(&mut self, rows: &Rel, predicate: &Scalar) -> Rel {
+    pub(crate) fn failing(&mut self, rows: &Rel, predicate: &Scalar) -> Rel {
         let names = self.names_in(rows);
         match rows {
             _ if !self.has_pairs(rows) => {}
@@ -155,7 +157,7 @@ impl Guard<'_> {
     }
 
     /// Whether `rel` has an inner join, or an outer one of events.
-    fn has_pairs(&self, rel: &Rel) -> bool {
+    pub(crate) fn has_pairs(&self, rel: &Rel) -> bool {
         rel.fold(&|node, inputs| {
             inputs.contains(&true)
                 || matches!(node, Rel::Join { kind, left, right, on } if *kind == JoinKind::Inner

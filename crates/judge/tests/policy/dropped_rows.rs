@@ -131,15 +131,67 @@ fn readmissions_are_shown_unless_all_but_a_few_have_one() {
     with_one_stay(0, true).declines("withheld", &queries[2..3]);
 }
 
-/// See journal/bugs/S3841.
+/// Of 80 patients, 60 have a visit, and 20 of those visits have no charge. Some `patients` come again on the 15th.
+fn with_second_visits(patients: usize) -> Network {
+    let visit = |who: usize, day: usize| {
+        let charge = if who < 40 { day.to_string() } else { String::new() };
+        format!("{who},1,{},2020-01-{day:02},1,IP,{},E041,7,{charge}", 100 * who + day, 3 + who % 2)
+    };
+    let tables = [
+        Vec::from_iter((0..80).map(|who| format!("{who},1,1950,F,white,15,"))),
+        (0..60).map(|who| visit(who, 1)).chain((0..patients).map(|who| visit(who, 15))).collect(),
+        (0..60).map(|who| format!("{who},1,{},2020-01-15,21,30", 100 * who)).collect(),
+    ];
+    Network::of(Disclosure::self_service(11), SCHEMA, |schema| data_of(schema, &tables))
+}
+
 #[test]
-#[should_panic(expected = "60.00")]
-fn known_issue_a_condition_within_a_patient_s_total_drops_the_rows_of_a_few() {
-    let visits = |who| if who == 0 { vec![1, 15] } else { vec![1] };
-    with_events(60, Disclosure::self_service(11), visits, |_| vec![1]).hides(&[
-        "SELECT SUM(n) FROM (SELECT patient_id, SUM(charge) FILTER (WHERE EXTRACT(DAY FROM admit_date) <> 15) AS n
-         FROM encounters GROUP BY 1) AS t",
-    ]);
+fn a_condition_within_a_patient_s_total_drops_the_rows_of_a_few() {
+    let (few, mut enough) = (with_second_visits(10), with_second_visits(11));
+    for totals in [
+        "SUM(charge) FILTER (WHERE ?) FROM encounters GROUP BY patient_id",
+        "SUM(CASE WHEN ? THEN charge END) FROM encounters GROUP BY patient_id",
+        "SUM(CASE WHEN NOT ? THEN 0 ELSE charge END) FROM encounters GROUP BY patient_id",
+        "SUM(charge * (?)::integer) FROM encounters GROUP BY patient_id",
+        "SUM(CASE WHEN ? THEN charge ELSE 0 END) FILTER (WHERE charge > 0) FROM encounters GROUP BY patient_id",
+        "SUM(CASE WHEN ? THEN 1 ELSE 0 END) FROM encounters GROUP BY patient_id",
+        "COUNT(CASE WHEN ? THEN 0 END) FROM encounters GROUP BY patient_id",
+        "COUNT(charge) FILTER (WHERE ?) FROM encounters GROUP BY patient_id",
+        "COUNT(x) FROM (SELECT patient_id, CASE WHEN ? THEN charge END AS x FROM encounters
+         UNION ALL SELECT patient_id, charge FROM encounters) AS e GROUP BY patient_id",
+        "SUM(NULLIF(charge, 15)) FROM encounters GROUP BY patient_id",
+        "MAX(charge) FILTER (WHERE ?) FROM encounters GROUP BY patient_id",
+        "SUM(charge) FILTER (WHERE ?) OVER (PARTITION BY patient_id) FROM encounters",
+        "SUM(charge) FILTER (WHERE ?) FROM patients LEFT JOIN encounters USING (patient_id) GROUP BY patient_id",
+        "SUM(charge) FILTER (WHERE admit_date < start_date) FROM encounters JOIN medications USING (patient_id) GROUP BY patient_id",
+        "(SELECT SUM(charge) FILTER (WHERE ?) FROM encounters e WHERE e.patient_id = p.patient_id) FROM patients p",
+        "SUM(x) FROM (SELECT patient_id, CASE WHEN ? THEN charge END AS x FROM encounters) AS e
+         JOIN patients USING (patient_id) GROUP BY patient_id",
+        "SUM(x) FROM (SELECT patient_id, CASE WHEN ? THEN charge END AS x FROM encounters
+         UNION ALL SELECT patient_id, charge FROM encounters) AS e GROUP BY patient_id",
+    ] {
+        let totals = totals.replace('?', "EXTRACT(DAY FROM admit_date) <> 15");
+        let sql = format!("SELECT SUM(n) FROM (SELECT {totals}) AS t (n)");
+        few.hides(&[&sql]);
+        enough.answers(&[&sql]);
+    }
+}
+
+#[test]
+fn a_cohort_of_flags_is_shown_though_one_flag_is_rare() {
+    let mut network = with_second_visits(1);
+    for flag in [
+        "BOOL_OR(?)",
+        "MAX(CASE WHEN ? THEN 1 ELSE 0 END) = 1",
+        "COUNT(*) FILTER (WHERE ?) > 0",
+        "NOT BOOL_AND(NOT ?)",
+    ] {
+        let [common, rare] =
+            ["dx_group = 3", "admit_date = DATE '2020-01-15'"].map(|it| flag.replace('?', it));
+        network.answers(&[&format!(
+            "SELECT COUNT(*) FROM (SELECT {common} AS a, {rare} AS b FROM encounters GROUP BY patient_id) AS t WHERE a OR b"
+        )]);
+    }
 }
 
 /// See journal/bugs/B3840.

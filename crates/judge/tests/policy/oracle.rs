@@ -20,7 +20,7 @@ struct Source {
     dropped: &'static [&'static str],
 }
 
-const SOURCES: [Source; 9] = [
+const SOURCES: &[Source] = &[
     Source {
         rows: "SELECT patient_id, patient_id, hospital_id, birth_year % 4, zip3, sex = 'F' FROM {patients}",
         tables: &["patients"],
@@ -46,6 +46,20 @@ const SOURCES: [Source; 9] = [
         tables: &["encounters"],
         is_unique: true,
         dropped: &[],
+    },
+    Source {
+        rows: "SELECT patient_id, patient_id, COUNT(*) FILTER (WHERE charge > {n}) % 2, MAX(dx_group) % 4, MAX(length_of_stay), COUNT(*) > 2
+               FROM {encounters} GROUP BY 1",
+        tables: &["encounters"],
+        is_unique: true,
+        dropped: &["{encounters} WHERE charge <= {n}"],
+    },
+    Source {
+        rows: "SELECT patient_id, patient_id, COUNT(CASE WHEN charge > {n} THEN length_of_stay END) OVER (PARTITION BY patient_id) % 2,
+               dx_group % 4, length_of_stay, enc_type = 'IP' FROM {encounters}",
+        tables: &["encounters"],
+        is_unique: false,
+        dropped: &["{encounters} WHERE charge <= {n}", "{encounters} WHERE charge <= {n} OR length_of_stay IS NULL"],
     },
     Source {
         rows: "SELECT patient_id, patient_id, birth_year % 2, dx_group % 4, length_of_stay, sex = 'M'
