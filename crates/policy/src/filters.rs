@@ -87,7 +87,7 @@ impl Guard<'_> {
         };
         let unmatched = |(ours, theirs): (&Rel, &Rel)| {
             let (copy, names) = self.copy(theirs);
-            let linked = ours.clone().join(JoinKind::Semi, copy, link.clone().rename(&names));
+            let linked = self.keys_of(ours, on).join(JoinKind::Semi, copy, link.clone().rename(&names));
             linked.join(JoinKind::Anti, theirs.clone(), on.clone())
         };
         let mut dropped = Vec::from_iter(sides.into_iter().map(unmatched));
@@ -98,9 +98,26 @@ impl Guard<'_> {
             && can_repeat(right, &link)
         {
             let failing = Scalar::all([link, fails(&Scalar::all(others))]);
-            dropped.push(left.clone().join(JoinKind::Semi, right.clone(), failing));
+            dropped.push(self.keys_of(left, on).join(JoinKind::Semi, right.clone(), failing));
         }
         dropped
+    }
+
+    /// As much of a `side` as tells whose rows a join drops. Rows with the same keys are dropped together,
+    /// and the planner can find the distinct keys of an earlier join without listing its pairs.
+    fn keys_of(&self, side: &Rel, on: &Scalar) -> Rel {
+        let columns = side.columns();
+        let is_on_keys = on.conjuncts().iter().all(|term| term.as_equality_with(&columns).is_some());
+        let keys = &columns & &on.columns();
+        // A join to a list does not read the patient.
+        if is_on_keys
+            && !keys.is_disjoint(&self.names_in(side))
+            && self.has_pairs(side)
+            && can_repeat(side, on)
+        {
+            return side.clone().aggregate(Vec::from_iter(keys), Vec::new());
+        }
+        side.clone()
     }
 
     /// The columns that name the patient in each of some `rows`.

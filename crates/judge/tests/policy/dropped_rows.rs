@@ -194,15 +194,24 @@ fn a_cohort_of_flags_is_shown_though_one_flag_is_rare() {
     }
 }
 
-/// See journal/bugs/B3840.
 #[test]
-#[should_panic(expected = "withheld")]
-fn known_issue_a_join_of_three_tables_along_their_keys_is_withheld() {
+fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_a_few() {
     let mut network = with_events(1_000, Disclosure::self_service(11), |_| vec![1, 2, 3], |_| vec![1, 2]);
     let control = "SELECT COUNT(*) FROM encounters JOIN medications USING (patient_id, encounter_id)";
     assert!(network.ask(control).is_ok());
-    network.answers(&["SELECT COUNT(*) FROM patients JOIN encounters USING (patient_id, hospital_id)
-         JOIN medications USING (patient_id, hospital_id, encounter_id)"]);
+    let queries = [
+        "SELECT COUNT(*) FROM patients JOIN encounters USING (patient_id, hospital_id)
+         JOIN medications USING (patient_id, hospital_id, encounter_id)",
+        "SELECT SUM(charge) FROM patients JOIN medications USING (patient_id, hospital_id)
+         JOIN encounters USING (patient_id, hospital_id, encounter_id)",
+    ];
+    network.answers(&queries);
+    let with_a_visit_without_a_fill = |patients| {
+        let visits = |who| if who < patients { vec![1, 2] } else { vec![1] };
+        with_events(1_000, Disclosure::self_service(11), visits, |_| vec![1])
+    };
+    with_a_visit_without_a_fill(10).hides(&queries);
+    with_a_visit_without_a_fill(11).answers(&queries);
 }
 
 #[test]

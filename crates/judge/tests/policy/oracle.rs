@@ -99,6 +99,23 @@ const SOURCES: &[Source] = &[
         is_unique: true,
         dropped: &["{encounters} JOIN {medications} USING (patient_id) GROUP BY patient_id HAVING COUNT(*) > 1"],
     },
+    Source {
+        rows: "SELECT patient_id, patient_id, birth_year % 2, dx_group % 4, length_of_stay, enc_type = 'IP'
+               FROM {patients} JOIN {encounters} USING (patient_id, hospital_id)
+               JOIN {medications} USING (patient_id, hospital_id, encounter_id)",
+        tables: &["patients", "encounters", "medications"],
+        is_unique: false,
+        dropped: &[
+            "{patients} JOIN {encounters} USING (patient_id, hospital_id) JOIN {medications} USING (patient_id)
+             GROUP BY patient_id, encounters.encounter_id
+             HAVING BOOL_AND((encounters.hospital_id, encounters.encounter_id) <> (medications.hospital_id, medications.encounter_id))",
+            "{patients} JOIN {encounters} USING (patient_id, hospital_id) JOIN {medications} USING (patient_id)
+             GROUP BY patient_id, medications.encounter_id
+             HAVING BOOL_AND((encounters.hospital_id, encounters.encounter_id) <> (medications.hospital_id, medications.encounter_id))",
+            "{patients} JOIN {encounters} USING (patient_id, hospital_id) JOIN {medications} USING (patient_id)
+             WHERE (encounters.hospital_id, encounters.encounter_id) <> (medications.hospital_id, medications.encounter_id)",
+        ],
+    },
     // Only a study allows this one.
     Source {
         rows: "SELECT encounters.patient_id, medications.patient_id, encounters.hospital_id, drug_id % 4, days_supply, enc_type = 'IP'
