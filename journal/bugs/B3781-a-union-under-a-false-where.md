@@ -1,6 +1,8 @@
-# B3781 (open). A failing constant in a `UNION ALL` is raised under a false `WHERE`
+# B3781. A failing constant in a `UNION ALL` was raised under a false `WHERE`
 
 - **Found by** a model's test of the fix of B3731.
-- **How it shows.** `1 / 0` in one branch, beside a `SMALLINT` in the other, gives an error where PostgreSQL answers.
-- **Cause.** Every `UNION ALL` counts as planned before the `WHERE`. PostgreSQL probably does that only if the branches have the same types. That was not tested, and no fix was tried.
-- **Test.** `known_issue_a_constant_of_a_union_all_fails_under_a_false_where`.
+- **How it showed.** `1 / 0` in one branch, beside a `SMALLINT` in the other, gave an error where PostgreSQL answers.
+- **Cause.** Every `UNION ALL` counted as planned before the `WHERE`. In 1,368 queries, PostgreSQL 15 planned a branch so early only if all branches had the same types, and that branch had no `WHERE`, join, grouping or limit.
+- **Fix.** The union notes for each branch when it is planned (`sql/src/convert/sets.rs`). One that is sorted, limited or materialized keeps all its outputs.
+- **Left.** `VARCHAR` and `TEXT` are one type here, so a union of the two still counts as one of like types.
+- **Test.** `a_false_where_spares_the_constants_of_a_union_all_of_unlike_types`, and the last section of `judge/tests/behaviour/unreached.slt`.

@@ -378,10 +378,8 @@ fn known_issue_a_join_whose_sides_can_both_fail_reads_both() {
     assert_all_right(&mut with_one_zero(), sql);
 }
 
-/// See journal/bugs/B3781.
 #[test]
-#[should_panic(expected = "division by zero")]
-fn known_issue_a_constant_of_a_union_all_fails_under_a_false_where() {
+fn a_false_where_spares_the_constants_of_a_union_all_of_unlike_types() {
     let sql =
         "WITH a AS (SELECT 1 / 0 AS v FROM patients UNION ALL SELECT birth_year::SMALLINT FROM patients)
         SELECT SUM(v) FROM a WHERE 1 = 0";

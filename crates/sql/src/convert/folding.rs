@@ -37,7 +37,7 @@ pub(super) enum Planned {
     WithItsReader,
     /// Only if the expression around it still needs that.
     Apart,
-    /// It is all that a `FROM` reads, and is planned only if the `WHERE` can be true.
+    /// It is all that a `FROM` reads, or an operand of such a union, and is planned only if the `WHERE` can be true.
     AfterWhere,
 }
 
@@ -294,21 +294,35 @@ fn failing_parts(value: &Scalar) -> Vec<&Scalar> {
     operands.chain(value.can_fail_itself().then_some(value)).collect()
 }
 
-/// Whether PostgreSQL merges this subquery of `FROM` into the query that reads it.
+/// Whether PostgreSQL merges this subquery of `FROM` into the query that reads it. A `UNION ALL` counts as merged, since it
+/// notes by itself which of its operands are not.
 pub(super) fn is_merged(plan: &LogicalPlan) -> bool {
     use LogicalPlan::*;
     match plan {
         Projection(_) | Filter(_) => is_merged(plan.inputs()[0]),
         Values(rows) => rows.values.len() == 1,
         Join(join) => !matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti),
-        _ => matches!(plan, TableScan(_) | EmptyRelation(_) | SubqueryAlias(_) | Subquery(_)),
+        _ => matches!(plan, TableScan(_) | EmptyRelation(_) | SubqueryAlias(_) | Subquery(_) | Union(_)),
+    }
+}
+
+/// Whether PostgreSQL merges this operand of a `UNION ALL` into the union's reader. It must have no `WHERE` and no join,
+/// even once its own subqueries are merged into it.
+pub(super) fn is_plain_operand(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::*;
+    match plan {
+        Projection(projection) => is_plain_operand(&projection.input),
+        SubqueryAlias(table) => !is_merged(&table.input) || is_plain_operand(&table.input),
+        Filter(_) | Join(_) => false,
+        _ => is_merged(plan),
     }
 }
 
 pub(super) fn is_union_all(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::*;
     match plan {
-        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => is_union_all(plan.inputs()[0]),
-        _ => matches!(plan, LogicalPlan::Union(_)),
+        Projection(_) | Sort(_) | Limit(_) => is_union_all(plan.inputs()[0]),
+        _ => matches!(plan, Union(_)),
     }
 }
 

@@ -203,13 +203,14 @@ impl<'a> Converter<'a> {
                 let derived_keys = std::mem::take(&mut self.derived_keys);
                 let mut output: Output = self.plan(input)?.into();
                 self.derived_keys = derived_keys;
-                if matches!(plan, LogicalPlan::SubqueryAlias(it) if self.materialized.contains(it.alias.table()))
-                {
-                    self.folding.end_subquery(mark, &output.values, Planned::Apart);
-                } else if !folding::is_merged(input) {
-                    // The plain branches of a UNION ALL have been planned by now.
-                    let mark = if folding::is_union_all(input) { self.folding.mark() } else { mark };
-                    self.folding.end_subquery(mark, &output.values, Planned::AfterWhere);
+                let is_materialized = matches!(plan, LogicalPlan::SubqueryAlias(it) if self.materialized.contains(it.alias.table()));
+                if is_materialized || !folding::is_merged(input) {
+                    // A union that is planned as a whole keeps all its outputs.
+                    if folding::is_union_all(input) {
+                        self.folding.read(&output.values);
+                    }
+                    let planned = if is_materialized { Planned::Apart } else { Planned::AfterWhere };
+                    self.folding.end_subquery(mark, &output.values, planned);
                 }
                 // Only an operand of a set operation keeps a bare NULL, and DataFusion may name that so.
                 if !matches!(plan, LogicalPlan::SubqueryAlias(it) if ["left", "right"].contains(&it.alias.table()))

@@ -51,14 +51,16 @@ impl Converter<'_> {
     }
 
     pub(super) fn union(&mut self, inputs: &[Arc<LogicalPlan>]) -> Result<(Rel, Vec<Typed>)> {
+        let mark = self.folding.mark();
         let operands = self.operands(inputs)?;
         let rows = Vec::from_iter(operands.iter().map(|(_, row)| row.clone()));
         let (rel, values) = self.union_of(operands)?;
         let pairs = || rows.iter().flat_map(|row| row.iter().zip(&values));
         pairs().for_each(|(own, united)| self.folding.wait_for(united, &self.folding.of(own)));
-        // PostgreSQL keeps all outputs of a union that has to convert one.
+        // PostgreSQL plans a union that has to convert an output as a whole, with all its outputs.
         if pairs().any(|(own, united)| !own.is_untyped() && own.type_name() != united.type_name()) {
             self.folding.read(&values);
+            self.folding.end_subquery(mark, &values, Planned::AfterWhere);
         }
         Ok((rel, values))
     }
@@ -70,10 +72,13 @@ impl Converter<'_> {
             match &**input {
                 LogicalPlan::Union(union) => operands.extend(self.operands(&union.inputs)?),
                 other => {
+                    let mark = self.folding.mark();
                     let (rel, values) = self.plan(other)?.into_parts();
                     // PostgreSQL works out even the unread outputs of a plain operand.
-                    if folding::is_merged(other) {
+                    if folding::is_plain_operand(other) {
                         self.folding.read(&values);
+                    } else {
+                        self.folding.end_subquery(mark, &values, Planned::AfterWhere);
                     }
                     operands.push((rel, values));
                 }
