@@ -5,6 +5,7 @@
 - **Cause.** Each statement was read only when its turn came.
 - **Fix.** Every statement of a message is parsed before any runs, with no regard to the session (`proxy/src/command.rs`), and what runs is the parsed form. The queries in them go through the planner's parser and those of its checks that need no table (`sql/src/bind/syntax.rs`).
   A statement that Trefoil has no grammar for, such as `UPDATE`, stops its message too, since nothing could tell it from a slip.
-- **Test.** `postgres::a_syntax_error_stops_all_of_its_text`, with 55 slips and 11 texts without one, beside PostgreSQL.
-- **Still open.** The parser serves many dialects, and some of what it takes is refused only once a query's tables are known: `CLUSTER BY`, `MINUS`, `IGNORE NULLS`, `COUNT(DISTINCT *)`, a second `LIMIT`, and their like.
-  Only PostgreSQL's own grammar would find them all, and that would refuse Trefoil's own statements and spellings. Test: `known_issue_another_dialect_s_clause_fails_only_in_its_turn`.
+  The parser serves many dialects, so those checks also refuse the others' clauses, joins and operators: `CLUSTER BY`, `MINUS`, `IGNORE NULLS`, `COUNT(DISTINCT *)`, a second `LIMIT`, `TRY_CAST`, `CROSS APPLY`, and their like.
+- **Test.** `postgres::a_syntax_error_stops_all_of_its_text`, with 70 slips and 12 texts without one, beside PostgreSQL, and `another_dialect_s_clause_stops_all_of_its_text`.
+- **Still open.** The checks are a list, and rarer forms are refused only in their turn, such as the type `INT UNSIGNED` or `NULLIF` of one argument.
+  Only PostgreSQL's own grammar would find them all, and that would refuse Trefoil's own statements and spellings. Test: `known_issue_another_dialect_s_type_fails_only_in_its_turn`.

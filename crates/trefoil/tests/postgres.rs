@@ -362,12 +362,22 @@ fn a_syntax_error_stops_all_of_its_text() {
 }
 
 #[test]
+fn another_dialect_s_clause_stops_all_of_its_text() {
+    assert_nothing_runs_before("SELECT n FROM t u CLUSTER BY n");
+}
+
+/// See journal/bugs/W3343.
+#[test]
 #[should_panic(expected = "a part has run")]
-fn known_issue_another_dialect_s_clause_fails_only_in_its_turn() {
+fn known_issue_another_dialect_s_type_fails_only_in_its_turn() {
+    assert_nothing_runs_before("SELECT CAST(n AS INT UNSIGNED) FROM t");
+}
+
+fn assert_nothing_runs_before(wrong: &str) {
     let network = Network::loaded(&[]);
     let proxy = Proxy::start(&network);
     proxy.psql("CREATE TABLE t AS SELECT 1 AS n").succeeds();
-    assert_eq!(proxy.psql("TRUNCATE t; COMMIT; SELECT n FROM t u CLUSTER BY n").code, Some(1));
+    assert_eq!(proxy.psql(&format!("TRUNCATE t; COMMIT; {wrong}")).code, Some(1));
     assert_eq!(proxy.psql("SELECT n FROM t").succeeds(), "1\n", "a part has run");
 }
 

@@ -474,7 +474,7 @@ fn opposite(op: BinaryOperator) -> BinaryOperator {
     both_ways.find(|(this, _)| *this == op).map_or(op, |(_, other)| other)
 }
 
-fn describe(expr: &Expr) -> String {
+pub(super) fn describe(expr: &Expr) -> String {
     match expr {
         Expr::Array(_) => "an array".to_owned(),
         Expr::Tuple(_) => "a row value here".to_owned(),

@@ -394,20 +394,19 @@ impl Binder<'_> {
         Ok(names)
     }
 
-    /// Refuses all of a SELECT that [`Binder::select`] does not read.
+    /// Refuses all of a SELECT that [`Binder::select`] does not read. PostgreSQL's grammar has none of it.
     fn check_select(&self, select: &Select) -> Result<()> {
         #[rustfmt::skip]
         let Select {
+            projection: _, into: _,
             distinct: _, from: _, selection: _, group_by: _, having: _, named_window: _, qualify: _,
             // These say only how it was written. A hint is a comment.
             select_token: _, optimizer_hints: _, top_before_distinct: _, window_before_qualify: _,
-            projection, into, top, select_modifiers, exclude, lateral_views, prewhere, connect_by, cluster_by,
+            top, select_modifiers, exclude, lateral_views, prewhere, connect_by, cluster_by,
             distribute_by, sort_by, value_table_mode, flavor,
         } = select;
         let clauses = [
-            (into.is_some(), "SELECT INTO"),
             (top.is_some(), "TOP"),
-            (projection.is_empty(), "an empty select list"),
             (select_modifiers.is_some() || value_table_mode.is_some(), "this kind of SELECT"),
             (*flavor != SelectFlavor::Standard, "FROM before SELECT"),
             (exclude.is_some(), "EXCLUDE"),
@@ -423,6 +422,9 @@ impl Binder<'_> {
 
     fn select(&mut self, select: &mut Select, order: &mut [OrderByExpr]) -> Result<Vec<String>> {
         self.check_select(select)?;
+        let clauses =
+            [(select.into.is_some(), "SELECT INTO"), (select.projection.is_empty(), "an empty select list")];
+        self.refuse_any(&clauses, select)?;
         self.move_series_to_from(select)?;
         self.scopes.push(Scope::default());
         select.from.iter_mut().try_for_each(|table| self.joined_tables(table))?;

@@ -191,20 +191,8 @@ impl Binder<'_> {
         table: Option<&ObjectName>,
         options: &WildcardAdditionalOptions,
     ) -> Result<Vec<Item>> {
-        let WildcardAdditionalOptions {
-            wildcard_token,
-            opt_ilike,
-            opt_exclude,
-            opt_except,
-            opt_replace,
-            opt_rename,
-            opt_alias,
-        } = options;
-        let span = wildcard_token.0.span;
-        let changes = opt_replace.is_some() || opt_rename.is_some() || opt_alias.is_some();
-        if opt_ilike.is_some() || opt_exclude.is_some() || opt_except.is_some() || changes {
-            return self.refuse(format!("*{options}"), span);
-        }
+        self.check_star(options)?;
+        let span = options.wildcard_token.0.span;
         let has_schema = table.is_some_and(|table| table.0.len() > 1);
         let table = table.map(|table| self.unreserved_name(table, "public")).transpose()?;
         if has_schema && table.as_deref().is_some_and(|table| self.is_alias(table)) {
@@ -223,6 +211,24 @@ impl Binder<'_> {
             .collect();
         self.add_weight(items.len())?;
         if items.is_empty() { self.reject("no table here goes with this *", span) } else { Ok(items) }
+    }
+
+    pub(super) fn check_star(&self, options: &WildcardAdditionalOptions) -> Result<()> {
+        let WildcardAdditionalOptions {
+            wildcard_token,
+            opt_ilike,
+            opt_exclude,
+            opt_except,
+            opt_replace,
+            opt_rename,
+            opt_alias,
+        } = options;
+        let span = wildcard_token.0.span;
+        let changes = opt_replace.is_some() || opt_rename.is_some() || opt_alias.is_some();
+        if opt_ilike.is_some() || opt_exclude.is_some() || opt_except.is_some() || changes {
+            return self.refuse(format!("*{options}"), span);
+        }
+        Ok(())
     }
 
     /// What `COUNT(table.*)` counts: a column that is NULL only where an outer join has found no row of the table.

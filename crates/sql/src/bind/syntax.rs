@@ -20,13 +20,42 @@ impl Checks<'_> {
         flow(if is_wrong { self.0.reject(format!("syntax error: {what}"), place.span()) } else { Ok(()) })
     }
 
+    /// The binder refuses each such form too, but only if it gets so far, for which it needs the tables.
+    fn foreign_if(&self, is_foreign: bool, what: &str, place: &impl Spanned) -> ControlFlow<SqlError> {
+        flow(self.0.refuse_any(&[(is_foreign, what)], place))
+    }
+
+    fn set_operations(&self, body: &SetExpr) -> ControlFlow<SqlError> {
+        use SetQuantifier::{AllByName, ByName, DistinctByName};
+        match body {
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                self.foreign_if(*op == SetOperator::Minus, "MINUS", &**right)?;
+                self.foreign_if(
+                    matches!(set_quantifier, ByName | AllByName | DistinctByName),
+                    "BY NAME",
+                    &**right,
+                )?;
+                [left, right].into_iter().try_for_each(|side| self.set_operations(side))
+            }
+            SetExpr::Values(list) => {
+                self.foreign_if(list.explicit_row || list.value_keyword, "this kind of query", body)
+            }
+            _ => ControlFlow::Continue(()),
+        }
+    }
+
     fn joins(&self, from: &TableWithJoins) -> ControlFlow<SqlError> {
-        use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+        use JoinOperator::{CrossJoin, FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
         from.joins.iter().try_for_each(|join| match &join.join_operator {
+            _ if join.global => self.foreign_if(true, "this kind of join", &join.relation),
             Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on) => {
                 self.reject_if(*on == JoinConstraint::None, "this join needs ON or USING", &join.relation)
             }
-            _ => ControlFlow::Continue(()),
+            other => self.foreign_if(
+                *other != CrossJoin(JoinConstraint::None),
+                "this kind of join",
+                &join.relation,
+            ),
         })
     }
 }
@@ -40,6 +69,61 @@ fn compared(expr: &Expr) -> Option<&Expr> {
     }
 }
 
+/// How often a query has each clause that it may have once. Those that follow a query in parentheses are its own.
+fn single_clauses(query: &Query) -> [(usize, &'static str); 3] {
+    let [orders, limits, offsets] = match &*query.body {
+        SetExpr::Query(inner) => single_clauses(inner).map(|(count, _)| count),
+        _ => [0; 3],
+    };
+    let (limit, offset) = match &query.limit_clause {
+        Some(LimitClause::LimitOffset { limit, offset, .. }) => (limit.is_some(), offset.is_some()),
+        _ => (false, false),
+    };
+    [
+        (orders + usize::from(query.order_by.is_some()), "a second ORDER BY"),
+        (limits + usize::from(limit) + usize::from(query.fetch.is_some()), "a second LIMIT"),
+        (offsets + usize::from(offset), "a second OFFSET"),
+    ]
+}
+
+fn is_foreign_table(factor: &TableFactor) -> bool {
+    use TableFactor::*;
+    match factor {
+        Table { with_hints, .. } => !with_hints.is_empty(),
+        Derived { sample, .. } => sample.is_some(),
+        UNNEST { with_offset, .. } => *with_offset,
+        NestedJoin { .. } | Function { .. } | XmlTable { .. } => false,
+        _ => true,
+    }
+}
+
+fn is_foreign_expr(expr: &Expr) -> bool {
+    use BinaryOperator::{Assignment, Xor};
+    use Expr::*;
+    match expr {
+        Function(call) => is_foreign_call(call),
+        Cast { kind, format, .. } => {
+            !matches!(kind, CastKind::Cast | CastKind::DoubleColon) || format.is_some()
+        }
+        Ceil { field: CeilFloorKind::DateTimeField(unit), .. }
+        | Floor { field: CeilFloorKind::DateTimeField(unit), .. } => *unit != DateTimeField::NoDateTime,
+        TypedString(literal) => literal.uses_odbc_syntax,
+        Array(array) => !array.named,
+        BinaryOp { op, .. } => matches!(op, Xor | Assignment),
+        UnaryOp { op, .. } => *op == UnaryOperator::PGPostfixFactorial,
+        _ => matches!(expr, RLike { .. } | InUnnest { .. } | JsonAccess { .. } | IsJson { .. } | MemberOf(_)),
+    }
+}
+
+fn is_foreign_call(call: &Function) -> bool {
+    let FunctionArguments::List(list) = &call.args else { return false };
+    let has_star = list.args.contains(&FunctionArg::Unnamed(FunctionArgExpr::Wildcard));
+    call.uses_odbc_syntax
+        || call.null_treatment == Some(NullTreatment::IgnoreNulls)
+        || list.clauses.iter().any(|clause| !matches!(clause, FunctionArgumentClause::OrderBy(_)))
+        || has_star && (list.duplicate_treatment.is_some() || list.args.len() + list.clauses.len() > 1)
+}
+
 fn flow(checked: Result<()>) -> ControlFlow<SqlError> {
     checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
@@ -50,23 +134,37 @@ impl Visitor for Checks<'_> {
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<SqlError> {
         let has_comma = matches!(query.limit_clause, Some(LimitClause::OffsetCommaLimit { .. }));
         self.reject_if(has_comma, "LIMIT takes one number", query)?;
-        let mut ctes = query.with.iter().flat_map(|with| &with.cte_tables);
-        flow(ctes.try_for_each(|cte| self.0.check_alias(&cte.alias)))
+        self.foreign_if(query.for_clause.is_some(), "this clause", query)?;
+        self.foreign_if(query.fetch.as_ref().is_some_and(|it| it.percent), "FETCH ... PERCENT", query)?;
+        single_clauses(query)
+            .into_iter()
+            .try_for_each(|(count, what)| self.foreign_if(count > 1, what, query))?;
+        for cte in query.with.iter().flat_map(|with| &with.cte_tables) {
+            self.foreign_if(cte.from.is_some(), "FROM after a CTE", &cte.alias)?;
+            flow(self.0.check_alias(&cte.alias))?;
+        }
+        self.set_operations(&query.body)
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<SqlError> {
         self.reject_if(select.top.is_some(), "write LIMIT for TOP", select)?;
+        flow(self.0.check_select(select))?;
         select.from.iter().try_for_each(|from| self.joins(from))?;
         for item in &select.projection {
-            if let SelectItem::ExprWithAlias { expr, alias } = item {
-                flow(self.0.label(alias, expr).map(drop))?;
-            }
+            flow(match item {
+                SelectItem::ExprWithAlias { expr, alias } => self.0.label(alias, expr).map(drop),
+                SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => {
+                    self.0.check_star(options)
+                }
+                _ => Ok(()),
+            })?;
         }
         flow(select.named_window.iter().try_for_each(|window| self.0.check_name(&window.0)))
     }
 
     fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<SqlError> {
         use TableFactor::{Derived, NestedJoin, Table, UNNEST};
+        self.foreign_if(is_foreign_table(factor), "this form of a table", factor)?;
         if let Table { name, args: None, .. } = factor {
             flow(
                 name.0.iter().take(1).filter_map(|it| it.as_ident()).try_for_each(|it| self.0.check_name(it)),
@@ -85,6 +183,7 @@ impl Visitor for Checks<'_> {
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<SqlError> {
         self.reject_if(compared(expr).and_then(compared).is_some(), "one comparison follows another", expr)?;
         flow(match expr {
+            _ if is_foreign_expr(expr) => self.0.refuse(expr::describe(expr), expr.span()),
             Expr::Identifier(name) => self.0.check_name(name),
             Expr::CompoundIdentifier(parts) => parts.iter().take(1).try_for_each(|it| self.0.check_name(it)),
             other => self.0.check_form(other),

@@ -134,12 +134,17 @@ def slips() -> None:
         "SELECT n day FROM u", "SELECT n FROM u AS user", "SELECT n FROM u WHERE n IS DISTINCT FROM 1 IS NULL", "SELECT INT 1 FROM u", "SELECT 1x FROM u",
         "SELECT 1 FROM u JOIN u v", "DELETE FROM u WHERE 0 < n < 9", "SELECT TOP 1 n FROM u", "SELECT n FROM u LIMIT 1, 2",
         "SELECT n FROM u FETCH 1", "SELECT relname FROM pg_class WHERE",
+        "SELECT n FROM u v CLUSTER BY n", "SELECT n FROM u v MINUS SELECT 1", "SELECT n FROM u UNION BY NAME SELECT 1", "SELECT COUNT(DISTINCT *) FROM u",
+        "SELECT LAG(n) IGNORE NULLS OVER () FROM u", "(SELECT n FROM u LIMIT 1) LIMIT 2", "((SELECT n FROM u ORDER BY 1)) ORDER BY 1", "VALUES ROW(1)",
+        "SELECT 1 FROM u v CROSS APPLY u", "SELECT n FROM u v PIVOT (SUM(n) FOR n IN (1))", "SELECT TRY_CAST(n AS INT) FROM u", "SELECT SUM(n LIMIT 1) FROM u",
+        "SELECT n FROM u WHERE 'a' RLIKE 'a'", "DELETE FROM u WHERE true XOR false", "SELECT n FROM u FETCH FIRST 1 PERCENT ROWS ONLY",
     ]  # fmt: skip
     right = [
         "SELECT nothing FROM u", "DROP TABLE nothing", "FETCH FORWARD 2 FROM nothing", "EXECUTE nothing(1)", "SET nothing TO 1", "SELECT 1 / 0",
         "CREATE TEMP VIEW v (a) AS SELECT 1;SELECT a, CURRENT_DATE FROM v;DROP VIEW v", "SHOW TRANSACTION ISOLATION LEVEL",
         "CREATE TEMP TABLE w (a DOUBLE PRECISION, b NUMERIC(9, 2) NOT NULL);COPY (SELECT a FROM nothing) TO STDOUT",
         "SELECT current_schema, 'pg_class'::regclass::oid FROM pg_namespace", "PREPARE q(int) AS SELECT $1;EXECUTE q(1);DEALLOCATE PREPARE q",
+        "(SELECT COUNT(*) FROM u CROSS JOIN u v WHERE u.n = ANY (ARRAY[1]) LIMIT 1) ORDER BY 1 OFFSET 0",
     ]  # fmt: skip
     for db in [judge, proxy]:
         db.execute("CREATE TABLE u (n INT);INSERT INTO u VALUES (1)")
