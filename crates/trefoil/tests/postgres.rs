@@ -357,6 +357,11 @@ fn types_local_settings_held_cursors_and_names_are_as_in_postgresql() {
 }
 
 #[test]
+fn a_saved_table_s_times_keep_their_zone() {
+    beside_postgresql("transactions.py", "zoned_tables", false);
+}
+
+#[test]
 fn a_syntax_error_stops_all_of_its_text() {
     beside_postgresql("transactions.py", "slips", false);
 }

@@ -11,6 +11,7 @@ pub(crate) struct Relation {
     pub sources: Sources,
     pub constants: folding::OfQuery,
     values: Vec<Typed>,
+    zone_use: ZoneUse,
 }
 
 /// A column of a query, as that of a table which is made of it.
@@ -45,6 +46,7 @@ pub(crate) fn relation(
         sources: converter.sources,
         constants,
         values,
+        zone_use: converter.zone_use.finish(),
     })
 }
 
@@ -84,6 +86,7 @@ impl Converter<'_> {
         let mut values = Vec::from_iter(relation.values.iter().map(renamed));
         self.materialize_with_days(&mut rel, &mut values);
         self.folding.use_query(&relation.constants, &values);
+        self.zone_use.note_table(&relation.zone_use, &values);
         Some((rel, values))
     }
 }

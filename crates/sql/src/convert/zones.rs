@@ -58,6 +58,15 @@ impl Notes {
         self.domains.insert(id, (saturated(bounds.0), saturated(bounds.1)));
     }
 
+    /// Notes the `columns` of a saved table. What its query `did` was checked when it was filled, but its times keep
+    /// their days and their zone.
+    pub(super) fn note_table(&mut self, did: &ZoneUse, columns: &[Typed]) {
+        self.found.makes_zoned_time |= did.makes_zoned_time && columns.iter().any(Typed::is_timestamp);
+        if let Some(days) = did.days.clone().filter(|_| columns.iter().any(Typed::is_time)) {
+            self.add_days(days.into_inner());
+        }
+    }
+
     pub(super) fn note_value(&mut self, value: &Typed) {
         let as_time = |kind| value.clone().like(&Typed { scalar: Scalar::null(Type::Date), kind });
         match value.kind {

@@ -162,6 +162,20 @@ def slips() -> None:
     proxy.execute("SELECT 1; WITH a AS TABLE (SELECT 1 AS n) SELECT n FROM a")
 
 
+def zoned_tables() -> None:
+    for db in [proxy, judge]:
+        db.execute("SET TIME ZONE 'America/New_York'")
+        db.execute("CREATE TABLE weeks AS SELECT DATE_TRUNC('week', date) AS a, DATE_TRUNC('week', date + 70) AS b FROM t")
+        db.execute("CREATE TABLE copied AS SELECT * FROM weeks; CREATE TABLE days AS SELECT a::date, b::date FROM weeks")
+        db.execute("CREATE TABLE skipped AS SELECT DATE '2018-11-04' AS d")
+    for table in ["weeks", "copied"]:
+        assert last_answer(proxy, f"SELECT COUNT(*) FROM {table} WHERE b - a >= INTERVAL '70 days'") == "refused", table
+        compare(f"SELECT a::date FROM {table} WHERE a < b ORDER BY 1")
+    compare("SELECT COUNT(*) FROM days WHERE b::timestamp - a::timestamp >= INTERVAL '70 days'")
+    hour = "SET TIME ZONE 'America/Sao_Paulo'; SELECT EXTRACT(HOUR FROM DATE_TRUNC('day', d)) FROM skipped"
+    assert last_answer(proxy, hour) in ["refused", last_answer(judge, hour)]
+
+
 def scales() -> None:
     for db in [proxy, judge]:
         db.execute("CREATE TABLE doses (factor NUMERIC); CREATE VIEW v AS SELECT factor FROM doses")
