@@ -344,7 +344,8 @@ impl Session {
             Action::DropView { name, is_optional } => {
                 self.check_writable(None)?;
                 let schema = self.likely_schema().await;
-                block_in_place(|| self.views.drop(&name, is_optional, &schema))?;
+                let is_qualified = (0..text.token_count()).any(|at| text.after_schema(at) > at);
+                block_in_place(|| self.views.drop(&name, is_qualified, is_optional, &schema))?;
                 Outcome::Done("DROP VIEW")
             }
             Action::Table(mut change) => {

@@ -14,7 +14,9 @@ use trefoil_schema::Schema;
 
 use crate::command::NewView;
 use crate::draft::{Draft, conflict};
-use crate::error::{BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
+use crate::error::{
+    BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, READ_ONLY, UNDEFINED_OBJECT,
+};
 use crate::sources::{self, Sources};
 use crate::tables::{Table, quoted};
 use crate::text::Text;
@@ -202,8 +204,19 @@ impl Views {
         })
     }
 
-    pub fn drop(&self, name: &str, is_optional: bool, schema: &Arc<Schema>) -> Result<(), Error> {
-        if self.all()?.iter().all(|view| view.name != name) {
+    /// A name that `is_qualified` does not find a temporary view.
+    pub fn drop(
+        &self,
+        name: &str,
+        is_qualified: bool,
+        is_optional: bool,
+        schema: &Arc<Schema>,
+    ) -> Result<(), Error> {
+        let is_spared = is_qualified && self.is_temporary(name);
+        if is_spared && named(&self.lasting()?, name).is_some() {
+            return Err(Error::new(READ_ONLY, "a view is read-only while a temporary one hides it"));
+        }
+        if is_spared || self.all()?.iter().all(|view| view.name != name) {
             let missing = Error::new(UNDEFINED_OBJECT, format!("view \"{name}\" does not exist"));
             return if is_optional { Ok(()) } else { Err(missing) };
         }

@@ -362,6 +362,16 @@ fn a_saved_table_s_times_keep_their_zone() {
 }
 
 #[test]
+fn a_list_in_parentheses_takes_its_columns_types() {
+    beside_postgresql("transactions.py", "enclosed_lists", false);
+}
+
+#[test]
+fn a_name_in_public_removes_nothing_temporary() {
+    beside_postgresql("transactions.py", "public_names", false);
+}
+
+#[test]
 fn a_syntax_error_stops_all_of_its_text() {
     beside_postgresql("transactions.py", "slips", false);
 }

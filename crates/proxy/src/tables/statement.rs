@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use trefoil_sandbox::planning::TableColumn;
 use trefoil_sql::MAX_ROWS;
 
+use super::change::cells;
 use super::delete::rows_left;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::text::Text;
@@ -70,7 +71,7 @@ impl<'a> Statement<'a> {
             let has_columns = !["select", "with", "values", ""].contains(&&*text.word(words.at + 1));
             let columns = if has_columns { words.list().unwrap_or_default() } else { Vec::new() };
             let columns = columns.into_iter().map(plain_name).collect::<Result<_, _>>()?;
-            return Ok(Statement::Insert { name, columns, query: query(text.from(words.at))? });
+            return Ok(Statement::Insert { name, columns, query: bare_list(query(text.from(words.at))?)? });
         } else if words.take(&["delete", "from"]) {
             let name = words.name()?;
             let condition = match words.take(&["where"]) {
@@ -107,19 +108,26 @@ impl<'a> Statement<'a> {
         places.filter(|&at| text.after_schema(at) > at).map(|at| text.word(at + 2))
     }
 
-    /// `DROP TABLE public.name` does not find a temporary table.
+    /// `public.name` does not find a temporary table in `DROP TABLE`, `TRUNCATE` or `DELETE`.
     pub fn spare_temporary(
         &mut self,
         text: &Text<'_>,
         is_temporary: impl Fn(&str) -> bool,
     ) -> Result<(), Error> {
         let spared = Vec::from_iter(self.qualified_targets(text).filter(|name| is_temporary(name)));
-        let Statement::Drop { names, is_optional } = self else { return Ok(()) };
         for name in spared {
-            if !*is_optional {
-                return Err(Error::new(UNDEFINED_TABLE, format!("table \"public.{name}\" does not exist")));
+            match self {
+                Statement::Drop { names, is_optional: true } => {
+                    names.iter().position(|it| *it == name).map(|place| names.remove(place));
+                }
+                Statement::Drop { .. } | Statement::Truncate(_) | Statement::Delete { .. } => {
+                    return Err(Error::new(
+                        UNDEFINED_TABLE,
+                        format!("table \"public.{name}\" does not exist"),
+                    ));
+                }
+                _ => {}
             }
-            names.iter().position(|it| *it == name).map(|place| names.remove(place));
         }
         Ok(())
     }
@@ -220,6 +228,17 @@ fn query(sql: &str) -> Result<&str, Error> {
         return Err(Error::new(BAD_QUERY, "a table's rows must come from SELECT or VALUES"));
     }
     enclosed(sql)
+}
+
+/// The query without its parentheses, if it is a list of `VALUES`. Its cells take their columns' types either way.
+fn bare_list(query: &str) -> Result<&str, Error> {
+    let text = Text::new(query)?;
+    let count = text.token_count();
+    let depth = (0..count / 2).take_while(|&at| text.from(at).starts_with('(')).count();
+    if depth == 0 || text.word(depth) != "values" {
+        return Ok(query);
+    }
+    Ok(Some(text.between(depth..count - depth)).filter(|list| cells(list).is_some()).unwrap_or(query))
 }
 
 /// A text that is put in parentheses must stay there.

@@ -176,6 +176,24 @@ def zoned_tables() -> None:
     assert last_answer(proxy, hour) in ["refused", last_answer(judge, hour)]
 
 
+def enclosed_lists() -> None:
+    for db in [proxy, judge]:
+        db.execute("CREATE TABLE codes (code TEXT)")
+        for rows in ["(code) (VALUES ('007'), (250))", "((VALUES ('08'), (9)))", "(VALUES ('a')) UNION (VALUES ('b'))", "(VALUES ('c') LIMIT 1)"]:
+            db.execute(f"INSERT INTO codes {rows}")
+        db.execute("INSERT INTO codes (VALUES (%s), (6))", ["05"])
+    compare("SELECT code FROM codes ORDER BY 1")
+
+
+def public_names() -> None:
+    for db in [proxy, judge]:
+        db.execute("CREATE TEMP VIEW v AS SELECT 1 AS n; CREATE TEMP TABLE u AS SELECT 1 AS n")
+        db.execute("DROP VIEW IF EXISTS public.v")
+        for sql in ["DROP VIEW public.v", "TRUNCATE public.u", "DELETE FROM public.u"]:
+            assert last_answer(db, sql) == "refused", (sql, db is judge)
+    compare("SELECT * FROM u, v")
+
+
 def scales() -> None:
     for db in [proxy, judge]:
         db.execute("CREATE TABLE doses (factor NUMERIC); CREATE VIEW v AS SELECT factor FROM doses")
