@@ -52,6 +52,8 @@ pub struct Network {
     pub schema: Schema,
     /// Where the lasting views are.
     pub notes: Notes,
+    /// For `REVERT TABLE`.
+    pub last_dropped: tables::LastDropped,
 }
 
 /// What a statement gives.
@@ -431,10 +433,7 @@ impl Session {
         if !views::named(&views, name).is_some_and(|view| view.table.iter().any(|it| it.dropped.is_some())) {
             return error;
         }
-        error.with_hint(format!(
-            "REVERT TABLE {} brings back the table that was dropped for these rows",
-            tables::quoted(name)
-        ))
+        error.with_hint(tables::way_back(name))
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -478,7 +477,12 @@ impl Session {
     fn commit(&self) -> Result<(), Error> {
         let start = self.transaction.lock().end();
         self.settings.lock().end_transaction();
-        self.views.commit().inspect_err(|_| self.go_back(start))
+        let has_changes = self.views.has_uncommitted();
+        self.views.commit().inspect_err(|_| self.go_back(start))?;
+        if has_changes {
+            *self.network.last_dropped.0.lock() = self.views.draft().dropped.clone();
+        }
+        Ok(())
     }
 
     /// Commits the statements that were sent together, unless a `BEGIN` has come before.

@@ -88,7 +88,12 @@ impl Output {
 /// A researcher's profile, with the network's tables and the researcher's notes.
 pub async fn network_of(path: &Path) -> Result<Network, Failure> {
     let profile = Profile::load(path)?;
-    Ok(Network { schema: schema_of(&profile).await?, profile, notes: Notes::beside(path) })
+    Ok(Network {
+        schema: schema_of(&profile).await?,
+        profile,
+        notes: Notes::beside(path),
+        last_dropped: Default::default(),
+    })
 }
 
 /// The tables in force, or those of the profile if the parties cannot be asked.

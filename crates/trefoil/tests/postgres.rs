@@ -372,6 +372,28 @@ fn a_name_in_public_removes_nothing_temporary() {
 }
 
 #[test]
+fn a_table_that_r_has_dropped_for_columns_that_were_refused_can_be_brought_back() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    proxy.psql("CREATE TABLE doses AS SELECT person FROM visits").succeeds();
+    let rows = || proxy.psql("SELECT * FROM doses ORDER BY 1").succeeds();
+    let before = rows();
+    let in_r = |script: &str| {
+        let start = "db <- DBI::dbConnect(RPostgreSQL::PostgreSQL(), host = Sys.getenv('PGHOST'), port = Sys.getenv('PGPORT')); \
+            overwrite <- function() DBI::dbWriteTable(db, 'doses', data.frame(given = as.POSIXct('2027-01-04')), overwrite = TRUE)";
+        Ended::of(proxy.client("Rscript").args(["-e", &format!("{start}; {script}")]))
+    };
+    in_r("try(overwrite()); DBI::dbExecute(db, 'REVERT TABLE doses')").succeeds();
+    assert_eq!(rows(), before);
+    in_r("stopifnot(overwrite())").fails(1, &["REVERT TABLE"]);
+    proxy.psql("REVERT TABLE other").fails(1, &["does not exist"]);
+    proxy.psql("REVERT TABLE doses").succeeds();
+    assert_eq!(rows(), before);
+    proxy.psql("DROP TABLE doses; CREATE TABLE other (n INT)").succeeds();
+    proxy.psql("REVERT TABLE doses").fails(1, &["does not exist"]);
+}
+
+#[test]
 fn a_syntax_error_stops_all_of_its_text() {
     beside_postgresql("transactions.py", "slips", false);
 }

@@ -12,7 +12,9 @@ use trefoil_sandbox::planning::TableColumn;
 use trefoil_schema::Schema;
 
 use super::statement::{Create, Statement};
-use super::{Leases, Part, Reading, Shares, Table, assignment, leases, listed, quoted, readable, refresh};
+use super::{
+    Leases, Part, Reading, Shares, Table, assignment, leases, listed, quoted, readable, refresh, revert,
+};
 use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::session::{Network, read_only, schema_of};
 use crate::settings::Settings;
@@ -44,7 +46,13 @@ impl Tables<'_> {
         match statement {
             Statement::Create(create) => {
                 let tag = if create.query.is_some() { "CREATE TABLE AS" } else { "CREATE TABLE" };
-                self.create(create, dropped, progress).await.map(|()| tag)
+                let dropped = dropped
+                    .filter(|old| old.name == create.name && create.query.is_none() && !create.is_temporary);
+                let hint = dropped.as_ref().map(|old| revert::way_back(&old.name));
+                match (self.create(create, dropped, progress).await, hint) {
+                    (Err(error), Some(hint)) => Err(error.with_hint(hint)),
+                    (created, _) => created.map(|()| tag),
+                }
             }
             Statement::Insert { name, columns, query } => {
                 self.insert(&name, &columns, query).await.map(|()| "INSERT")
@@ -56,7 +64,7 @@ impl Tables<'_> {
                 self.delete(&name, condition).await.map(|()| "DELETE")
             }
             Statement::Refresh(names) => self.refresh(&names).await.map(|()| "REFRESH TABLE"),
-            Statement::Revert(name) => self.revert(&name).await.map(|()| "REVERT TABLE"),
+            Statement::Revert(name) => self.revert(&name, dropped).await.map(|()| "REVERT TABLE"),
             Statement::Index(name) => self.own(&name).map(|_| "CREATE INDEX"),
             Statement::Truncate(names) => {
                 for name in names {
@@ -131,7 +139,6 @@ impl Tables<'_> {
             }
             checked => checked?,
         }
-        let dropped = dropped.filter(|old| old.name == name && query.is_none() && !is_temporary);
         let (snapshot, digest, join_rows, parts, steps) = Default::default();
         let mut table = Table {
             snapshot,
@@ -143,10 +150,7 @@ impl Tables<'_> {
             is_hiding,
             parts,
             steps,
-            // A second try drops the empty table of the first.
-            dropped: dropped
-                .and_then(|old| old.table)
-                .map(|mut old| old.dropped.take().unwrap_or_else(|| old.into())),
+            dropped: dropped.and_then(revert::to_bring_back),
         };
         let mut is_on_newest = false;
         if let Some(query) = query {

@@ -31,6 +31,8 @@ pub(crate) use change::{Tables, with_typed_cells};
 pub(crate) use leases::{Leases, adopt};
 pub use leases::{settled_claims, tables_by_snapshot};
 pub(crate) use readable::{MAX_TEXT_BYTES, too_long};
+pub use revert::LastDropped;
+pub(crate) use revert::way_back;
 pub(crate) use shares::Shares;
 pub(crate) use statement::Statement;
 

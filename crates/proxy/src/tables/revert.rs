@@ -1,14 +1,21 @@
 //! Takes back an `INSERT` or a `DELETE`. Whether one fails on the secret rows shows only when its table is read.
 //!
-//! It also takes back a driver's `DROP TABLE` and `CREATE TABLE`, which are committed before the new rows can be refused.
+//! It also takes back a driver's `DROP TABLE` and `CREATE TABLE`, which are committed before the new columns or rows can be
+//! refused.
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Part, Table, Tables, leases};
-use crate::error::{BAD_QUERY, Error};
+use super::{Part, Table, Tables, leases, quoted};
+use crate::error::{BAD_QUERY, Error, UNDEFINED_TABLE};
+use crate::views::View;
 
 /// Of one table's steps. The oldest are forgotten. A table's whole text fits twice.
 const MAX_BYTES: usize = 2_000_000;
+
+/// The table whose `DROP` ended the last change that any session committed. A script's session ends with its first error.
+#[derive(Default)]
+pub struct LastDropped(pub(crate) Mutex<Option<View>>);
 
 /// What gives a table the rows that it had before one statement.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -68,15 +75,37 @@ impl Table {
     }
 }
 
+/// A driver's second try drops the empty table of its first, which stands for an earlier one.
+pub(super) fn to_bring_back(dropped: View) -> Option<Box<Table>> {
+    dropped.table.map(|mut old| old.dropped.take().unwrap_or_else(|| old.into()))
+}
+
+pub(crate) fn way_back(name: &str) -> String {
+    format!("REVERT TABLE {} brings back the table that was dropped for these rows", quoted(name))
+}
+
 impl Tables<'_> {
-    pub(super) async fn revert(&self, name: &str) -> Result<(), Error> {
-        let (old, mut table) = self.own(name)?;
-        if let Some(mut dropped) = table.dropped {
-            leases::verify_table(&self.network.profile, "the dropped table", &dropped).await?;
-            if let Some(number) = dropped.snapshot {
-                self.keep(&mut dropped, number, false, false).await?;
+    async fn brought_back(&self, name: &str, mut dropped: Box<Table>) -> Result<View, Error> {
+        leases::verify_table(&self.network.profile, "the dropped table", &dropped).await?;
+        if let Some(number) = dropped.snapshot {
+            self.keep(&mut dropped, number, false, false).await?;
+        }
+        self.view_of(name, *dropped).await
+    }
+
+    /// `dropped` is the table that this session has just dropped.
+    pub(super) async fn revert(&self, name: &str, dropped: Option<View>) -> Result<(), Error> {
+        let (old, mut table) = match self.own(name) {
+            Err(missing) if missing.code == UNDEFINED_TABLE => {
+                let by_any = self.network.last_dropped.0.lock().clone();
+                let dropped = dropped.into_iter().chain(by_any).find(|old| old.name == name);
+                let dropped = dropped.and_then(to_bring_back).ok_or(missing)?;
+                return self.views.add_table(self.brought_back(name, dropped).await?, false);
             }
-            return self.replace(&old, self.view_of(name, *dropped).await?);
+            own => own?,
+        };
+        if let Some(dropped) = table.dropped {
+            return self.replace(&old, self.brought_back(name, dropped).await?);
         }
         let none =
             || Error::new(BAD_QUERY, format!("\"{name}\" has no INSERT or DELETE that can be taken back"));
