@@ -10,6 +10,8 @@ use crate::error::{DUPLICATE_TABLE, Error, NOT_SUPPORTED};
 use crate::text::Text;
 use crate::views::{View, used_by};
 
+const BIGINT: &str = "bigint";
+
 /// A text for each column of some tables.
 pub type ByTable = BTreeMap<String, Vec<String>>;
 
@@ -20,8 +22,8 @@ pub struct Sources {
     table_columns: ByTable,
     /// In the same order. An earlier release noted none.
     column_types: ByTable,
-    /// The type of each `table.column` of text or decimals that it may read, through views too. A view's own columns
-    /// show no padding, and their scale may be only that of a saved table's present rows.
+    /// The type of each `table.column` of text or numbers that it may read, through views too. A view's own columns
+    /// show no padding or width, and their scale may be only that of a saved table's present rows.
     #[serde(rename = "text_types")]
     declared_types: BTreeMap<String, String>,
 }
@@ -66,12 +68,16 @@ impl Sources {
         }
         for table in schema.all_tables().filter(|table| words.contains(&table.name)) {
             let takes_all = definition.takes_all_columns(&table.name);
-            let is_read = |it: &&Column| {
-                matches!(it.ty, Type::Text { .. } | Type::Decimal { .. })
-                    && (takes_all || words.contains(&it.name))
-            };
-            let typed = |column: &Column| (format!("{}.{}", table.name, column.name), declared_type(column));
-            sources.declared_types.extend(table.columns.iter().filter(is_read).map(typed));
+            for column in table.columns.iter().filter(|it| takes_all || words.contains(&it.name)) {
+                let ty = match column.ty {
+                    Type::BigInt => BIGINT.to_owned(),
+                    Type::SmallInt | Type::Integer | Type::Text { .. } | Type::Decimal { .. } => {
+                        declared_type(column)
+                    }
+                    Type::Boolean | Type::Date | Type::Timestamp => continue,
+                };
+                sources.declared_types.insert(format!("{}.{}", table.name, column.name), ty);
+            }
         }
         let views = views.iter().filter(|view| view.name != name).map(|view| {
             (
@@ -126,7 +132,11 @@ impl Sources {
     pub fn change(&self, later: &Sources, definition: &Text<'_>) -> Option<String> {
         let words = definition.words();
         let retyped = |column: &str, old: &String, new: &String| {
-            (old != new).then(|| format!("may read {column}, whose type has changed from {old} to {new}"))
+            // An integer's width shows only in its sum, which is a `numeric` for a `bigint`, and divides as one.
+            let is_integer = |ty: &str| [BIGINT, type_of(Kind::Integer)].contains(&ty);
+            let can_show = || !is_integer(old) || !is_integer(new) || words.iter().any(|word| word == "sum");
+            (old != new && can_show())
+                .then(|| format!("may read {column}, whose type has changed from {old} to {new}"))
         };
         let direct = self.table_columns.iter().find_map(|(table, then)| {
             let (now, takes_all) = (later.table_columns.get(table)?, definition.takes_all_columns(table));

@@ -204,6 +204,29 @@ fn alter(network: &Network, ddl: &str) {
 }
 
 #[test]
+fn a_column_that_becomes_a_bigint_or_nullable_changes_no_view_s_or_table_s_meaning() {
+    let ddl = |ty| format!("CREATE TABLE stays (id BIGINT NOT NULL, days {ty});");
+    let network = Network::with_schema(&ddl("SMALLINT NOT NULL"), &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("stays", "id,days\n1,1\n1,2\n")]).succeeds();
+    let script = "CREATE VIEW plain AS SELECT days AS n FROM stays; CREATE VIEW mean AS SELECT SUM(n) / COUNT(*) FROM plain;
+        CREATE TABLE means AS SELECT * FROM mean; CREATE TABLE copied AS SELECT days FROM stays;
+        CREATE TABLE known (days INT NOT NULL); INSERT INTO known SELECT days FROM stays;
+        CREATE TABLE ids (id INT NOT NULL); INSERT INTO ids SELECT id FROM stays; INSERT INTO ids VALUES (8), (9);
+        DELETE FROM ids WHERE id = 8";
+    run(&network, script).succeeds();
+    alter(&network, &ddl("INT NOT NULL"));
+    run(&network, "REFRESH TABLE means, known; SELECT * FROM mean").succeeds();
+    alter(&network, &ddl("BIGINT"));
+    network.upload_files(1, "second", &[("stays", "id,days\n3,\n")]).succeeds();
+    run(&network, "SELECT * FROM mean").fails(2, &["from integer to bigint"]);
+    run(&network, "REFRESH TABLE means").fails(2, &["from integer to bigint"]);
+    run(&network, "REFRESH TABLE known").fails(2, &["NOT NULL"]);
+    assert_eq!(run(&network, "SELECT COUNT(n) AS n FROM plain").succeeds(), "n\n2\n");
+    let mean = "REFRESH TABLE ids, copied; SELECT SUM(days) / COUNT(days) AS n FROM copied";
+    assert_eq!(run(&network, mean).succeeds(), "n\n1\n");
+}
+
+#[test]
 fn no_view_and_no_refresh_reads_a_column_as_another_type() {
     let ddl = |ty| format!("CREATE TABLE people (id BIGINT NOT NULL, age {ty});");
     let network = Network::with_schema(&ddl("SMALLINT"), &["--hospitals", "1"]);

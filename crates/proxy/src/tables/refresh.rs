@@ -1,9 +1,14 @@
 //! `REFRESH TABLE`: all the statements that have filled a table, on another snapshot and another day.
 
+use std::sync::Arc;
+
 use trefoil_client::retention::RetentionClient;
+use trefoil_sandbox as sandbox;
+use trefoil_sandbox::planning::{Survey, TableColumn};
+use trefoil_schema::Schema;
 
 use super::{Table, Tables};
-use crate::error::{Error, NOT_SUPPORTED};
+use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
 use crate::session::schema_of;
 use crate::sources::Sources;
 use crate::text::Text;
@@ -21,6 +26,11 @@ pub(super) fn with_dates_marked(query: &str) -> Result<String, Error> {
     Ok(marked)
 }
 
+async fn columns_of(query: &str, schema: &Arc<Schema>) -> Result<Vec<TableColumn>, Error> {
+    let found = sandbox::run(&Survey { schema: schema.clone(), sql: query.to_owned() }).await;
+    Ok(found.map_err(|refusal| Error::of_query(refusal.into(), usize::MAX, ""))?.columns)
+}
+
 impl Tables<'_> {
     /// Moves tables to the session's snapshot. The next query stores them.
     pub(super) async fn refresh(&self, names: &[String]) -> Result<(), Error> {
@@ -34,6 +44,7 @@ impl Tables<'_> {
                 let wanted = chosen.unwrap_or(RetentionClient::new(profile)?.newest().await?);
                 self.keep(&mut table, wanted, chosen.is_none(), self.views.is_temporary(name)).await?;
                 chosen = table.snapshot;
+                self.assign_again(&mut table, old.snapshot()).await?;
             }
             let (new, definition) = (self.view_of(name, table).await?, Text::new(&old.definition)?);
             // An earlier release noted no types, but the table's snapshot may still tell them.
@@ -51,6 +62,43 @@ impl Tables<'_> {
             self.replace(&old, new)?;
         }
         Ok(())
+    }
+
+    /// Keeps the columns' types and `NOT NULL`s true, though the schema have changed since the `earlier` snapshot.
+    async fn assign_again(&self, table: &mut Table, earlier: Option<u64>) -> Result<(), Error> {
+        let schema = schema_of(&self.network.profile, table.snapshot).await?;
+        let count = table.parts.len();
+        let parts = table.parts.iter_mut().chain(table.steps.iter_mut().flat_map(|step| step.parts_mut()));
+        for (number, part) in Vec::from_iter(parts.enumerate().filter(|(_, part)| !part.is_list)) {
+            let found = match columns_of(&part.query, &schema).await {
+                // Only a `REVERT TABLE` needs it, and would fail by itself.
+                Err(error) if number >= count && error.code == BAD_QUERY => continue,
+                found => found?,
+            };
+            for (at, given) in found.into_iter().enumerate().take(part.targets.len()) {
+                let TableColumn { name, is_never_null, .. } = &table.columns[part.targets[at].0];
+                if *is_never_null
+                    && !given.is_never_null
+                    && !self.allowed_null(&part.query, at, earlier).await
+                {
+                    let why = format!(
+                        "the column \"{name}\" is NOT NULL, and its query no longer rules out a NULL"
+                    );
+                    return Err(Error::new(NOT_SUPPORTED, why).with_hint("drop the table, and make it again"));
+                }
+                // It is then cast to the column's type. Any other change of a type is refused.
+                if given.ty == "bigint" {
+                    part.targets[at].1 = given.ty;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a `query` is known not to have ruled out a NULL `at` this place on that `snapshot` either, as a `DELETE`'s need not.
+    async fn allowed_null(&self, query: &str, at: usize, snapshot: Option<u64>) -> bool {
+        let Ok(schema) = schema_of(&self.network.profile, snapshot).await else { return false };
+        columns_of(query, &schema).await.is_ok_and(|all| all.get(at).is_some_and(|it| !it.is_never_null))
     }
 
     /// Whether `SET snapshot` names the table's own, or what withdrawals have left of that. It is then to gain no rows.
