@@ -52,6 +52,8 @@ pub struct Network {
     pub schema: Schema,
     /// Where the lasting views are.
     pub notes: Notes,
+    /// For `REVERT TABLE`.
+    pub last_dropped: tables::LastDropped,
 }
 
 /// What a statement gives.
@@ -344,7 +346,8 @@ impl Session {
             Action::DropView { name, is_optional } => {
                 self.check_writable(None)?;
                 let schema = self.likely_schema().await;
-                block_in_place(|| self.views.drop(&name, is_optional, &schema))?;
+                let is_qualified = (0..text.token_count()).any(|at| text.after_schema(at) > at);
+                block_in_place(|| self.views.drop(&name, is_qualified, is_optional, &schema))?;
                 Outcome::Done("DROP VIEW")
             }
             Action::Table(mut change) => {
@@ -430,10 +433,7 @@ impl Session {
         if !views::named(&views, name).is_some_and(|view| view.table.iter().any(|it| it.dropped.is_some())) {
             return error;
         }
-        error.with_hint(format!(
-            "REVERT TABLE {} brings back the table that was dropped for these rows",
-            tables::quoted(name)
-        ))
+        error.with_hint(tables::way_back(name))
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -477,7 +477,12 @@ impl Session {
     fn commit(&self) -> Result<(), Error> {
         let start = self.transaction.lock().end();
         self.settings.lock().end_transaction();
-        self.views.commit().inspect_err(|_| self.go_back(start))
+        let has_changes = self.views.has_uncommitted();
+        self.views.commit().inspect_err(|_| self.go_back(start))?;
+        if has_changes {
+            *self.network.last_dropped.0.lock() = self.views.draft().dropped.clone();
+        }
+        Ok(())
     }
 
     /// Commits the statements that were sent together, unless a `BEGIN` has come before.

@@ -357,17 +357,64 @@ fn types_local_settings_held_cursors_and_names_are_as_in_postgresql() {
 }
 
 #[test]
+fn a_saved_table_s_times_keep_their_zone() {
+    beside_postgresql("transactions.py", "zoned_tables", false);
+}
+
+#[test]
+fn a_list_in_parentheses_takes_its_columns_types() {
+    beside_postgresql("transactions.py", "enclosed_lists", false);
+}
+
+#[test]
+fn a_name_in_public_removes_nothing_temporary() {
+    beside_postgresql("transactions.py", "public_names", false);
+}
+
+#[test]
+fn a_table_that_r_has_dropped_for_columns_that_were_refused_can_be_brought_back() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    proxy.psql("CREATE TABLE doses AS SELECT person FROM visits").succeeds();
+    let rows = || proxy.psql("SELECT * FROM doses ORDER BY 1").succeeds();
+    let before = rows();
+    let in_r = |script: &str| {
+        let start = "db <- DBI::dbConnect(RPostgreSQL::PostgreSQL(), host = Sys.getenv('PGHOST'), port = Sys.getenv('PGPORT')); \
+            overwrite <- function() DBI::dbWriteTable(db, 'doses', data.frame(given = as.POSIXct('2027-01-04')), overwrite = TRUE)";
+        Ended::of(proxy.client("Rscript").args(["-e", &format!("{start}; {script}")]))
+    };
+    in_r("try(overwrite()); DBI::dbExecute(db, 'REVERT TABLE doses')").succeeds();
+    assert_eq!(rows(), before);
+    in_r("stopifnot(overwrite())").fails(1, &["REVERT TABLE"]);
+    proxy.psql("REVERT TABLE other").fails(1, &["does not exist"]);
+    proxy.psql("REVERT TABLE doses").succeeds();
+    assert_eq!(rows(), before);
+    proxy.psql("DROP TABLE doses; CREATE TABLE other (n INT)").succeeds();
+    proxy.psql("REVERT TABLE doses").fails(1, &["does not exist"]);
+}
+
+#[test]
 fn a_syntax_error_stops_all_of_its_text() {
     beside_postgresql("transactions.py", "slips", false);
 }
 
 #[test]
+fn another_dialect_s_clause_stops_all_of_its_text() {
+    assert_nothing_runs_before("SELECT n FROM t u CLUSTER BY n");
+}
+
+/// See journal/bugs/W3343.
+#[test]
 #[should_panic(expected = "a part has run")]
-fn known_issue_another_dialect_s_clause_fails_only_in_its_turn() {
+fn known_issue_another_dialect_s_type_fails_only_in_its_turn() {
+    assert_nothing_runs_before("SELECT CAST(n AS INT UNSIGNED) FROM t");
+}
+
+fn assert_nothing_runs_before(wrong: &str) {
     let network = Network::loaded(&[]);
     let proxy = Proxy::start(&network);
     proxy.psql("CREATE TABLE t AS SELECT 1 AS n").succeeds();
-    assert_eq!(proxy.psql("TRUNCATE t; COMMIT; SELECT n FROM t u CLUSTER BY n").code, Some(1));
+    assert_eq!(proxy.psql(&format!("TRUNCATE t; COMMIT; {wrong}")).code, Some(1));
     assert_eq!(proxy.psql("SELECT n FROM t").succeeds(), "1\n", "a part has run");
 }
 

@@ -134,12 +134,17 @@ def slips() -> None:
         "SELECT n day FROM u", "SELECT n FROM u AS user", "SELECT n FROM u WHERE n IS DISTINCT FROM 1 IS NULL", "SELECT INT 1 FROM u", "SELECT 1x FROM u",
         "SELECT 1 FROM u JOIN u v", "DELETE FROM u WHERE 0 < n < 9", "SELECT TOP 1 n FROM u", "SELECT n FROM u LIMIT 1, 2",
         "SELECT n FROM u FETCH 1", "SELECT relname FROM pg_class WHERE",
+        "SELECT n FROM u v CLUSTER BY n", "SELECT n FROM u v MINUS SELECT 1", "SELECT n FROM u UNION BY NAME SELECT 1", "SELECT COUNT(DISTINCT *) FROM u",
+        "SELECT LAG(n) IGNORE NULLS OVER () FROM u", "(SELECT n FROM u LIMIT 1) LIMIT 2", "((SELECT n FROM u ORDER BY 1)) ORDER BY 1", "VALUES ROW(1)",
+        "SELECT 1 FROM u v CROSS APPLY u", "SELECT n FROM u v PIVOT (SUM(n) FOR n IN (1))", "SELECT TRY_CAST(n AS INT) FROM u", "SELECT SUM(n LIMIT 1) FROM u",
+        "SELECT n FROM u WHERE 'a' RLIKE 'a'", "DELETE FROM u WHERE true XOR false", "SELECT n FROM u FETCH FIRST 1 PERCENT ROWS ONLY",
     ]  # fmt: skip
     right = [
         "SELECT nothing FROM u", "DROP TABLE nothing", "FETCH FORWARD 2 FROM nothing", "EXECUTE nothing(1)", "SET nothing TO 1", "SELECT 1 / 0",
         "CREATE TEMP VIEW v (a) AS SELECT 1;SELECT a, CURRENT_DATE FROM v;DROP VIEW v", "SHOW TRANSACTION ISOLATION LEVEL",
         "CREATE TEMP TABLE w (a DOUBLE PRECISION, b NUMERIC(9, 2) NOT NULL);COPY (SELECT a FROM nothing) TO STDOUT",
         "SELECT current_schema, 'pg_class'::regclass::oid FROM pg_namespace", "PREPARE q(int) AS SELECT $1;EXECUTE q(1);DEALLOCATE PREPARE q",
+        "(SELECT COUNT(*) FROM u CROSS JOIN u v WHERE u.n = ANY (ARRAY[1]) LIMIT 1) ORDER BY 1 OFFSET 0",
     ]  # fmt: skip
     for db in [judge, proxy]:
         db.execute("CREATE TABLE u (n INT);INSERT INTO u VALUES (1)")
@@ -155,6 +160,38 @@ def slips() -> None:
         assert last_answer(db, "DECLARE h CURSOR WITH HOLD FOR SELECT 1; MOVE h;SELEC; FETCH h") == [(1,)]
         assert last_answer(db, "BEGIN; ROLLBACK;SELEC; SELECT 1") == "refused"
     proxy.execute("SELECT 1; WITH a AS TABLE (SELECT 1 AS n) SELECT n FROM a")
+
+
+def zoned_tables() -> None:
+    for db in [proxy, judge]:
+        db.execute("SET TIME ZONE 'America/New_York'")
+        db.execute("CREATE TABLE weeks AS SELECT DATE_TRUNC('week', date) AS a, DATE_TRUNC('week', date + 70) AS b FROM t")
+        db.execute("CREATE TABLE copied AS SELECT * FROM weeks; CREATE TABLE days AS SELECT a::date, b::date FROM weeks")
+        db.execute("CREATE TABLE skipped AS SELECT DATE '2018-11-04' AS d")
+    for table in ["weeks", "copied"]:
+        assert last_answer(proxy, f"SELECT COUNT(*) FROM {table} WHERE b - a >= INTERVAL '70 days'") == "refused", table
+        compare(f"SELECT a::date FROM {table} WHERE a < b ORDER BY 1")
+    compare("SELECT COUNT(*) FROM days WHERE b::timestamp - a::timestamp >= INTERVAL '70 days'")
+    hour = "SET TIME ZONE 'America/Sao_Paulo'; SELECT EXTRACT(HOUR FROM DATE_TRUNC('day', d)) FROM skipped"
+    assert last_answer(proxy, hour) in ["refused", last_answer(judge, hour)]
+
+
+def enclosed_lists() -> None:
+    for db in [proxy, judge]:
+        db.execute("CREATE TABLE codes (code TEXT)")
+        for rows in ["(code) (VALUES ('007'), (250))", "((VALUES ('08'), (9)))", "(VALUES ('a')) UNION (VALUES ('b'))", "(VALUES ('c') LIMIT 1)"]:
+            db.execute(f"INSERT INTO codes {rows}")
+        db.execute("INSERT INTO codes (VALUES (%s), (6))", ["05"])
+    compare("SELECT code FROM codes ORDER BY 1")
+
+
+def public_names() -> None:
+    for db in [proxy, judge]:
+        db.execute("CREATE TEMP VIEW v AS SELECT 1 AS n; CREATE TEMP TABLE u AS SELECT 1 AS n")
+        db.execute("DROP VIEW IF EXISTS public.v")
+        for sql in ["DROP VIEW public.v", "TRUNCATE public.u", "DELETE FROM public.u"]:
+            assert last_answer(db, sql) == "refused", (sql, db is judge)
+    compare("SELECT * FROM u, v")
 
 
 def scales() -> None:
