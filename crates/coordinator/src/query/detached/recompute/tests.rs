@@ -6,7 +6,7 @@ use trefoil_client::audit::{Account, Seen, audit};
 use trefoil_client::query::detach;
 use trefoil_client::retention::{RetentionClient, Stage};
 use trefoil_protocol::approval::Basis;
-use trefoil_protocol::audit::Ending;
+use trefoil_protocol::audit::{Ending, RemoteLog};
 use trefoil_protocol::status::Status;
 use trefoil_schema::Datum;
 use trefoil_store::{Files, decode, encode};
@@ -30,7 +30,16 @@ impl Scene {
     async fn new() -> Self {
         let cluster = Cluster::stopped(SCHEMA, Policy::guarded(2)).started();
         cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
-        Self { ada: cluster.keys.approved("ada").unwrap(), cluster }
+        let scene = Self { ada: cluster.keys.approved("ada").unwrap(), cluster };
+        scene.await_compared_log().await;
+        scene
+    }
+
+    /// Until then party 0 could copy a first fetch from the other logs, just before it records that itself.
+    async fn await_compared_log(&self) {
+        let auditor = self.cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
+        let log = RemoteLog::new(&Endpoint::client(&auditor).unwrap(), 0);
+        eventually(async || log.page(0).await.is_ok_and(|page| page.incomplete.is_none())).await;
     }
 
     async fn finished(&self) -> Ticket {
@@ -417,6 +426,7 @@ async fn a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now
     let client = RetentionClient::new(&scene.ada).unwrap();
     eventually(async || matches!(client.parked().await.unwrap()[0].stage, Stage::Ready)).await;
     scene.set_min_cell(3, LOSE_RESULTS);
+    scene.await_compared_log().await;
     scene.fetch(ticket).await.unwrap();
     // One party's loss needs no plan.
     scene.set_min_cell(2, "true");

@@ -1,0 +1,21 @@
+# T3852. Tests of lost results failed by chance
+
+**Found by** a model's runs of the coordinator's tests, with three to a core and random delays of up to 0.4 s in `fsync` and `recv`.
+
+**`a_ticket_that_every_party_has_restored_still_counts_as_fetched`** was told that shares are lost, and not why they cannot be computed again.
+
+- **Cause.** A party gives that reason once its three tries are spent. A client asked for five recoveries. Each may find two parties still trying, so the tries can last for nine.
+- **Fix.** A client asks for ten.
+- **Test.** `a_fetch_learns_why_it_fails_though_the_parties_spend_their_three_tries_in_turn`.
+
+**`lost_shares_are_computed_again_with_fresh_masks_but_only_so_often`** found party 0's account of a fetch to be a copy.
+
+- **Cause.** After a start, a party compares its audit log with the others'. It read their records of the first fetch just before it wrote its own, and copied them.
+  A reader joins a fetch to the latest entry of its query, which was then the copy. With that order forced, four tests failed.
+- **Fix.** These tests wait for the comparison before the first fetch. They demand the same, and pass in the forced order.
+- **Left.** An audit can so call a party's account restored though the party has lost nothing. It still shows the query as answered.
+
+**Not explained.** Both ran about ten times slower than usual, and are unchanged.
+
+- In `models_make_the_same_traffic_for_no_patients`, a client once heard nothing from a coordinator for 8 s.
+- In `floods_and_slow_clients_stop_no_upload_and_no_query`, a party was once out of reach for 15 s. The added delays also met each byte of the flood, on the node's two threads.
