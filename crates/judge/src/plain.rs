@@ -14,6 +14,9 @@ use trefoil_schema::{Datum, Extent, Schema};
 
 use crate::{Data, Rows};
 
+/// A plan of more steps takes minutes on plain bits.
+const MAX_FORCED_STEPS: usize = 1 << 29;
+
 /// Saved tables in the clear.
 type Tables = BTreeMap<TableId, (TableLayout, Vec<Plane>)>;
 
@@ -123,6 +126,14 @@ impl Plain {
                 planned => break planned?,
             };
         };
+        // A forced shuffle makes a small sort so dear that the planner may list all possible groups instead.
+        let steps: usize =
+            query.graph.tasks().map(|task| query.graph.stages[task.stage].program.steps().len()).sum();
+        if options.sort.shuffles == Shuffles::Always && steps > MAX_FORCED_STEPS {
+            let mut options = options.clone();
+            options.sort.shuffles = Shuffles::WhereCheaper;
+            return self.open_with(tables, to_store, sql, &options);
+        }
         let first_table = if query.tables.are_read_alone { 0 } else { self.timeline.sizes.extents().count() };
         let stored = |dataset: usize, plane: usize, chunk: usize| match dataset.checked_sub(first_table) {
             Some(number) => {

@@ -234,3 +234,17 @@ fn a_refusal_by_the_policy_does_not_hide_that_postgresql_failed() {
     let verdict = oracle.judge("SELECT birth_year / 0 FROM patients").unwrap();
     assert!(matches!(verdict, Verdict::Unjudged(_)), "{verdict:?}");
 }
+
+/// See journal/bugs/X3870.
+#[test]
+fn a_dear_formula_of_many_possible_groups_is_judged() {
+    let trials = Trials {
+        class: Class::General,
+        seed: 373_030_585,
+        count: 1,
+        scale: 1,
+        padding: None,
+        min_cell: None,
+    };
+    assert_eq!(trials.run(1, 0).unwrap().right, 1);
+}
