@@ -66,17 +66,24 @@ impl Sources {
         {
             sources.declared_types.extend(view.sources.declared_types.clone());
         }
-        for table in schema.all_tables().filter(|table| words.contains(&table.name)) {
-            let takes_all = definition.takes_all_columns(&table.name);
-            for column in table.columns.iter().filter(|it| takes_all || words.contains(&it.name)) {
+        for table in schema.all_tables() {
+            let is_named = words.contains(&table.name);
+            let takes_all = is_named && definition.takes_all_columns(&table.name);
+            for column in &table.columns {
+                let key = format!("{}.{}", table.name, column.name);
+                // A view without a sum outlasts a change of width, so its own note may be old.
+                let is_read = takes_all
+                    || is_named && words.contains(&column.name)
+                    || sources.declared_types.contains_key(&key);
                 let ty = match column.ty {
+                    _ if !is_read => continue,
                     Type::BigInt => BIGINT.to_owned(),
                     Type::SmallInt | Type::Integer | Type::Text { .. } | Type::Decimal { .. } => {
                         declared_type(column)
                     }
                     Type::Boolean | Type::Date | Type::Timestamp => continue,
                 };
-                sources.declared_types.insert(format!("{}.{}", table.name, column.name), ty);
+                sources.declared_types.insert(key, ty);
             }
         }
         let views = views.iter().filter(|view| view.name != name).map(|view| {
