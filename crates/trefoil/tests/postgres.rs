@@ -393,6 +393,19 @@ fn a_table_that_r_has_dropped_for_columns_that_were_refused_can_be_brought_back(
     proxy.psql("REVERT TABLE doses").fails(1, &["does not exist"]);
 }
 
+/// See journal/bugs/L3902.
+#[test]
+#[should_panic(expected = "the dropped table is gone")]
+fn known_issue_a_table_that_was_dropped_for_refused_columns_ends_with_its_proxy() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    proxy.psql("CREATE TABLE doses AS SELECT 1 AS n").succeeds();
+    proxy.psql("DROP TABLE doses").succeeds();
+    proxy.psql("CREATE TABLE doses (given TIMESTAMPTZ)").fails(1, &["REVERT TABLE"]);
+    drop(proxy);
+    assert_eq!(Proxy::start(&network).psql("REVERT TABLE doses").code, Some(0), "the dropped table is gone");
+}
+
 #[test]
 fn a_syntax_error_stops_all_of_its_text() {
     beside_postgresql("transactions.py", "slips", false);
