@@ -22,3 +22,8 @@
 **A shared work folder.** Uploads through `Site`, the judge's `Network` and `long_study.py` took turns in `~/.cache/trefoil`, so one whose parties were down held up the others. Each network now has its own folder.
 
 **Ports.** The mark on a port lasted 5 minutes, and a test may last 20. The port of a node that was down could then go to another network. The mark now lasts 20 minutes. This was found by reading.
+
+**Faults that never let up.** `every_promise_is_kept_when_the_faults_never_let_up` failed once with no pauses, at a load average of about 400 on 32 cores: five uploads took over 120 s.
+
+- **Cause.** It is X1842, which stays open. The faults lasted 100 s, and no merge fitted between two of them, since one took 26 s.
+- **Change.** The test runs alone, with the same seed, limits and workload. In two runs on less busy cores, the longest uploads took 20 s and 39 s.
