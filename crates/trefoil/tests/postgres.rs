@@ -401,7 +401,7 @@ fn known_issue_a_table_that_was_dropped_for_refused_columns_ends_with_its_proxy(
     let proxy = Proxy::start(&network);
     proxy.psql("CREATE TABLE doses AS SELECT 1 AS n").succeeds();
     proxy.psql("DROP TABLE doses").succeeds();
-    proxy.psql("CREATE TABLE doses (given TIMESTAMPTZ)").fails(1, &["REVERT TABLE"]);
+    proxy.psql("CREATE TABLE doses (given TIMESTAMPTZ)").fails(1, &["not supported"]);
     drop(proxy);
     assert_eq!(Proxy::start(&network).psql("REVERT TABLE doses").code, Some(0), "the dropped table is gone");
 }

@@ -215,7 +215,7 @@ fn a_column_that_becomes_a_bigint_or_nullable_changes_no_view_s_or_table_s_meani
         DELETE FROM ids WHERE id = 8";
     run(&network, script).succeeds();
     alter(&network, &ddl("INT NOT NULL"));
-    run(&network, "REFRESH TABLE means, known; SELECT * FROM mean").succeeds();
+    run(&network, "REFRESH TABLE means, known, copied, ids; SELECT * FROM mean").succeeds();
     alter(&network, &ddl("BIGINT"));
     network.upload_files(1, "second", &[("stays", "id,days\n3,\n")]).succeeds();
     run(&network, "SELECT * FROM mean").fails(2, &["from integer to bigint"]);
