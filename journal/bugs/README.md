@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-315 are fixed, 24 are open in part, and 10 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+337 are fixed, 27 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -39,6 +39,9 @@
 | 5eeb92ff | the fixes of the policy | about 270 queries, 24 ATLAS definitions, 17 models; B3166 only read | S3790 to B3793 |
 | 18ba8061 | the fixes of those finds, of backups and of tickets | 14 fixes on running nodes, one run for each case; B3820's race was not reached | none |
 | 18ba8061 | the later fixes of the policy | about 70 joins against PostgreSQL, 24 ATLAS definitions; no console | B3840, S3841 |
+| cc56a4d1 | the core, against the promises | 20,506 calls under 81 faults, most of them in one run that stalled (T3883). 79 promises held, 5 were broken, and 134 were not exercised | S3880 to T3883 |
+| cc56a4d1 | the operators' tools | 132 checked answers in random histories, on folders and on S3 with etcd; no rollback, policy or TLS | S3890 to W3897 |
+| cc56a4d1 | the clients | 7,525 statements against PostgreSQL, 622 cases in drivers, 364 transactions under 50 faults; no browser or ATLAS | W3900 to W3906 |
 
 ## Changed tests
 
@@ -463,12 +466,38 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B3771 | fixed | An upload's own first try made it stale |
 | S3772 | fixed | The manual's repair took a presumed patient from the other tables |
 | B3780 | fixed | `cohort --save case` was a syntax error |
-| B3781 | open | A failing constant in a `UNION ALL` is raised under a false `WHERE` |
+| B3781 | open in part | A failing constant in a `UNION ALL` is raised under a false `WHERE` |
 | S3790 | fixed | A join's condition dropped one patient's pair, and nothing was masked |
 | S3791 | fixed | A third condition unmasked a join |
 | B3792 | open | One patient with two rows fails a whole matching |
 | B3793 | fixed | Self-service refused ordinary queries of readmissions |
 | L3810 | fixed | A file of one column took `12.000` for 12 |
 | B3820 | fixed | An upload to a full disk could fail without naming it |
-| B3840 | open | Self-service withholds a join of three tables along their keys |
-| S3841 | open | A `FILTER` within each patient's total drops one patient's row unmasked |
+| B3840 | fixed | Self-service withholds a join of three tables along their keys |
+| S3841 | fixed | A `FILTER` within each patient's total drops one patient's row unmasked |
+| T3850 | fixed | A repair undid the loss that a test had caused |
+| T3851 | fixed | Tests of backups and disks could fail by chance |
+| T3852 | fixed | Tests of lost results failed by chance |
+| S3860 | open | Stored NULLs pad the few whose rows a cell's own `CASE` drops |
+| S3861 | open | A correlated condition drops one patient's row from a subquery's total unmasked |
+| X3870 | fixed | The judge did not end on one query |
+| S3880 | fixed | `batches` saved no receipt for a change that it listed |
+| L3881 | fixed | The replacement of a waiting batch was not checked for missing tables |
+| B3882 | fixed | Two withdrawals of one merge could not be repeated |
+| T3883 | open | With `--backups`, the outside check can wait for ever |
+| S3890 | fixed | `reopen` did not await a hospital that had left |
+| W3891 | fixed | A replacement lost its turn when the replaced batch was withdrawn on advice |
+| L3892 | fixed | A lost update was refused after a change of its key |
+| S3893 | fixed | A lost list matched nobody after a change of its type |
+| L3894 | fixed | A kept snapshot was lost with its revision |
+| S3895 | fixed | One table's patient column moved under a standing list |
+| L3896 | open in part | A party whose store was emptied while it ran stayed ready |
+| W3897 | fixed | A revision of 6f922d06 kept its wrong schema |
+| W3900 | fixed | A console rule tested only each patient's first date |
+| W3901 | fixed | A saved table escaped the check of the time zone |
+| L3902 | open in part | R's overwrite lost the table if a column was refused |
+| W3903 | fixed | `--postgresql` read a warehouse at two moments |
+| W3904 | fixed | A list in parentheses lost its zeros, and `public.` found temporary tables |
+| W3905 | fixed | A view changed its answer when a column became a `BIGINT` |
+| W3906 | fixed | Rows without a patient became one member of a cohort |
+| L3910 | open | A lost correction cannot go by a key whose schema is lost too |

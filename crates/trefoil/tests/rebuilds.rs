@@ -39,6 +39,21 @@ fn a_party_whose_store_is_emptied_while_it_runs_is_ready_only_with_its_shares() 
     assert!(!batches.is_empty() && batches.lines().all(|file| store.join(file).exists()));
 }
 
+/// See journal/bugs/L3896.
+#[test]
+#[should_panic(expected = "it does not say that it lacks shares")]
+fn known_issue_a_party_that_loses_a_part_of_its_store_stays_ready() {
+    let mut site = founded(None);
+    site.ok("status --profile ada");
+    site.nodes.get_mut("coordinator-2").map(stop);
+    shell(&site, "mv store-1/uploads dead-folder");
+    let status = String::from_utf8(site.command("status --profile ada").output().unwrap().stdout).unwrap();
+    assert!(
+        status.contains("no other party's disks may be replaced"),
+        "it does not say that it lacks shares"
+    );
+}
+
 /// See journal/bugs/S3890.
 #[test]
 fn reopen_awaits_a_hospital_that_has_left_if_its_batches_are_back() {
