@@ -26,17 +26,16 @@ use super::{Action, Dialect, Escapes, Problem, Reading, Sink, csv, times};
 const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL datestyle = 'ISO';
     SET LOCAL extra_float_digits = 1";
 /// The locked tables and views whose file, name or definition is not the snapshot's, or that have lost or become a
-/// partition or a child. Then all replaced functions, since no lock tells which were called.
+/// partition or a child. Then all replaced functions and labels of enums, since no lock tells which were used.
 ///
 /// The catalog's tables are read as of the snapshot, and its functions give the present. A row of the snapshot is
 /// outdated if its `xmax` has committed. That has only the low 32 bits of a transaction's number.
 const REPLACED: &str = "WITH outdated AS (
-        SELECT relation, function FROM (SELECT inhparent, NULL::text, xmax::text::bigint FROM pg_inherits
+        SELECT relation, other FROM (SELECT inhparent, NULL::text, xmax::text::bigint FROM pg_inherits
                 UNION ALL SELECT attrelid, NULL, xmax::text::bigint FROM pg_attribute WHERE NOT xmax = 0
                 UNION ALL SELECT ev_class, NULL, xmax::text::bigint FROM pg_rewrite
-                UNION ALL SELECT NULL, proname, xmax::text::bigint FROM pg_proc
-                WHERE prokind <> 'p' AND prorettype <> 'trigger'::regtype AND NOT pg_is_other_temp_schema(pronamespace)
-            ) r (relation, function, ended), txid_snapshot_xmin(txid_current_snapshot()) oldest
+                UNION ALL SELECT NULL, 'the label ' || enumlabel, xmax::text::bigint FROM pg_enum {functions}
+            ) r (relation, other, ended), txid_snapshot_xmin(txid_current_snapshot()) oldest
         WHERE CASE WHEN ended <> 0 AND ((ended - oldest) & 4294967295) < 2147483648
             THEN txid_status(oldest + ((ended - oldest) & 4294967295)) = 'committed' END)
     SELECT l.relation::regclass::text
@@ -48,7 +47,10 @@ const REPLACED: &str = "WITH outdated AS (
             IS DISTINCT FROM (pg_identify_object('pg_class'::regclass, l.relation, 0)).identity
         OR NOT c.relispartition AND pg_partition_root(l.relation)::oid <> l.relation
         OR l.relation IN (SELECT relation FROM outdated))
-    UNION ALL SELECT 'the function ' || function FROM outdated WHERE function IS NOT NULL";
+    UNION ALL SELECT other FROM outdated WHERE other IS NOT NULL";
+/// Some warehouses let no reader see this table.
+const FUNCTIONS: &str = "UNION ALL SELECT NULL, 'the function ' || proname, xmax::text::bigint FROM pg_proc
+    WHERE prokind <> 'p' AND prorettype <> 'trigger'::regtype AND NOT pg_is_other_temp_schema(pronamespace)";
 /// A reload that is under way at the start ends before the locks are granted, and after the snapshot.
 const MAX_BEGINNINGS: u32 = 3;
 
@@ -111,7 +113,10 @@ fn in_savepoint<T>(link: &Link<'_>, work: impl FnOnce() -> Result<T, Fault>) -> 
 }
 
 fn check_tables(link: &Link<'_>) -> Result<(), Fault> {
-    let replaced = link.wait(link.client.query(REPLACED, &[]))?;
+    let may_read =
+        link.wait(link.client.query_one("SELECT has_table_privilege('pg_proc', 'SELECT')", &[]))?;
+    let query = REPLACED.replace("{functions}", if may_read.try_get(0)? { FUNCTIONS } else { "" });
+    let replaced = link.wait(link.client.query(&query, &[]))?;
     let Some(row) = replaced.first() else { return Ok(()) };
     let table: &str = row.try_get(0)?;
     Err(Fault::transient(format!("{table} was reloaded meanwhile; run the command again")))

@@ -72,13 +72,14 @@ fn a_table_that_is_reloaded_meanwhile_is_never_read_as_empty() {
 fn a_reload_that_no_lock_holds_up_is_noticed() {
     for (change, is_noticed) in [
         ("CREATE OR REPLACE FUNCTION f() RETURNS INT LANGUAGE sql STABLE AS 'SELECT 2'", true),
+        ("ALTER TYPE e RENAME VALUE 'live' TO 'old'", true),
         ("DELETE FROM ONLY b; ALTER TABLE a INHERIT b", true),
         ("BEGIN; DROP FUNCTION f; ALTER TABLE a INHERIT b; ROLLBACK", false),
         ("CREATE FUNCTION g() RETURNS INT LANGUAGE sql AS 'SELECT 2'; ANALYZE b; DROP TABLE a", false),
     ] {
         let mut server = Postgres::start().unwrap();
         let others = "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); SELECT pg_advisory_lock(1);
-            CREATE FUNCTION f() RETURNS INT LANGUAGE sql STABLE AS 'SELECT 1'";
+            CREATE TYPE e AS ENUM ('live'); CREATE FUNCTION f() RETURNS INT LANGUAGE sql STABLE AS 'SELECT 1'";
         server.load(&format!("{TABLES} {others}")).unwrap();
         let database = at(server.address());
         let queries = ["SELECT 1 AS n FROM pg_advisory_lock(1)", "SELECT n FROM b WHERE n = f()"];
@@ -143,6 +144,8 @@ fn no_kind_of_table_is_taken_for_reloaded() {
         "SELECT length(t) AS n FROM v -- all",
         "WITH w AS (SELECT 1 AS n FROM information_schema.tables LIMIT 1) TABLE w;",
     ];
+    assert_eq!(read(at(&format!("{} user=reader", server.address())), queries), Ok(vec![2, 1]));
+    server.execute("REVOKE SELECT ON pg_proc FROM PUBLIC").unwrap();
     assert_eq!(read(at(&format!("{} user=reader", server.address())), queries), Ok(vec![2, 1]));
 }
 
