@@ -15,6 +15,11 @@
 - **Fix.** These tests wait for the comparison before the first fetch. They demand the same, and pass in the forced order.
 - **Left.** An audit can so call a party's account restored though the party has lost nothing. It still shows the query as answered.
 
+**`a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now_in_force`** found a copy for a second reason.
+
+- **Cause.** Its short query ended while it was being detached. Two parties sent their shares to the client, and recorded an answer. Party 0 rightly copied that after its restart.
+- **Fix.** One worker is down until the query is detached.
+
 **Not explained.** Both ran about ten times slower than usual, and are unchanged.
 
 - In `models_make_the_same_traffic_for_no_patients`, a client once heard nothing from a coordinator for 8 s.

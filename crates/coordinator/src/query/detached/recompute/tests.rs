@@ -422,7 +422,10 @@ async fn a_party_is_not_ready_while_a_lender_of_its_result_is_silent() {
 #[tokio::test]
 async fn a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now_in_force() {
     let mut scene = Scene::new().await;
+    // A party at which the query ends before its client has left sends its shares, and records an answer.
+    scene.cluster.kill_node(0, "worker");
     let ticket = detach(&scene.ada, SQL, None).await.unwrap();
+    scene.cluster.start_node(0, "worker");
     let client = RetentionClient::new(&scene.ada).unwrap();
     eventually(async || matches!(client.parked().await.unwrap()[0].stage, Stage::Ready)).await;
     scene.set_min_cell(3, LOSE_RESULTS);
