@@ -1,4 +1,4 @@
-# T3852. Tests of lost results failed by chance
+# T3852. Tests of lost results and of etcd failed by chance
 
 **Found by** a model's runs of the coordinator's tests, with three to a core and random delays of up to 0.4 s in `fsync` and `recv`.
 
@@ -19,6 +19,11 @@
 
 - **Cause.** Its short query ended while it was being detached. Two parties sent their shares to the client, and recorded an answer. Party 0 rightly copied that after its restart.
 - **Fix.** One worker is down until the query is detached.
+
+**`etcd_may_know_its_clients_by_certificate_and_have_one_for_servers_only`** once hung, in a run with no added delays.
+
+- **Cause.** Not proved, since etcd's output is not kept. The store's tests chose their ports by their process number modulo 61, so two that started together could get the same.
+- **Fix.** A test claims a block of ports by holding the first of them.
 
 **Not explained.** Both ran about ten times slower than usual, and are unchanged.
 

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use tempfile::TempDir;
@@ -446,13 +445,14 @@ fn path_of(folder: &TempDir) -> &str {
 }
 
 /// Its ports are not from the range of outgoing connections, one of which could take a port before the server does; nor
-/// from that of local networks. No two tests get the same one.
+/// from that of local networks. A test claims a block of them by holding the first until its process ends.
 fn servers() -> Servers {
-    static TRIED: AtomicU32 = AtomicU32::new(0);
-    let next =
-        || 6000 + ((std::process::id() % 61 * 64 + TRIED.fetch_add(1, Ordering::Relaxed)) % 4000) as u16;
-    let is_free = |&port: &u16| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    Servers::new(|| std::iter::repeat_with(next).take(4000).find(is_free).ok_or("no port is free")).unwrap()
+    const BLOCK: u16 = 64;
+    let bind = |port: u16| TcpListener::bind(("127.0.0.1", port));
+    let claim = |&first: &u16| bind(first).map(std::mem::forget).is_ok();
+    let first = (6000..9900).step_by(BLOCK.into()).find(claim).expect("no block of ports is free");
+    let mut free = (first + 1..first + BLOCK).filter(|&port| bind(port).is_ok());
+    Servers::new(|| free.next().ok_or("no port is free")).unwrap()
 }
 
 async fn until_ok<T, F: Future<Output = Result<T, StoreError>>>(attempt: impl Fn() -> F) {
