@@ -23,9 +23,11 @@
 **`etcd_may_know_its_clients_by_certificate_and_have_one_for_servers_only`** once hung, in a run with no added delays.
 
 - **Cause.** Not proved, since etcd's output is not kept. The store's tests chose their ports by their process number modulo 61, so two that started together could get the same.
+  `etcdctl user add` waits for a missing server beyond its `--command-timeout`.
 - **Fix.** A test claims a block of ports by holding the first of them.
 
-**Not explained.** Both ran about ten times slower than usual, and are unchanged.
+**Not explained.** These tests are unchanged. The first two ran five to ten times slower than usual.
 
 - In `models_make_the_same_traffic_for_no_patients`, a client once heard nothing from a coordinator for 8 s.
 - In `floods_and_slow_clients_stop_no_upload_and_no_query`, a party was once out of reach for 15 s. The added delays also met each byte of the flood, on the node's two threads.
+- In `etcd_that_is_full_of_old_values_recovers_and_stays_small`, etcd was full again after its recovery, in one of 20 runs beside up to 19 other tests of servers.
