@@ -7,3 +7,8 @@
   So party 1 could repair its store from party 2's before that was deleted, and party 2 then repaired its own.
 - **Fix.** Both parties' nodes are paused until all folders are gone. They are not restarted, so they must still find the loss while they run. The assertions are the same.
 - **Test.** With the same 2 s, both tests passed 6 runs of 6.
+
+**Left: `an_upgrade_and_its_rollback_under_load_lose_nothing_and_fail_no_client`** failed in 2 runs of 74, with eight or more tests on eight cores.
+A standby takes over from a coordinator that is silent for 1.5 s, and the one that it replaces exits. The test then misses a node.
+Or the replaced coordinator first answers a client with "another coordinator of this party has taken over", and the client exits 3 without asking the new one.
+Random pauses of up to 3 s bring about both. What caused a takeover without a pause is not known.
