@@ -501,3 +501,19 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W3905 | fixed | A view changed its answer when a column became a `BIGINT` |
 | W3906 | fixed | Rows without a patient became one member of a cohort |
 | L3910 | open | A lost correction cannot go by a key whose schema is lost too |
+| S3930 | open | After a restore, a machine that has only listed another machine's changes can bring withdrawn patients back |
+| L3931 | open | Advice from listed receipts brings deleted rows back |
+| B3932 | open | Listed receipts give wrong advice after a restore |
+| S3933 | open | Advice from listed receipts brings a withdrawn patient back |
+| S3962 | open | A list that was interrupted, and withdrawn before any listing, is lost unnoticed in a restore |
+| L3941 | open | The hint to `REVERT TABLE` also follows a `DROP` that was rolled back, and following it removes the last `INSERT` |
+| W3942 | open | `REVERT TABLE` can bring back an older table, and lose the one just dropped |
+| B3944 | open | Plain timestamps of a saved table are refused outside UTC |
+| B3945 | open | `REFRESH TABLE` is refused without need |
+| W3946 | open | A saved `DATE_TRUNC` that is read in another time zone is a day off |
+| W3948 | open | A nested union spares `1 / 0`, where PostgreSQL fails |
+| B3950 | open | Self-service masks the console's comparison if a few patients enter twice |
+| S3951 | open | A condition with a `LEFT JOIN` drops one patient's row unmasked |
+| S3952 | open | Another condition with a `LEFT JOIN` drops one patient's row unmasked |
+| B3953 | open | Self-service masks the counts of some saved ATLAS cohorts |
+| B3853 | open | A coordinator that has been replaced refuses clients, who do not then ask its successor |

@@ -1,0 +1,4 @@
+# L3931 (open). Advice from listed receipts brings deleted rows back
+
+- **Found by** a model's test of 2fc72f49. Only this summary of the report has survived.
+- **Cause.** The same cause as S3930.
