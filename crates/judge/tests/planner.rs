@@ -386,10 +386,8 @@ fn a_false_where_spares_the_constants_of_a_union_all_of_unlike_types() {
     assert_all_right(&mut with_one_zero(), sql);
 }
 
-/// See journal/bugs/B3781.
 #[test]
-#[should_panic(expected = "division by zero")]
-fn known_issue_an_unread_constant_fails_below_a_plain_operand_of_a_union_all() {
+fn an_unread_constant_is_spared_below_a_plain_operand_of_a_union_all() {
     let sql =
         "SELECT COUNT(*) FROM (SELECT m FROM (SELECT MAX(1 / 0) m FROM patients) k UNION ALL SELECT 1) u";
     assert_all_right(&mut with_one_zero(), sql);

@@ -75,6 +75,14 @@ impl Folding {
         outputs.iter().for_each(|output| self.add(self.of(output)));
     }
 
+    /// PostgreSQL works out even the unread `outputs` of a query that it merges into a union. A subquery of its `FROM` that
+    /// is planned by itself still drops those that nothing reads.
+    pub fn read_merged(&mut self, outputs: &[Typed]) {
+        for output in outputs {
+            self.add(self.of(output).into_iter().filter(|found| found.planned != Planned::AfterWhere));
+        }
+    }
+
     fn add(&mut self, all: impl IntoIterator<Item = Found>) {
         for mut found in all {
             let FailingConstant { only_if, value } = &mut found.constant;
@@ -218,6 +226,14 @@ impl Folding {
         self.change(mark, outputs, |found| found.planned = planned);
     }
 
+    /// The same for a `query` in `FROM` or in a union that is planned by itself. A `UNION ALL` then keeps all its outputs.
+    pub fn end_unmerged(&mut self, query: &LogicalPlan, mark: usize, outputs: &[Typed], planned: Planned) {
+        if is_union_all(query) {
+            self.read(outputs);
+        }
+        self.end_subquery(mark, outputs, planned);
+    }
+
     /// Both sides of the join that was begun at the `mark` are planned, whatever its conditions.
     pub fn end_join(&mut self, mark: usize, outputs: &[Typed]) {
         self.change(mark, outputs, |found| found.planned = found.planned.min(Planned::Apart));
@@ -318,7 +334,25 @@ pub(super) fn is_plain_operand(plan: &LogicalPlan) -> bool {
     }
 }
 
-pub(super) fn is_union_all(plan: &LogicalPlan) -> bool {
+/// Whether this operand of a `UNION ALL` is a `UNION`, an `INTERSECT` or an `EXCEPT`, or has one among its own.
+pub(super) fn has_other_set_operation(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::*;
+    match plan {
+        Union(union) => union.inputs.iter().any(|input| has_other_set_operation(input)),
+        Distinct(df::Distinct::All(input)) => matches!(**input, Union(_)),
+        Join(join) => matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti),
+        _ => false,
+    }
+}
+
+/// Whether this side of a join is at most one row of constants, with which PostgreSQL makes no join.
+pub(super) fn is_constant_row(plan: &LogicalPlan) -> bool {
+    is_merged(plan)
+        && !matches!(plan, LogicalPlan::TableScan(_) | LogicalPlan::Union(_))
+        && plan.inputs().into_iter().all(is_constant_row)
+}
+
+fn is_union_all(plan: &LogicalPlan) -> bool {
     use LogicalPlan::*;
     match plan {
         Projection(_) | Sort(_) | Limit(_) => is_union_all(plan.inputs()[0]),

@@ -205,12 +205,8 @@ impl<'a> Converter<'a> {
                 self.derived_keys = derived_keys;
                 let is_materialized = matches!(plan, LogicalPlan::SubqueryAlias(it) if self.materialized.contains(it.alias.table()));
                 if is_materialized || !folding::is_merged(input) {
-                    // A union that is planned as a whole keeps all its outputs.
-                    if folding::is_union_all(input) {
-                        self.folding.read(&output.values);
-                    }
                     let planned = if is_materialized { Planned::Apart } else { Planned::AfterWhere };
-                    self.folding.end_subquery(mark, &output.values, planned);
+                    self.folding.end_unmerged(input, mark, &output.values, planned);
                 }
                 // Only an operand of a set operation keeps a bare NULL, and DataFusion may name that so.
                 if !matches!(plan, LogicalPlan::SubqueryAlias(it) if ["left", "right"].contains(&it.alias.table()))
@@ -440,8 +436,7 @@ impl<'a> Converter<'a> {
         let right = self.within(&left.row, |this| this.plan(&join.right))?;
         let width = left.row.values.len();
         let row = Row { names: join.schema.clone(), values: [left.row.values, right.row.values].concat() };
-        // PostgreSQL makes no join with a row of constants.
-        if [&left.rel, &right.rel].iter().all(|side| reads_shares(side, self.schema)) {
+        if !folding::is_constant_row(&join.left) && !folding::is_constant_row(&join.right) {
             self.folding.end_join(mark, &row.values);
         }
         // SQL promises no order after a join. PostgreSQL mostly keeps one, as in a join with a row of totals.

@@ -57,8 +57,11 @@ impl Converter<'_> {
         let (rel, values) = self.union_of(operands)?;
         let pairs = || rows.iter().flat_map(|row| row.iter().zip(&values));
         pairs().for_each(|(own, united)| self.folding.wait_for(united, &self.folding.of(own)));
-        // PostgreSQL plans a union that has to convert an output as a whole, with all its outputs.
-        if pairs().any(|(own, united)| !own.is_untyped() && own.type_name() != united.type_name()) {
+        // PostgreSQL plans a union that has to convert an output, or has another set operation in it, as a whole and with
+        // all its outputs.
+        if inputs.iter().any(|input| folding::has_other_set_operation(input))
+            || pairs().any(|(own, united)| !own.is_untyped() && own.type_name() != united.type_name())
+        {
             self.folding.read(&values);
             self.folding.end_subquery(mark, &values, Planned::AfterWhere);
         }
@@ -74,11 +77,10 @@ impl Converter<'_> {
                 other => {
                     let mark = self.folding.mark();
                     let (rel, values) = self.plan(other)?.into_parts();
-                    // PostgreSQL works out even the unread outputs of a plain operand.
                     if folding::is_plain_operand(other) {
-                        self.folding.read(&values);
+                        self.folding.read_merged(&values);
                     } else {
-                        self.folding.end_subquery(mark, &values, Planned::AfterWhere);
+                        self.folding.end_unmerged(other, mark, &values, Planned::AfterWhere);
                     }
                     operands.push((rel, values));
                 }
