@@ -48,6 +48,13 @@ function sqlTab(app) {
   return { elements: [browser.element, work], load: editor.set, update: browser.update };
 }
 
+/** The choice of a snapshot lasts as long as the browser's tab, like the forms. It is back before anything can be asked. */
+function restoreSnapshot() {
+  const [list, chosen] = [byId("snapshot"), sessionStorage.getItem("snapshot")];
+  if (chosen) list.append(h("option", { value: chosen, selected: true }, `Snapshot ${chosen}`));
+  list.addEventListener("change", () => sessionStorage.setItem("snapshot", list.value));
+}
+
 async function listSnapshots() {
   const { newest, kept } = await api.get("snapshots");
   const list = byId("snapshot");
@@ -61,6 +68,7 @@ async function listSnapshots() {
 }
 
 async function start() {
+  restoreSnapshot();
   const [network, pages] = [await api.get("network"), {}];
   const policy = network.minCell ? [`least cell ${network.minCell}`, network.study ? `study ${network.study}` : "self-service"] : ["no disclosure policy"];
   show(byId("who"), [network.researcher, plural(network.hospitals, "hospital"), ...policy].join(" · "));

@@ -121,9 +121,17 @@ function stepsOf(views, { definition, steps }) {
     const [name, digest] = step.table ?? [];
     const earlier = views.find((view) => view.name === name);
     const makes = step.table && { name, form: { tab: "study", digest, definition } };
-    return { ...step, title: TITLES[step.id], makes, isKept: earlier && earlier.form?.digest === digest, isAnothers: earlier && earlier.form?.tab !== "study" };
+    const isKept = earlier && earlier.form?.digest === digest;
+    // A comparison's scores follow from its table of the patients, so only that one is worth a question.
+    const hasOwnScores = step.id === "scores" && earlier?.form?.tab === "study" && earlier.form.definition.name === definition.name;
+    return { ...step, title: TITLES[step.id], makes, isKept, replaces: !isKept && !hasOwnScores && earlier };
   };
   return [...[definition.target, definition.comparator].flatMap(attrition), ...steps.map(own)];
+}
+
+function mayReplace({ name, form }) {
+  const what = form?.tab === "study" ? `the comparison of ${form.definition.target} against ${form.definition.comparator}, saved as` : "the table";
+  return confirm(`Replace ${what} ${name}? To keep both, cancel and give this comparison's table another name.`);
 }
 
 /** The steps of the last report. */
@@ -151,7 +159,7 @@ export async function conductStudy(app, { definition }, ask, display, signal) {
   if (![null, snapshot].includes(app.snapshot())) {
     throw { message: `The cohorts are of snapshot ${snapshot}, and snapshot ${app.snapshot()} is chosen. Save them again to compare them on that.` };
   }
-  if (steps.some((step) => step.isAnothers && !confirm(`Replace the table ${step.makes.name}?`))) return;
+  if (steps.some((step) => step.replaces && !mayReplace(step.replaces))) return;
 
   const draw = (isWhole) => {
     const save = isWhole && button("Save the report", () => saveReport(report, `${definition.name}-snapshot-${snapshot}.html`));

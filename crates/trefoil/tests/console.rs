@@ -152,3 +152,34 @@ fn a_masked_count_is_drawn_as_masked_and_an_age_is_the_least() {
     Ended::of(network.client("query", "researcher").arg(view)).succeeds();
     Ended::of(browser("masked.py").arg(&Console::start(&network, "researcher").link)).succeeds();
 }
+
+fn in_a_small_console(check: &str) {
+    let ddl = "CREATE TABLE visits (patient_id BIGINT NOT NULL, day DATE NOT NULL CHECK (day BETWEEN '2020-01-01' AND '2021-01-01'));
+        CREATE INDEX ON visits (patient_id, day);";
+    let network = Network::guarded_with(ddl);
+    let upload = |batch, ids: std::ops::Range<u32>| {
+        let rows = String::from_iter(ids.map(|id| format!("{id},2020-01-01\n{id},2020-02-01\n")));
+        network.upload_files(1, batch, &[("visits", &format!("patient_id,day\n{rows}"))]).succeeds();
+    };
+    upload("first", 0..60);
+    Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds();
+    upload("second", 60..90);
+    for (name, rest) in [("a", 0), ("b", 1), ("c", 2)] {
+        let cohort = format!(
+            "SELECT patient_id, MIN(day) AS entry FROM visits WHERE patient_id % 3 = {rest} GROUP BY 1"
+        );
+        Ended::of(network.client("query", "researcher").arg(format!("CREATE TABLE {name} AS {cohort}")))
+            .succeeds();
+    }
+    Ended::of(browser("choices.py").args([&Console::start(&network, "researcher").link, check])).succeeds();
+}
+
+#[test]
+fn a_second_comparison_asks_before_it_replaces_the_first() {
+    in_a_small_console("comparisons");
+}
+
+#[test]
+fn a_reload_stays_on_the_chosen_snapshot() {
+    in_a_small_console("snapshots");
+}
