@@ -3,8 +3,10 @@
 
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
+use std::ops::Deref;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -65,19 +67,61 @@ impl Notes {
     where
         T: DeserializeOwned + Serialize + Default,
     {
-        let (path, draft) = (self.path(name)?, self.path("draft")?);
-        let folder = File::open(&self.0)?;
-        folder.lock()?;
+        let locked = self.lock()?;
         let mut value = self.read(name)?;
         let result = change(&mut value)?;
+        locked.write(name, &value).map(|()| result)
+    }
+
+    /// Waits until no other process or thread is changing these notes.
+    pub fn lock(&self) -> io::Result<Locked<'_>> {
+        let folder = File::open(self.path("")?)?;
+        folder.lock()?;
+        Ok(Locked { notes: self, folder })
+    }
+
+    /// How long ago a file was written, if it exists.
+    pub fn age(&self, name: &str) -> io::Result<Option<Duration>> {
+        let path = self.0.join(name);
+        match fs::metadata(&path).and_then(|file| file.modified()) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            time => Ok(Some(time.map_err(|error| about(&path, error))?.elapsed().unwrap_or_default())),
+        }
+    }
+}
+
+/// The right to change the notes. Its holder must not call [`Notes::change`] or [`Notes::lock`], which would wait for it.
+pub struct Locked<'a> {
+    notes: &'a Notes,
+    folder: File,
+}
+
+impl Locked<'_> {
+    /// Replaces a JSON file, all at once and durably.
+    pub fn write(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        let (path, draft) = (self.notes.0.join(name), self.notes.0.join("draft"));
         let write = || {
             let mut file = File::create(&draft)?;
-            file.write_all(&serde_json::to_vec_pretty(&value)?)?;
+            file.write_all(&serde_json::to_vec_pretty(value)?)?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;
-            folder.sync_all()
+            self.folder.sync_all()
         };
-        write().map(|()| result).map_err(|error| about(&path, error))
+        write().map_err(|error| about(&path, error))
+    }
+
+    /// Deletes a file. A crash may bring it back.
+    pub fn remove(&self, name: &str) -> io::Result<()> {
+        let path = self.notes.0.join(name);
+        fs::remove_file(&path).map_err(|error| about(&path, error))
+    }
+}
+
+impl Deref for Locked<'_> {
+    type Target = Notes;
+
+    fn deref(&self) -> &Notes {
+        self.notes
     }
 }
 

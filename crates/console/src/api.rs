@@ -51,7 +51,7 @@ impl Api {
     ) -> Result<Response<Body>, Problem> {
         let (head, body) = request.into_parts();
         let path: Vec<&str> = head.uri.path().split('/').skip(1).collect();
-        let Network { profile, schema, notes, .. } = &*self.network;
+        let Network { profile, schema, notes } = &*self.network;
         Ok(match (head.method.as_str(), &path[..]) {
             ("GET", ["api", "network"]) => json(&crate::tables::describe(&self.network)?),
             ("GET", ["api", "snapshots"]) => json(&self.snapshots().await?),

@@ -14,7 +14,7 @@ use crate::cohort::{MAX_GROUPS, Named, holds_years, is_about_patients, quoted};
 use crate::run::kind_name;
 use crate::saved::Forms;
 
-pub fn describe(Network { profile, schema, notes, .. }: &Network) -> io::Result<Value> {
+pub fn describe(Network { profile, schema, notes }: &Network) -> io::Result<Value> {
     let researcher = if let Role::Researcher(name) = &profile.role { Some(name) } else { None };
     let min_cell = profile.network.policy.rules().map(|rules| rules.min_cell);
     let forms = Forms::read(notes)?;

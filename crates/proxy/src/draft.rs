@@ -12,8 +12,8 @@ use crate::views::{self, View};
 #[derive(Clone, Default)]
 pub struct Draft {
     pub temporary: Vec<View>,
-    /// The table that was last dropped, unless another statement on tables has followed.
-    pub dropped: Option<View>,
+    /// The lasting tables that the transaction has dropped, at most one for each name.
+    pub dropped: Vec<View>,
     /// How many cursors have been declared `WITH HOLD`, and not rolled back.
     pub held_cursors: u64,
     /// At most one for each name.
@@ -39,17 +39,12 @@ pub fn conflict(name: &str) -> Error {
 
 impl Draft {
     pub fn has_changes(&self) -> bool {
-        !self.changes.is_empty()
+        !self.changes.is_empty() || !self.dropped.is_empty()
     }
 
     /// What is left of it after a commit.
     pub fn committed(&self) -> Draft {
-        Draft {
-            temporary: self.temporary.clone(),
-            dropped: self.dropped.clone(),
-            changes: Vec::new(),
-            ..*self
-        }
+        Draft { temporary: self.temporary.clone(), dropped: Vec::new(), changes: Vec::new(), ..*self }
     }
 
     /// Notes a statement's change of the lasting view `name`.

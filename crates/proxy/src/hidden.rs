@@ -15,6 +15,11 @@ pub fn alias(name: &str) -> String {
     format!("{PREFIX}{name}")
 }
 
+/// The name that this is the alias of, if it is one.
+pub fn own_name(alias: &str) -> Option<&str> {
+    alias.strip_prefix(PREFIX)
+}
+
 /// One for each `public.name`, hidden or not.
 pub fn aliases_in(query: &Text<'_>) -> Vec<String> {
     (0..query.token_count())
@@ -25,7 +30,7 @@ pub fn aliases_in(query: &Text<'_>) -> Vec<String> {
 
 /// Whether the `view` is hidden by another of the `views`.
 pub fn is_hidden(view: &View, views: &[View]) -> bool {
-    view.name.strip_prefix(PREFIX).is_some_and(|name| named(views, name).is_some())
+    own_name(&view.name).is_some_and(|name| named(views, name).is_some())
 }
 
 /// Frees `name` for a temporary view that will follow these `views`.

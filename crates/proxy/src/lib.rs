@@ -50,7 +50,7 @@ use login::{Handlers, Secret};
 pub use script::Script;
 pub use session::{Network, Outcome, Session};
 pub use syntax::CheckSyntax;
-pub use tables::{quoted, settled_claims, tables_by_snapshot};
+pub use tables::{MeansTheSame, quoted, settled_claims, tables_by_snapshot};
 pub use text::Text;
 pub use views::View;
 pub use with_views::WithViews;

@@ -21,7 +21,7 @@ impl<'s, 'a> Script<'s, 'a> {
         let needs_one = |text: Text<'_>| match text.word(0).as_str() {
             "create" | "drop" | "insert" | "delete" | "truncate" | "refresh" | "revert" | "analyze"
             | "begin" | "start" => true,
-            "set" => text.word(1) == "snapshot",
+            "set" => ["snapshot", "time", "timezone"].contains(&&*text.word(1)),
             _ => false,
         };
         Text::new(sql).is_ok_and(|text| text.statements().any(|it| Text::new(it).is_ok_and(needs_one)))

@@ -29,7 +29,7 @@ use crate::error::{ACTIVE_TRANSACTION, BAD_QUERY, CANCELLED, Error, FAILED_TRANS
 use crate::parameter::Parameter;
 use crate::settings::{Setting, Settings};
 use crate::syntax::CheckSyntax;
-use crate::tables::{self, Leases, Shares, Statement, Tables};
+use crate::tables::{self, Leases, Shares, Statement, Tables, zoned};
 use crate::text::Text;
 use crate::today::Dates;
 use crate::transaction::{Status, Transaction};
@@ -52,8 +52,6 @@ pub struct Network {
     pub schema: Schema,
     /// Where the lasting views are.
     pub notes: Notes,
-    /// For `REVERT TABLE`.
-    pub last_dropped: tables::LastDropped,
 }
 
 /// What a statement gives.
@@ -236,7 +234,6 @@ impl Session {
                     self.describe_query(&Text::new(&dated)?, marks)
                         .await
                         .map_err(|error| dates.locate(error, text.text).within(text.text, statement))?
-                        .0
                 }
                 answer => return Ok(answer),
             },
@@ -283,22 +280,20 @@ impl Session {
         (1..).zip(declared).map(parameter).collect()
     }
 
-    /// The parties know no zone, so a query that may depend on it is refused here.
-    async fn describe_query(&self, text: &Text<'_>, marks: bool) -> Result<(Vec<Heading>, ZoneUse), Error> {
+    async fn describe_query(&self, text: &Text<'_>, marks: bool) -> Result<Vec<Heading>, Error> {
         let (schema, views) = (self.schema_for(text).await?, self.views()?);
         sources::check(&views, text, &schema)?;
-        let (columns, zone_use) = views::describe(&views, text, schema, marks).await?;
-        self.zone().check_query(&zone_use).map(|()| (columns, zone_use))
+        let columns = views::describe(&views, text, schema, marks).await?.0;
+        self.zone_use(text).await.map(|_| columns)
     }
 
-    /// What the session's zone could change in a query of the tables. Nothing, in UTC.
+    /// What the session's zone could change in a query's answer. The parties know no zone, so the query is refused here.
     async fn zone_use(&self, text: &Text<'_>) -> Result<ZoneUse, Error> {
-        let sql = views::spelled_out(&self.views()?, text, "").0.to_lowercase();
-        let may_depend = ["trunc", "series", "age", "to_char"].iter().any(|name| sql.contains(name));
-        if !may_depend || self.zone() == Zone::Utc {
+        let (views, zone) = (self.views()?, self.settings.lock().zone_name());
+        if !zoned::may_matter(&views, text, &zone) {
             return Ok(ZoneUse::default());
         }
-        Ok(self.describe_query(text, false).await?.1)
+        zoned::check_query(&self.network.profile, &views, text, &self.schema_for(text).await?, &zone).await
     }
 
     /// Runs a statement that was sent by itself. Dropping the future cancels it on the cluster.
@@ -429,11 +424,7 @@ impl Session {
 
     /// Says how to get the earlier rows back, if a driver has dropped the table that it has now failed to fill.
     pub(crate) fn with_way_back(&self, name: &str, error: Error) -> Error {
-        let views = self.views().unwrap_or_default();
-        if !views::named(&views, name).is_some_and(|view| view.table.iter().any(|it| it.dropped.is_some())) {
-            return error;
-        }
-        error.with_hint(tables::way_back(name))
+        tables::dropped::with_way_back(&self.network.notes, &self.views, name, error)
     }
 
     pub(crate) fn status(&self) -> Status {
@@ -477,12 +468,7 @@ impl Session {
     fn commit(&self) -> Result<(), Error> {
         let start = self.transaction.lock().end();
         self.settings.lock().end_transaction();
-        let has_changes = self.views.has_uncommitted();
-        self.views.commit().inspect_err(|_| self.go_back(start))?;
-        if has_changes {
-            *self.network.last_dropped.0.lock() = self.views.draft().dropped.clone();
-        }
-        Ok(())
+        self.views.commit().inspect_err(|_| self.go_back(start))
     }
 
     /// Commits the statements that were sent together, unless a `BEGIN` has come before.

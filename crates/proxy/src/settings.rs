@@ -182,6 +182,12 @@ impl Settings {
         self.values.get(TIME_ZONE).map_or(Zone::Utc, |name| Zone::named(name))
     }
 
+    /// As it was set, or `UTC` for any name of that zone.
+    pub fn zone_name(&self) -> String {
+        let name = self.values.get(TIME_ZONE).filter(|_| self.zone() != Zone::Utc);
+        name.map_or("UTC", String::as_str).to_owned()
+    }
+
     pub fn marks_suppression(&self) -> bool {
         self.values.get("small_cells").is_some_and(|how| how.eq_ignore_ascii_case("mark"))
     }

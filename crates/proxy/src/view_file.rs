@@ -6,7 +6,7 @@
 use std::io;
 
 use serde::{Deserialize, Serialize};
-use trefoil_client::notes::Notes;
+use trefoil_client::notes::{Locked, Notes};
 use trefoil_operators::Heading;
 
 use crate::sources::{ByTable, Sources};
@@ -78,21 +78,30 @@ fn in_full(notes: &Notes, entries: Vec<Entry>) -> io::Result<Vec<View>> {
     Ok(views)
 }
 
-/// As [`Notes::change`].
-pub fn change<R>(notes: &Notes, change: impl FnOnce(&mut Vec<View>) -> R) -> io::Result<R> {
-    let (result, is_copy_stale) = notes.try_change(NAME, |entries: &mut Vec<Entry>| {
-        let mut views = in_full(notes, std::mem::take(entries))?;
-        let (before, result) = (to_copy(&views), change(&mut views));
-        let fields = |view: View| (view.definition, view.sources, view.table);
-        let is_copy_stale = before.into_iter().map(fields).ne(to_copy(&views).into_iter().map(fields));
-        *entries = views.into_iter().map(Entry::from).collect();
-        Ok((result, is_copy_stale))
-    })?;
-    if is_copy_stale {
+/// Changes the views all at once and durably. A `change` that fails leaves the file as it was.
+pub fn change<E: From<io::Error>>(
+    notes: &Locked<'_>,
+    change: impl FnOnce(&mut Vec<View>) -> Result<(), E>,
+) -> Result<(), E> {
+    let mut views = read(notes)?;
+    let before = to_copy(&views);
+    change(&mut views)?;
+    let copy = to_copy(&views);
+    notes.write(NAME, &Vec::from_iter(views.into_iter().map(Entry::from)))?;
+    let fields = |view: View| (view.definition, view.sources, view.table);
+    if before.into_iter().map(fields).ne(copy.iter().cloned().map(fields)) {
         // The change is committed. A view that the copy lacks is later taken for an earlier release's.
-        _ = notes.try_change(COPY, |copy| read(notes).map(|views| *copy = to_copy(&views)));
+        _ = notes.write(COPY, &copy);
     }
-    Ok(result)
+    Ok(())
+}
+
+/// The same for a change that cannot fail.
+pub fn amend(notes: &Notes, amend: impl FnOnce(&mut Vec<View>)) -> io::Result<()> {
+    change(&notes.lock()?, |views| {
+        amend(views);
+        Ok(())
+    })
 }
 
 /// A table of constants has nothing to lose, and may be filled row by row.

@@ -18,7 +18,7 @@ use crate::error::{
     BAD_QUERY, DEPENDENT_OBJECTS, DUPLICATE_TABLE, Error, NOT_SUPPORTED, READ_ONLY, UNDEFINED_OBJECT,
 };
 use crate::sources::{self, Sources};
-use crate::tables::{Table, quoted};
+use crate::tables::{Table, dropped, quoted};
 use crate::text::Text;
 use crate::{hidden, view_file};
 
@@ -138,7 +138,14 @@ impl Views {
     pub fn commit(&self) -> Result<(), Error> {
         if self.has_uncommitted() {
             let draft = self.draft();
-            block_in_place(|| view_file::change(&self.notes, |committed| draft.commit(committed)))??;
+            block_in_place(|| {
+                let notes = self.notes.lock()?;
+                view_file::change(&notes, |committed| {
+                    draft.commit(committed)?;
+                    // A dropped table is on the disk before it leaves the file of the views.
+                    Ok::<_, Error>(dropped::keep(&notes, &draft.dropped, committed)?)
+                })
+            })?;
             *self.draft.lock() = draft.committed().into();
         }
         Ok(())

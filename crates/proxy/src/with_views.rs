@@ -45,7 +45,11 @@ impl WithViews {
     ) -> Result<WithViews, QueryError> {
         let views = View::lasting(notes).map_err(crate::Error::from)?;
         tables::adopt(profile, notes, &views, sql).await;
-        WithViews::of(profile, &views, Dates::today(sql), pinned).await
+        let whole = WithViews::of(profile, &views, Dates::today(sql), pinned).await?;
+        if !whole.inserted.is_empty() {
+            tables::zoned::check_reading(profile, &views, &Text::new(sql)?, "UTC").await?;
+        }
+        Ok(whole)
     }
 
     pub(crate) async fn of(

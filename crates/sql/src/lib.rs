@@ -18,6 +18,7 @@ mod decorrelate;
 mod error;
 mod failing_constants;
 mod interval;
+mod meaning;
 mod normalize;
 mod places;
 mod properties;
@@ -39,6 +40,7 @@ pub use convert::{Parameter, TableColumn, ZoneUse};
 use decorrelate::normalize_guarded;
 pub use error::SqlError;
 pub use failing_constants::FailingConstant;
+pub use meaning::means_the_same;
 pub use normalize::{Name, normalize, simplify};
 pub use places::Places;
 pub use regex::Regex;
@@ -127,7 +129,10 @@ pub fn describe(schema: &Schema, text: &str) -> Result<Statement, SqlError> {
 /// The columns that a table would have which is made of this query, and what the query names.
 pub fn survey(schema: &Schema, text: &str) -> Result<(Vec<TableColumn>, Sources), SqlError> {
     on_large_stack(|| {
-        let relation = Reader::new(schema, text, false).typed(tokens::read(text)?, convert::relation)?;
+        let (mut reader, lowered) = (Reader::new(schema, text, false), text.to_lowercase());
+        // Nothing but `DATE_TRUNC` and a series makes a time with a zone.
+        reader.finds_zones = lowered.contains("trunc") || lowered.contains("series");
+        let relation = reader.typed(tokens::read(text)?, convert::relation)?;
         Ok((relation.table_columns(schema), relation.sources))
     })
 }
@@ -230,8 +235,13 @@ impl Reader<'_> {
             {
                 return Err(SqlError::unsupported("a parameter").at(parameter.span, text));
             }
-            let bound = bind::bind(&mut query, &names, text, &tokens::after_as(&words), &merges)?;
+            let mut bound = bind::bind(&mut query, &names, text, &tokens::after_as(&words), &merges)?;
             tokens::check_slips(&words, text)?;
+            if self.finds_zones {
+                let mut unused = bind::Merges::new();
+                let converter = Converter::new(self.schema, text, &definitions, &mut unused);
+                bound.plain = Some(convert::plain_columns(&query, converter));
+            }
             let plan = catalog::plan(query, &names).map_err(|error| SqlError::from_planner(&error, text))?;
             let converted =
                 convert(&plan, bound, Converter::new(self.schema, text, &definitions, &mut wanted));

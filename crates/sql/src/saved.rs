@@ -71,6 +71,8 @@ pub(crate) struct Reader<'a> {
     pub text: &'a str,
     /// Whether the tree is to be planned. If not, no table is marked as stored, and the vocabulary is not read.
     is_planned: bool,
+    /// Whether to find out which timestamps have a zone in PostgreSQL.
+    pub finds_zones: bool,
     /// The saved tables that have been begun, and those that have not been ended.
     begun: usize,
     open: usize,
@@ -98,7 +100,7 @@ pub(crate) fn with_stand_ins(schema: &Schema, definitions: &[Definition]) -> Sch
 
 impl<'a> Reader<'a> {
     pub fn new(schema: &'a Schema, text: &'a str, is_planned: bool) -> Self {
-        Reader { schema, text, is_planned, begun: 0, open: 0, spent: Default::default() }
+        Reader { schema, text, is_planned, finds_zones: false, begun: 0, open: 0, spent: Default::default() }
     }
 
     /// Reads the saved tables among `tokens`, and puts a query of a stand-in in the place of each.

@@ -88,12 +88,7 @@ impl Output {
 /// A researcher's profile, with the network's tables and the researcher's notes.
 pub async fn network_of(path: &Path) -> Result<Network, Failure> {
     let profile = Profile::load(path)?;
-    Ok(Network {
-        schema: schema_of(&profile).await?,
-        profile,
-        notes: Notes::beside(path),
-        last_dropped: Default::default(),
-    })
+    Ok(Network { schema: schema_of(&profile).await?, profile, notes: Notes::beside(path) })
 }
 
 /// The tables in force, or those of the profile if the parties cannot be asked.

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use trefoil_client::explain::Explain;
 use trefoil_coordinator::Compile;
-use trefoil_proxy::CheckSyntax;
+use trefoil_proxy::{CheckSyntax, MeansTheSame};
 use trefoil_sandbox::constants::Compute;
 use trefoil_sandbox::planning::{Describe, HasNoRows, Survey, TypeParameters};
 use trefoil_sandbox::{self as sandbox, COMMAND, Work, serve};
@@ -33,6 +33,7 @@ pub fn serve_if_child() -> Option<ExitCode> {
         Describe::NAME => serve::<Describe>(),
         Compute::NAME => serve::<Compute>(),
         HasNoRows::NAME => serve::<HasNoRows>(),
+        MeansTheSame::NAME => serve::<MeansTheSame>(),
         Survey::NAME => serve::<Survey>(),
         TypeParameters::NAME => serve::<TypeParameters>(),
         _ => return None,

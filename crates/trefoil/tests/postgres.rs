@@ -119,14 +119,15 @@ fn saved_tables_serve_psql_pandas_and_dbplyr() {
 }
 
 #[test]
-#[should_panic(expected = "the earlier rows are gone")]
-fn known_issue_r_drops_a_table_before_its_new_rows_are_refused() {
+fn the_rows_that_r_drops_before_its_new_ones_are_refused_outlast_the_proxy() {
     let network = Network::loaded(&[]);
-    let proxy = Proxy::start(&network);
     let script = "db <- DBI::dbConnect(RPostgreSQL::PostgreSQL(), host = Sys.getenv('PGHOST'), port = Sys.getenv('PGPORT')); \
         for (rows in c(3, 30000)) try(DBI::dbWriteTable(db, 'doses', data.frame(n = 1:rows), overwrite = TRUE))";
-    Ended::of(proxy.client("Rscript").args(["-e", script])).succeeds();
-    assert_eq!(proxy.psql("SELECT COUNT(*) FROM doses").succeeds(), "3\n", "the earlier rows are gone");
+    Ended::of(Proxy::start(&network).client("Rscript").args(["-e", script])).succeeds();
+    let proxy = Proxy::start(&network);
+    proxy.psql("CREATE TABLE other (n INT); DROP TABLE other").succeeds();
+    proxy.psql("REVERT TABLE doses").succeeds();
+    assert_eq!(proxy.psql("SELECT COUNT(*) FROM doses").succeeds(), "3\n");
 }
 
 /// See journal/bugs/L3107.
@@ -390,20 +391,41 @@ fn a_table_that_r_has_dropped_for_columns_that_were_refused_can_be_brought_back(
     proxy.psql("REVERT TABLE doses").succeeds();
     assert_eq!(rows(), before);
     proxy.psql("DROP TABLE doses; CREATE TABLE other (n INT)").succeeds();
-    proxy.psql("REVERT TABLE doses").fails(1, &["does not exist"]);
+    proxy.psql("REVERT TABLE doses").succeeds();
+    assert_eq!(rows(), before);
 }
 
-/// See journal/bugs/L3902.
 #[test]
-#[should_panic(expected = "the dropped table is gone")]
-fn known_issue_a_table_that_was_dropped_for_refused_columns_ends_with_its_proxy() {
+fn a_table_that_was_dropped_for_refused_columns_outlasts_its_proxy() {
     let network = Network::loaded(&[]);
     let proxy = Proxy::start(&network);
     proxy.psql("CREATE TABLE doses AS SELECT 1 AS n").succeeds();
     proxy.psql("DROP TABLE doses").succeeds();
     proxy.psql("CREATE TABLE doses (given TIMESTAMPTZ)").fails(1, &["not supported"]);
     drop(proxy);
-    assert_eq!(Proxy::start(&network).psql("REVERT TABLE doses").code, Some(0), "the dropped table is gone");
+    assert!(
+        Proxy::start(&network).psql("REVERT TABLE doses; SELECT n FROM doses").succeeds().ends_with("\n1\n")
+    );
+}
+
+#[test]
+fn revert_brings_back_the_table_that_any_session_has_dropped_last() {
+    beside_postgresql("transactions.py", "last_dropped", false);
+}
+
+#[test]
+fn a_saved_time_with_a_zone_is_read_only_in_that_zone() {
+    beside_postgresql("zoned_tables.py", "other_zones", false);
+}
+
+#[test]
+fn a_saved_time_without_a_zone_is_read_in_every_zone() {
+    beside_postgresql("zoned_tables.py", "plain_times", false);
+}
+
+#[test]
+fn a_saved_column_keeps_its_zone_or_its_lack_of_one() {
+    beside_postgresql("zoned_tables.py", "changes", false);
 }
 
 #[test]

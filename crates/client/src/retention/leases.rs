@@ -74,6 +74,14 @@ impl RetentionClient {
         })
     }
 
+    /// Whether the parties still have a snapshot, so that it could be kept.
+    pub async fn is_retained(&self, number: u64) -> Result<bool, Failure> {
+        match self.lease_terms(number).await {
+            Err(Failure::Refused(_)) => Ok(false),
+            terms => terms.map(|_| true),
+        }
+    }
+
     /// Which snapshot has this number, if any has.
     pub async fn identify(&self, number: u64) -> Result<Option<Identity>, Failure> {
         self.all(&RetentionRequest::Identify(number)).await.map(middle)

@@ -7,7 +7,7 @@ use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{Survey, TableColumn};
 
 use super::change::cells;
-use super::{Reading, Table, listed, readable};
+use super::{Reading, Table, listed, readable, type_of};
 use crate::error::{BAD_QUERY, DATA_EXCEPTION, Error};
 use crate::text::Text;
 use crate::types;
@@ -15,6 +15,13 @@ use crate::types;
 const INTEGERS: [(Type, u32); 3] = [(Type::INT2, 16), (Type::INT4, 32), (Type::INT8, 64)];
 /// Fewer than a query may have.
 const COLUMNS_AT_ONCE: usize = 200;
+
+/// Whether a value of one type needs at most a change of its width to have the other.
+pub(super) fn are_alike(one: &TableColumn, other: &TableColumn) -> bool {
+    let is_integer =
+        |column: &TableColumn| types::spelled(&column.ty).is_some_and(|ty| bits_of(&ty).is_some());
+    type_of(one) == type_of(other) || is_integer(one) && is_integer(other)
+}
 
 fn bits_of(ty: &Type) -> Option<u32> {
     INTEGERS.into_iter().find(|(integer, _)| integer == ty).map(|(_, bits)| bits)

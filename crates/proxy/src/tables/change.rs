@@ -13,7 +13,8 @@ use trefoil_schema::Schema;
 
 use super::statement::{Create, Statement};
 use super::{
-    Leases, Part, Reading, Shares, Table, assignment, leases, listed, quoted, readable, refresh, revert,
+    Leases, Part, Reading, Shares, Table, assignment, cast, dropped, leases, legacy, lineage, listed, quoted,
+    readable, refresh, type_of, zoned,
 };
 use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::session::{Network, read_only, schema_of};
@@ -22,7 +23,6 @@ use crate::sources;
 use crate::text::Text;
 use crate::today::Dates;
 use crate::views::{self, View, Views};
-use crate::zone::Zone;
 
 /// One session's saved tables.
 pub struct Tables<'a> {
@@ -42,20 +42,18 @@ impl Tables<'_> {
         statement: Statement<'_>,
         progress: impl FnMut(Progress),
     ) -> Result<&'static str, Error> {
-        let dropped = self.views.in_draft(|draft| draft.dropped.take());
         match statement {
             Statement::Create(create) => {
                 let tag = if create.query.is_some() { "CREATE TABLE AS" } else { "CREATE TABLE" };
-                let dropped = dropped
-                    .filter(|old| old.name == create.name && create.query.is_none() && !create.is_temporary);
-                let hint = dropped.as_ref().map(|old| revert::way_back(&old.name));
-                match (self.create(create, dropped, progress).await, hint) {
-                    (Err(error), Some(hint)) => Err(error.with_hint(hint)),
+                let lasting = (!create.is_temporary).then(|| create.name.clone());
+                match (self.create(create, progress).await, lasting) {
+                    (Err(error), Some(name)) => Err(self.with_way_back(&name, error)),
                     (created, _) => created.map(|()| tag),
                 }
             }
             Statement::Insert { name, columns, query } => {
-                self.insert(&name, &columns, query).await.map(|()| "INSERT")
+                let inserted = self.insert(&name, &columns, query).await;
+                inserted.map(|()| "INSERT").map_err(|error| self.with_way_back(&name, error))
             }
             Statement::Delete { name, condition: None } => {
                 self.truncate(self.own(&name)?).await.map(|()| "DELETE")
@@ -63,8 +61,10 @@ impl Tables<'_> {
             Statement::Delete { name, condition: Some(condition) } => {
                 self.delete(&name, condition).await.map(|()| "DELETE")
             }
-            Statement::Refresh(names) => self.refresh(&names).await.map(|()| "REFRESH TABLE"),
-            Statement::Revert(name) => self.revert(&name, dropped).await.map(|()| "REVERT TABLE"),
+            Statement::Refresh { names, keeps_sources } => {
+                self.refresh(names, keeps_sources).await.map(|()| "REFRESH TABLE")
+            }
+            Statement::Revert(name) => self.revert(&name).await.map(|()| "REVERT TABLE"),
             Statement::Index(name) => self.own(&name).map(|_| "CREATE INDEX"),
             Statement::Truncate(names) => {
                 for name in names {
@@ -86,13 +86,19 @@ impl Tables<'_> {
                             let is_lasting = !self.views.is_temporary(name);
                             block_in_place(|| self.views.remove(name, &self.schema))?;
                             self.shares.doubt(&old);
-                            self.views.in_draft(|draft| draft.dropped = is_lasting.then_some(old));
+                            if is_lasting {
+                                self.views.in_draft(|draft| dropped::add(&mut draft.dropped, old));
+                            }
                         }
                     }
                 }
                 Ok("DROP TABLE")
             }
         }
+    }
+
+    fn with_way_back(&self, name: &str, error: Error) -> Error {
+        dropped::with_way_back(&self.network.notes, self.views, name, error)
     }
 
     pub(super) async fn truncate(&self, (old, table): (View, Table)) -> Result<(), Error> {
@@ -116,12 +122,13 @@ impl Tables<'_> {
         }
     }
 
-    async fn create(
-        &self,
-        create: Create<'_>,
-        dropped: Option<View>,
-        progress: impl FnMut(Progress),
-    ) -> Result<(), Error> {
+    /// The same for a statement that changes its definition, which must keep each column's type.
+    pub(super) async fn own_with_zones(&self, name: &str) -> Result<(View, Table), Error> {
+        let (view, table) = self.own(name)?;
+        Ok((view, legacy::with_zones(&self.network.profile, name, table).await?))
+    }
+
+    async fn create(&self, create: Create<'_>, progress: impl FnMut(Progress)) -> Result<(), Error> {
         let Create { name, is_temporary, is_optional, columns, max_rows, query, with_data } = create;
         let free = self.views.check_free(&name, &self.schema);
         let is_hiding = is_temporary
@@ -148,9 +155,11 @@ impl Tables<'_> {
             columns,
             is_declared: query.is_none(),
             is_hiding,
+            zone: Some(self.settings.zone_name()),
             parts,
             steps,
-            dropped: dropped.and_then(revert::to_bring_back),
+            is_blank: true,
+            predecessor: None,
         };
         let mut is_on_newest = false;
         if let Some(query) = query {
@@ -160,13 +169,11 @@ impl Tables<'_> {
                 return Err(Error::new(BAD_QUERY, "too many column names were specified"));
             }
             let mut names = std::mem::take(&mut table.columns).into_iter().map(|column| column.name);
-            table.columns = Vec::from_iter(reading.found.columns.iter().cloned().map(
-                |TableColumn { name, ty, .. }| TableColumn {
-                    name: names.next().unwrap_or(name),
-                    ty,
-                    is_never_null: false,
-                },
-            ));
+            table.columns = Vec::from_iter(reading.found.columns.iter().cloned().map(|given| TableColumn {
+                name: names.next().unwrap_or(given.name),
+                is_never_null: false,
+                ..given
+            }));
             if with_data {
                 let targets = table.own_targets();
                 self.add(&mut table, reading, targets, is_temporary).await?;
@@ -219,7 +226,7 @@ impl Tables<'_> {
     }
 
     async fn insert(&self, name: &str, names: &[String], query: &str) -> Result<(), Error> {
-        let (old, mut table) = self.own(name)?;
+        let (old, mut table) = self.own_with_zones(name).await?;
         let reading = match with_typed_cells(&table, names, query)? {
             Some(typed) => self.read(&typed).await.map_err(Error::without_place)?,
             None => self.read_to_change(name, query).await?,
@@ -244,8 +251,9 @@ impl Tables<'_> {
                     Error::new(NOT_SUPPORTED, why).with_hint("add IS NOT NULL to its WHERE, or use COALESCE")
                 );
             }
-            targets.push((place, source.ty.clone()));
+            targets.push((place, type_of(source)));
         }
+        zoned::check_insertion(name, &table, &places, &reading, &self.settings.zone_name())?;
         if !table.is_declared {
             let (given, _) =
                 views::describe(&[], &Text::new(&reading.sql)?, reading.schema.clone(), false).await?;
@@ -290,6 +298,7 @@ impl Tables<'_> {
 
     /// A table has the date of the day on which it was filled.
     async fn read_among(&self, views: Vec<View>, query: &str) -> Result<Reading, Error> {
+        let views = lineage::marked(views, self.views);
         // A list of constants needs no word from the parties.
         let known = cells(query).map(|_| &self.schema);
         let dated = Dates::in_session(&self.settings, &refresh::with_dates_marked(query)?).0;
@@ -302,12 +311,9 @@ impl Tables<'_> {
         .await;
         let reading = reading.map_err(|error| if dated == query { error } else { error.without_place() })?;
         sources::check(&views, &Text::new(&dated)?, &reading.schema)?;
-        if self.settings.zone() != Zone::Utc {
-            let described =
-                views::describe(&[], &Text::new(&reading.sql)?, reading.schema.clone(), false).await;
-            self.settings.zone().check_query(&described.map_err(Error::without_place)?.1)?;
-        }
-        Ok(reading)
+        let (profile, zone) = (&self.network.profile, self.settings.zone_name());
+        let zone_use = zoned::check_query(profile, &views, &Text::new(&dated)?, &reading.schema, &zone).await;
+        Ok(Reading { zone_use: zone_use.map_err(Error::without_place)?, ..reading })
     }
 
     /// Adds a query's rows, and has their snapshot kept.
@@ -337,6 +343,8 @@ impl Tables<'_> {
             readable::check_constants(reading.schema.clone(), table.operand(&part)).await?;
             assignment::check_ranges(table, &targets, &reading).await?;
         }
+        (table.is_blank, table.predecessor) = (false, None);
+        table.zone = Some(self.settings.zone_name());
         table.join_rows =
             table.join_rows.max(self.settings.show("join_rows").ok().and_then(|it| it.parse().ok()));
         // A driver may insert a code list row by row.
@@ -408,8 +416,8 @@ pub(crate) fn with_typed_cells(
     let Some(rows) = cells(query) else { return Ok(None) };
     let typed = |row: Vec<&str>| {
         let places = places_of(table, names, row.len())?;
-        let cast = |(cell, place): (&str, usize)| format!("CAST({cell} AS {})", table.columns[place].ty);
-        Ok(format!("({})", listed(row.into_iter().zip(places).map(cast))))
+        let cells = row.into_iter().zip(places).map(|(cell, place)| cast(cell, &table.columns[place]));
+        Ok(format!("({})", listed(cells)))
     };
     Ok(Some(format!("VALUES {}", rows.into_iter().map(typed).collect::<Result<Vec<_>, Error>>()?.join(", "))))
 }

@@ -1,12 +1,9 @@
 //! Deletes rows of a saved table, which is only to change its text.
 
-use std::sync::Arc;
-
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::HasNoRows;
-use trefoil_schema::Schema;
 
-use super::{Part, Reading, Table, Tables, listed, quoted};
+use super::{Part, Reading, Table, Tables, listed, quoted, type_of, with_nulls};
 use crate::error::Error;
 use crate::text::Text;
 
@@ -17,7 +14,7 @@ pub(super) fn rows_left(name: &str, condition: &str) -> String {
 
 impl Tables<'_> {
     pub(super) async fn delete(&self, name: &str, condition: &str) -> Result<(), Error> {
-        let (old, mut table) = self.own(name)?;
+        let (old, mut table) = self.own_with_zones(name).await?;
         let left =
             self.read_to_change(name, &rows_left(name, condition)).await.map_err(Error::without_place)?;
         let before = table.clone();
@@ -27,7 +24,7 @@ impl Tables<'_> {
             Some(parts) if parts.is_empty() => return self.truncate((old, table)).await,
             Some(parts) => table.parts = parts,
             None => {
-                let targets = left.found.columns.iter().map(|column| column.ty.clone()).enumerate().collect();
+                let targets = left.found.columns.iter().map(type_of).enumerate().collect();
                 table.parts.clear();
                 self.add(&mut table, left, targets, self.views.is_temporary(name)).await?;
             }
@@ -41,7 +38,8 @@ impl Tables<'_> {
 /// inserted last time then leaves the table's text no longer.
 async fn whole_parts_left(name: &str, table: &Table, condition: &str, left: &Reading) -> Option<Vec<Part>> {
     let columns = listed(table.columns.iter().map(|column| quoted(&column.name)));
-    let (mut parts, schema) = (Vec::new(), Arc::new(loosened(&left.schema)));
+    // A later schema may allow more, and `REFRESH TABLE` must repeat the deletion under that.
+    let (mut parts, schema) = (Vec::new(), with_nulls(&left.schema, true));
     for part in &table.parts {
         let rows = format!("SELECT 1 FROM {} AS {}({columns})", table.operand(part), quoted(name));
         // A condition that names a view or a saved table cannot be read here.
@@ -56,14 +54,4 @@ async fn whole_parts_left(name: &str, table: &Table, condition: &str, left: &Rea
         }
     }
     Some(parts)
-}
-
-/// Without what a later schema may take back, since `REFRESH TABLE` must repeat the deletion under that.
-fn loosened(schema: &Schema) -> Schema {
-    let mut schema = schema.clone();
-    // The planner then does not know their rows.
-    schema.references.iter_mut().for_each(|public| public.is_in_vocabulary = true);
-    let tables = schema.tables.iter_mut().chain(schema.references.iter_mut().map(|public| &mut public.table));
-    tables.flat_map(|table| &mut table.columns).for_each(|column| column.nullable = true);
-    schema
 }

@@ -85,7 +85,7 @@ pub(crate) async fn adopt(profile: &Profile, notes: &Notes, views: &[View], quer
     if views.iter().any(sources::is_untyped)
         && let Ok(schema) = schema_of(profile, None).await
     {
-        _ = view_file::change(notes, |views| sources::note_types(views, &schema));
+        _ = view_file::amend(notes, |views| sources::note_types(views, &schema));
     }
 }
 
@@ -177,7 +177,7 @@ async fn note_digests(profile: &Profile, notes: &Notes) -> Result<(), Failure> {
                 .filter(|table| lacking(table) == Some(number))
                 .for_each(|table| table.digest = Some(digest));
         };
-        view_file::change(notes, note).map_err(unusable)?;
+        view_file::amend(notes, note).map_err(unusable)?;
     }
     Ok(())
 }

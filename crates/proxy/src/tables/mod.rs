@@ -3,12 +3,17 @@
 mod assignment;
 mod change;
 mod delete;
+pub(crate) mod dropped;
 mod leases;
+mod legacy;
+mod lineage;
+mod meaning;
 mod readable;
 mod refresh;
 mod revert;
 mod shares;
 mod statement;
+pub(crate) mod zoned;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,7 +23,7 @@ use trefoil_client::query::QueryError;
 use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::Failure;
 use trefoil_sandbox as sandbox;
-use trefoil_sandbox::planning::{Survey, Surveyed, TableColumn};
+use trefoil_sandbox::planning::{Survey, Surveyed, TableColumn, ZoneUse};
 use trefoil_schema::Schema;
 use trefoil_wire::Profile;
 
@@ -30,9 +35,8 @@ pub(crate) use assignment::{needs_cast, with_typed_parameters};
 pub(crate) use change::{Tables, with_typed_cells};
 pub(crate) use leases::{Leases, adopt};
 pub use leases::{settled_claims, tables_by_snapshot};
+pub use meaning::MeansTheSame;
 pub(crate) use readable::{MAX_TEXT_BYTES, too_long};
-pub use revert::LastDropped;
-pub(crate) use revert::way_back;
 pub(crate) use shares::Shares;
 pub(crate) use statement::Statement;
 
@@ -55,13 +59,18 @@ pub struct Table {
     /// Whether it is temporary, and was made with the name of a lasting one, or of one of the schema's.
     #[serde(skip)]
     pub(crate) is_hiding: bool,
+    /// The session's time zone when it was last filled, which is that of its [`zoned`] columns. An earlier release noted none.
+    #[serde(default)]
+    zone: Option<String>,
     parts: Vec<Part>,
     /// For `REVERT TABLE`, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     steps: Vec<revert::Step>,
-    /// Until it is first changed: the table that was dropped just before this one was made empty under its name.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub(crate) dropped: Option<Box<Table>>,
+    /// Whether it has had no rows since it was made. It then does not take the place of a [`dropped`] table.
+    #[serde(default)]
+    is_blank: bool,
+    #[serde(default, rename = "dropped", skip_serializing_if = "Option::is_none")]
+    predecessor: Option<legacy::Predecessor>,
 }
 
 /// The rows that one statement has added.
@@ -69,7 +78,7 @@ pub struct Table {
 struct Part {
     /// With its views and tables spelled out.
     query: String,
-    /// For each of its columns, the place of the table's, and its own type.
+    /// For each of its columns, the place of the table's, and its own [`type_of`].
     targets: Vec<(usize, String)>,
     /// Whether the query is `VALUES` and no more.
     #[serde(default)]
@@ -85,6 +94,20 @@ fn listed(items: impl Iterator<Item = String>) -> String {
     Vec::from_iter(items).join(", ")
 }
 
+/// A column's type, as PostgreSQL has it.
+fn type_of(column: &TableColumn) -> String {
+    if column.is_zoned { "timestamptz".to_owned() } else { column.ty.clone() }
+}
+
+/// The SQL for a `value` with the type of `column`.
+fn cast(value: &str, column: &TableColumn) -> String {
+    match column.is_zoned {
+        // No cast may name this type, but a value takes it beside one that has it.
+        true => format!("COALESCE({value}, DATE_TRUNC('day', CAST(NULL AS date)))"),
+        false => format!("CAST({value} AS {})", column.ty),
+    }
+}
+
 impl Table {
     /// What its definition does not say.
     pub(crate) fn terms(&self) -> (Option<u64>, Option<usize>, &[TableColumn], bool) {
@@ -97,7 +120,7 @@ impl Table {
     }
 
     fn without_snapshot(self) -> Table {
-        Table { snapshot: None, digest: None, steps: Vec::new(), dropped: None, ..self }
+        Table { snapshot: None, digest: None, steps: Vec::new(), ..self }
     }
 
     /// As a common table expression.
@@ -116,7 +139,7 @@ impl Table {
     }
 
     fn own_targets(&self) -> Vec<(usize, String)> {
-        self.columns.iter().map(|column| column.ty.clone()).enumerate().collect()
+        self.columns.iter().map(type_of).enumerate().collect()
     }
 
     /// A part is a table by itself, so that no later one changes how its ties are broken.
@@ -129,14 +152,39 @@ impl Table {
     }
 
     fn select_list(&self, targets: &[(usize, String)]) -> String {
-        listed(self.columns.iter().enumerate().map(|(place, TableColumn { ty, .. })| {
+        listed(self.columns.iter().enumerate().map(|(place, column)| {
             match targets.iter().find(|target| target.0 == place) {
-                Some((_, own)) if own == ty => format!("c{place}"),
-                Some(_) => format!("CAST(c{place} AS {ty})"),
-                None => format!("CAST(NULL AS {ty})"),
+                Some((_, own)) if *own == type_of(column) => format!("c{place}"),
+                Some(_) => cast(&format!("c{place}"), column),
+                None => cast("NULL", column),
             }
         }))
     }
+
+    /// A query of all its rows.
+    fn rows(&self, name: &str) -> String {
+        format!("WITH {} SELECT * FROM {}", self.definition(name), quoted(name))
+    }
+
+    /// Its parts, and after them those that `REVERT TABLE` may bring back.
+    fn all_parts(&mut self) -> Vec<&mut Part> {
+        self.parts.iter_mut().chain(self.steps.iter_mut().flat_map(|step| step.parts_mut())).collect()
+    }
+}
+
+async fn columns_of(query: &str, schema: &Arc<Schema>) -> Result<Vec<TableColumn>, Error> {
+    let found = sandbox::run(&Survey { schema: schema.clone(), sql: query.to_owned() }).await;
+    Ok(found.map_err(|refusal| Error::of_query(refusal.into(), usize::MAX, ""))?.columns)
+}
+
+/// The schema with every column as `nullable` as that, and without the rows of its public tables.
+fn with_nulls(schema: &Schema, nullable: bool) -> Arc<Schema> {
+    let mut schema = schema.clone();
+    // The planner then does not know their rows.
+    schema.references.iter_mut().for_each(|public| public.is_in_vocabulary = true);
+    let tables = schema.tables.iter_mut().chain(schema.references.iter_mut().map(|public| &mut public.table));
+    tables.flat_map(|table| &mut table.columns).for_each(|column| column.nullable = nullable);
+    Arc::new(schema)
 }
 
 impl View {
@@ -154,6 +202,8 @@ struct Reading {
     /// The query with its views and tables.
     sql: String,
     schema: Arc<Schema>,
+    /// What the session's time zone could change in it.
+    zone_use: ZoneUse,
     /// The snapshot that its saved tables are of.
     snapshot: Option<u64>,
 }
@@ -192,7 +242,7 @@ impl Reading {
         let snapshot = common_snapshot(profile, &read, pinned, found.has_schema_table).await?;
         let (found, schema) =
             if snapshot.or(pinned) == tried { (found, schema) } else { survey(snapshot.or(pinned)).await? };
-        Ok(Reading { found, sql, schema, snapshot })
+        Ok(Reading { found, sql, schema, zone_use: ZoneUse::default(), snapshot })
     }
 }
 

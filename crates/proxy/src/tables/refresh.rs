@@ -1,18 +1,20 @@
-//! `REFRESH TABLE`: all the statements that have filled a table, on another snapshot and another day.
+//! `REFRESH TABLE`: all the statements that have filled a table, on another snapshot and another day, with its sources as
+//! they are now.
 
 use std::sync::Arc;
 
 use trefoil_client::retention::RetentionClient;
-use trefoil_sandbox as sandbox;
-use trefoil_sandbox::planning::{Survey, TableColumn};
+use trefoil_sandbox::planning::TableColumn;
 use trefoil_schema::Schema;
 
-use super::{Table, Tables};
+use super::lineage::{Renewal, sources_first};
+use super::{Table, Tables, assignment, columns_of, legacy, meaning, readable, type_of, with_nulls, zoned};
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
 use crate::session::schema_of;
-use crate::sources::Sources;
+use crate::sources;
 use crate::text::Text;
 use crate::today::Dates;
+use crate::views::View;
 
 /// In a table's text, it comes before each date that was written as `CURRENT_DATE`.
 const MARK: &str = "/* CURRENT_DATE */";
@@ -26,97 +28,145 @@ pub(super) fn with_dates_marked(query: &str) -> Result<String, Error> {
     Ok(marked)
 }
 
-async fn columns_of(query: &str, schema: &Arc<Schema>) -> Result<Vec<TableColumn>, Error> {
-    let found = sandbox::run(&Survey { schema: schema.clone(), sql: query.to_owned() }).await;
-    Ok(found.map_err(|refusal| Error::of_query(refusal.into(), usize::MAX, ""))?.columns)
+/// The text with `CURRENT_DATE` again for each date that is marked.
+pub(super) fn without_dates(sql: &str) -> Result<String, Error> {
+    let mut undated = sql.to_owned();
+    for place in Text::new(sql)?.date_literals().rev().filter(|it| sql[..it.start].ends_with(MARK)) {
+        undated.replace_range(place, "CURRENT_DATE");
+    }
+    Ok(undated)
 }
 
 impl Tables<'_> {
     /// Moves tables to the session's snapshot. The next query stores them.
-    pub(super) async fn refresh(&self, names: &[String]) -> Result<(), Error> {
+    pub(super) async fn refresh(&self, names: Vec<String>, keeps_sources: bool) -> Result<(), Error> {
         let (profile, mut chosen) = (&self.network.profile, self.settings.snapshot());
-        for name in names {
-            let (mut old, mut table) = self.own(name)?;
-            if !self.stays_on_its_snapshot(&table).await? {
-                self.renew_dates(&mut table)?;
+        for name in &sources_first(names, &self.views.all()?) {
+            let (old, mut table) = self.own(name)?;
+            let stays = self.stays_on_its_snapshot(&table).await?;
+            let mut renewal = Renewal::new(name, self.views, stays && table.snapshot != chosen)?;
+            let mut parts = table.parts.clone();
+            for part in parts.iter_mut().filter(|part| !part.is_list && !keeps_sources) {
+                part.query = renewal.renewed(&part.query, None)?;
             }
-            if table.snapshot.is_some() {
+            let reads_network = renewal.taken.iter().any(|source| self.reads_network(source));
+            let is_of_constants = table.snapshot.is_none() && !reads_network;
+            if !is_of_constants {
                 let wanted = chosen.unwrap_or(RetentionClient::new(profile)?.newest().await?);
                 self.keep(&mut table, wanted, chosen.is_none(), self.views.is_temporary(name)).await?;
                 chosen = table.snapshot;
-                self.assign_again(&mut table, old.snapshot()).await?;
             }
-            let (new, definition) = (self.view_of(name, table).await?, Text::new(&old.definition)?);
-            // An earlier release noted no types, but the table's snapshot may still tell them.
-            if old.sources.lacks_types()
-                && let Ok(schema) = schema_of(profile, old.snapshot()).await
-            {
-                old.sources = Sources::of(name, &definition, &schema, &[]);
+            let schema = schema_of(profile, table.snapshot).await?;
+            let earlier = schema_of(profile, old.snapshot()).await.ok();
+            let unchanged = meaning::check(profile, &old, &schema).await;
+            if renewal.taken.is_empty() {
+                unchanged?;
+            } else {
+                table.parts = parts;
+                table.note_new_sources(reads_network);
+                // A source may have been made again just because of the change of the schema.
+                if unchanged.is_err() {
+                    let definition = table.definition(name);
+                    meaning::check(profile, &View { definition, ..old.clone() }, &schema).await?;
+                }
+                self.check_sources(&renewal, &table, [earlier.as_ref().unwrap_or(&schema), &schema]).await?;
             }
-            if let Some(why) = old.snapshot().and(old.sources.change(&new.sources, &definition)) {
-                return Err(Error::new(
-                    NOT_SUPPORTED,
-                    format!("the table \"{name}\" {why}; drop it, and make it again"),
-                ));
+            let mut table = legacy::with_zones(profile, name, table).await?;
+            if !stays {
+                for part in table.all_parts() {
+                    part.query = Dates::in_session(&self.settings, &without_dates(&part.query)?).0;
+                }
             }
-            self.replace(&old, new)?;
+            assign_again(&mut table, &schema, earlier).await?;
+            for part in table.parts.iter().filter(|_| is_of_constants) {
+                readable::check_constants(schema.clone(), table.operand(part)).await?;
+            }
+            self.replace(&old, self.view_of(name, table).await?)?;
         }
         Ok(())
     }
 
-    /// Keeps the columns' types and `NOT NULL`s true, though the schema have changed since the `earlier` snapshot.
-    async fn assign_again(&self, table: &mut Table, earlier: Option<u64>) -> Result<(), Error> {
-        let schema = schema_of(&self.network.profile, table.snapshot).await?;
-        let count = table.parts.len();
-        let parts = table.parts.iter_mut().chain(table.steps.iter_mut().flat_map(|step| step.parts_mut()));
-        for (number, part) in Vec::from_iter(parts.enumerate().filter(|(_, part)| !part.is_list)) {
-            let found = match columns_of(&part.query, &schema).await {
-                // Only a `REVERT TABLE` needs it, and would fail by itself.
-                Err(error) if number >= count && error.code == BAD_QUERY => continue,
+    fn reads_network(&self, source: &View) -> bool {
+        source.snapshot().is_some()
+            || self.schema.all_tables().any(|table| source.table.is_none() && source.sources.has(&table.name))
+    }
+
+    /// Refuses the sources that a `renewal` has taken for a `table`, unless they give it rows as its statements could have.
+    async fn check_sources(
+        &self,
+        renewal: &Renewal<'_>,
+        table: &Table,
+        [earlier, schema]: [&Arc<Schema>; 2],
+    ) -> Result<(), Error> {
+        let (profile, zone) = (&self.network.profile, table.zone.as_deref().unwrap_or("UTC"));
+        let needs_values = table.columns.iter().any(|column| column.is_never_null);
+        for source in renewal.taken.iter().filter(|source| source.table.is_some()) {
+            meaning::check(profile, source, schema).await?;
+        }
+        for [old, new] in &renewal.changed {
+            let unfit = |error: Error| {
+                renewal.refusal(format!("cannot be made from its present sources: {}", error.message))
+            };
+            let now = match columns_of(new, schema).await {
+                Err(error) if error.code == BAD_QUERY => return Err(unfit(error)),
                 found => found?,
             };
-            for (at, given) in found.into_iter().enumerate().take(part.targets.len()) {
-                let TableColumn { name, is_never_null, .. } = &table.columns[part.targets[at].0];
-                if *is_never_null
-                    && !given.is_never_null
-                    && !self.allowed_null(&part.query, at, earlier).await
-                {
-                    let why = format!(
-                        "the column \"{name}\" is NOT NULL, and its query no longer rules out a NULL"
-                    );
-                    return Err(Error::new(NOT_SUPPORTED, why).with_hint("drop the table, and make it again"));
-                }
-                // It is then cast to the column's type. Any other change of a type is refused.
-                if given.ty == "bigint" {
-                    part.targets[at].1 = given.ty;
-                }
+            let then = columns_of(old, earlier).await?;
+            let fits = |(then, now): (&TableColumn, &TableColumn)| {
+                then.name == now.name
+                    && assignment::are_alike(then, now)
+                    && (now.is_never_null || !then.is_never_null || !needs_values)
+            };
+            if then.len() != now.len() || !then.iter().zip(&now).all(fits) {
+                return Err(renewal.refusal("would get other columns from its present sources".to_owned()));
             }
+            let new = Text::new(new)?;
+            sources::check(&renewal.taken, &new, schema)?;
+            let reads_zoned_time = zoned::check_reading(profile, &renewal.taken, &new, zone).await?;
+            zoned::check_use(&[], &new, schema, zone, reads_zoned_time)
+                .await
+                .map_err(Error::without_place)?;
         }
         Ok(())
     }
 
-    /// Whether a `query` is known not to have ruled out a NULL `at` this place on that `snapshot` either, as a `DELETE`'s need not.
-    async fn allowed_null(&self, query: &str, at: usize, snapshot: Option<u64>) -> bool {
-        let Ok(schema) = schema_of(&self.network.profile, snapshot).await else { return false };
-        columns_of(query, &schema).await.is_ok_and(|all| all.get(at).is_some_and(|it| !it.is_never_null))
-    }
-
-    /// Whether `SET snapshot` names the table's own, or what withdrawals have left of that. It is then to gain no rows.
+    /// Whether `SET snapshot` names the table's own, or what withdrawals have left of that. Its dates then stay.
     async fn stays_on_its_snapshot(&self, table: &Table) -> Result<bool, Error> {
         let Some((own, chosen)) = table.snapshot.zip(self.settings.snapshot()) else { return Ok(false) };
         let identity = RetentionClient::new(&self.network.profile)?.identify(own).await?;
         Ok(identity.is_some_and(|it| it.present_number == chosen))
     }
+}
 
-    fn renew_dates(&self, table: &mut Table) -> Result<(), Error> {
-        for part in table.parts.iter_mut().chain(table.steps.iter_mut().flat_map(|step| step.parts_mut())) {
-            let mut renewed = part.query.clone();
-            let text = Text::new(&part.query)?;
-            for place in text.date_literals().rev().filter(|it| part.query[..it.start].ends_with(MARK)) {
-                renewed.replace_range(place, "CURRENT_DATE");
+/// Keeps the columns' types and `NOT NULL`s true under a `schema` that may differ from the `earlier` one.
+async fn assign_again(
+    table: &mut Table,
+    schema: &Arc<Schema>,
+    earlier: Option<Arc<Schema>>,
+) -> Result<(), Error> {
+    let (columns, count) = (table.columns.clone(), table.parts.len());
+    // The query of a `DELETE` need not have ruled out a NULL. If it rules out none under any schema, it never has.
+    let earlier = earlier.unwrap_or_else(|| with_nulls(schema, false));
+    for (number, part) in table.all_parts().into_iter().enumerate().filter(|(_, part)| !part.is_list) {
+        let found = match columns_of(&part.query, schema).await {
+            // Only a `REVERT TABLE` needs it, and would fail by itself.
+            Err(error) if number >= count && error.code == BAD_QUERY => continue,
+            found => found?,
+        };
+        for (at, (given, (place, own))) in found.iter().zip(&mut part.targets).enumerate() {
+            let TableColumn { name, is_never_null, .. } = &columns[*place];
+            let had_none = |all: Vec<TableColumn>| all.get(at).is_none_or(|it| it.is_never_null);
+            if *is_never_null
+                && !given.is_never_null
+                && columns_of(&part.query, &earlier).await.ok().is_none_or(had_none)
+            {
+                let why =
+                    format!("the column \"{name}\" is NOT NULL, and its query no longer rules out a NULL");
+                return Err(Error::new(NOT_SUPPORTED, why).with_hint("drop the table, and make it again"));
             }
-            part.query = Dates::in_session(&self.settings, &renewed).0;
+            // The definition casts it, unless it is the column's.
+            *own = type_of(given);
         }
-        Ok(())
     }
+    Ok(())
 }

@@ -1,21 +1,16 @@
 //! Takes back an `INSERT` or a `DELETE`. Whether one fails on the secret rows shows only when its table is read.
 //!
-//! It also takes back a driver's `DROP TABLE` and `CREATE TABLE`, which are committed before the new columns or rows can be
-//! refused.
+//! It also brings back a [`dropped`] table.
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use trefoil_client::retention::RetentionClient;
 
-use super::{Part, Table, Tables, leases, quoted};
-use crate::error::{BAD_QUERY, Error, UNDEFINED_TABLE};
+use super::{Part, Table, Tables, dropped, leases};
+use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::views::View;
 
 /// Of one table's steps. The oldest are forgotten. A table's whole text fits twice.
 const MAX_BYTES: usize = 2_000_000;
-
-/// The table whose `DROP` ended the last change that any session committed. A script's session ends with its first error.
-#[derive(Default)]
-pub struct LastDropped(pub(crate) Mutex<Option<View>>);
 
 /// What gives a table the rows that it had before one statement.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -48,6 +43,13 @@ impl Step {
 }
 
 impl Table {
+    /// Forgets the steps that would bring back other sources than it now has. Those `have_snapshot`, or are constants.
+    pub(super) fn note_new_sources(&mut self, have_snapshot: bool) {
+        let last = self.steps.iter().rposition(|step| matches!(step.parts, Earlier::Others(_)));
+        self.steps.drain(..last.map_or(0, |place| place + 1));
+        self.steps.iter_mut().for_each(|step| step.had_snapshot |= have_snapshot);
+    }
+
     /// Notes the way back to the table as it was `before` an `INSERT`.
     pub(super) fn note_insertion(&mut self, before: &Table) {
         let grown =
@@ -63,7 +65,6 @@ impl Table {
     }
 
     fn note(&mut self, before: &Table, parts: Earlier) {
-        self.dropped = None;
         // A table of constants is computed before its statement is confirmed.
         if self.snapshot.is_none() {
             return;
@@ -75,38 +76,39 @@ impl Table {
     }
 }
 
-/// A driver's second try drops the empty table of its first, which stands for an earlier one.
-pub(super) fn to_bring_back(dropped: View) -> Option<Box<Table>> {
-    dropped.table.map(|mut old| old.dropped.take().unwrap_or_else(|| old.into()))
-}
-
-pub(crate) fn way_back(name: &str) -> String {
-    format!("REVERT TABLE {} brings back the table that was dropped for these rows", quoted(name))
-}
-
 impl Tables<'_> {
-    async fn brought_back(&self, name: &str, mut dropped: Box<Table>) -> Result<View, Error> {
-        leases::verify_table(&self.network.profile, "the dropped table", &dropped).await?;
-        if let Some(number) = dropped.snapshot {
-            self.keep(&mut dropped, number, false, false).await?;
+    /// A table whose snapshot is gone comes back without a lease, so that `REFRESH TABLE` can make it again.
+    async fn brought_back(&self, dropped: View) -> Result<View, Error> {
+        let Some(mut table) = dropped.table.clone() else { return Ok(dropped) };
+        if let Some(number) = table.snapshot {
+            let profile = &self.network.profile;
+            let has_its_snapshot = match leases::verify_table(profile, "the dropped table", &table).await {
+                Err(lost) if lost.code == NOT_SUPPORTED => false,
+                verified => verified.and(Ok(RetentionClient::new(profile)?.is_retained(number).await?))?,
+            };
+            if has_its_snapshot {
+                self.keep(&mut table, number, false, false).await?;
+            } else if !dropped.columns.is_empty() {
+                return Ok(dropped);
+            }
         }
-        self.view_of(name, *dropped).await
+        self.view_of(&dropped.name, table).await
     }
 
-    /// `dropped` is the table that this session has just dropped.
-    pub(super) async fn revert(&self, name: &str, dropped: Option<View>) -> Result<(), Error> {
-        let (old, mut table) = match self.own(name) {
-            Err(missing) if missing.code == UNDEFINED_TABLE => {
-                let by_any = self.network.last_dropped.0.lock().clone();
-                let dropped = dropped.into_iter().chain(by_any).find(|old| old.name == name);
-                let dropped = dropped.and_then(to_bring_back).ok_or(missing)?;
-                return self.views.add_table(self.brought_back(name, dropped).await?, false);
-            }
-            own => own?,
+    pub(super) async fn revert(&self, name: &str) -> Result<(), Error> {
+        let standing = self.own(name);
+        let is_vacant = match &standing {
+            Ok((view, _)) => dropped::is_blank(view) && !self.views.is_temporary(name),
+            Err(error) => error.code == UNDEFINED_TABLE,
         };
-        if let Some(dropped) = table.dropped {
-            return self.replace(&old, self.brought_back(name, dropped).await?);
+        if is_vacant && let Some(dropped) = dropped::last(&self.network.notes, self.views, name)? {
+            let table = self.brought_back(dropped).await?;
+            return match standing {
+                Ok((blank, _)) => self.replace(&blank, table),
+                Err(_) => self.views.add_table(table, false),
+            };
         }
+        let (old, mut table) = standing?;
         let none =
             || Error::new(BAD_QUERY, format!("\"{name}\" has no INSERT or DELETE that can be taken back"));
         let Step { had_snapshot, parts } = table.steps.pop().ok_or_else(none)?;

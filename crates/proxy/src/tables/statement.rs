@@ -23,7 +23,11 @@ pub enum Statement<'a> {
         condition: Option<&'a str>,
     },
     Truncate(Vec<String>),
-    Refresh(Vec<String>),
+    Refresh {
+        names: Vec<String>,
+        /// Whether the tables and views that they were made from are read as they were then.
+        keeps_sources: bool,
+    },
     Revert(String),
     Drop {
         names: Vec<String>,
@@ -82,7 +86,8 @@ impl<'a> Statement<'a> {
         } else if words.take(&["truncate", "table"]) || words.take(&["truncate"]) {
             return words.names().map(Statement::Truncate);
         } else if words.take(&["refresh", "table"]) {
-            return words.names().map(Statement::Refresh);
+            let (names, keeps_sources) = (words.listed_names()?, words.take(&["keep", "sources"]));
+            return words.end().map(|()| Statement::Refresh { names, keeps_sources });
         } else if words.take(&["revert", "table"]) {
             let name = words.name()?;
             return words.end().map(|()| Statement::Revert(name));
@@ -161,13 +166,17 @@ impl<'a> Words<'_, 'a> {
         self.end().map(|()| name)
     }
 
-    /// Those with which the statement ends.
-    fn names(&mut self) -> Result<Vec<String>, Error> {
+    fn listed_names(&mut self) -> Result<Vec<String>, Error> {
         let mut names = vec![self.name()?];
-        while self.rest().starts_with(',') {
-            self.at += 1;
+        while self.take_sign(',') {
             names.push(self.name()?);
         }
+        Ok(names)
+    }
+
+    /// Those with which the statement ends.
+    fn names(&mut self) -> Result<Vec<String>, Error> {
+        let names = self.listed_names()?;
         // A view that depends on one is an error either way.
         _ = self.take(&["restrict"]) || self.take(&["cascade"]);
         self.end().map(|()| names)
@@ -294,6 +303,7 @@ fn column(item: &str) -> Result<TableColumn, Error> {
         name,
         ty: if is_varying { "text" } else { text.between(1..end) }.to_lowercase(),
         is_never_null,
+        is_zoned: false,
     })
 }
 

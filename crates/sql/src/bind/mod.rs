@@ -72,6 +72,8 @@ pub(crate) struct BoundQuery {
     pub headings: Vec<String>,
     /// What DataFusion calls the CTEs that PostgreSQL plans apart: those that are `MATERIALIZED`, or are used twice.
     pub materialized: BTreeSet<String>,
+    /// Which of its columns are known to have no time zone, if that was asked and some may have one.
+    pub plain: Option<Vec<bool>>,
 }
 
 /// How a column that USING merges gets the common type, where the one that it would keep is narrower.
@@ -96,7 +98,7 @@ pub(crate) fn bind(
     merges: &Merges,
 ) -> Result<BoundQuery> {
     let mut binder = Binder::new(schema, text, after_as, merges);
-    Ok(BoundQuery { headings: binder.query(query)?, materialized: binder.materialized })
+    Ok(BoundQuery { headings: binder.query(query)?, materialized: binder.materialized, plain: None })
 }
 
 struct Binder<'a> {

@@ -41,7 +41,7 @@ use grouping::Formula;
 use numbers::{Number, NumberType};
 use padded::Padding;
 pub use parameters::Parameter;
-pub(crate) use parameters::parameters;
+pub(crate) use parameters::{parameters, plain_columns};
 pub use saved::TableColumn;
 pub(crate) use saved::{Relation, relation};
 pub(crate) use scales::{fixed as fixed_scales, with_scale};

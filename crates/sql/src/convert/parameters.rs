@@ -33,21 +33,20 @@ pub(crate) fn parameters(
     definitions: &[crate::saved::Definition],
     declared: &BTreeMap<usize, String>,
 ) -> Result<BTreeMap<usize, Parameter>> {
-    let (mut merges, (uses, ctes, tables, windows)) = (BTreeMap::new(), Default::default());
-    let types = declared.iter().map(|(&number, ty)| (number, Some(ty.clone()))).collect();
-    let mut walk = Walk {
-        converter: Converter::new(schema, text, definitions, &mut merges),
-        types,
-        uses,
-        ctes,
-        tables,
-        windows,
-    };
+    let mut merges = BTreeMap::new();
+    let mut walk = Walk::new(Converter::new(schema, text, definitions, &mut merges));
+    walk.types.extend(declared.iter().map(|(&number, ty)| (number, Some(ty.clone()))));
     walk.subquery(query)?;
     let parameter = |(number, uses): (usize, BTreeSet<_>)| {
         (number, Parameter { ty: walk.types.remove(&number).flatten(), has_one_use: uses.len() == 1 })
     };
     Ok(walk.uses.into_iter().map(parameter).collect())
+}
+
+/// For each column of a bound `query`, whether its type in PostgreSQL is known to be no `timestamptz`.
+pub(crate) fn plain_columns(query: &Query, converter: Converter<'_>) -> Vec<bool> {
+    let columns = Walk::new(converter).subquery(query).unwrap_or_default();
+    columns.iter().map(|column| matches!(column, Value::Known { is_zoned: false, .. })).collect()
 }
 
 struct Walk<'a> {
@@ -94,6 +93,11 @@ impl Value {
 }
 
 impl<'a> Walk<'a> {
+    fn new(converter: Converter<'a>) -> Walk<'a> {
+        let (types, uses, ctes, tables, windows) = Default::default();
+        Walk { converter, types, uses, ctes, tables, windows }
+    }
+
     /// The columns of a query, in which what has no type is a text.
     fn subquery(&mut self, query: &'a Query) -> Result<Vec<Value>> {
         self.query(query)?
@@ -227,10 +231,9 @@ impl<'a> Walk<'a> {
     fn table(&mut self, table: &'a TableFactor) -> Result<()> {
         let (alias, columns) = match table {
             TableFactor::Table { name, alias: Some(alias), .. } if let Some(name) = name.0[0].as_ident() => {
-                let known = |value| Value::Known { value, is_zoned: false };
                 match self.ctes.iter().rfind(|(known, _)| *known == name.value) {
                     Some((_, columns)) => (alias, columns.clone()),
-                    None => (alias, self.converter.scan(&name.value)?.1.into_iter().map(known).collect()),
+                    None => (alias, self.scan(&name.value)?),
                 }
             }
             TableFactor::Derived { subquery, alias: Some(alias), .. } => (alias, self.subquery(subquery)?),
@@ -239,6 +242,12 @@ impl<'a> Walk<'a> {
         };
         self.tables.push((alias.name.value.clone(), columns));
         Ok(())
+    }
+
+    fn scan(&mut self, name: &str) -> Result<Vec<Value>> {
+        let zoned = self.converter.definition(name).map_or(&[][..], |table| &table.relation.zoned);
+        let known = |(place, value)| Value::Known { value, is_zoned: zoned.get(place) == Some(&true) };
+        Ok(self.converter.scan(name)?.1.into_iter().enumerate().map(known).collect())
     }
 
     fn exprs(&mut self, exprs: impl IntoIterator<Item = &'a ast::Expr>) -> Result<Vec<Value>> {
@@ -360,10 +369,14 @@ impl<'a> Walk<'a> {
     fn apply(&mut self, name: &str, arguments: Vec<Value>) -> Result<Value> {
         let arguments = self.with_types(name, arguments)?;
         let Some(typed) = arguments.iter().map(Value::typed).collect::<Option<Vec<_>>>() else {
-            return Ok(Value::Unknown);
+            return Ok(if name == "as timestamp" {
+                self.column_like(Value::of("timestamp"))
+            } else {
+                Value::Unknown
+            });
         };
-        let is_zoned =
-            has_zoned(&arguments) || name == "date_trunc" && !typed.iter().any(Typed::is_timestamp);
+        let is_zoned = has_zoned(&arguments) && name != "as timestamp"
+            || name == "date_trunc" && !typed.iter().any(Typed::is_timestamp);
         let known = |value: Typed| Value::Known { is_zoned: is_zoned && value.is_timestamp(), value };
         let value = evaluate(name, typed).map_or(Value::Unknown, known);
         Ok(if arguments.iter().any(Value::reads_column) { self.column_like(value) } else { value })

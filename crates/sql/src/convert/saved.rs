@@ -10,6 +10,8 @@ pub(crate) struct Relation {
     pub ids: ColumnIds,
     pub sources: Sources,
     pub constants: folding::OfQuery,
+    /// For each column, whether it may be a `timestamptz` in PostgreSQL. Only [`survey`] finds that out.
+    pub zoned: Vec<bool>,
     values: Vec<Typed>,
     zone_use: ZoneUse,
 }
@@ -21,6 +23,9 @@ pub struct TableColumn {
     /// As a cast names it.
     pub ty: String,
     pub is_never_null: bool,
+    /// Whether it is a `timestamp` that may be a `timestamptz` in PostgreSQL, as `DATE_TRUNC` of a date is.
+    #[serde(default)]
+    pub is_zoned: bool,
 }
 
 /// As [`convert`], for a query that others read.
@@ -39,8 +44,12 @@ pub(crate) fn relation(
     constants.check_ranges()?;
     let mut values = Vec::from_iter(row.values.into_iter().map(Typed::settled));
     let rel = converter.with_scales(rel, &mut values);
+    let is_zoned = |(place, value): (usize, &Typed)| {
+        value.is_timestamp() && bound.plain.as_ref().is_some_and(|plain| plain.get(place) != Some(&true))
+    };
     Ok(Relation {
         rel,
+        zoned: values.iter().enumerate().map(is_zoned).collect(),
         headings: bound.headings,
         ids: converter.ids,
         sources: converter.sources,
@@ -58,20 +67,31 @@ impl Relation {
 
     pub fn table_columns(&self, schema: &Schema) -> Vec<TableColumn> {
         let not_null = self.rel.not_null(schema);
-        let column = |(name, value): (&String, &Typed)| TableColumn {
+        let column = |((name, value), &is_zoned): ((&String, &Typed), _)| TableColumn {
             name: name.clone(),
             ty: if matches!(value.kind, Kind::Padded(_)) { "bpchar".to_owned() } else { value.type_name() },
             is_never_null: value.scalar.never_null(&not_null),
+            is_zoned,
         };
-        self.headings.iter().zip(&self.values).map(column).collect()
+        self.headings.iter().zip(&self.values).zip(&self.zoned).map(column).collect()
+    }
+
+    /// The value of each column.
+    pub fn scalars(&self) -> impl Iterator<Item = &Scalar> {
+        self.values.iter().map(|value| &value.scalar)
     }
 }
 
-impl Converter<'_> {
-    /// A use of the saved table for which `name` stands in, if it does.
-    pub(super) fn saved(&mut self, name: &str) -> Option<(Rel, Vec<Typed>)> {
+impl<'a> Converter<'a> {
+    /// The saved table for which `name` stands in, if it does.
+    pub(super) fn definition(&self, name: &str) -> Option<&'a Definition> {
         let number = (0..self.definitions.len()).find(|&number| stand_in_name(number) == name)?;
-        let Definition { name, relation } = &self.definitions[number];
+        Some(&self.definitions[number])
+    }
+
+    /// A use of that table.
+    pub(super) fn saved(&mut self, name: &str) -> Option<(Rel, Vec<Typed>)> {
+        let Definition { name, relation } = self.definition(name)?;
         if !self.sources.saved.contains(name) {
             self.sources.saved.push(name.clone());
         }

@@ -59,9 +59,8 @@ impl Notes {
     }
 
     /// Notes the `columns` of a saved table. What its query `did` was checked when it was filled, but its times keep
-    /// their days and their zone.
+    /// their days. The client knows which of them have a zone, and which zone that is.
     pub(super) fn note_table(&mut self, did: &ZoneUse, columns: &[Typed]) {
-        self.found.makes_zoned_time |= did.makes_zoned_time && columns.iter().any(Typed::is_timestamp);
         if let Some(days) = did.days.clone().filter(|_| columns.iter().any(Typed::is_time)) {
             self.add_days(days.into_inner());
         }

@@ -176,6 +176,18 @@ def zoned_tables() -> None:
     assert last_answer(proxy, hour) in ["refused", last_answer(judge, hour)]
 
 
+def last_dropped() -> None:
+    other = psycopg.connect(autocommit=True)
+    last_answer(proxy, "CREATE TABLE codes AS SELECT 'january' AS code; DROP TABLE codes")
+    last_answer(other, "CREATE TABLE codes AS SELECT 'february' AS code; DROP TABLE codes; CREATE TABLE codes (at TIMESTAMPTZ)")
+    assert last_answer(proxy, "REVERT TABLE codes; SELECT code FROM codes") == [("february",)]
+    # A drop that loses to another session's replaces nothing.
+    proxy.execute("BEGIN; DROP TABLE codes")
+    other.execute("INSERT INTO codes VALUES ('march'); DROP TABLE codes")
+    assert last_answer(proxy, "COMMIT") == "refused"
+    assert last_answer(proxy, "REVERT TABLE codes; SELECT code FROM codes ORDER BY 1") == [("february",), ("march",)]
+
+
 def enclosed_lists() -> None:
     for db in [proxy, judge]:
         db.execute("CREATE TABLE codes (code TEXT)")
