@@ -516,4 +516,4 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S3951 | open | A condition with a `LEFT JOIN` drops one patient's row unmasked |
 | S3952 | open | Another condition with a `LEFT JOIN` drops one patient's row unmasked |
 | B3953 | open | Self-service masks the counts of some saved ATLAS cohorts |
-| B3853 | open | A coordinator that has been replaced refuses clients, who do not then ask its successor |
+| B3853 | fixed | A coordinator that has been replaced refuses clients, who do not then ask its successor |

@@ -294,6 +294,8 @@ impl Coordinator {
     }
 
     async fn serve(self: Arc<Self>, service: Service, channel: Channel) {
+        // A caller must take a replaced coordinator for one that has crashed, and turn to its successor.
+        channel.sender.silence_when(self.term.is_lost());
         self.enrolment.note_caller(&channel);
         match (service, &self.scheduler) {
             (Service::Status, _) => {

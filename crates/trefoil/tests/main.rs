@@ -42,6 +42,7 @@ mod services;
 mod stewards;
 mod stolen_keys;
 mod support;
+mod takeovers;
 mod totals;
 mod transactions;
 mod upgrades;

@@ -1,14 +1,14 @@
 //! Typed messages in both directions on one connection. A frame is a length and then a message in postcard.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, Shared};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::timeout;
 
@@ -111,6 +111,7 @@ impl Channel {
             max_calls: allowance.max_calls,
             activity: activity.clone(),
             reader: reader.clone(),
+            is_silenced: Arc::default(),
         };
         let client = (!peer.role.is_node()).then(|| (sender.outgoing.downgrade(), sender.room.clone()));
         let decoded = allowance.decoded.clone();
@@ -157,6 +158,7 @@ pub struct Sender {
     pub(crate) max_calls: usize,
     pub(crate) activity: Activity,
     reader: AbortHandle,
+    is_silenced: Arc<OnceLock<watch::Receiver<bool>>>,
 }
 
 impl Sender {
@@ -198,6 +200,11 @@ impl Sender {
         self.reader.abort();
     }
 
+    /// Once `flag` is true, this sender and its clones close the channel in place of queueing a message.
+    pub fn silence_when(&self, flag: watch::Receiver<bool>) {
+        _ = self.is_silenced.set(flag);
+    }
+
     /// Waits for one of the few turns that a client or another party has, on all its connections together, to have something large in
     /// this node's memory: an answer until it is sent, or a share object until it is stored.
     pub async fn turn(&self) -> OwnedSemaphorePermit {
@@ -219,6 +226,10 @@ impl Sender {
     }
 
     fn queue(&self, bytes: Vec<u8>, room: OwnedSemaphorePermit) -> Result<(), WireError> {
+        if self.is_silenced.get().is_some_and(|flag| *flag.borrow()) {
+            self.close();
+            return Err(WireError::Closed);
+        }
         self.activity.note_queued(bytes.len());
         self.outgoing.send(Frame { refusal: false, bytes, _room: room }).map_err(|_| WireError::Closed)
     }

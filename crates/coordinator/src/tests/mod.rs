@@ -9,6 +9,7 @@ mod floods;
 mod formats;
 mod independence;
 mod message;
+mod replaced;
 mod restarts;
 mod stolen_keys;
 mod tapped;

@@ -50,6 +50,7 @@ pub struct Term {
     renewed: watch::Sender<Instant>,
     /// Whether the last pulse has failed.
     is_failing: AtomicBool,
+    is_lost: watch::Sender<bool>,
 }
 
 impl Term {
@@ -86,6 +87,7 @@ impl Term {
                         note,
                         renewed,
                         is_failing: false.into(),
+                        is_lost: watch::Sender::new(false),
                     };
                 }
                 Err(error) => tracing::warn!(%error, "cannot stand for election yet"),
@@ -96,8 +98,11 @@ impl Term {
 
     /// Keeps the term alive. Returns when it has been lost, or the catalog has gone back, and says which.
     pub async fn hold(&self) -> StoreError {
+        let mut is_lost = self.is_lost();
         loop {
-            sleep(self.pulse_period).await;
+            if tokio::time::timeout(self.pulse_period, is_lost.wait_for(|&is_lost| is_lost)).await.is_ok() {
+                return StoreError::Fenced;
+            }
             let pulse = self.pulse().await;
             self.is_failing.store(matches!(pulse, Err(StoreError::Catalog(_))), Ordering::Relaxed);
             match pulse {
@@ -113,7 +118,19 @@ impl Term {
         let pulse = [&rand::random::<[u8; NONCE_BYTES]>()[..], &self.note.borrow()].concat();
         let made = self.catalog.swap(&[(TERM, Some(&self.claim))], &[(PULSE, Some(&pulse))]).await?;
         self.confirm().await?;
-        if made { Ok(()) } else { Err(StoreError::Fenced) }
+        if made { Ok(()) } else { Err(self.noting_loss(StoreError::Fenced)) }
+    }
+
+    /// Becomes true before any call of this term returns [`StoreError::Fenced`].
+    pub fn is_lost(&self) -> watch::Receiver<bool> {
+        self.is_lost.subscribe()
+    }
+
+    fn noting_loss(&self, error: StoreError) -> StoreError {
+        if let StoreError::Fenced = error {
+            self.is_lost.send_replace(true);
+        }
+        error
     }
 
     /// Has the next pulses carry `note` to the standbys.
@@ -139,7 +156,7 @@ impl Term {
     /// Checks that nobody has taken over, and that the catalog has lost no write. Then what this coordinator
     /// remembers is just what the catalog has.
     pub async fn confirm(&self) -> Result<(), StoreError> {
-        self.fence.confirm(&*self.catalog).await
+        self.fence.confirm(&*self.catalog).await.map_err(|error| self.noting_loss(error))
     }
 
     /// Makes the writes, all or none, if [`Term::confirm`] would succeed.
@@ -148,7 +165,7 @@ impl Term {
         if self.is_failing() {
             return Err(StoreError::catalog("it takes no writes"));
         }
-        self.fence.write(&*self.catalog, writes).await
+        self.fence.write(&*self.catalog, writes).await.map_err(|error| self.noting_loss(error))
     }
 
     /// The catalog, for reading.
