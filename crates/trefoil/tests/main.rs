@@ -36,6 +36,7 @@ mod records;
 mod releases;
 mod repeats;
 mod restores;
+mod rich_release;
 mod saved_tables;
 mod scripts;
 mod services;

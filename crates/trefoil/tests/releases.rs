@@ -36,6 +36,11 @@ fn a_network_of_6f922d06_opens_whole() {
 }
 
 #[test]
+fn a_network_of_2fc72f49_opens_whole() {
+    opens_whole("2fc72f49");
+}
+
+#[test]
 fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     let mut site = unpack("6f922d06");
     start_all(&mut site);
@@ -285,7 +290,7 @@ fn finalize_revises_a_kept_snapshot_only_if_an_old_list_reaches_rows_of_a_newer_
     }
 }
 
-fn finalize(site: &Site) {
+pub fn finalize(site: &Site) {
     let finalize = |p| site.run(&format!("upgrade finalize {} --config coordinator-{p}", Release::own())).1;
     let finalized = format!("In force: {}, storing format {}", Release::own(), Release::own().stored);
     eventually(|| [0, 1, 2].map(finalize).iter().all(|said| said.contains(&finalized)));
@@ -313,7 +318,7 @@ fn opens_whole(release: &str) -> Site {
 /// The release's network, at addresses of its own. Its clocks go on from when it stopped, so nothing has expired.
 pub fn unpack(release: &str) -> Site {
     let mut site = Site::new();
-    shell(&site, &format!("tar -xf '{}/tests/releases/{release}.tar.gz'", env!("CARGO_MANIFEST_DIR")));
+    shell(&site, &format!("tar -xf '{}/tests/releases/{release}'.tar.*", env!("CARGO_MANIFEST_DIR")));
     let stopped_s: i64 = site.read("stopped").trim().parse().unwrap();
     let offset_s = stopped_s + 60 - UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
     site.environment = vec![
@@ -328,7 +333,7 @@ pub fn unpack(release: &str) -> Site {
     site
 }
 
-fn json(text: &str) -> Value {
+pub fn json(text: &str) -> Value {
     serde_json::Deserializer::from_str(text).into_iter().next().unwrap().unwrap()
 }
 
