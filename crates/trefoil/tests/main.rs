@@ -43,7 +43,6 @@ mod services;
 mod stewards;
 mod stolen_keys;
 mod support;
-mod takeovers;
 mod totals;
 mod transactions;
 mod upgrades;

@@ -105,9 +105,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     };
     tokio::select! {
         ended = run_node => {
-            if let Err(NodeError::Store(error @ (StoreError::WentBack | StoreError::Fenced))) = &ended
-                && !monitor.is_draining()
-            {
+            if let Err(NodeError::Store(error @ StoreError::WentBack)) = &ended {
                 tracing::error!(%error, "starting over");
                 match start_over().or_unavailable("the node cannot start over")? {}
             }
@@ -120,8 +118,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     }
 }
 
-/// Replaces this process with a new one, which remembers nothing of its term, and stands for election again. It returns
-/// only if it fails.
+/// Replaces this process with a new one, which remembers nothing that the catalog has lost. It returns only if it fails.
 fn start_over() -> std::io::Result<Infallible> {
     execute(&crate::planner::running_program()?, std::env::args_os().next().unwrap_or_default())
 }
