@@ -28,7 +28,13 @@ fn answers_alike(site: &Site) {
 #[test]
 fn it_answers_alike() {
     let site = started();
-    site.expect("snapshots list --profile ada", 0, &site.read("snapshots.said"));
+    // Each listing renews the lease of the saved table, so its end differs.
+    let snapshots = site.read("snapshots.said");
+    site.expect(
+        "snapshots list --profile ada",
+        0,
+        snapshots.split_inclusive("(saved tables)").next().unwrap(),
+    );
     answers_alike(&site);
     for hospital in 1..=2 {
         let then = json(&site.read(&format!("batches-{hospital}.said")));
