@@ -16,7 +16,7 @@ The command asks the other coordinators itself, so no coordinator remembers anot
 
 **Costs.** Patients leave the two backups that run first one run later. While a party is silent or takes no more backups, each run keeps one more copy of each batch that was rewritten since the last, until `--erase-now`.
 
-**Limits.** If a new batch is rewritten between its three first backups, they never had one sharing; only delaying the stores' erasure could mend that. The third backup fails instead, if both other parties answer. A catalog that comes back from an image tells of the backup that the party had at that time, until the next run.
+**Limits.** If a new batch is rewritten between its three first backups, they never had one sharing; only delaying the stores' erasure could mend that. The third backup fails instead, and so does one that may be the third because a party is silent. A catalog that comes back from an image tells of the backup that the party had at that time, until the next run.
 
 ## A revision's schema
 

@@ -34,7 +34,7 @@ def restore_several(network: Any, first: int) -> None:
         with network.fault(f"restored together at party {' and '.join(map(str, parties))}") as event:
             with network.down(network.nodes):
                 began = time.time()
-                has_backups = all(upkeep.back_up(recorder, party)["code"] == 0 for party in parties)
+                has_backups = all(upkeep.is_written(upkeep.back_up(recorder, party)) for party in parties)
                 for party in parties * has_backups:
                     restore(network, event, party, ["--from", upkeep.location(recorder, party)])
                 event["outage"] = [began, time.time()]

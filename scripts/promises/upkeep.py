@@ -33,6 +33,11 @@ def back_up(recorder: Any, party: int, kill_after_s: float | None = None) -> Any
     return operate(recorder, party, "backup", [*words, "--accept-loss"], accepts=True) if end["code"] == 2 else end
 
 
+def is_written(end: Any) -> bool:
+    """While the other coordinators are down, a backup cannot learn whether theirs have the same shares, and exits 3."""
+    return end["code"] == 0 or end["code"] == 3 and "this backup is written" in end["err"]
+
+
 def take_backups(recorder: Any) -> None:
     """Whatever else goes on. Some are killed."""
     dice = recorder.dice("backups")

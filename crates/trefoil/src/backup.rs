@@ -78,8 +78,8 @@ pub async fn back_up(Backup { config, to, accept_loss, erase_now }: Backup) -> R
     }
     let Some(batch) = unsafe_batch else { return Ok(()) };
     let why = format!(
-        "this backup is written, but no two parties' backups give {batch} back yet, since they have different shares. \
-         Have one of the other parties back up now"
+        "this backup is written, but no two parties' backups are known to give {batch} back yet, since its shares \
+         have changed. Have one of the other parties back up now, with all coordinators running"
     );
     Err(Failure::new(Exit::Unavailable, why))
 }

@@ -96,11 +96,30 @@ impl Inventory {
         numbers.chunk_by(|one, next| one + 1 == *next).map(|run| run[0]..=run[run.len() - 1]).collect()
     }
 
-    /// A batch of rows that all three backups have, but in no snapshot that two of them could give back.
-    pub(super) fn unsafe_batch<'a>(all: [&Self; 3], history: &'a History) -> Option<&'a Batch> {
-        let snapshots = all.map(|it| it.snapshots(history));
-        let common = (0..3).flat_map(|at| &snapshots[at] & &snapshots[(at + 1) % 3]).max().unwrap_or(0);
-        let at_risk = common + 1..=all.iter().map(|it| it.head.number).min()?;
+    /// A batch of rows that all three backups may have, but in no snapshot that two of them are known to give back.
+    pub(super) fn unsafe_batch<'a>(
+        &self,
+        peers: &[PeerBackup; 2],
+        history: &'a History,
+    ) -> Option<&'a Batch> {
+        let mut known = vec![self];
+        for peer in peers {
+            match peer {
+                // The run that this party has yet to make will be the third.
+                PeerBackup::Absent => return None,
+                PeerBackup::Known(theirs) => known.push(theirs),
+                PeerBackup::Unknown => {}
+            }
+        }
+        let snapshots = Vec::from_iter(known.iter().map(|it| it.snapshots(history)));
+        let is_in_two = |number: &&u64| snapshots.iter().filter(|it| it.contains(number)).count() > 1;
+        let common = snapshots.iter().flatten().filter(is_in_two).max().copied().unwrap_or(0);
+        let mut last = known.iter().map(|it| it.head.number).min()?;
+        if known.len() < 3 {
+            // A silent party's backup has its own newest snapshot. This one shares that, unless it lacks one with the batch.
+            last = last.min((1..=self.head.number).rfind(|number| !snapshots[0].contains(number))?);
+        }
+        let at_risk = common + 1..=last;
         let mut live =
             history.batches().filter(|(it, fate)| it.kind != BatchKind::Patients && fate.withdrawn.is_none());
         live.find(|(_, fate)| at_risk.contains(&fate.added.number)).map(|(batch, _)| batch)

@@ -44,7 +44,7 @@ pub struct Taken {
     pub restorable: Vec<RangeInclusive<u64>>,
     /// The parties for whose backups' sake it keeps sharings that the store has erased.
     pub waits_for: Vec<usize>,
-    /// A batch that all three parties have now backed up, and that no two backups give back.
+    /// A batch that all three parties may now have backed up, and that no two backups are known to give back.
     pub unsafe_batch: Option<BatchName>,
 }
 
@@ -252,12 +252,8 @@ impl<'a> Run<'a> {
         ask: impl AsyncFn(usize) -> PeerBackup,
     ) -> Result<Option<BatchName>, BackupError> {
         let [next, other] = [1, 2].map(|step| ask((self.disks.party + step) % 3));
-        let (PeerBackup::Known(next), PeerBackup::Known(other)) = futures::future::join(next, other).await
-        else {
-            return Ok(None);
-        };
-        Ok(Inventory::unsafe_batch([own, &next, &other], &self.read_log(None).await?)
-            .map(|it| it.name.clone()))
+        let peers = futures::future::join(next, other).await.into();
+        Ok(own.unsafe_batch(&peers, &self.read_log(None).await?).map(|it| it.name.clone()))
     }
 
     async fn read_log(&mut self, last: Option<&Index>) -> Result<History, BackupError> {

@@ -240,6 +240,17 @@ fn the_third_backup_of_a_new_batch_succeeds_only_if_two_have_the_same_shares() {
     scene.check();
 }
 
+/// See journal/bugs/L2103.
+#[test]
+fn the_third_backup_of_a_new_batch_does_not_succeed_because_a_party_is_silent() {
+    let (scene, _) = rewritten_between_first_backups();
+    for silent in 0..2 {
+        scene.network.kill(|node| node["party"] == silent);
+        let third = operate(&scene.network, 2, "backup --to backup-2");
+        assert!(third.code == Some(3) && third.stderr.contains("batch-0"), "{third:?}");
+    }
+}
+
 #[test]
 fn a_backup_says_for_whom_it_keeps_erased_patients_until_its_operator_drops_them() {
     let mut scene = Scene::start();
