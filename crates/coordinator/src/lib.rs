@@ -303,7 +303,7 @@ impl Coordinator {
                 }
                 channel.sender.post(&status);
             }
-            (Service::SelfTest, _) => channel.sender.post(&self.status(Some(self.test().await))),
+            (Service::SelfTest, _) => channel.sender.post(&self.tested_status().await),
             (Service::Ping, _) => self.prober.serve(channel, &self.jobs).await,
             (Service::Schema, _) => rpc::serve(channel, |request| self.clone().describe(request)).await,
             (Service::Remerge, _) => {
@@ -387,6 +387,19 @@ impl Coordinator {
 
     async fn test(&self) -> SelfTest {
         self.self_tests.run(&self.storage, &self.term, self.status(None).ready).await
+    }
+
+    /// What `trefoil status` shows. Operators replace disks on its word, so the store is listed after they have asked.
+    async fn tested_status(&self) -> Status {
+        let listed = tokio::time::timeout(SelfTest::TIMEOUT, self.queries.take_stock());
+        let (test, listed) = tokio::join!(self.test(), listed);
+        let mut status = self.status(Some(test));
+        if !matches!(listed, Ok(Ok(()))) {
+            let why = "the store could not be listed in time, so no other party's disks may be replaced before this \
+                       coordinator has been restarted and is ready";
+            status.obstacles.push(why.into());
+        }
+        status
     }
 
     async fn keep_testing(&self, monitor: &Monitor) {

@@ -41,17 +41,24 @@ fn a_party_whose_store_is_emptied_while_it_runs_is_ready_only_with_its_shares() 
 
 /// See journal/bugs/L3896.
 #[test]
-#[should_panic(expected = "it does not say that it lacks shares")]
-fn known_issue_a_party_that_loses_a_part_of_its_store_stays_ready() {
+fn a_party_that_loses_a_part_of_its_store_is_ready_only_with_its_shares() {
     let mut site = founded(None);
-    site.ok("status --profile ada");
-    site.nodes.get_mut("coordinator-2").map(stop);
-    shell(&site, "mv store-1/uploads dead-folder");
-    let status = String::from_utf8(site.command("status --profile ada").output().unwrap().stdout).unwrap();
-    assert!(
-        status.contains("no other party's disks may be replaced"),
-        "it does not say that it lacks shares"
-    );
+    let ticket = site.ok("query --file count.sql --profile ada --detach");
+    site.ok(&format!("fetch --profile ada {}", ticket.lines().next().unwrap()));
+    for part in ["uploads", "timelines", "results"] {
+        site.ok("status --profile ada");
+        let files = shell(&site, &format!("cd store-1; find {part} -type f ! -name '*#*'"));
+        // Without party 2, the rebuild cannot end before it is seen.
+        site.nodes.get_mut("coordinator-2").map(stop);
+        shell(&site, &format!("mv store-1/{part} dead-{part}"));
+        let status =
+            String::from_utf8(site.command("status --profile ada").output().unwrap().stdout).unwrap();
+        assert!(status.contains("At party 1, it is still fetching"), "{part}: {status}");
+        site.spawn("coordinator-2");
+        site.ok("status --profile ada");
+        let store = site.folder.path().join("store-1");
+        assert!(!files.is_empty() && files.lines().all(|file| store.join(file).exists()), "{part}");
+    }
 }
 
 /// See journal/bugs/S3890.

@@ -108,6 +108,16 @@ impl Repair {
         self.restore_what_is_left(&self.needed_datasets()).await
     }
 
+    /// Lists the store afresh, for a needed object that has no file, and that its other holder may still have.
+    pub(crate) async fn lacks_a_file(&self) -> Result<bool, StoreError> {
+        let missing = self.ledger.missing(&self.needed_datasets()).await?;
+        // A merge may have replaced some during the listing.
+        Ok(missing.iter().any(|id| {
+            let is_lost = self.lost.lock().contains(id);
+            !is_lost && self.is_needed(id)
+        }))
+    }
+
     /// Makes sure that this party has a sound copy of an object that a worker could not read.
     pub async fn repair(self: &Arc<Self>, id: ObjectId) -> Result<(), Failure> {
         self.damage_found.notify_one();

@@ -250,6 +250,7 @@ impl Queries {
         let (slots, files) = (detached.slots.all(), detached.result_store.list().await?);
         detached.with_receipts.lock().retain(|file| files.contains(file));
         let mut repairs = Repairs { were_needless: true, are_settled: true };
+        let mut beyond_repair = Vec::new();
         // A file that has no lineage is of a format with no room for receipts.
         for (name, slot) in slots.iter().filter(|(_, it)| it.finished().is_some() && !it.lineages.is_empty())
         {
@@ -259,11 +260,13 @@ impl Queries {
             let repaired = self.repair_result(name).await?;
             repairs.were_needless = false;
             repairs.are_settled &= repaired != Err(NoLoan::Unanswered);
+            beyond_repair.extend((repaired == Err(NoLoan::Impossible)).then(|| name.clone()));
             if repaired.is_ok() {
                 let _turn = detached.repairing.lock().await;
                 self.collect_receipts(name, &detached.slots.get(name).unwrap_or_default()).await?;
             }
         }
+        *detached.beyond_repair.lock() = beyond_repair.into_iter().collect();
         Ok(repairs)
     }
 }

@@ -143,6 +143,8 @@ pub(crate) struct Detached {
     repairing: tokio::sync::Mutex<()>,
     /// The files that are known to have both receipts.
     with_receipts: Mutex<BTreeSet<String>>,
+    /// The tickets whose lost results the other parties could not lend at the last try.
+    beyond_repair: Mutex<BTreeSet<String>>,
 }
 
 fn shares_lost() -> Failure {
@@ -211,7 +213,7 @@ impl Detached {
                 term.write(&[(&key, None)]).await?;
             }
         }
-        let (changing, running, repairing, with_receipts) = Default::default();
+        let (changing, running, repairing, with_receipts, beyond_repair) = Default::default();
         Ok(Self {
             result_store: Files::results(store)?,
             limits,
@@ -220,6 +222,7 @@ impl Detached {
             running,
             repairing,
             with_receipts,
+            beyond_repair,
         })
     }
 

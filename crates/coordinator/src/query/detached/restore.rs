@@ -10,11 +10,11 @@ use tokio::sync::watch;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::retention::RetentionRequest;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, encode};
+use trefoil_store::{Digest, StoreError, encode};
 
 use super::recompute::{NO_JOB, NO_LINEAGE};
 use super::run::Peers;
-use super::{Detached, Record, SWEEP_PERIOD, Slot};
+use super::{Detached, Record, SWEEP_PERIOD, Slot, file_of};
 use crate::audit::now_s;
 use crate::query::Queries;
 
@@ -94,13 +94,32 @@ pub(crate) struct Rebuilds {
     replacements: watch::Sender<u64>,
     /// That count at the beginning of the last pass that fetched everything.
     whole_after: Mutex<Option<u64>>,
+    /// Held while the store is listed, so that many who ask cause one listing at a time.
+    listing: tokio::sync::Mutex<()>,
 }
 
 impl Queries {
-    /// The store has been emptied, or an old copy is in its place. The party is rebuilt, as after a start.
+    /// The store has been emptied, in whole or in part, or an old copy is in its place. The party is rebuilt, as after a start.
     pub(crate) fn note_store_replaced(&self) {
-        tracing::warn!("the store has been emptied or replaced");
+        tracing::warn!("the store has been emptied or replaced, or has lost files");
         self.rebuilds.replacements.send_modify(|count| *count += 1);
+    }
+
+    /// Lists the shares and results in the store, and has the party rebuilt if one is gone. A rebuild that is under way
+    /// may have passed that file already.
+    pub(crate) async fn take_stock(&self) -> Result<(), StoreError> {
+        let (detached, _turn) = (&self.detached, self.rebuilds.listing.lock().await);
+        let (before, files) = (detached.slots.all(), detached.result_store.list().await?);
+        let lacks_a_result = before.into_iter().any(|(name, slot)| {
+            slot.finished().is_some()
+                && slot.lineages.first().is_some_and(|it| !files.contains(&file_of(&name, Some(it))))
+                && !detached.beyond_repair.lock().contains(&name)
+                && detached.slots.get(&name) == Some(slot)
+        });
+        if lacks_a_result || self.repair.lacks_a_file().await? {
+            self.note_store_replaced();
+        }
+        Ok(())
     }
 
     /// Why the network might not outlast the loss of another party's disks.
