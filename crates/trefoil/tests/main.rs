@@ -38,6 +38,7 @@ mod refreshed_tables;
 mod releases;
 mod repeats;
 mod restores;
+mod rich_release;
 mod saved_tables;
 mod scripts;
 mod services;
