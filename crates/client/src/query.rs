@@ -14,11 +14,10 @@ use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Proof, Question};
 use trefoil_protocol::job::{Delivery, Outcome};
 pub use trefoil_protocol::query::Progress;
-use trefoil_protocol::query::{
-    Admission, Ask, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal, Reply, Request, odd_one_out,
-};
+use trefoil_protocol::query::{Ask, Confirmation, MAX_OUTAGE, Reading, Refusal, Request, odd_one_out};
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
 use trefoil_records::SignedVotes;
+use trefoil_replies::{Admission, Offer, Reply};
 use trefoil_sandbox::permit::basis_of;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;

@@ -5,7 +5,8 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use trefoil_protocol::query::{Offer, Request};
+use trefoil_protocol::query::Request;
+use trefoil_replies::Offer;
 use trefoil_store::Position;
 use trefoil_store::upload::Failure;
 use trefoil_wire::PARTIES;

@@ -19,5 +19,5 @@ pub mod vocabulary;
 pub mod work;
 
 trefoil_wire::sent_verbatim!(approval::Basis, audit::Output, audit::Proof, audit::Question, job::Outcome);
-trefoil_wire::sent_verbatim!(query::Admission, query::Refusal, query::Request);
+trefoil_wire::sent_verbatim!(query::Refusal, query::Request);
 trefoil_wire::sent_verbatim!(retention::Inventory, retention::SignedTicket, retention::Ticket);

@@ -1,4 +1,4 @@
-//! What a researcher's client and a coordinator say to each other.
+//! What a researcher's client and a coordinator say to each other. The offer and the reply are in the crate `replies`.
 //!
 //! Each party compiles a request and makes an offer. If the three are alike, the client confirms them, and only then is
 //! the query charged and run. So a request that must be sent afresh, for whatever reason, has cost nothing.
@@ -9,15 +9,14 @@ use std::time::Duration;
 
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
-use trefoil_operators::ResultLayout;
-use trefoil_records::{SignedVote, SignedVotes};
+use trefoil_records::SignedVotes;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::{PARTIES, Party, PrivateKey, PublicKey, Signature};
 
 use crate::approval::Basis;
-use crate::audit::{Output, Proof};
-use crate::job::{JobId, Outcome};
+use crate::audit::Proof;
+use crate::job::JobId;
 
 const SIGNING_CONTEXT: &str = "trefoil query";
 
@@ -78,31 +77,6 @@ pub enum Ask {
 
 trefoil_wire::message!(from_client Ask);
 
-/// What a party would run.
-#[derive(Clone, Serialize, Deserialize, Encode, Decode)]
-#[cbor(map)]
-pub struct Offer {
-    /// What it will say when it does.
-    #[n(0)]
-    pub admission: Admission,
-    /// What it will charge.
-    #[n(1)]
-    pub output: Output,
-    /// Covers all in its network file that a plan depends on, and the saved tables that it reads. Honest parties' offers can
-    /// differ only if this does.
-    #[n(2)]
-    pub terms: Digest,
-    /// By its clock, in seconds since 1970.
-    #[n(3)]
-    pub time_s: u64,
-    /// For the [`crate::audit::charge_id`].
-    #[n(4)]
-    pub vote: SignedVote,
-    /// The [`trefoil_wire::engine`] that has planned it.
-    #[n(5)]
-    pub engine: u32,
-}
-
 /// A researcher's agreement to an offer.
 #[derive(Clone, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
@@ -129,31 +103,6 @@ pub fn odd_one_out<T: PartialEq>([a, b, c]: [T; PARTIES]) -> Option<Party> {
     [a != b && a != c, b != a && b != c, c != a && c != b].iter().position(|&is_odd| is_odd)
 }
 
-/// From a coordinator.
-#[derive(Clone, Serialize, Deserialize, Encode, Decode)]
-#[serde(remote = "Self")]
-#[cbor(map)]
-pub enum Reply {
-    /// Sent again and again, as a sign of life too.
-    #[n(0)]
-    Progress(#[n(0)] Progress),
-    /// The query is charged, and runs once all three parties have admitted it alike.
-    #[n(1)]
-    Admitted(#[n(0)] Admission),
-    /// This party's shares of the result. If attempts raced there may be several, of which the client needs the
-    /// one that all three parties have.
-    #[n(2)]
-    Shares(#[n(0)] Outcome),
-    /// There will be no result.
-    #[n(3)]
-    Refused(#[n(0)] Refusal),
-    /// It comes before [`Reply::Admitted`], unless the query has been confirmed already.
-    #[n(4)]
-    Offered(#[n(0)] Offer),
-}
-
-trefoil_wire::message!(to_client Reply);
-
 /// How long a job that has checkpoints waits for a party that is away. Any other ends within seconds.
 pub const MAX_OUTAGE: Duration = Duration::from_secs(15 * 60);
 
@@ -173,17 +122,6 @@ pub struct Progress {
     /// Whether some of its work is in the store, so that it can go on after an outage of up to [`MAX_OUTAGE`].
     #[n(3)]
     pub has_checkpoints: bool,
-}
-
-/// What one party has made of a request.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Admission {
-    /// The snapshot that it reads.
-    pub snapshot: Position,
-    /// Covers the researcher, the request, the snapshot and the plan.
-    pub job: JobId,
-    /// How to read the result.
-    pub layout: ResultLayout,
 }
 
 /// Why a party gives no result.

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Output, Proof, Question, charge_id};
-use trefoil_protocol::query::{Admission, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal};
+use trefoil_protocol::query::{Confirmation, MAX_OUTAGE, Reading, Refusal};
 use trefoil_protocol::status::PlanningTerms;
 use trefoil_protocol::totals;
 use trefoil_records::SignedVote;
+use trefoil_replies::{Admission, Offer};
 use trefoil_sandbox::permit::Permit;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_protocol::job::{Delivery, Outcome, Packed, Traffic};
-use trefoil_protocol::query::Admission;
 use trefoil_protocol::retention::{RetentionRequest, Standing};
 use trefoil_records::{RecordId, SignedVote, SignedVotes, Vote};
+use trefoil_replies::Admission;
 use trefoil_store::{Digest, StoreError, encode, shares_of};
 use trefoil_wire::{PARTIES, Party, PublicKey};
 

@@ -20,11 +20,12 @@ use trefoil_plan::ResultLayout;
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Event, Question};
 use trefoil_protocol::job::Outcome;
-use trefoil_protocol::query::{Admission, Refusal};
+use trefoil_protocol::query::Refusal;
 use trefoil_protocol::retention::{
     SignedTicket, Stage, Standing, StoredResult, Ticket, Waiting, is_release_signed,
 };
 use trefoil_records::State;
+use trefoil_replies::Admission;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Files, Merge, Mirrored, StoreError, decode};

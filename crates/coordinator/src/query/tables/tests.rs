@@ -1,9 +1,10 @@
 use trefoil_client::query::{run, storing};
 use trefoil_protocol::audit::{Proof, Question};
 use trefoil_protocol::job::Delivery;
-use trefoil_protocol::query::{Ask, Confirmation, Reading, Reply, Request};
+use trefoil_protocol::query::{Ask, Confirmation, Reading, Request};
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest};
 use trefoil_records::{Author, Proposal, Record, SignedVotes};
+use trefoil_replies::Reply;
 use trefoil_store::Digest;
 use trefoil_wire::{Channel, Endpoint, PARTIES, Policy, Profile, Role, Service, random_bytes, rpc};
 

@@ -6,8 +6,8 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use trefoil_protocol::job::{JobId, Packed};
-use trefoil_protocol::query::{Admission, Reply};
 use trefoil_protocol::schedule::{AttemptName, SchedulerCommand};
+use trefoil_replies::{Admission, Reply};
 use trefoil_store::{Digest, ObjectId, Position, decode, encode};
 use trefoil_wire::Party;
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use trefoil_protocol::job::{Delivery, Outcome};
-use trefoil_protocol::query::Admission;
 use trefoil_protocol::retention::Ticket;
+use trefoil_replies::Admission;
 use trefoil_store::{Files, catalog, decode, encode};
 use trefoil_wire::{PARTIES, Party};
 

@@ -71,6 +71,8 @@ fn definitions() -> Vec<Definition> {
                     _ => continue,
                 };
                 let module = file.file_stem().unwrap().to_str().unwrap().into();
+                // The recorded outlines name the replies as a part of the protocol.
+                let krate = if krate == "replies" { "protocol" } else { krate };
                 all.push(Definition { krate, module, imports: imports.clone(), item });
             }
         }

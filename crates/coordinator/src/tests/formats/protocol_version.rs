@@ -14,13 +14,14 @@ use trefoil_store::Digest;
 use trefoil_wire::{Links, engine};
 
 /// The crates that define what nodes and clients send each other.
-pub const CRATES: [&str; 11] = [
+pub const CRATES: [&str; 12] = [
     "coordinator",
     "gates",
     "mpc",
     "operators",
     "protocol",
     "records",
+    "replies",
     "sandbox",
     "schema",
     "store",
