@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{Endpoint, Party};
+use trefoil_wire::{Endpoint, Party, stretched};
 
 /// How long a party may be out of reach before the client gives up. It covers a restart.
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -21,7 +21,9 @@ where
         match step().await {
             Ok(Some(result)) => return Ok(result),
             Ok(None) => last_success = Instant::now(),
-            Err(Failure::Unavailable(_)) if last_success.elapsed() < TIMEOUT => sleep(RETRY_PAUSE).await,
+            Err(Failure::Unavailable(_)) if last_success.elapsed() < stretched(TIMEOUT) => {
+                sleep(RETRY_PAUSE).await
+            }
             Err(failure) => return Err(failure),
         }
     }

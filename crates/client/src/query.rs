@@ -22,7 +22,9 @@ use trefoil_sandbox::permit::basis_of;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, WireError, printable, random_bytes};
+use trefoil_wire::{
+    Endpoint, PARTIES, Party, Profile, Sender, Service, WireError, printable, random_bytes, stretched,
+};
 
 use crate::retention::{RetentionClient, TIMEOUT};
 use crate::switch::{Confirmed, Switches};
@@ -230,7 +232,7 @@ async fn leave_to_parties(retention: &RetentionClient, mut submission: Submissio
         }
     };
     let detach = async {
-        let deadline = Instant::now() + 2 * TIMEOUT;
+        let deadline = Instant::now() + stretched(2 * TIMEOUT);
         loop {
             match retention.all::<()>(&RetentionRequest::Detach(ticket)).await {
                 Err(Failure::Unavailable(_)) if Instant::now() < deadline => {

@@ -12,7 +12,7 @@ use trefoil_protocol::schema::{Reply, Request, definition_of};
 use trefoil_schema::Schema;
 use trefoil_store::upload::Failure;
 use trefoil_store::{RecordError, RecordedSchema, SchemaId};
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc, stretched};
 
 use crate::notes::Notes;
 
@@ -150,7 +150,7 @@ async fn persist<T, F: Future<Output = Result<T, Failure>>>(step: impl Fn() -> F
     let began = Instant::now();
     loop {
         match step().await {
-            Err(Failure::Unavailable(_)) if began.elapsed() < TIMEOUT => sleep(RETRY_PAUSE).await,
+            Err(Failure::Unavailable(_)) if began.elapsed() < stretched(TIMEOUT) => sleep(RETRY_PAUSE).await,
             ending => return ending,
         }
     }
@@ -165,7 +165,9 @@ pub fn of_profile(profile: &Profile) -> Result<Schema, Failure> {
 pub async fn in_force_or_of_profile(profile: &Profile) -> Result<(Schema, Option<Failure>), Failure> {
     let client = SchemaClient::new(&Endpoint::client(profile)?);
     let late = Failure::Unavailable("no two parties answered in time".into());
-    match tokio::time::timeout(SHORT_TIMEOUT, client.try_snapshot(Request::Newest)).await.unwrap_or(Err(late))
+    match tokio::time::timeout(stretched(SHORT_TIMEOUT), client.try_snapshot(Request::Newest))
+        .await
+        .unwrap_or(Err(late))
     {
         Ok((_, recorded)) => Ok((Arc::unwrap_or_clone(recorded.version.schema), None)),
         Err(failure) => Ok((of_profile(profile)?, Some(failure))),

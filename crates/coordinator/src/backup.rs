@@ -12,7 +12,7 @@ use trefoil_records::LeaseStatus;
 use trefoil_store::backup::{self, BackupError, Cells, Disks, PeerBackup, Scope, Taken};
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::{History, LogCopy, Owner, Shares, StoreError, StoredLog, decode, encode};
-use trefoil_wire::{Party, Release};
+use trefoil_wire::{Party, Release, stretched};
 
 use crate::audit::{DAY_S, now_s};
 pub use crate::continuity::Gap;
@@ -156,8 +156,8 @@ impl Operator<'_> {
         let gap = Gap { from_s: restored.taken_s, until_s: now_s() };
         if !restored.was_finished {
             let term = tokio::time::timeout(
-                SEIZE_TIMEOUT,
-                Term::seize(self.catalog.clone(), crate::ELECTION_TIMEOUT),
+                stretched(SEIZE_TIMEOUT),
+                Term::seize(self.catalog.clone(), stretched(crate::ELECTION_TIMEOUT)),
             )
             .await;
             let term = Arc::new(term.map_err(|_| StoreError::Catalog("it takes no writes".into()))?);

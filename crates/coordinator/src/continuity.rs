@@ -17,7 +17,7 @@ use trefoil_protocol::retention::RetentionRequest;
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Merge, Mirrored, StoreError, Versioned, decode, encode};
-use trefoil_wire::random_bytes;
+use trefoil_wire::{random_bytes, stretched};
 
 use crate::ledger::Repair;
 use crate::records::{Peer, Records};
@@ -222,7 +222,7 @@ impl Continuity {
 
     /// Must return `Ok` before a query is admitted, or a stored result is given out.
     pub(crate) async fn await_no_gap(&self) -> Result<(), Failure> {
-        let deadline = Instant::now() + WITNESS_TIMEOUT;
+        let deadline = Instant::now() + stretched(WITNESS_TIMEOUT);
         while let Some(why) = self.obstacle() {
             if matches!(*self.awaited.lock(), Awaited::Operator(_)) || Instant::now() > deadline {
                 return Err(Failure::Unavailable(why));

@@ -41,7 +41,7 @@ use trefoil_schema::SchemaVersion;
 use trefoil_store::catalog::{self, Catalog, Term};
 use trefoil_store::upload::Failure;
 use trefoil_store::{ObjectId, Owner, RecordedSchema, Scratch, Shares, StoreError};
-use trefoil_wire::{Channel, Endpoint, PARTIES, Release, Service, rpc, vital};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Release, Service, rpc, stretched, vital};
 
 use crate::audit::Audit;
 use crate::clock::Clock;
@@ -115,7 +115,7 @@ async fn keep_compacting(catalog: &dyn Catalog) {
 
 /// A child that the last coordinator was just starting has a copy of its socket, until it runs its own program.
 async fn listen_when_free(address: SocketAddr) -> Result<std::net::TcpListener, NodeError> {
-    let deadline = tokio::time::Instant::now() + PORT_TIMEOUT;
+    let deadline = tokio::time::Instant::now() + stretched(PORT_TIMEOUT);
     loop {
         match trefoil_node::listen(address) {
             Err(NodeError::Listen(_, error))
@@ -146,7 +146,9 @@ async fn stand_and_serve(
     let owner = Owner::new(endpoint.party(), config.network.signing_keys(), &config.store)?;
     let elected = async {
         ownership::await_answer(|| owner.claim_catalog(&*catalog)).await?;
-        Ok::<_, StoreError>(Term::contest(catalog.clone(), &own.name, ELECTION_TIMEOUT, challenge).await)
+        Ok::<_, StoreError>(
+            Term::contest(catalog.clone(), &own.name, stretched(ELECTION_TIMEOUT), challenge).await,
+        )
     };
     let term = tokio::select! {
         term = elected => Arc::new(term?),
@@ -242,7 +244,7 @@ async fn stand_and_serve(
         ended = serve => ended,
     };
     // After a failed start too: the next start would take the term back before a standby had missed it.
-    _ = tokio::time::timeout(ELECTION_TIMEOUT, term.resign()).await;
+    _ = tokio::time::timeout(stretched(ELECTION_TIMEOUT), term.resign()).await;
     ended
 }
 
@@ -381,7 +383,7 @@ impl Coordinator {
             _ = tokio::time::timeout(SWITCH_DRAIN, self.queries.await_idle()) => {}
             () = self.upgrades.await_another_on(&release) => {}
         }
-        _ = tokio::time::timeout(ELECTION_TIMEOUT, self.audit.flush()).await;
+        _ = tokio::time::timeout(stretched(ELECTION_TIMEOUT), self.audit.flush()).await;
         release
     }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use trefoil_protocol::status::{Probe, SelfTest};
 use trefoil_store::catalog::Term;
-use trefoil_wire::random_bytes;
+use trefoil_wire::{random_bytes, stretched};
 
 use crate::ledger::Storage;
 use crate::probes::withheld;
@@ -61,6 +61,7 @@ impl SelfTests {
 
 async fn timed(step: impl Future<Output = Result<(), String>>) -> Probe {
     let began = Instant::now();
-    let ending = timeout(SelfTest::TIMEOUT, step).await.unwrap_or_else(|_| Err("no answer in time".into()));
+    let ending =
+        timeout(stretched(SelfTest::TIMEOUT), step).await.unwrap_or_else(|_| Err("no answer in time".into()));
     Some(ending.map(|()| began.elapsed().as_secs_f64() * 1e3))
 }

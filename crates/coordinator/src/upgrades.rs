@@ -13,7 +13,7 @@ use trefoil_protocol::upgrade::{Inquiry, Line, Node, PERIOD, Report};
 use trefoil_records::Tally;
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::{Mirrored, StoreError, Versioned, decode, encode};
-use trefoil_wire::{Channel, Endpoint, Network, PARTIES, Party, PrivateKey, Release, WireError};
+use trefoil_wire::{Channel, Endpoint, Network, PARTIES, Party, PrivateKey, Release, WireError, stretched};
 
 const KEY: &str = "releases";
 /// Where `trefoil upgrade` leaves votes. It needs no coordinator for that, since a bad release may not start.
@@ -221,7 +221,7 @@ impl Upgrades {
 
     fn nodes(&self) -> Vec<Node> {
         let mut nodes = self.nodes.lock();
-        nodes.retain(|_, (heard, _)| heard.elapsed() < NODE_TIMEOUT);
+        nodes.retain(|_, (heard, _)| heard.elapsed() < stretched(NODE_TIMEOUT));
         nodes.values().map(|(_, node)| node.clone()).collect()
     }
 

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 pub use config::{Config, CoordinatorConfig, Duty, Quota, Retention, Timers, WorkerConfig};
 pub use monitor::Monitor;
 use trefoil_store::StoreError;
-use trefoil_wire::WireError;
+use trefoil_wire::{WireError, stretched};
 
 /// The release of this program.
 pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -65,8 +65,10 @@ pub fn asynchronous(listener: TcpListener) -> Result<tokio::net::TcpListener, Wi
 /// How long it takes to open a TCP connection to `address`, or `None` if that cannot be done. Nothing is sent on it.
 pub async fn probe_port(address: &str) -> Option<Duration> {
     let began = Instant::now();
-    let stream =
-        tokio::time::timeout(PORT_TIMEOUT, tokio::net::TcpStream::connect(address)).await.ok()?.ok()?;
+    let stream = tokio::time::timeout(stretched(PORT_TIMEOUT), tokio::net::TcpStream::connect(address))
+        .await
+        .ok()?
+        .ok()?;
     // A reset leaves no state behind, at either end or in a firewall.
     _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
     Some(began.elapsed())

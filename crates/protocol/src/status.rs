@@ -8,7 +8,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trefoil_store::BatchName;
-use trefoil_wire::{Endpoint, Links, PARTIES, Party, Service, WireError, Zeros};
+use trefoil_wire::{Endpoint, Links, PARTIES, Party, Service, WireError, Zeros, stretched};
 
 use crate::links::ImpairedLink;
 use crate::schedule::WorkerId;
@@ -300,15 +300,15 @@ impl Status {
     /// Asks the coordinator of `party` for what it knows already.
     pub async fn ask(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
         let ask = async { endpoint.connect_coordinator(party, Service::Status).await?.receiver.recv().await };
-        tokio::time::timeout(timeout, ask).await?
+        tokio::time::timeout(stretched(timeout), ask).await?
     }
 
     /// Has it make a self-test first, after any that is under way.
     pub async fn test(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
         let dial = endpoint.connect_coordinator(party, Service::SelfTest);
-        let mut channel = tokio::time::timeout(timeout, dial).await??;
+        let mut channel = tokio::time::timeout(stretched(timeout), dial).await??;
         // A status is short, so no message in transit draws this out.
-        tokio::time::timeout(timeout + 2 * SelfTest::TIMEOUT, channel.receiver.recv()).await?
+        tokio::time::timeout(stretched(timeout + 2 * SelfTest::TIMEOUT), channel.receiver.recv()).await?
     }
 
     /// That of all the party's workers together.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use trefoil_records::Tally;
 use trefoil_wire::message::verbatim;
-use trefoil_wire::{Channel, Endpoint, Party, Release, Service, WireError};
+use trefoil_wire::{Channel, Endpoint, Party, Release, Service, WireError, stretched};
 
 /// How often a node asks.
 pub const PERIOD: Duration = Duration::from_secs(1);
@@ -86,7 +86,7 @@ impl Line {
             channel.sender.post(inquiry);
             channel.receiver.recv().await.inspect(|_| self.channel = Some(channel))
         };
-        timeout(CALL_TIMEOUT, ask).await?
+        timeout(stretched(CALL_TIMEOUT), ask).await?
     }
 
     /// Waits until it is time to ask again, which is soon if the coordinator has gone.

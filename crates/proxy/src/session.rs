@@ -18,7 +18,7 @@ use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{TypeParameters, ZoneUse};
 use trefoil_schema::{Datum, Schema};
-use trefoil_wire::{Endpoint, Profile};
+use trefoil_wire::{Endpoint, Profile, stretched};
 
 use crate::answer::Answer;
 use crate::catalog::{self, Question};
@@ -577,7 +577,7 @@ impl Session {
 
     /// Those tables if the parties answer soon. No answer to a query may rest on it.
     async fn likely_schema(&self) -> Arc<Schema> {
-        match tokio::time::timeout(SCHEMA_TIMEOUT, self.schema()).await {
+        match tokio::time::timeout(stretched(SCHEMA_TIMEOUT), self.schema()).await {
             Ok(Ok(schema)) => schema,
             _ => Arc::new(self.network.schema.clone()),
         }

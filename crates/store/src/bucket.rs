@@ -11,6 +11,7 @@ use object_store::aws::AmazonS3;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, coalesce_ranges};
+use trefoil_wire::stretched;
 
 use crate::StoreError;
 
@@ -128,7 +129,7 @@ impl Bucket {
             _ = self.objects.delete(&path).await;
             read.ok()?
         };
-        tokio::time::timeout(PROBE_TIMEOUT, test).await.is_ok_and(|read| read.is_some())
+        tokio::time::timeout(stretched(PROBE_TIMEOUT), test).await.is_ok_and(|read| read.is_some())
     }
 
     /// Reads parts of a file, and fails if it ends before any of them does.

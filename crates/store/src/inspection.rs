@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutOptions};
+use trefoil_wire::stretched;
 
 use crate::bucket::Bucket;
 use crate::file_system::FileSystem;
@@ -117,7 +118,7 @@ impl Shares {
     /// A server names itself even when it refuses a request.
     async fn unsynced_server(&self) -> Option<&'static str> {
         let request = crate::s3::direct_client().build().ok()?.get(self.0.origin.as_ref()?);
-        let reply = request.timeout(HEADER_TIMEOUT).send().await.ok()?;
+        let reply = request.timeout(stretched(HEADER_TIMEOUT)).send().await.ok()?;
         let server = reply.headers().get(reqwest::header::SERVER)?.to_str().ok()?;
         server.contains("SeaweedFS").then_some(UNSYNCED_SERVER)
     }

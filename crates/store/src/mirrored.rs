@@ -14,6 +14,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use trefoil_wire::stretched;
 
 use crate::bucket::Bucket;
 use crate::catalog::{Catalog, Term, fit_in_one_write};
@@ -247,7 +248,7 @@ impl<T: Merge> Mirrored<T> {
         places.is_in_both = true;
         // Files that cannot be deleted now say nothing new, and go with a later write.
         let deletion = self.bucket.delete(places.files[..places.files.len() - 1].to_vec());
-        if let Ok(Ok(())) = tokio::time::timeout(DELETION_TIMEOUT, deletion).await {
+        if let Ok(Ok(())) = tokio::time::timeout(stretched(DELETION_TIMEOUT), deletion).await {
             places.files = vec![file];
         }
         Ok(())

@@ -7,6 +7,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
+use crate::stretched;
+
 /// A wait is drawn out by messages in transit to at most this many times its length. A peer could otherwise make it
 /// last for ever.
 const MAX_EXTENSION: u32 = 20;
@@ -81,7 +83,7 @@ impl Activity {
 
     /// Returns once `timeout` has passed since the wait `began`, and since a message was last in transit.
     pub async fn expire(&self, began: Instant, timeout: Duration) {
-        let read_before = self.0.lock().read_bytes;
+        let (timeout, read_before) = (stretched(timeout), self.0.lock().read_bytes);
         let deadline = || {
             let state = self.0.lock();
             let earned = state.sent_by.max(began) + time_for(state.read_bytes - read_before);

@@ -25,7 +25,7 @@ use crate::room::Allowance;
 use crate::shaping::{self, Shaper};
 use crate::{
     Channel, Credential, Held, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping,
-    WireError, engine, tls,
+    WireError, engine, stretched, tls,
 };
 
 /// Changes whenever a circuit or a message between nodes does. Nodes that differ refuse each other.
@@ -208,7 +208,7 @@ impl Endpoint {
                 .connect(tls::server_name(peer), stream)
                 .await
         };
-        let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let stream = tokio::time::timeout(stretched(HANDSHAKE_TIMEOUT), handshake).await??;
         shaping::sleep_until(self.shaper.connected(peer)).await;
         let (_, peer_key) = tls::authenticated(stream.get_ref().1)?;
         self.revocations.admit(peer, &peer_key)?;
@@ -314,7 +314,7 @@ impl Endpoint {
             connections.spawn(async move {
                 let accepted = tokio::select! {
                     accepted = endpoint.accept(stream, &guests) => accepted,
-                    _ = tokio::time::timeout(HANDSHAKE_TIMEOUT, pushed_out) => Err(WireError::Timeout),
+                    _ = tokio::time::timeout(stretched(HANDSHAKE_TIMEOUT), pushed_out) => Err(WireError::Timeout),
                 };
                 drop(seat);
                 let (service, channel, _counted) = accepted.map_err(|error| (from, error))?;
@@ -410,7 +410,7 @@ fn configure_control(socket: socket2::SockRef) -> std::io::Result<()> {
     socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(second).with_interval(second))?;
     // Otherwise a connection that was cut with bytes in flight would swallow messages for a quarter of an hour.
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(CONTROL_SILENCE))?;
+    socket.set_tcp_user_timeout(Some(stretched(CONTROL_SILENCE)))?;
     socket.set_tcp_nodelay(true)
 }
 

@@ -19,7 +19,9 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::reconnecting::REDIAL;
-use crate::{Channel, Endpoint, PARTIES, Party, PublicKey, Revocation, Role, Service, WireError, tls};
+use crate::{
+    Channel, Endpoint, PARTIES, Party, PublicKey, Revocation, Role, Service, WireError, stretched, tls,
+};
 
 /// How often a node, or a client with an open connection, asks again.
 const PERIOD: Duration = Duration::from_secs(2);
@@ -130,7 +132,7 @@ impl Endpoint {
             }
             Ok(())
         };
-        async move { timeout(CALL_TIMEOUT, hear).await? }.boxed()
+        async move { timeout(stretched(CALL_TIMEOUT), hear).await? }.boxed()
     }
 
     /// What a client must do before it connects for `service`.
@@ -145,7 +147,10 @@ impl Endpoint {
             try_join_all((0..PARTIES).map(hear)).await?;
         } else {
             // Reports must be had with a party down, and go by what the others say.
-            join_all((0..PARTIES).map(|party| timeout(SHORT_TIMEOUT, self.hear_from(party, MAX_AGE)))).await;
+            join_all(
+                (0..PARTIES).map(|party| timeout(stretched(SHORT_TIMEOUT), self.hear_from(party, MAX_AGE))),
+            )
+            .await;
         }
         Ok(())
     }

@@ -8,6 +8,7 @@
 
 mod activity;
 mod channel;
+mod deadline;
 mod decoding;
 mod endpoint;
 mod error;
@@ -42,6 +43,7 @@ pub mod vital;
 mod window;
 
 pub use channel::{Channel, Receiver, Sender};
+pub use deadline::stretched;
 pub use decoding::{Held, decode_untrusted};
 pub use endpoint::{CLIENT, Endpoint, OLDEST_CLIENT, Service};
 pub use error::WireError;

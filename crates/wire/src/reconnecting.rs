@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::activity::Activity;
-use crate::{Channel, Endpoint, Party, Peak, Sender, Service, WireError};
+use crate::{Channel, Endpoint, Party, Peak, Sender, Service, WireError, stretched};
 
 /// How often a coordinator speaks on a tether when it has nothing to say.
 pub const COORDINATOR_HEARTBEAT: Duration = Duration::from_millis(100);
@@ -79,7 +79,8 @@ impl ReconnectingClient {
             }
         };
         let began = Instant::now();
-        let silence = (2 * self.pauses.at(began.into_std())).clamp(SILENCE, SILENCE_WITHIN_MESSAGE);
+        let silence = (2 * self.pauses.at(began.into_std()))
+            .clamp(stretched(SILENCE), stretched(SILENCE_WITHIN_MESSAGE));
         let channel = match &mut self.current {
             None => dial_after(Duration::ZERO).await?,
             Some(current) => tokio::select! {
@@ -87,7 +88,7 @@ impl ReconnectingClient {
                 message = current.receiver.recv() => match message {
                     Ok(message) => {
                         self.replaced = None;
-                        self.pauses.note(began.elapsed().min(SILENCE_WITHIN_MESSAGE), Instant::now().into_std());
+                        self.pauses.note(began.elapsed().min(stretched(SILENCE_WITHIN_MESSAGE)), Instant::now().into_std());
                         return Ok(ConnectionEvent::Message(message));
                     }
                     Err(error) if error.is_transient() => dial_after(REDIAL).await?,
@@ -112,7 +113,7 @@ impl ReconnectingClient {
         let expiry = async {
             match activity {
                 Some(activity) => activity.expire(began, timeout).await,
-                None => sleep_until(began + timeout).await,
+                None => sleep_until(began + stretched(timeout)).await,
             }
         };
         let event = tokio::select! {
@@ -143,7 +144,7 @@ async fn while_silent<F: Future>(activity: &Activity, silence: Duration, dial: i
     let began = Instant::now();
     loop {
         let heard = activity.heard();
-        let limit = if activity.is_within_message() { SILENCE_WITHIN_MESSAGE } else { silence };
+        let limit = if activity.is_within_message() { stretched(SILENCE_WITHIN_MESSAGE) } else { silence };
         // No longer, since the message may end meanwhile.
         sleep(silence.min((heard.max(began) + limit).duration_since(Instant::now()))).await;
         if activity.heard() > heard || heard.max(began).elapsed() < limit {

@@ -17,7 +17,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep};
 
 use crate::channel::encoded_len;
-use crate::{Channel, Endpoint, Held, Party, Peer, Receiver, Sender, Service, WireError};
+use crate::{Channel, Endpoint, Held, Party, Peer, Receiver, Sender, Service, WireError, stretched};
 
 /// Set in a call's number, with nothing after it: the call has failed at the node, and has no answer.
 const FAILED: u64 = 1 << 63;
@@ -127,7 +127,7 @@ impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Req
     /// The node has `timeout` to be reached, and as long for its work. The time that long messages take on the way does
     /// not count. A node that falls silent is given up within seconds, however long that is.
     pub async fn call(&self, request: &Request, timeout: Duration) -> Result<Response, WireError> {
-        let connection = tokio::time::timeout(timeout, self.connected()).await??;
+        let connection = tokio::time::timeout(stretched(timeout), self.connected()).await??;
         let answer = tokio::select! {
             biased;
             answer = connection.call(request) => Ok(answer),
@@ -188,7 +188,7 @@ impl<Response: DeserializeOwned + Send + 'static> Connection<Response> {
         let mut silent_periods = 0;
         while silent_periods < MAX_SILENT_PERIODS {
             let began = Instant::now();
-            sleep(PING_PERIOD).await;
+            sleep(stretched(PING_PERIOD)).await;
             silent_periods = if self.sender.activity.heard() < began { silent_periods + 1 } else { 0 };
             if silent_periods > 0 {
                 self.sender.ping();

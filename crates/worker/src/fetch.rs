@@ -14,7 +14,7 @@ use trefoil_mpc::{AttemptId, Shared};
 use trefoil_protocol::job::{JobId, Packed};
 use trefoil_protocol::schedule::AttemptName;
 use trefoil_protocol::work::{Fault, Lineage};
-use trefoil_wire::{Channel, Endpoint, Peer, Role, Service, rpc};
+use trefoil_wire::{Channel, Endpoint, Peer, Role, Service, rpc, stretched};
 
 use crate::Worker;
 use crate::attempt::{Attempt, Computed};
@@ -192,5 +192,5 @@ async fn find(worker: &Worker, job: JobId, name: AttemptName) -> Option<Arc<Atte
             started.await;
         }
     };
-    tokio::time::timeout(START_TIMEOUT, appear).await.ok()
+    tokio::time::timeout(stretched(START_TIMEOUT), appear).await.ok()
 }

@@ -35,7 +35,7 @@ use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::{Scratch, StoreToken};
 use trefoil_wire::mesh::Mesh;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, Sender, Service, WireError, vital};
+use trefoil_wire::{Endpoint, Sender, Service, WireError, stretched, vital};
 
 use self::attempt::{Attempt, Report, Reports};
 use self::cache::StoredPlanes;
@@ -300,7 +300,8 @@ impl Worker {
         let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
         let link_is_busy = is_busy && !holdings.attempts.is_empty();
         holdings.tell(WorkerEvent::Condition { draining: self.monitor.is_draining(), pace, link_is_busy });
-        let has_coordinator = holdings.last_heard.is_some_and(|heard| heard.elapsed() < COORDINATOR_SILENCE);
+        let has_coordinator =
+            holdings.last_heard.is_some_and(|heard| heard.elapsed() < stretched(COORDINATOR_SILENCE));
         let (has_store, attempts) = (self.links.has_store(), holdings.attempts.len());
         self.monitor.note(Condition::Working { has_coordinator, has_store, attempts, pace });
     }

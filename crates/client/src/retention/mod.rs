@@ -18,7 +18,7 @@ use trefoil_records::Body;
 use trefoil_replies::Admission;
 use trefoil_store::upload::Failure;
 use trefoil_wire::message::{self, Message};
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc, stretched};
 
 pub use self::claims::{Claims, InUse, TableSnapshot, Term};
 use crate::query::{Answer, QueryError, SealedAnswer, alike};
@@ -193,7 +193,7 @@ impl RetentionClient {
         let (began, mut has_failed) = (Instant::now(), false);
         let reply = loop {
             // A standby may have taken over from a coordinator that fell silent, so one more try is always made.
-            let is_last = has_failed && began.elapsed() >= TIMEOUT;
+            let is_last = has_failed && began.elapsed() >= stretched(TIMEOUT);
             let left = timeout.saturating_sub(began.elapsed()).max(TIMEOUT);
             match self.clients[party].call(request, left).await {
                 Err(error) if error.is_transient() && !is_last && began.elapsed() < timeout => {

@@ -41,7 +41,7 @@ use trefoil_store::commit::PROPOSER;
 pub use trefoil_store::upload::{Failure, Receipt, Wait};
 use trefoil_store::upload::{LostSharing, SignedReceipt, Stamp, Statement, check_name};
 use trefoil_store::{BatchKind, BatchName, Digest, RecordedSchema, SchemaId};
-use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature};
+use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature, stretched};
 
 /// How long the parties' lists may differ on a batch. They store a snapshot in turn.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -443,7 +443,7 @@ async fn list_against(
     saved: impl FnOnce(u32) -> Result<Vec<Saved>, Failure>,
 ) -> Result<Listing, Failure> {
     let hospital = Hospital::new(profile)?;
-    let (deadline, mut agreed) = (Instant::now() + AGREEMENT_TIMEOUT, BTreeMap::new());
+    let (deadline, mut agreed) = (Instant::now() + stretched(AGREEMENT_TIMEOUT), BTreeMap::new());
     let earlier = saved(hospital.number)?;
     let mut listed = hospital.list(&earlier, &profile.network).await?;
     // Batches that come later need not be shown, so a stream of uploads holds nothing up.

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 use trefoil_store::upload::{Effect, Failure, LostSharing, Places, SignedReceipt, Stamp, Statement};
 use trefoil_store::{BatchName, Digest};
-use trefoil_wire::{PARTIES, Party};
+use trefoil_wire::{PARTIES, Party, stretched};
 
 use super::Listed;
 use super::party::Outcome;
@@ -67,7 +67,7 @@ async fn weigh<T>(calls: [impl Future<Output = Result<T, Failure>>; PARTIES]) ->
 
 /// What one party's refusal comes to, given how the `others` end.
 async fn seconded(why: String, mut others: impl futures::Stream<Item = Option<Failure>> + Unpin) -> Failure {
-    let deadline = Instant::now() + SECOND_REFUSAL_TIMEOUT;
+    let deadline = Instant::now() + stretched(SECOND_REFUSAL_TIMEOUT);
     while let Ok(Some(ending)) = timeout_at(deadline, others.next()).await {
         match ending {
             // One of the two is honest, and it is not known which.

@@ -23,7 +23,7 @@ use trefoil_records::SignedVotes;
 use trefoil_store::catalog::{Term, fit_in_one_write};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position, StoreError, decode, encode};
-use trefoil_wire::Party;
+use trefoil_wire::{Party, stretched};
 
 pub(crate) use self::backed_up::page_with_lost_record;
 use self::pages::Pages;
@@ -224,7 +224,7 @@ impl Audit {
         let mut written = self.written.subscribe();
         while *written.borrow_and_update() < number {
             let (failed_before, since) = (self.state.lock().failed_writes, Instant::now());
-            while timeout(WRITE_TIMEOUT, written.changed()).await.is_err() {
+            while timeout(stretched(WRITE_TIMEOUT), written.changed()).await.is_err() {
                 if self.state.lock().failed_writes > failed_before || since.elapsed() >= STALL_TIMEOUT {
                     return Err(cannot_write());
                 }
@@ -353,7 +353,7 @@ impl Audit {
         let mut page = self.page(number).await?;
         let last = page.records.last().and_then(|bytes| decode::<Record>(bytes));
         if number >= page.newest && last.is_none_or(|last| last.previous.number + 1 < head) {
-            if timeout(WRITE_TIMEOUT, self.await_written(head)).await != Ok(Ok(())) {
+            if timeout(stretched(WRITE_TIMEOUT), self.await_written(head)).await != Ok(Ok(())) {
                 return Ok(Page { incomplete: Some(Incomplete::Unwritten), ..page });
             }
             page = self.page(number).await?;

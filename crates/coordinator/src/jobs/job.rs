@@ -13,6 +13,7 @@ use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{AttemptName, Opened, Placement, Progress, WorkerId};
 use trefoil_protocol::work::{Assignment, AttemptState, Settlement, Source};
 use trefoil_store::Digest;
+use trefoil_wire::stretched;
 
 use super::Prepared;
 use super::availability::{Availability, Patience};
@@ -132,7 +133,7 @@ impl Job {
     /// Whether it has waited too long for all three parties to be ready for it.
     pub fn has_waited_too_long(&self, now: Instant, availability: &Availability) -> bool {
         let patience = Patience {
-            timeout: TIMEOUT[usize::from(self.is_background())],
+            timeout: stretched(TIMEOUT[usize::from(self.is_background())]),
             planning_skew: self.planning_skew,
             is_detached: self.is_detached,
         };

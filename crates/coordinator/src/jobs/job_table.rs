@@ -16,7 +16,7 @@ use trefoil_protocol::status::{Pace, Status, WorkerStatus};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::Scratch;
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
-use trefoil_wire::{Party, Sender};
+use trefoil_wire::{Party, Sender, stretched};
 use trefoil_worker::checkpoint::Record;
 use trefoil_worker::{IDLE_HEARTBEAT, checkpoint};
 
@@ -368,7 +368,7 @@ impl JobTable {
         }
         self.watch_workers(now);
         self.lost_workers.pop_front_if(|(_, since)| now - *since > MISSED_FOR);
-        if self.last_ready.is_some_and(|when| now - when > SCHEDULER_SILENCE) {
+        if self.last_ready.is_some_and(|when| now - when > stretched(SCHEDULER_SILENCE)) {
             self.mark_active(None);
         }
 
@@ -713,7 +713,7 @@ impl JobTable {
                 session.last_idle = now;
             }
             let due = session.last_idle.clamp(session.last_heard, session.last_heard + 2 * IDLE_HEARTBEAT);
-            if now - session.last_heard > GIVE_UP_AFTER.max(GIVE_UP_SUSPICIONS * timeout) {
+            if now - session.last_heard > stretched(GIVE_UP_AFTER).max(GIVE_UP_SUSPICIONS * timeout) {
                 session.sender.close();
             } else if now - due > timeout && !session.member.suspected {
                 tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");

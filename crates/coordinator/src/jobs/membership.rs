@@ -11,6 +11,7 @@ use trefoil_protocol::schedule::WorkerId;
 use trefoil_store::catalog::Term;
 use trefoil_store::{decode, encode};
 use trefoil_wire::reconnecting::REDIAL;
+use trefoil_wire::stretched;
 
 use super::Jobs;
 use crate::audit::{DAY_S, now_s};
@@ -78,7 +79,7 @@ impl Jobs {
                 sleep(REDIAL).await;
             }
         };
-        if timeout(RETURN_TIMEOUT, all_are_back).await.is_err() {
+        if timeout(stretched(RETURN_TIMEOUT), all_are_back).await.is_err() {
             tracing::info!("carrying on without some of the last coordinator's workers");
         }
         self.workers_are_back.send_replace(true);

@@ -38,7 +38,7 @@ use trefoil_protocol::work::WorkerEvent;
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_store::{Folder, Scratch, StoreError};
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Channel, Endpoint, Service};
+use trefoil_wire::{Channel, Endpoint, Service, stretched};
 use trefoil_worker::checkpoint;
 
 pub(crate) use self::job::View;
@@ -223,7 +223,7 @@ impl Jobs {
     /// Waits out a short outage of the store.
     async fn checkpoints_of(&self, job: JobId) -> Result<Vec<checkpoint::Record>, JobError> {
         let began = tokio::time::Instant::now();
-        while began.elapsed() < RECOVERY_TIMEOUT {
+        while began.elapsed() < stretched(RECOVERY_TIMEOUT) {
             match checkpoint::recover(&self.scratch, job).await {
                 Ok(records) => return Ok(records),
                 Err(error) => tracing::warn!(%error, "cannot read a job's checkpoints"),
@@ -369,7 +369,8 @@ impl Jobs {
     pub(crate) async fn delete_idle_scratch(&self) -> Result<(), StoreError> {
         for job in self.scratch.jobs().await? {
             // A job that is stuck in the store must hold up neither the erasure nor the jobs after it.
-            let _none_is_opening = tokio::time::timeout(OPENING_TIMEOUT, self.opening.write()).await;
+            let _none_is_opening =
+                tokio::time::timeout(stretched(OPENING_TIMEOUT), self.opening.write()).await;
             if !self.job_table.lock().job_names().contains(&job) {
                 self.scratch.delete_job(&job).await?;
             }

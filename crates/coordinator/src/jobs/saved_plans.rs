@@ -7,6 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use trefoil_store::{Digest, decode, encode};
+use trefoil_wire::stretched;
 
 use super::{Jobs, OPENING_TIMEOUT, Prepared};
 
@@ -33,7 +34,10 @@ impl Jobs {
         let Some(origin) = &job.origin else { return };
         let (folder, name, plan) = (job.id.to_string(), file_of(origin.inputs), Bytes::from(encode(job)));
         let parts = vec![Bytes::copy_from_slice(&checksum(&plan)), plan];
-        if !matches!(timeout(OPENING_TIMEOUT, self.scratch.put(&folder, &name, parts)).await, Ok(Ok(()))) {
+        if !matches!(
+            timeout(stretched(OPENING_TIMEOUT), self.scratch.put(&folder, &name, parts)).await,
+            Ok(Ok(()))
+        ) {
             tracing::info!(job = ?job.id, "cannot save a plan for the next coordinator");
         }
     }
@@ -51,7 +55,7 @@ impl Jobs {
             }
             None
         };
-        let file = timeout(OPENING_TIMEOUT, find).await.ok()??;
+        let file = timeout(stretched(OPENING_TIMEOUT), find).await.ok()??;
         let (_, plan) =
             file.split_first_chunk().filter(|(sum, plan)| checksum(&file.slice_ref(plan)) == **sum)?;
         let job: Prepared = decode(plan)?;

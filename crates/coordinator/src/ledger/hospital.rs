@@ -20,7 +20,7 @@ use trefoil_store::{
     Batch, BatchKind, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object,
     ObjectId, RecordedSchema, encode,
 };
-use trefoil_wire::Sender;
+use trefoil_wire::{Sender, stretched};
 
 use super::intake::{PendingChange, Stage};
 use super::merge::STANDING_LISTS_FORMAT;
@@ -94,7 +94,8 @@ impl UploadSession {
             if let Some(pending) = sending.filter(|_| self.sender.last_heard().elapsed() < POLL) {
                 self.ledger.intake.touch(&pending);
             }
-            if self.sender.last_heard().elapsed() > MAX_SILENCE && self.sender.turn().now_or_never().is_none()
+            if self.sender.last_heard().elapsed() > stretched(MAX_SILENCE)
+                && self.sender.turn().now_or_never().is_none()
             {
                 self.transfer.lock().iter_mut().for_each(|transfer| transfer.begun.clear());
             }

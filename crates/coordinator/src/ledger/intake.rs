@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::{Failure, Stamp};
 use trefoil_store::{Batch, BatchName, Dataset, Digest, Folder, History, Log, StoreError, decode, encode};
+use trefoil_wire::stretched;
 
 use super::POLL;
 use super::sequence::{LastPlaces, Queued, Rank, note_done};
@@ -415,7 +416,7 @@ impl Intake {
             rank: it.rank,
             stage: it.stage.clone(),
             is_advancing: matches!(it.stage, Stage::Admitted(_))
-                || it.touched.max(it.seen_whole).elapsed() < PATIENCE,
+                || it.touched.max(it.seen_whole).elapsed() < stretched(PATIENCE),
         });
         (queued.collect(), pending_changes.last_places.get(&hospital).cloned().unwrap_or_default())
     }

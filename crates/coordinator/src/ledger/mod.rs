@@ -67,7 +67,7 @@ use trefoil_node::Timers;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Commitment, Folder, Log, Shares, StoreError};
-use trefoil_wire::{Endpoint, Party, PrivateKey};
+use trefoil_wire::{Endpoint, Party, PrivateKey, stretched};
 
 use crate::clock::Clock;
 use crate::continuity::Continuity;
@@ -191,7 +191,8 @@ impl Ledger {
 }
 
 async fn await_flag(flag: &watch::Sender<bool>, otherwise: &str) -> Result<(), Failure> {
-    let raised = tokio::time::timeout(START_TIMEOUT, flag.subscribe().wait_for(|&up| up)).await.is_ok();
+    let raised =
+        tokio::time::timeout(stretched(START_TIMEOUT), flag.subscribe().wait_for(|&up| up)).await.is_ok();
     if raised { Ok(()) } else { Err(Failure::Unavailable(otherwise.into())) }
 }
 

@@ -12,7 +12,7 @@ use trefoil_store::backup::{FIRST_SNAPSHOT_KEY, Inventory, PeerBackup};
 use trefoil_store::commit::{PROPOSER, Question};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, ObjectId, SchemaId, encode};
-use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, decode_untrusted, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, decode_untrusted, rpc, stretched};
 
 use super::check::CheckCommand;
 use super::merge::{AllCommitments, MergeCommand, bounded_commitments};
@@ -97,7 +97,8 @@ pub(super) fn decoded<T: DeserializeOwned>(reply: Reply) -> Result<T, Failure> {
 pub(crate) async fn ask_for_backup(endpoint: &Endpoint, party: Party) -> PeerBackup {
     let client = rpc::Client::<Request, Reply>::coordinator(endpoint, party, Service::Storage);
     // No bytes in transit draw this out, since the backup waits for it.
-    let reply = tokio::time::timeout(CALL_TIMEOUT, client.call(&Request::Backup, CALL_TIMEOUT)).await;
+    let reply =
+        tokio::time::timeout(stretched(CALL_TIMEOUT), client.call(&Request::Backup, CALL_TIMEOUT)).await;
     match reply.map(|reply| reply.map(decoded::<Option<Inventory>>)) {
         Ok(Ok(Ok(inventory))) => inventory.map_or(PeerBackup::Absent, PeerBackup::Known),
         _ => PeerBackup::Unknown,

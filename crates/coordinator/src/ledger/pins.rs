@@ -9,6 +9,7 @@ use tokio::time::Instant;
 use trefoil_protocol::query::{MAX_OUTAGE, Refusal};
 use trefoil_store::upload::Failure;
 use trefoil_store::{History, Manifest, Position};
+use trefoil_wire::stretched;
 
 use super::clock::MAX_SKEW_S;
 use super::{Ledger, RETRY_PAUSE, START_TIMEOUT, seconds};
@@ -115,7 +116,7 @@ impl Ledger {
 
     /// Fetches the log, if it ends before `number`. That needs both other parties, and one may be changing coordinators.
     async fn learn_up_to(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
-        let deadline = Instant::now() + START_TIMEOUT;
+        let deadline = Instant::now() + stretched(START_TIMEOUT);
         while self.log.history().head().number < number {
             match self.level_with_peers().await {
                 Err(Failure::Unavailable(_)) if Instant::now() < deadline => {

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::{Failure, Reply, Wait};
 use trefoil_store::{Change, Digest, SchemaId, decode, encode};
-use trefoil_wire::{PARTIES, Signature, random_bytes};
+use trefoil_wire::{PARTIES, Signature, random_bytes, stretched};
 
 use super::intake::{PendingChange, PendingChanges, Stage};
 use super::merge::{AllCommitments, Commit, MergeCommand, OwnCommitments};
@@ -547,7 +547,9 @@ fn for_one_entry<'a>(admitted: impl Iterator<Item = (Digest, &'a PendingChange)>
 /// Whether a hospital waits for a change that has arrived here, and has yet to pass at all three parties.
 fn is_checking(pending_changes: &PendingChanges) -> bool {
     let mut waiting = pending_changes.waiting.values();
-    waiting.any(|it| matches!(it.stage, Stage::Arrived | Stage::Passed) && it.touched.elapsed() < SILENCE)
+    waiting.any(|it| {
+        matches!(it.stage, Stage::Arrived | Stage::Passed) && it.touched.elapsed() < stretched(SILENCE)
+    })
 }
 
 fn is_more_to_come(pending_changes: &PendingChanges) -> bool {
@@ -558,7 +560,7 @@ fn is_more_to_come(pending_changes: &PendingChanges) -> bool {
     under_way
         .map(|it| &it.touched)
         .chain(pending_changes.announced.values())
-        .any(|heard| heard.elapsed() < SILENCE)
+        .any(|heard| heard.elapsed() < stretched(SILENCE))
 }
 
 /// All the commitments, if the two holders of each share agree.

@@ -11,7 +11,7 @@ use trefoil_store::catalog::{self, Catalog, Term};
 use trefoil_store::commit::Question;
 use trefoil_store::upload::Failure;
 use trefoil_store::{LogCopy, LogError, Owner, Position, StoredLog};
-use trefoil_wire::{Endpoint, PARTIES, Party, Service, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Service, rpc, stretched};
 
 use super::custody::Cut;
 use super::parties::{Request, decoded};
@@ -112,7 +112,8 @@ async fn drop_entries(
     let owner = owner(config)?;
     owner.claim_store().await.map_err(in_full)?;
     owner.claim_catalog(&*catalog).await.map_err(in_full)?;
-    let term = timeout(SEIZE_TIMEOUT, Term::seize(catalog, crate::ELECTION_TIMEOUT)).await;
+    let term =
+        timeout(stretched(SEIZE_TIMEOUT), Term::seize(catalog, stretched(crate::ELECTION_TIMEOUT))).await;
     let term =
         term.map_err(|_| Failure::Unavailable("the catalog takes no writes; nothing was dropped".into()))?;
     let term = Arc::new(term);

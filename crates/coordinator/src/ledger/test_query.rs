@@ -11,7 +11,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, StoreError};
-use trefoil_wire::{PARTIES, Party, random_bytes};
+use trefoil_wire::{PARTIES, Party, random_bytes, stretched};
 
 use super::parties::{CALL_TIMEOUT, Request};
 use super::{Pinned, Storage};
@@ -72,7 +72,8 @@ impl Storage {
         }
         let snapshot = self.ledger.pin(command.snapshot).await?;
         // An asker that never joins in would otherwise keep the snapshot from being erased.
-        let ended = timeout(CALL_TIMEOUT, self.ledger.parts.jobs.run(job(&snapshot, command))).await;
+        let ended =
+            timeout(stretched(CALL_TIMEOUT), self.ledger.parts.jobs.run(job(&snapshot, command))).await;
         ended.map_err(|_| unavailable("the test query has not ended in time"))??;
         Ok(())
     }

@@ -23,7 +23,7 @@ use trefoil_protocol::schedule::WorkerId;
 use trefoil_protocol::status::{Dependency, Probe, Probes, Standby};
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::{Scratch, StoreError, encode};
-use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Peak, Peer, Role, Service, rpc};
+use trefoil_wire::{Channel, Endpoint, PARTIES, Party, Peak, Peer, Role, Service, rpc, stretched};
 
 pub use self::takeover::Challenger;
 use self::takeover::{Reach, Report};
@@ -206,7 +206,7 @@ impl Prober {
                 }
                 None => {
                     gauge.meter.sent(now);
-                    let answer = timeout(STORAGE_TIMEOUT, ask());
+                    let answer = timeout(stretched(STORAGE_TIMEOUT), ask());
                     asked.push(async move {
                         answer.await.unwrap_or_else(|_| Err(NO_ANSWER.into())).map(|()| now.elapsed())
                     });
@@ -293,7 +293,8 @@ impl Prober {
     /// What a status shows.
     pub fn probes(&self) -> Probes {
         let (state, now) = (self.state.lock(), Instant::now());
-        let is_renewed = state.term.as_ref().is_none_or(|term| term.since_renewal() < RENEWAL_TIMEOUT);
+        let is_renewed =
+            state.term.as_ref().is_none_or(|term| term.since_renewal() < stretched(RENEWAL_TIMEOUT));
         Probes {
             links: state.parties.each_ref().map(|contact| contact.probe(now)),
             store: state.store.probe(now),
@@ -360,7 +361,7 @@ impl Prober {
             }
         };
         let await_successor = async {
-            while term.since_renewal() < ELECTION_TIMEOUT || !self.has_successor().await {
+            while term.since_renewal() < stretched(ELECTION_TIMEOUT) || !self.has_successor().await {
                 sleep(PROBE_PERIOD).await;
             }
         };

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde::{Deserialize, Serialize};
 use trefoil_node::meter::PROBE_PERIOD;
 use trefoil_store::decode;
-use trefoil_wire::{PARTIES, Party};
+use trefoil_wire::{PARTIES, Party, stretched};
 
 use super::{Prober, RECENT};
 
@@ -99,7 +99,7 @@ impl Report {
             Advantage::Faster => (SLOW_PATIENCE_FACTOR, self.vain_takeovers.max(self.slow_takeovers)),
             _ => (1, self.vain_takeovers),
         };
-        FIRST_PATIENCE * (factor << doublings.min(MAX_DOUBLINGS))
+        stretched(FIRST_PATIENCE) * (factor << doublings.min(MAX_DOUBLINGS))
     }
 }
 

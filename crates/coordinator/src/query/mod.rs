@@ -33,7 +33,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{
-    Channel, Links, Network, PARTIES, Policy, PublicKey, Receiver, Sender, Signature, WireError,
+    Channel, Links, Network, PARTIES, Policy, PublicKey, Receiver, Sender, Signature, WireError, stretched,
 };
 
 pub use self::compile::Compile;
@@ -475,7 +475,7 @@ impl Query {
                 lingered = if all_parties_are_there() { lingered + LONG_LINGER } else { Duration::ZERO };
             }
         }
-        tokio::time::sleep(LINGER).await;
+        tokio::time::sleep(stretched(LINGER)).await;
     }
 
     /// Returns when the query has been over for so long that its client must give up the memory of its result.

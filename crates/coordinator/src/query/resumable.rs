@@ -11,6 +11,7 @@ use futures::future::join_all;
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::catalog::Term;
 use trefoil_store::{Digest, Position, StoreError, decode, encode};
+use trefoil_wire::stretched;
 
 use super::Queries;
 
@@ -42,7 +43,7 @@ impl Queries {
             while ledger.upgrade().is_some_and(|ledger| !ledger.is_caught_up()) {
                 tokio::time::sleep(WRITE_PERIOD).await;
             }
-            tokio::time::sleep(RETURN_TIMEOUT).await;
+            tokio::time::sleep(stretched(RETURN_TIMEOUT)).await;
             drop(pins);
         });
         Ok(())

@@ -13,7 +13,7 @@ use trefoil_protocol::job::JobId;
 use trefoil_scheduler::SCHEDULING_PARTY as LEADER;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{PARTIES, Party};
+use trefoil_wire::{PARTIES, Party, stretched};
 
 /// For all researchers, and for one. The largest query is not counted, so one that is larger than these can still run.
 const MAX_BYTES: u64 = 384 << 20;
@@ -189,7 +189,7 @@ impl Reservation {
                     places.grant_if_it_fits(self.number, Pool::Spare);
                 } else if !places.fits(self.number, Pool::Regular) {
                     last_full = Instant::now();
-                } else if has_room[LEADER].is_none() || last_full.elapsed() > LEADER_TIMEOUT {
+                } else if has_room[LEADER].is_none() || last_full.elapsed() > stretched(LEADER_TIMEOUT) {
                     // The client's and the job's limits on an absent party then apply.
                     places.grant_if_it_fits(self.number, Pool::Regular);
                 }

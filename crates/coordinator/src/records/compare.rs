@@ -12,7 +12,7 @@ use trefoil_protocol::retention::{Inventory, RetentionReply, RetentionRequest};
 use trefoil_records::Ballot;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{PARTIES, Service, decode_untrusted, rpc};
+use trefoil_wire::{PARTIES, Service, decode_untrusted, rpc, stretched};
 
 use super::Records;
 
@@ -70,7 +70,8 @@ impl Records {
     /// Returns once this party has compared its records with both others' since it started.
     pub(crate) async fn await_caught_up(&self) -> Result<(), Failure> {
         let mut clocks = self.peers.clocks.subscribe();
-        let caught_up = timeout(CATCH_UP_TIMEOUT, clocks.wait_for(|clocks| !clocks.contains(&None))).await;
+        let caught_up =
+            timeout(stretched(CATCH_UP_TIMEOUT), clocks.wait_for(|clocks| !clocks.contains(&None))).await;
         let why = "it has yet to compare its records with both other parties'";
         caught_up.map(drop).map_err(|_| Failure::Unavailable(why.into()))
     }
@@ -82,7 +83,7 @@ impl Records {
     /// Must return before a client's key is judged.
     pub(crate) async fn await_revocations(&self) -> Result<(), Failure> {
         let mut told = self.peers.have_told_revocations.subscribe();
-        let told = timeout(CATCH_UP_TIMEOUT, told.wait_for(|&told| told)).await;
+        let told = timeout(stretched(CATCH_UP_TIMEOUT), told.wait_for(|&told| told)).await;
         let why = "it has yet to hear from both other parties which keys are revoked";
         told.map(drop).map_err(|_| Failure::Unavailable(why.into()))
     }

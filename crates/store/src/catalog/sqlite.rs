@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use rusqlite::{Connection, ErrorCode, OptionalExtension, TransactionBehavior, ffi};
+use trefoil_wire::stretched;
 
 use super::{Catalog, Cell, paused};
 use crate::StoreError;
@@ -176,7 +177,7 @@ fn open_when_free(file: &Path, reserve: &ReserveFile) -> Result<Option<Connectio
 
 fn open_if_sound(file: &Path) -> rusqlite::Result<Option<Connection>> {
     let connection = Connection::open(file)?;
-    connection.busy_timeout(LOCK_TIMEOUT)?;
+    connection.busy_timeout(stretched(LOCK_TIMEOUT))?;
     let verdict = connection
         .execute_batch(
             "PRAGMA journal_mode = WAL;

@@ -10,6 +10,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{BackoffConfig, RetryConfig, RetryError};
 use reqwest::Url;
+use trefoil_wire::stretched;
 
 pub(crate) use self::hedging::Garbled;
 pub(crate) use self::transport::direct_client;
@@ -64,7 +65,7 @@ pub(crate) fn open(url: &Url) -> Result<AmazonS3, StoreError> {
         .with_unsigned_payload(true)
         // Without a checksum, a server may take a write that was broken off for an empty one, over what its second try stored.
         .with_checksum_algorithm(Checksum::CRC64NVME)
-        .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: RETRY_TIMEOUT });
+        .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: stretched(RETRY_TIMEOUT) });
     let decoded = |text| percent_encoding::percent_decode_str(text).decode_utf8_lossy();
     let builder = match url.password() {
         Some(secret) => {

@@ -15,6 +15,7 @@ use reqwest::header::CONTENT_LENGTH;
 use reqwest::{Body, Client, ClientBuilder, StatusCode, redirect};
 use tokio::sync::watch;
 use tokio::time::timeout;
+use trefoil_wire::stretched;
 
 use super::hedging::Hedging;
 
@@ -30,7 +31,7 @@ pub(crate) fn direct_client() -> ClientBuilder {
         .user_agent("trefoil")
         // Several connections carry more than one that is shared.
         .http1_only()
-        .connect_timeout(CONNECT_TIMEOUT)
+        .connect_timeout(stretched(CONNECT_TIMEOUT))
 }
 
 #[derive(Debug)]
@@ -43,7 +44,10 @@ impl HttpConnector for Connector {
         let client = direct_client().https_only(!allows_http).build();
         let client =
             client.map_err(|error| object_store::Error::Generic { store: "S3", source: error.into() })?;
-        Ok(HttpClient::new(Hedging(HttpClient::new(Transport { client, stall_timeout: STALL_TIMEOUT }))))
+        Ok(HttpClient::new(Hedging(HttpClient::new(Transport {
+            client,
+            stall_timeout: stretched(STALL_TIMEOUT),
+        }))))
     }
 }
 

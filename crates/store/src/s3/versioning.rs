@@ -6,6 +6,7 @@ use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::signer::{Method, SignedUrlOptions, Signer};
 use reqwest::StatusCode;
+use trefoil_wire::stretched;
 
 use crate::StoreError;
 
@@ -22,7 +23,7 @@ pub(crate) async fn has_had_versioning(bucket: &AmazonS3) -> Result<bool, StoreE
         source: error.without_url().into(),
     };
     let client = super::direct_client().build().map_err(failed)?;
-    let reply = client.get(url).timeout(TIMEOUT).send().await.map_err(failed)?;
+    let reply = client.get(url).timeout(stretched(TIMEOUT)).send().await.map_err(failed)?;
     match reply.status() {
         StatusCode::NOT_IMPLEMENTED => Ok(false),
         StatusCode::FORBIDDEN => Err(StoreError::Configuration(

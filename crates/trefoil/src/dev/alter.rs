@@ -12,7 +12,7 @@ use trefoil_node::Config;
 use trefoil_protocol::schema::{SchemaChange, definition_of};
 use trefoil_protocol::status::Status;
 use trefoil_schema::Definition;
-use trefoil_wire::{Endpoint, PARTIES, Profile};
+use trefoil_wire::{Endpoint, PARTIES, Profile, stretched};
 
 use super::folder::{Folder, Member};
 use super::settings::{Options, Settings};
@@ -129,7 +129,7 @@ async fn stop(folder: &Folder, node: &Member) -> Result<(), Failure> {
     let (_lock, process, began) = (lock(folder)?, folder.process(node), Instant::now());
     process.signal(Signal::TERM).or_unavailable(node)?;
     while process.pid().or_unavailable(node)?.is_some() {
-        if began.elapsed() > STOP_TIMEOUT {
+        if began.elapsed() > stretched(STOP_TIMEOUT) {
             return Err(Failure::new(
                 Exit::Unavailable,
                 format!("{node} does not end, though it has been killed"),

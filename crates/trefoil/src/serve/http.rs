@@ -7,6 +7,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use trefoil_node::Monitor;
+use trefoil_wire::stretched;
 
 const MAX_CONNECTIONS: usize = 64;
 const MAX_REQUEST_BYTES: usize = 8 << 10;
@@ -21,7 +22,8 @@ pub async fn serve(listener: TcpListener, monitor: Monitor) {
         }
         match listener.accept().await {
             Ok((stream, _)) => {
-                _ = connections.spawn(tokio::time::timeout(TIMEOUT, answer(stream, monitor.clone())))
+                _ = connections
+                    .spawn(tokio::time::timeout(stretched(TIMEOUT), answer(stream, monitor.clone())))
             }
             // Most likely there are no file descriptors left.
             Err(_) => tokio::time::sleep(Duration::from_millis(50)).await,

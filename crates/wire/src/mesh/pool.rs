@@ -10,7 +10,7 @@ use rustls::ClientConnection;
 
 use super::{Address, Greeting};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
-use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, tls};
+use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, stretched, tls};
 
 /// A worker that takes no byte for this long is given up.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -179,13 +179,13 @@ impl Connection {
             tracing::warn!(%address, party = peer.party, "told to dial outside the party's worker networks");
             return Err(WireError::Refused(format!("{peer} cannot be at {address}")));
         }
-        let mut socket = TcpStream::connect_timeout(&address, HANDSHAKE_TIMEOUT)?;
+        let mut socket = TcpStream::connect_timeout(&address, stretched(HANDSHAKE_TIMEOUT))?;
         endpoint::configure((&socket).into())?;
-        socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
-        socket.set_write_timeout(Some(WRITE_TIMEOUT))?;
+        socket.set_read_timeout(Some(stretched(HANDSHAKE_TIMEOUT)))?;
+        socket.set_write_timeout(Some(stretched(WRITE_TIMEOUT)))?;
         // Otherwise a connection that was cut with bytes in flight would swallow messages for a quarter of an hour.
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(WRITE_TIMEOUT))?;
+        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(stretched(WRITE_TIMEOUT)))?;
         let config = pool.endpoint.dialling[peer.party].clone();
         let mut tls =
             ClientConnection::new(config, tls::server_name(&peer)).map_err(WireError::credentials)?;

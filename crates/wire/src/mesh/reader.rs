@@ -16,7 +16,7 @@ use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
 use crate::limits::{ConnectionLimits, Guests};
 use crate::revocation::RECHECK_PERIOD;
 use crate::room::Allowance;
-use crate::{Endpoint, Peer, PublicKey, Role, WireError, tls};
+use crate::{Endpoint, Peer, PublicKey, Role, WireError, stretched, tls};
 
 /// A message of this length goes straight to memory, where its planes can stay.
 const LONG_BYTES: usize = 4 << 10;
@@ -70,8 +70,8 @@ impl Reader {
     fn greet(endpoint: &Endpoint, socket: TcpStream) -> Result<(Self, Greeting), WireError> {
         let (party, config) = endpoint.server();
         endpoint::configure((&socket).into())?;
-        socket.set_read_timeout(Some(HANDSHAKE_TIMEOUT))?;
-        socket.set_write_timeout(Some(HANDSHAKE_TIMEOUT))?;
+        socket.set_read_timeout(Some(stretched(HANDSHAKE_TIMEOUT)))?;
+        socket.set_write_timeout(Some(stretched(HANDSHAKE_TIMEOUT)))?;
         let records = Records::accept(config.clone(), socket)?;
         let (peer, peer_key) = tls::authenticated(records.tls())?;
         if peer.role != Role::Worker || peer.party == *party {

@@ -22,7 +22,7 @@ use trefoil_replies::Admission;
 use trefoil_sandbox::permit::Permit;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, encode};
-use trefoil_wire::{Endpoint, PARTIES, Party, Service, decode_untrusted, rpc};
+use trefoil_wire::{Endpoint, PARTIES, Party, Service, decode_untrusted, rpc, stretched};
 
 use super::{Detached, Record, ResultFile, Slot, file_of};
 use crate::audit::{Audit, now_s};
@@ -303,7 +303,7 @@ impl Queries {
             if done > furthest || !self.repair.has_lost_snapshot(number) {
                 (furthest, last_hope) = (furthest.max(done), Instant::now());
             }
-            let is_stuck = last_hope.elapsed() >= LOSS_TIMEOUT;
+            let is_stuck = last_hope.elapsed() >= stretched(LOSS_TIMEOUT);
             let is_lost = if is_stuck { self.repair.is_lost_for_good(number).await } else { Ok(false) };
             if is_lost == Ok(true) {
                 return Failure::Unavailable(format!(

@@ -5,6 +5,7 @@ use std::time::Duration;
 use http_body_util::BodyExt;
 use prost::Message;
 use reqwest::{Body, Certificate, Client, Identity, Url, redirect};
+use trefoil_wire::stretched;
 
 use super::messages::Call;
 use crate::StoreError;
@@ -49,13 +50,13 @@ impl Grpc {
         let mut builder = Client::builder()
             .no_proxy()
             .redirect(redirect::Policy::none())
-            .connect_timeout(LINK_TIMEOUT)
+            .connect_timeout(stretched(LINK_TIMEOUT))
             .http2_prior_knowledge()
             .http2_keep_alive_interval(PING_PERIOD)
-            .http2_keep_alive_timeout(LINK_TIMEOUT);
+            .http2_keep_alive_timeout(stretched(LINK_TIMEOUT));
         #[cfg(target_os = "linux")]
         {
-            builder = builder.tcp_user_timeout(LINK_TIMEOUT);
+            builder = builder.tcp_user_timeout(stretched(LINK_TIMEOUT));
         }
         if let Some(pem) = file_named_by(AUTHORITY_VARIABLE)? {
             builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(CallError::from)?);

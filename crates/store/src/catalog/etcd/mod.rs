@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqwest::Url;
 use tokio::time::{Instant, sleep, timeout_at};
+use trefoil_wire::stretched;
 
 use self::grpc::{CallError, Grpc};
 use self::messages::{
@@ -62,11 +63,11 @@ impl Etcd {
         let (first, count) = (self.favourite.load(Ordering::Relaxed), self.members.len());
         let ask = async |turn: usize| {
             let member = (first + turn) % count;
-            (member, self.grpc.call(&self.members[member].url, call, CALL_TIMEOUT).await)
+            (member, self.grpc.call(&self.members[member].url, call, stretched(CALL_TIMEOUT)).await)
         };
         let (mut asked, mut error) =
             (FuturesUnordered::new(), StoreError::catalog("no member answers in time"));
-        let deadline = Instant::now() + CALL_TIMEOUT;
+        let deadline = Instant::now() + stretched(CALL_TIMEOUT);
         for turn in (0..).take_while(|_| Instant::now() < deadline) {
             asked.push(ask(turn));
             // Each round is longer, so that an etcd that is merely busy is not made busier.
@@ -150,7 +151,7 @@ impl Catalog for Etcd {
         let compaction =
             Compaction { revision: if is_full { status.header.revision } else { earlier }, physical: true };
         let member = &self.members[self.favourite.load(Ordering::Relaxed)];
-        match self.grpc.call(&member.url, &compaction, CALL_TIMEOUT).await {
+        match self.grpc.call(&member.url, &compaction, stretched(CALL_TIMEOUT)).await {
             // Another coordinator may have done it, or etcd itself.
             Ok(()) | Err(CallError::Compacted) => {}
             Err(error) => return Err(error.into()),
