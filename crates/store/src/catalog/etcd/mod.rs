@@ -90,14 +90,27 @@ impl Etcd {
         Err(error)
     }
 
+    /// Has all members drop the values that were replaced before `revision`, and returns once this one has.
+    async fn compact_at(&self, member: &Member, revision: i64, timeout: Duration) -> Result<(), CallError> {
+        match self.grpc.call(&member.url, &Compaction { revision, physical: true }, timeout).await {
+            // It was asked for before. The member answers so only after its own compaction has ended.
+            Err(CallError::Compacted) => Ok(()),
+            ended => ended,
+        }
+    }
+
     /// An etcd that has reached its quota takes no writes until its files have been rewritten and its alarm lifted.
     /// A member that is away raises the alarm again when it comes back, and has its turn then.
-    async fn recover_from_full(&self) -> Result<(), StoreError> {
+    async fn recover_from_full(&self, revision: i64) -> Result<(), StoreError> {
         let is_due =
             |it: &&Member| it.defragmented.lock().is_none_or(|when| when.elapsed() > DEFRAGMENT_PERIOD);
         let mut has_freed_room = false;
         for member in Vec::from_iter(self.members.iter().filter(is_due)) {
-            let freed = self.grpc.call(&member.url, &Defragment {}, DEFRAGMENT_TIMEOUT).await;
+            // Each member compacts at its own pace, and a defragmentation keeps what it has not yet dropped.
+            let freed = match self.compact_at(member, revision, DEFRAGMENT_TIMEOUT).await {
+                Ok(()) => self.grpc.call(&member.url, &Defragment {}, DEFRAGMENT_TIMEOUT).await,
+                failed => failed,
+            };
             tracing::warn!(
                 member = member.url.host_str(),
                 ?freed,
@@ -148,14 +161,9 @@ impl Catalog for Etcd {
         let status = self.call(&Status {}).await?;
         let is_full = status.errors.iter().any(|error| error.contains("NOSPACE"));
         let earlier = self.last_seen.swap(status.header.revision, Ordering::Relaxed);
-        let compaction =
-            Compaction { revision: if is_full { status.header.revision } else { earlier }, physical: true };
+        let revision = if is_full { status.header.revision } else { earlier };
         let member = &self.members[self.favourite.load(Ordering::Relaxed)];
-        match self.grpc.call(&member.url, &compaction, stretched(CALL_TIMEOUT)).await {
-            // Another coordinator may have done it, or etcd itself.
-            Ok(()) | Err(CallError::Compacted) => {}
-            Err(error) => return Err(error.into()),
-        }
-        if is_full { self.recover_from_full().await } else { Ok(()) }
+        self.compact_at(member, revision, stretched(CALL_TIMEOUT)).await?;
+        if is_full { self.recover_from_full(revision).await } else { Ok(()) }
     }
 }
