@@ -19,14 +19,17 @@ use crate::cluster::{CLIENTS, Cluster, Kind, Node};
 use crate::servers::{Contents, Disk};
 use crate::system::{self, Link};
 
-/// The longest that most faults last, and the longest rest after one.
-const USUAL_MS: u64 = 3000;
-/// One in so many lasts longer than the timeouts of connections and of waiting clients.
+/// One fault in so many lasts longer than the timeouts of connections and of waiting clients.
 const LONG_ONE_IN: u32 = 5;
 const LONG_MS: u64 = 25_000;
 /// The longest wait for a write at which to strike.
 const AMBUSH: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+enum Fault {
+    Outage(Outage),
+    Loss(Loss),
+}
 
 /// A fault that harms no data. Two of them can be in force at once.
 #[derive(Clone, Copy, Debug)]
@@ -102,6 +105,8 @@ const REACHES: [Reach; 11] = [
 pub struct Nemesis<'a> {
     cluster: &'static Cluster,
     load: &'a Load,
+    /// The longest that most faults last, and the longest rest after one.
+    pace_ms: u64,
     random: Xoshiro256PlusPlus,
     /// Each party's store and catalog, as they were at one moment.
     backups: [[Contents; 2]; PARTIES],
@@ -110,8 +115,8 @@ pub struct Nemesis<'a> {
 }
 
 impl<'a> Nemesis<'a> {
-    pub fn new(cluster: &'static Cluster, load: &'a Load) -> Self {
-        Self { cluster, load, random: load.random(0), backups: Default::default(), rotten: None }
+    pub fn new(cluster: &'static Cluster, load: &'a Load, pace_ms: u64) -> Self {
+        Self { cluster, load, pace_ms, random: load.random(0), backups: Default::default(), rotten: None }
     }
 
     /// Causes so many faults in turn, and stops early if the network does not come back from one.
@@ -129,12 +134,52 @@ impl<'a> Nemesis<'a> {
             if !is_back {
                 return Ok(());
             }
-            self.sleep_up_to(USUAL_MS);
-            if let party @ ..PARTIES = self.random.random_range(0..2 * PARTIES) {
-                self.back_up(party);
-            }
+            self.rest();
         }
-        // What was acknowledged must be on the disks, and not only in some process.
+        self.kill_everybody()
+    }
+
+    /// Causes each kind of fault that the fault suite knows once, at its pace, with no wait for a commit between them.
+    pub fn never_let_up(&mut self) -> Result<()> {
+        let [worker, coordinator] = [Kind::Worker, Kind::Coordinator].map(Victim::One);
+        // A simulated worker has no folder, so its second kill stands for the loss of one.
+        let kills = [worker, worker, coordinator, Victim::Party, Victim::Everybody].map(Outage::Kill);
+        let pauses = [worker, coordinator, Victim::Party].map(Outage::Pause);
+        let losses = [DISKS.map(Loss::Old), DISKS.map(Loss::Empty)].into_iter().flatten();
+        let mut deck = Vec::from_iter(kills.into_iter().chain(pauses).map(Fault::Outage));
+        deck.extend(losses.chain([Loss::Rot, Loss::Vanish]).map(Fault::Loss));
+        assert_eq!(deck.len(), trefoil_chaos::nemesis::KINDS);
+        deck.shuffle(&mut self.random);
+
+        (0..PARTIES).for_each(|party| self.back_up(party));
+        for fault in deck {
+            let is_back = match fault {
+                Fault::Outage(outage) => {
+                    let party = self.random.random_range(0..PARTIES);
+                    self.inflict(format!("{outage:?}"), format!("party {party}"), false, |nemesis| {
+                        nemesis.begin(outage, party);
+                        nemesis.sleep_up_to(nemesis.pace_ms);
+                    })?
+                }
+                Fault::Loss(loss) => self.lose(loss)?,
+            };
+            if !is_back {
+                return Ok(());
+            }
+            self.rest();
+        }
+        self.kill_everybody()
+    }
+
+    fn rest(&mut self) {
+        self.sleep_up_to(self.pace_ms);
+        if let party @ ..PARTIES = self.random.random_range(0..2 * PARTIES) {
+            self.back_up(party);
+        }
+    }
+
+    /// What was acknowledged must be on the disks, and not only in some process.
+    fn kill_everybody(&mut self) -> Result<()> {
         self.inflict("Kill(Everybody)".into(), String::new(), false, |nemesis| {
             nemesis.cluster.nodes.iter().for_each(Node::kill)
         })
@@ -152,7 +197,7 @@ impl<'a> Nemesis<'a> {
         let mut nodes: Vec<_> = self.cluster.nodes.iter().filter(has_spare).collect();
         nodes.shuffle(&mut self.random);
         for node in nodes.into_iter().take(count) {
-            self.sleep_up_to(USUAL_MS);
+            self.sleep_up_to(self.pace_ms);
             self.inflict("Drain".into(), node.to_string(), false, |_| {
                 assert!(node.drain(), "{node} never stopped")
             })?;
@@ -189,7 +234,7 @@ impl<'a> Nemesis<'a> {
             (0..count).map(|_| (self.draw_outage(), self.random.random_range(0..PARTIES))).collect();
         let kinds: Vec<_> = outages.iter().map(|(outage, _)| format!("{outage:?}")).collect();
         let parties: Vec<_> = outages.iter().map(|(_, party)| format!("party {party}")).collect();
-        let longest_ms = if self.random.random_ratio(1, LONG_ONE_IN) { LONG_MS } else { USUAL_MS };
+        let longest_ms = if self.random.random_ratio(1, LONG_ONE_IN) { LONG_MS } else { self.pace_ms };
         self.inflict(kinds.join(" and "), parties.join(" and "), false, |nemesis| {
             for (outage, party) in outages {
                 nemesis.begin(outage, party);
@@ -302,11 +347,18 @@ impl<'a> Nemesis<'a> {
             Loss::Rot,
             Loss::Vanish,
         ]);
-        let harms_store = matches!(loss, Loss::Rot | Loss::Vanish) || disks.contains(&Kind::Store);
+        self.lose(loss)
+    }
+
+    fn lose(&mut self, loss: Loss) -> Result<bool> {
+        let harms_store = match loss {
+            Loss::Old(disks) | Loss::Empty(disks) => disks.contains(&Kind::Store),
+            Loss::Rot | Loss::Vanish => true,
+        };
         let party = self.rotten.filter(|_| harms_store).unwrap_or(self.random.random_range(0..PARTIES));
         self.inflict(format!("{loss:?}"), format!("party {party}"), harms_store, |nemesis| {
             nemesis.harm(loss, party);
-            nemesis.sleep_up_to(USUAL_MS);
+            nemesis.sleep_up_to(nemesis.pace_ms);
         })
     }
 

@@ -38,6 +38,8 @@ pub enum Scenario {
     TableUnderSlowClocks,
     /// An upload is killed while it has its work folder locked, and is repeated
     UploadKilledInItsTurn,
+    /// Every kind of fault follows the last without a wait for a commit, under load
+    FaultsNeverLetUp,
 }
 
 impl Scenario {
@@ -50,6 +52,7 @@ impl Scenario {
             Self::AuditUnderSlowClocks => audit_under_slow_clocks(folder),
             Self::TableUnderSlowClocks => table_under_slow_clocks(folder),
             Self::UploadKilledInItsTurn => upload_killed_in_its_turn(folder),
+            Self::FaultsNeverLetUp => crate::faults::never_let_up(folder),
         }
     }
 }
