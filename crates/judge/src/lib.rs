@@ -29,3 +29,7 @@ pub use trial::{Case, Oracle, STORED, Summary, Trials, Verdict, is_ordered};
 
 /// An answer as text, with `None` for NULL.
 pub type Rows = Vec<Vec<Option<String>>>;
+
+/// The program's own. With the C library's, a fifth of a planner's time goes to allocating.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -47,14 +47,15 @@ fn workload() -> PathBuf {
 }
 
 fn assert_little_is_added(sets: &[&str], is_dear: bool) {
-    for path in sets.iter().flat_map(|set| queries_in(&workload().join(set))) {
+    let paths = Vec::from_iter(sets.iter().flat_map(|set| queries_in(&workload().join(set))));
+    paths.into_par_iter().with_max_len(1).for_each(|path| {
         if path.extension().is_none_or(|it| it != "sql")
             || STILL_DEAR.iter().any(|name| path.file_stem().unwrap() == *name) != is_dear
         {
-            continue;
+            return;
         }
         let guarded = match gates(&path, Some(Disclosure::approved(11))) {
-            Err(error) if error.contains("this query returns rows") => continue,
+            Err(error) if error.contains("this query returns rows") => return,
             planned => planned.unwrap(),
         };
         let open = if guarded > 100.0 { gates(&path, None).unwrap() } else { 0.0 };
@@ -63,7 +64,7 @@ fn assert_little_is_added(sets: &[&str], is_dear: bool) {
             "the policy is dear: {}: {guarded:.0} for {open:.0}",
             path.display()
         );
-    }
+    });
 }
 
 #[test]

@@ -100,8 +100,7 @@ fn changes_no_bit(query: fn(u64, &mut Choices) -> String) {
     // It may also be what an index orders each patient's rows by.
     let indexed = ddl.replace(", admit_date)", ", head)").replace(", start_date)", ", head)");
     let [usual, schemas @ ..] = [SCHEMA, &ddl, &ddl, &indexed].map(|ddl| Schema::parse(ddl, 18).unwrap());
-    let mut compared = 0;
-    for seed in seeds(120) {
+    let compare = |seed: u64| {
         let choices = &mut Choices::random(seed);
         let sql = query(seed, choices);
         let sql = format!("{} {sql}", one_of(choices, &[SUPPRESS, SUPPRESS, ""]));
@@ -120,8 +119,9 @@ fn changes_no_bit(query: fn(u64, &mut Choices) -> String) {
             plain.open(&sql, &options).map(|(_, planes)| planes).map_err(|error| error.to_string())
         });
         assert!(first == second, "seed {seed}: {sql}");
-        compared += u64::from(first.is_ok());
-    }
+        u64::from(first.is_ok())
+    };
+    let compared: u64 = seeds(120).into_par_iter().map(compare).sum();
     assert!(3 * compared > seeds(120).end, "only {compared} were answered");
 }
 
@@ -262,8 +262,10 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
     network.postgres.execute(UNITE).unwrap();
     let (mut shown, mut hidden, mut untold) = (0, 0, 0);
     let seeds = seeds(if ways == JOINING_STEPS { 60 } else { 100 });
-    for seed in seeds.clone() {
-        let [sql, counting] = query_of_cells(&mut Choices::random(seed), ways, cells);
+    let queries =
+        Vec::from_iter(seeds.clone().map(|seed| query_of_cells(&mut Choices::random(seed), ways, cells)));
+    let answers = network.ask_each_suppressed(queries.iter().map(|[sql, _]| sql));
+    for ((seed, [sql, counting]), answer) in seeds.clone().zip(queries).zip(answers) {
         let patients_in = |row: &Vec<Option<String>>| row[2].as_ref().unwrap().parse::<u32>().unwrap();
         // Rule 3 gives these only a bound: small groups that may share patients, and full joins that are not on the patient.
         let is_bounded = ["patient_id % ", "AS repeating FULL", "FULL JOIN (SELECT hospital_id"]
@@ -271,7 +273,7 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
             .any(|it| sql.contains(it))
             || sql.matches("OVER w").count() > 1;
         let is_small = |row: &Vec<_>| (1..11).contains(&patients_in(row));
-        let rows = match network.ask(&format!("{SUPPRESS} {sql}")) {
+        let rows = match answer {
             Err(error) if error.contains("self-service does not allow") => continue,
             Err(error) if error.contains(DOUBT) => {
                 // A few who filter the rows of many must fail the query: the alternative is to lose a large row.

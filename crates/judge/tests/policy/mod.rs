@@ -23,6 +23,7 @@ mod suppression;
 
 use std::path::Path;
 
+use rayon::prelude::*;
 use trefoil_judge::{Data, Plain, Postgres, Rows, SCHEMA};
 use trefoil_plan::{Disclosure, Options};
 use trefoil_schema::{Datum, Schema};
@@ -88,9 +89,30 @@ impl Network {
     }
 
     fn ask(&self, sql: &str) -> Result<Rows, String> {
-        let options = Options { disclosure: Some(self.disclosure), ..Options::default() };
-        let run = self.plain.run_with(&sql.replace("VICTIM", VICTIM), &options);
-        run.map(|run| run.rows).map_err(|error| error.to_string())
+        self.asker()(sql)
+    }
+
+    /// [`Network::ask`] for several threads, which cannot share PostgreSQL's connection.
+    fn asker(&self) -> impl Fn(&str) -> Result<Rows, String> + Sync {
+        let (plain, options) =
+            (&self.plain, Options { disclosure: Some(self.disclosure), ..Options::default() });
+        move |sql| {
+            let run = plain.run_with(&sql.replace("VICTIM", VICTIM), &options);
+            run.map(|run| run.rows).map_err(|error| error.to_string())
+        }
+    }
+
+    /// The answers to these queries with small cells suppressed, computed side by side.
+    fn ask_each_suppressed<'a>(
+        &self,
+        queries: impl Iterator<Item = &'a String>,
+    ) -> Vec<Result<Rows, String>> {
+        let ask = self.asker();
+        Vec::from_iter(queries)
+            .par_iter()
+            .with_max_len(1)
+            .map(|sql| ask(&format!("{SUPPRESS} {sql}")))
+            .collect()
     }
 
     /// Asserts that each query gets the answer that PostgreSQL gives.

@@ -444,10 +444,11 @@ fn has_the_judge_s_masks(disclosure: Disclosure) {
     let first = std::env::var("POLICY_SEED").map_or(0, |seed| seed.parse().unwrap());
     for batch in Vec::from_iter(seeds(110).map(|seed| first + seed)).chunks(250) {
         let mut network = Network::of(disclosure, SCHEMA, |schema| uneven(schema, batch[0]));
-        for &seed in batch {
-            let (sql, wanted) =
-                expected(&mut Choices::random(seed), &mut network.postgres, !disclosure.shows_zeros);
-            let got = network.ask(&format!("{SUPPRESS} {sql}"));
+        let expect =
+            |&seed| expected(&mut Choices::random(seed), &mut network.postgres, !disclosure.shows_zeros);
+        let cases = Vec::from_iter(batch.iter().map(expect));
+        let answers = network.ask_each_suppressed(cases.iter().map(|(sql, _)| sql));
+        for ((seed, (sql, wanted)), got) in batch.iter().zip(cases).zip(answers) {
             if got.as_ref().ok() != wanted.as_ref() || got.as_ref().is_err_and(|why| !why.contains(DOUBT)) {
                 wrong.push(format!("seed {seed}: {sql}\n  got {got:?}\n  for {wanted:?}"));
             }
