@@ -2,23 +2,17 @@
 //!
 //! One process makes all three parties' keys here, which is what a real network must never do.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::Ipv4Addr;
 use std::path::Path;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_store::Servers;
 use trefoil_wire::{
     Authority, Budget, Network, PARTIES, Party, PartyInfo, Policy, PrivateKey, Profile, Role, Shaping,
-    Steward, Terms, WireError, random_bytes,
+    Steward, Terms, WireError, ports,
 };
 
 use crate::{Config, CoordinatorConfig, Duty, WorkerConfig};
-
-/// Below the ports that the system hands out, so that no connection takes a coordinator's while it is down.
-const PORTS: std::ops::Range<u16> = 10_000..32_000;
-/// As long as the longest test may run.
-const PORT_MARK_LIFE: Duration = Duration::from_secs(1200);
 
 /// The name of a guarded network's one steward.
 pub const STEWARD: &str = "steward";
@@ -38,8 +32,19 @@ pub struct DevNetwork {
 }
 
 impl DevNetwork {
-    /// Fresh keys, and free loopback ports for `coordinators` coordinators in each party.
+    /// Fresh keys, and loopback ports for `coordinators` coordinators in each party. They are reserved until this process ends.
     pub fn generate(
+        schema: String,
+        hospitals: u32,
+        policy: Policy,
+        coordinators: usize,
+    ) -> Result<Self, WireError> {
+        Self::generate_for(&ports::this_process(), schema, hospitals, policy, coordinators)
+    }
+
+    /// The same with ports that are reserved for as long as `owner` exists, such as the network's folder.
+    pub fn generate_for(
+        owner: &Path,
         schema: String,
         hospitals: u32,
         mut policy: Policy,
@@ -47,10 +52,9 @@ impl DevNetwork {
     ) -> Result<Self, WireError> {
         let authorities: [_; PARTIES] = std::array::from_fn(Authority::generate);
         let signing_keys: [_; PARTIES] = std::array::from_fn(|_| PrivateKey::generate());
-        let mut taken = Vec::new();
+        let address = |_| ports::reserve(owner).map(|port| format!("{}:{port}", Ipv4Addr::LOCALHOST));
         let [a, b, c] = std::array::from_fn(|party| -> Result<_, WireError> {
-            let addresses = (0..coordinators).map(|_| free_address(&mut taken).map(|it| it.to_string()));
-            let addresses = addresses.collect::<Result<_, _>>()?;
+            let addresses = (0..coordinators).map(address).collect::<Result<_, _>>()?;
             Ok(PartyInfo::new(authorities[party].root()?, signing_keys[party].public(), addresses))
         });
         let steward_key = PrivateKey::generate();
@@ -69,11 +73,9 @@ impl DevNetwork {
         Ok(Self { network, servers: None, authorities, signing_keys, steward_key })
     }
 
-    /// The same network with etcd and S3 servers, on free ports. The caller runs them.
-    pub fn with_servers(self) -> Result<Self, WireError> {
-        let coordinators = self.network.parties.iter().flat_map(|party| &party.coordinators);
-        let mut taken = coordinators.map(TcpListener::bind).collect::<Result<_, _>>()?;
-        let [a, b, c] = [(); PARTIES].map(|()| Servers::new(|| free_address(&mut taken).map(|it| it.port())));
+    /// The same network with etcd and S3 servers, on ports that are reserved for `owner`. The caller runs them.
+    pub fn with_servers(self, owner: &Path) -> Result<Self, WireError> {
+        let [a, b, c] = [(); PARTIES].map(|()| Servers::new(owner));
         Ok(Self { servers: Some([a?, b?, c?]), ..self })
     }
 
@@ -164,32 +166,7 @@ impl DevNetwork {
     }
 }
 
-/// A port that no other local network has been given, and that no outgoing connection takes while its node is down.
+/// A port that is reserved until this process ends.
 pub fn free_port() -> Result<u16, WireError> {
-    Ok(free_address(&mut Vec::new())?.port())
-}
-
-/// Finds a free port, and holds it in `taken` so that it is not found twice.
-fn free_address(taken: &mut Vec<TcpListener>) -> Result<SocketAddr, WireError> {
-    let draw = || PORTS.start + u16::from_le_bytes(random_bytes()) % (PORTS.end - PORTS.start);
-    let any_port = || (0..100).map(|_| draw()).find(|&port| set_aside(port)).unwrap_or_else(draw);
-    let bind = || TcpListener::bind(SocketAddr::from((Ipv4Addr::LOCALHOST, any_port())));
-    let listener = (0..100).find_map(|_| bind().ok()).map_or_else(bind, Ok)?;
-    let address = listener.local_addr()?;
-    taken.push(listener);
-    Ok(address)
-}
-
-/// A port looks free until its node starts, and whenever that is down. So local networks leave each other
-/// a mark on the ports that they take. Returns whether this one had none.
-fn set_aside(port: u16) -> bool {
-    let folder = std::env::temp_dir().join("trefoil-ports");
-    let mark = folder.join(port.to_string());
-    let age = mark.metadata().and_then(|mark| mark.modified()).map(|made| made.elapsed().unwrap_or_default());
-    let is_free = !age.is_ok_and(|age| age < PORT_MARK_LIFE);
-    if is_free {
-        // Without the mark, a clash is only more likely.
-        _ = std::fs::create_dir_all(&folder).and_then(|()| std::fs::write(&mark, "taken"));
-    }
-    is_free
+    Ok(ports::reserve(&ports::this_process())?)
 }

@@ -24,12 +24,12 @@ impl Servers {
     /// The catalog outlives the loss of any one.
     pub const ETCD_MEMBERS: usize = 3;
 
-    /// Servers on ports from `free_port`.
-    pub fn new<E>(mut free_port: impl FnMut() -> Result<u16, E>) -> Result<Self, E> {
+    /// Servers on ports that are reserved for as long as `owner` exists.
+    pub fn new(owner: &Path) -> std::io::Result<Self> {
         let s3_secret = crate::Digest(trefoil_wire::random_bytes()).to_string();
         let mut servers = Self { etcd_ports: Default::default(), s3_ports: Default::default(), s3_secret };
         for port in servers.etcd_ports.iter_mut().chain(&mut servers.s3_ports).flatten() {
-            *port = free_port()?;
+            *port = trefoil_wire::ports::reserve(owner)?;
         }
         Ok(servers)
     }

@@ -2,7 +2,6 @@
 //! `weed` on the path, and run with `--include-ignored`.
 
 use std::collections::BTreeSet;
-use std::net::TcpListener;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
@@ -117,6 +116,29 @@ async fn a_full_etcd_recovers_while_a_member_is_down() {
     until_ok(write).await;
     while write().await.is_ok() {}
     catalog.compact().await.and(write().await).unwrap();
+}
+
+#[tokio::test]
+async fn a_full_etcd_recovers_though_a_member_is_slow_to_compact() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    // The third joins last, so that it does not lead.
+    let _members = [0, 1].map(|member| small_etcd(&servers, member, &folder));
+    let (catalog, value) = (open(&servers.catalog()).await, vec![7; 20_000]);
+    let write = async || catalog.swap(&[], &[("pulse", Some(&value))]).await;
+    until_ok(write).await;
+    let mut slow = servers.etcd(2, folder.path());
+    // It drops one old value at a time, with a pause after each.
+    slow.args(["--quota-backend-bytes=4000000", "--experimental-compaction-batch-limit=1"]);
+    let _slow = Server::start(slow);
+    let of_slow = open(servers.catalog().rsplit(',').next().unwrap()).await;
+    until_ok(|| of_slow.get("pulse")).await;
+    while write().await.is_ok() {}
+    until_ok(|| async { catalog.compact().await.and(write().await) }).await;
+    let bytes = folder.path().join("etcd-2/member/snap/db").metadata().unwrap().len();
+    assert!(
+        bytes < 1_000_000,
+        "it was defragmented with {bytes} bytes of old values, and is soon full again"
+    );
 }
 
 fn small_etcd(servers: &Servers, member: usize, folder: &TempDir) -> Server {
@@ -444,15 +466,8 @@ fn path_of(folder: &TempDir) -> &str {
     folder.path().to_str().unwrap()
 }
 
-/// Its ports are not from the range of outgoing connections, one of which could take a port before the server does; nor
-/// from that of local networks. A test claims a block of them by holding the first until its process ends.
 fn servers() -> Servers {
-    const BLOCK: u16 = 64;
-    let bind = |port: u16| TcpListener::bind(("127.0.0.1", port));
-    let claim = |&first: &u16| bind(first).map(std::mem::forget).is_ok();
-    let first = (6000..9900).step_by(BLOCK.into()).find(claim).expect("no block of ports is free");
-    let mut free = (first + 1..first + BLOCK).filter(|&port| bind(port).is_ok());
-    Servers::new(|| free.next().ok_or("no port is free")).unwrap()
+    Servers::new(&trefoil_wire::ports::this_process()).unwrap()
 }
 
 async fn until_ok<T, F: Future<Output = Result<T, StoreError>>>(attempt: impl Fn() -> F) {

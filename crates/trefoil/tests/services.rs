@@ -72,8 +72,7 @@ fn set(site: &Site, nodes: &[&str], key: &str, value: &str) {
 /// Its ports are free only until it binds them, seconds later. If another process takes one, it ends, and gets others.
 fn start_s3(site: &mut Site, name: &str) -> (String, String) {
     for attempt in 0..5 {
-        let (servers, folder) =
-            (Servers::new(trefoil_node::dev::free_port).unwrap(), site.folder.path().join(name));
+        let (servers, folder) = (Servers::new(site.folder.path()).unwrap(), site.folder.path().join(name));
         fs::create_dir(&folder).unwrap();
         let log = fs::File::create(folder.with_extension("log")).unwrap();
         let s3 = servers.s3(&folder).stdout(Stdio::null()).stderr(log).spawn().unwrap();
@@ -93,7 +92,7 @@ fn start_s3(site: &mut Site, name: &str) -> (String, String) {
 
 /// Starts its members, and returns its location.
 fn start_etcd(site: &mut Site) -> String {
-    let servers = Servers::new(trefoil_node::dev::free_port).unwrap();
+    let servers = Servers::new(site.folder.path()).unwrap();
     for member in 0..Servers::ETCD_MEMBERS {
         let etcd = servers.etcd(member, site.folder.path()).stderr(Stdio::null()).spawn().unwrap();
         site.nodes.insert(format!("etcd-{member}"), etcd);

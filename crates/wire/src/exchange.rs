@@ -158,7 +158,7 @@ impl Endpoint {
     /// Waits up to `limit` to have heard from all three parties, and otherwise says which has not answered. Connecting
     /// needs that in any case, but does not wait, and its error would seem to be about another party.
     pub async fn await_revocations(&self, limit: Duration) -> Result<(), (Party, WireError)> {
-        let deadline = Instant::now() + limit;
+        let deadline = Instant::now() + stretched(limit);
         let hear = async |party| {
             let mut last_error = WireError::Timeout;
             while let Ok(heard) = tokio::time::timeout_at(deadline, self.hear_from(party, MAX_AGE)).await {

@@ -24,6 +24,7 @@ mod network;
 mod network_file;
 mod peak;
 mod policy;
+pub mod ports;
 pub mod printable;
 pub mod reconnecting;
 mod registrar;

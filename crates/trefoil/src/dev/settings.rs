@@ -100,7 +100,7 @@ impl Settings {
         let old = folder.state().exists().then(|| Settings::read(folder)).transpose()?;
         let before = old.as_ref().map_or(trefoil_client::synth::SCHEMA, |old| &old.keys.network.schema);
         let schema = next_schema(before, options.schema.as_deref(), options.vocabulary.as_deref())?;
-        let old = old.map_or_else(|| Settings::generate(&schema, options), Ok)?;
+        let old = old.map_or_else(|| Settings::generate(folder, &schema, options), Ok)?;
         let network = &old.keys.network;
         let changes = [
             (if options.schema.is_some() { "--schema" } else { "--vocabulary" }, schema != network.schema),
@@ -170,14 +170,14 @@ impl Settings {
         Ok(self)
     }
 
-    fn generate(schema: &str, options: &Options) -> Result<Settings, Failure> {
+    fn generate(folder: &Folder, schema: &str, options: &Options) -> Result<Settings, Failure> {
         let hospitals = options.hospitals.unwrap_or(18);
         Schema::parse(schema, hospitals)
             .and_then(|tables| tables.check_declarations())
             .or_bad_input("the schema")?;
         let policy = options.policy.unwrap_or(PolicyName::Guarded).into();
-        let keys = DevNetwork::generate(schema.to_owned(), hospitals, policy, COORDINATORS)?;
-        let keys = if options.etcd_and_s3 { keys.with_servers()? } else { keys };
+        let keys = DevNetwork::generate_for(&folder.0, schema.to_owned(), hospitals, policy, COORDINATORS)?;
+        let keys = if options.etcd_and_s3 { keys.with_servers(&folder.0)? } else { keys };
         Ok(Settings {
             workers: [2; PARTIES],
             delay_ms: 0.0,

@@ -49,7 +49,6 @@ pub fn stop(node: &mut Child) {
 impl Site {
     /// Each party has made its keys and its entry.
     pub fn new() -> Self {
-        // Not from the range of outgoing connections, one of which could take a port while its node restarts.
         let ports = [(); 3].map(|()| trefoil_node::dev::free_port().unwrap());
         let (nodes, fingerprints, environment) = Default::default();
         let mut site = Site {
