@@ -1,10 +1,12 @@
 //! What the tests of whole nodes share.
 
-use std::sync::{Once, OnceLock};
+use std::sync::{Once, OnceLock, mpsc};
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
 use trefoil_node::{Config, Duty, Monitor};
+
+const THREADS: usize = 2;
 
 /// A node on a runtime of its own, so that dropping it stops all its tasks at once, like a crash.
 ///
@@ -27,10 +29,51 @@ impl Node {
     pub fn running(node: impl Future<Output: Send> + Send + 'static) -> Self {
         note_panics();
         let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = builder.thread_name("node").worker_threads(2).enable_all().build().unwrap();
+        let runtime = builder.thread_name("node").worker_threads(THREADS).enable_all().build().unwrap();
         runtime.spawn(node);
         Self(Some(runtime))
     }
+
+    /// Keeps each of its runtime's threads waiting until what is returned is dropped.
+    fn pause(&self) -> [mpsc::Sender<()>; THREADS] {
+        std::array::from_fn(|_| {
+            let ((has_paused, paused), (hold, held)) = (mpsc::channel(), mpsc::channel());
+            self.0.as_ref().unwrap().spawn(async move { (has_paused.send(()), held.recv()) });
+            paused.recv().unwrap();
+            hold
+        })
+    }
+}
+
+/// Runs `harm` while these nodes stand still. It is the one way to damage or delete the files of running nodes, which
+/// would otherwise repair the first file from the copy that was to go next.
+pub fn harm<'a, T>(nodes: impl Iterator<Item = &'a Node>, harm: impl FnOnce() -> T) -> T {
+    let _holds = Vec::from_iter(nodes.map(Node::pause));
+    // Calls on files that have begun are on further threads, which sleep once those have ended.
+    let is_busy = |thread: std::fs::DirEntry| {
+        let stat = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        stat.contains("(node) R") || stat.contains("(node) D")
+    };
+    while std::fs::read_dir("/proc/self/task").unwrap().flatten().any(is_busy) {
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    harm()
+}
+
+#[test]
+fn a_node_stands_still_while_it_is_harmed_and_then_goes_on() {
+    let (steps, taken) = mpsc::channel();
+    let node = Node::running(async move {
+        while steps.send(()).is_ok() {
+            tokio::task::yield_now().await;
+        }
+    });
+    taken.recv().unwrap();
+    harm([&node].into_iter(), || {
+        taken.try_iter().for_each(drop);
+        assert!(taken.recv_timeout(Duration::from_millis(50)).is_err());
+    });
+    taken.recv().unwrap();
 }
 
 impl Drop for Node {
@@ -70,7 +113,7 @@ fn note_panics() {
 #[test]
 #[should_panic(expected = "a node has panicked")]
 fn a_panic_in_a_node_fails_its_test() {
-    let (alive, ended) = std::sync::mpsc::channel::<()>();
+    let (alive, ended) = mpsc::channel::<()>();
     let _node = Node::running(async move { assert!(alive.send(()).is_err()) });
     ended.iter().for_each(drop);
 }
@@ -82,12 +125,6 @@ pub async fn eventually(condition: impl AsyncFn() -> bool) {
         }
     };
     tokio::time::timeout(Duration::from_secs(120), waiting).await.expect("it never came about");
-}
-
-/// Takes a folder from a running node in one step. Deleting it file by file fails if the node writes there.
-pub fn take_away(folder: impl AsRef<std::path::Path>) {
-    let bin = tempfile::tempdir().unwrap();
-    std::fs::rename(folder, bin.path().join("lost")).unwrap();
 }
 
 /// A researcher's key whose certificates ran out yesterday. Nobody has had reason to revoke it.

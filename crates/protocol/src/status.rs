@@ -303,6 +303,18 @@ impl Status {
         tokio::time::timeout(stretched(timeout), ask).await?
     }
 
+    /// The number of the newest snapshot, if all three parties report the same one and have no change or job under way.
+    pub async fn settled_snapshot(endpoint: &Endpoint) -> Option<u64> {
+        let mut numbers = BTreeSet::new();
+        for party in 0..PARTIES {
+            let status = Self::ask(endpoint, party, SelfTest::TIMEOUT).await.ok()?;
+            let is_idle =
+                status.uploads + status.background_jobs == 0 && status.schema_change != SchemaChange::Pending;
+            numbers.insert(is_idle.then_some(status.snapshot)?);
+        }
+        numbers.pop_first().filter(|_| numbers.is_empty())
+    }
+
     /// Has it make a self-test first, after any that is under way.
     pub async fn test(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
         let dial = endpoint.connect_coordinator(party, Service::SelfTest);

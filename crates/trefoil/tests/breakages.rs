@@ -147,7 +147,7 @@ fn a_party_or_its_store_is_down() {
     _ = ["coordinator-1", "worker-1"].map(|name| site.spawn(name));
     assert_recovered(&site, NIGHTS + 1);
 
-    shell(&site, "mv store-2 away; until ln -s nowhere -T store-2; do rm -rf store-2; done");
+    site.harm(|| shell(&site, "mv store-2 away; ln -s nowhere store-2"));
     await_status(&site, Some(3), "its store");
     once(&site, &format!("{COUNT} ada")).fails(3, &["party 2"]);
     shell(&site, "ln -s away back; mv -T back store-2");
@@ -180,7 +180,7 @@ fn a_long_query_waits_for_a_store_that_is_down_and_an_upload_does_not() {
     site.nodes.insert("query".into(), query.unwrap());
     eventually(|| !shell(&site, "find store-2/scratch -name '*.record' || true").is_empty());
 
-    shell(&site, "mv store-2 away; until ln -s nowhere -T store-2; do rm -rf store-2; done");
+    site.harm(|| shell(&site, "mv store-2 away; ln -s nowhere store-2"));
     once(&site, &upload_line(&format!("check-{}", NIGHTS + 1))).fails(3, &["party 2"]);
     assert!(is_running(&mut site, "query"));
     shell(&site, "ln -s away back; mv -T back store-2");
@@ -332,7 +332,7 @@ fn make_unreadable(site: &Site, folders: &str) -> Vec<(PathBuf, Vec<u8>)> {
         fs::rename(&socket, &file).unwrap();
         (file, held)
     };
-    files.lines().map(|file| site.folder.path().join(file)).map(replace).collect()
+    site.harm(|| files.lines().map(|file| site.folder.path().join(file)).map(replace).collect())
 }
 
 #[test]
@@ -374,10 +374,9 @@ fn what_nobody_reads_is_repaired_before_a_receipt_and_in_a_scrub() {
     };
     let damage = |site: &Site, folders: &str| {
         let before = sums(site, folders);
-        shell(
-            site,
-            &format!("cd store-1; for file in $(find {folders} -type f); do echo damage >$file; done"),
-        );
+        let script =
+            format!("cd store-1; for file in $(find {folders} -type f); do echo damage >$file; done");
+        site.harm(|| shell(site, &script));
         before
     };
     let before = damage(&site, &new);
@@ -402,9 +401,11 @@ fn the_log_is_written_again_into_a_running_party_s_store_that_was_emptied_or_is_
     let (site, _) = aged();
     let has = |p, file: &str| !shell(&site, &format!("ls -d store-{p}/{file} || true")).is_empty();
     let await_log = |p| eventually(|| has(p, "log-pages/0/content") && has(p, &format!("log/*0{NIGHTS}-*")));
-    shell(&site, "mv store-1 gone-1");
+    site.harm(|| shell(&site, "mv store-1 gone-1"));
     await_log(1);
-    shell(&site, "mv store-2 gone-2; mkdir -p store-2; cp -a early/store-2/log* store-2 || true");
+    site.harm(|| {
+        shell(&site, "mv store-2 gone-2; mkdir -p store-2; cp -a early/store-2/log* store-2 || true")
+    });
     await_log(2);
 }
 
@@ -443,7 +444,7 @@ fn await_audit(site: &Site, code: i32, words: &str) {
 fn a_page_of_the_audit_log_is_lost_under_a_running_coordinator() {
     let (site, _) = aged();
     fill_a_page_of_the_audit_logs(&site);
-    shell(&site, "rm -r store-0/audit/0*");
+    site.harm(|| shell(&site, "rm -r store-0/audit/0*"));
     await_audit(&site, 0, "it has restored queries");
 }
 
@@ -610,7 +611,7 @@ fn withdrawals_stay_pending_until_each_lost_batch_is_back_or_is_withdrawn_too() 
 
     // Nobody asks for the withdrawals again.
     shell(&site, &format!("cd backup; cp -a --parents {} ../store-0", lost[1]));
-    eventually(|| status_of(&site, 0)["snapshot"].as_u64() > Some(NIGHTS as u64 + 2));
+    await_settled(&site, NIGHTS + 3);
     assert_recovered(&site, NIGHTS + 1);
 }
 

@@ -151,9 +151,11 @@ fn exercise(network: &Network) -> String {
 fn damage(network: &Network, parties: std::ops::Range<usize>) {
     network.kill(|node| node["role"] == "worker");
     let folders = parties.map(|party| network.path().join(format!("party-{party}/store/timelines")));
-    for file in folders.flat_map(|folder| files_under(&folder)) {
-        fs::write(&file, &fs::read(&file).unwrap()[..PUBLIC_BYTES + 40]).unwrap();
-    }
+    network.harm(|| {
+        for file in folders.flat_map(|folder| files_under(&folder)) {
+            fs::write(&file, &fs::read(&file).unwrap()[..PUBLIC_BYTES + 40]).unwrap();
+        }
+    });
     start_talkative(network);
 }
 

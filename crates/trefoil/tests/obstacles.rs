@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use rustix::process::Signal;
-use serde_json::Value;
 use trefoil_store::upload::{Failure, Reply, Request};
 use trefoil_wire::{Endpoint, Profile, Service, rpc};
 
@@ -30,30 +28,16 @@ fn queries_whose_results_do_not_fit_together_are_all_answered() {
     });
 }
 
-/// Parties 1 and 2 lose these folders of their stores at once. They are paused meanwhile, or the first would repair its
-/// store from the second's.
+/// Parties 1 and 2 lose these folders of their stores at once.
 pub fn lose_at_two_parties(network: &Network, folders: &[&str]) {
-    let mut nodes: Vec<Value> =
-        serde_json::from_str(&Ended::of(network.dev("ps").arg("--json")).succeeds()).unwrap();
-    nodes.retain(|node| node["party"] != 0);
-    let signal = |node: &Value, signal| {
-        serde_json::from_value::<trefoil_chaos::Node>(node.clone()).unwrap().signal(signal);
-    };
-    nodes.iter().for_each(|node| signal(node, Signal::STOP));
-    for node in &nodes {
-        // A thread first finishes the system call that it is in.
-        eventually(|| {
-            let threads = std::fs::read_dir(format!("/proc/{}/task", node["pid"])).unwrap().flatten();
-            let mut states = threads.filter_map(|it| std::fs::read_to_string(it.path().join("status")).ok());
-            states.all(|it| it.contains("(stopped)"))
-        });
-    }
-    for party in [1, 2] {
-        for folder in folders {
-            std::fs::remove_dir_all(network.path().join(format!("party-{party}/store/{folder}"))).unwrap();
+    network.harm(|| {
+        for party in [1, 2] {
+            for folder in folders {
+                std::fs::remove_dir_all(network.path().join(format!("party-{party}/store/{folder}")))
+                    .unwrap();
+            }
         }
-    }
-    nodes.iter().for_each(|node| signal(node, Signal::CONT));
+    });
 }
 
 /// See journal/bugs/X2608.

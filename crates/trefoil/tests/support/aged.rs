@@ -7,6 +7,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
+use trefoil_protocol::status::Status;
+use trefoil_wire::{Endpoint, Profile};
 
 use super::site::{COUNT, Site, stop};
 use super::{Ended, eventually};
@@ -65,6 +67,7 @@ pub fn aged() -> (Site, [u16; 3]) {
         );
     }
     put_new_file_in_force(&mut site);
+    await_settled(&site, NIGHTS);
     assert_batches(&site, NIGHTS);
     (site, standbys)
 }
@@ -119,6 +122,14 @@ pub fn await_status(site: &Site, code: Option<i32>, words: &str) {
         let status = once(site, "status --profile eve");
         code.is_none_or(|code| status.code == Some(code)) && (status.stdout + &status.stderr).contains(words)
     });
+}
+
+/// Waits until all three parties report the same newest snapshot, which is `at_least` or later, and no pending work.
+#[track_caller]
+pub fn await_settled(site: &Site, at_least: usize) {
+    let endpoint = Endpoint::client(&Profile::load(&site.folder.path().join("eve")).unwrap()).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    eventually(|| runtime.block_on(Status::settled_snapshot(&endpoint)) >= Some(at_least as u64));
 }
 
 /// The network takes one more batch, and has so many then. Nobody sees anything wrong.

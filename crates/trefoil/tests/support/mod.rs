@@ -1,6 +1,7 @@
 //! A real local network, driven through the binary as a user would.
 
 pub mod aged;
+mod harm;
 pub mod link;
 pub mod relays;
 pub mod site;

@@ -14,11 +14,12 @@ use trefoil_client::upload::{Acknowledgment, Duplicates, Failure, Workspace, upl
 use trefoil_node::dev::DevNetwork;
 use trefoil_node::{Config, Duty, Retention, Timers};
 use trefoil_protocol::schema::definition_of;
+use trefoil_protocol::status::Status;
 use trefoil_schema::{Schema, SchemaVersion};
 use trefoil_store::{
     Dataset, Entry, Folder, Position, RecordedSchema, SchemaId, Shares, Snapshot, catalog, decode,
 };
-use trefoil_wire::{Network, PARTIES, Party, Policy, PrivateKey, Profile, PublicKey, Role};
+use trefoil_wire::{Endpoint, Network, PARTIES, Party, Policy, PrivateKey, Profile, PublicKey, Role};
 
 use crate::ledger::proposer::ORDER_KEY;
 use crate::ledger::{Ledger, Storage, resolve};
@@ -220,6 +221,31 @@ impl Cluster {
 
     pub fn kill_party(&self, party: Party) {
         self.nodes.lock().retain(|&(owner, _), _| owner != party);
+    }
+
+    /// Runs `harm` while all nodes stand still.
+    pub fn harm<T>(&self, harm: impl FnOnce() -> T) -> T {
+        crate::testing::harm(self.nodes.lock().values(), harm)
+    }
+
+    /// Each of these parties loses the folder that is named with it, all at one moment.
+    pub fn lose(&self, folders: &[(Party, &str)]) {
+        self.harm(|| {
+            folders.iter().for_each(|&(party, lost)| fs::remove_dir_all(self.path(party, lost)).unwrap())
+        });
+    }
+
+    /// Waits until all three parties report the same newest snapshot, which `is_wanted`, and no pending work.
+    pub async fn await_settled(&self, is_wanted: impl Fn(&Snapshot) -> bool) {
+        let endpoint = Endpoint::client(&self.hospitals[&1]).unwrap();
+        eventually(async || {
+            let Some(number) = Status::settled_snapshot(&endpoint).await else { return false };
+            self.log(0)
+                .await
+                .last()
+                .is_some_and(|newest| newest.position().number == number && is_wanted(newest))
+        })
+        .await;
     }
 
     pub fn path(&self, party: Party, inside: &str) -> PathBuf {

@@ -29,7 +29,7 @@ async fn visits(cluster: &Cluster) -> Vec<u64> {
 async fn remerge(cluster: &Cluster) {
     let (commit, after) = (&cluster.ledger(0).commit, cluster.ledger(0).next_number() - 1);
     while commit.clone().remerge(after).await.unwrap().is_none() {}
-    eventually(async || (1..PARTIES).all(|party| cluster.ledger(party).next_number() > after + 1)).await;
+    cluster.await_settled(|it| it.position().number > after).await;
 }
 
 /// On one thread of a busy machine, so many clients would miss the nodes' limit on a handshake.

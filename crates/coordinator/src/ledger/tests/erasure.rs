@@ -53,8 +53,10 @@ async fn a_batch_s_old_shares_stay_until_the_store_has_the_entry_of_the_new_ones
     withdraw_patient(&cluster, "late", 2).await;
     let (ledger, log) = (cluster.ledger(1), cluster.path(1, "store/log"));
     let aside = cluster.path(1, "log");
-    fs::rename(&log, &aside).unwrap();
-    fs::write(&log, "nothing can be written below this").unwrap();
+    cluster.harm(|| {
+        fs::rename(&log, &aside).unwrap();
+        fs::write(&log, "nothing can be written below this").unwrap();
+    });
     eventually(async || cluster.ledger(0).commit.has_erased(&list("late")).await == Ok(true)).await;
     // The second of these goes in a sweep that has begun after the first has ended.
     for nonce in 0..2 {
@@ -66,7 +68,7 @@ async fn a_batch_s_old_shares_stay_until_the_store_has_the_entry_of_the_new_ones
     }
     assert!(old.exists());
 
-    fs::remove_file(&log).and_then(|()| std::os::unix::fs::symlink(aside, log)).unwrap();
+    cluster.harm(|| fs::remove_file(&log).and_then(|()| std::os::unix::fs::symlink(aside, log)).unwrap());
     await_erasure(&cluster.hospitals[&1], "late").await.unwrap();
     assert!(!old.exists());
 }
@@ -98,7 +100,7 @@ async fn a_batch_does_not_rest_between_the_lists_of_two_schemas() {
     cluster.network.schema = cluster::SCHEMA.replace("1000", "2000");
     (0..PARTIES).for_each(|party| cluster.kill_party(party));
     let cluster = cluster.started();
-    eventually(async || cluster.newest(2).await.manifest.schema != cluster.first_schema).await;
+    cluster.await_settled(|it| it.manifest.schema != cluster.first_schema).await;
     withdraw_patient(&cluster, "after", 3).await;
     await_erasure(&cluster.hospitals[&1], "before").await.unwrap();
     eventually(async || !cluster.ledger(0).log.history().is_being_erased(&list("after"))).await;

@@ -161,19 +161,13 @@ async fn a_lost_timeline_is_merged_anew_at_once_however_many_such_merges_there_h
     for share in 0..PARTIES {
         let newest = cluster.newest(0).await;
         let (id, number) = (newest.manifest.datasets[0].object(0, share), newest.position().number);
-        eventually(async || (0..PARTIES).all(|party| cluster.ledger(party).next_number() > number)).await;
+        cluster.await_settled(|it| it.position().number == number).await;
         let holders = trefoil_store::holders_of(share);
-        // A scrub may repair the first copy before the second has gone.
-        eventually(async || {
-            for holder in holders {
-                let mut others = cluster.shares(holder).list(id.folder).await.unwrap();
-                others.remove(&id.commitment);
-                cluster.shares(holder).retain(id.folder, &others).await.unwrap();
-            }
-            cluster.ledger(holders[0]).repair.repair(id).await.is_err()
-        })
-        .await;
-        eventually(async || cluster.newest(0).await.position().number > number).await;
+        cluster.harm(|| {
+            holders.map(|holder| fs::remove_file(cluster.path(holder, &format!("store/{id}"))).unwrap())
+        });
+        assert!(cluster.ledger(holders[0]).repair.repair(id).await.is_err());
+        cluster.await_settled(|it| it.position().number > number).await;
     }
 }
 
@@ -240,9 +234,7 @@ async fn a_merge_that_a_party_would_not_sign_is_not_run() {
     let remerge =
         eventually(async || matches!(cluster.ledger(0).commit.clone().remerge(1).await, Ok(Some(3))));
     tokio::join!(make_room, remerge);
-    for party in 0..PARTIES {
-        eventually(async || cluster.log(party).await.len() == 3).await;
-    }
+    cluster.await_settled(|it| it.position().number == 3).await;
     cluster.assert_holds(&[1]).await;
 }
 

@@ -124,7 +124,7 @@ async fn an_interrupted_upload_goes_on_with_the_shares_that_were_sent() {
         async || cluster.shares(0).folders().await.unwrap().into_iter().find(|it| !before.contains(it));
     // With a whole party down no share would be sent at all. This one takes none, and answers otherwise.
     let (uploads, aside) = (cluster.path(2, "store/uploads"), cluster.path(2, "aside"));
-    fs::rename(&uploads, &aside).and_then(|()| fs::write(&uploads, "no folder")).unwrap();
+    cluster.harm(|| fs::rename(&uploads, &aside).and_then(|()| fs::write(&uploads, "no folder"))).unwrap();
     tokio::select! {
         ended = cluster.upload(2, "second", &[2]) => panic!("{ended:?}"),
         () = eventually(async || begun().await.is_some()) => {}
@@ -478,7 +478,7 @@ async fn a_raw_batch_that_vanishes_from_a_running_party_is_fetched_again() {
     let cluster = Cluster::start();
     cluster.upload(1, "first", &[1]).await.unwrap();
     let raw = cluster.newest(0).await.change.added[0].clone();
-    crate::testing::take_away(cluster.path(1, "store/uploads"));
+    cluster.lose(&[(1, "store/uploads")]);
     cluster.upload(2, "second", &[2]).await.unwrap();
     for (_, id) in raw.manifest.datasets.iter().flat_map(|dataset| dataset.objects_of_party(1)) {
         eventually(async || cluster.shares(1).get(&id).await.is_ok()).await;
@@ -538,7 +538,7 @@ async fn a_new_timeline_that_is_lost_before_it_is_signed_is_merged_again() {
             assert!(people.len() < 20, "no merge was made again");
         }
     }
-    eventually(async || cluster.newest(2).await == cluster.newest(0).await).await;
+    cluster.await_settled(|_| true).await;
     cluster.assert_holds(&people).await;
 }
 

@@ -63,8 +63,7 @@ fn assert_fails<T>(ending: Result<T, Failure>, words: &str) {
 async fn no_receipt_is_given_while_the_store_cannot_say_so() {
     let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
     let shelf = cluster.path(1, "store/log-vouched");
-    // The party makes the folder again whenever it finds it gone.
-    while fs::remove_dir_all(&shelf).and_then(|()| fs::write(&shelf, "no folder")).is_err() {}
+    cluster.harm(|| fs::remove_dir_all(&shelf).and_then(|()| fs::write(&shelf, "no folder")).unwrap());
     for request in [upload::Request::Submit(batch), upload::Request::List(None)] {
         let answer = answer_to(&cluster, request).await;
         assert!(matches!(answer, Err(Failure::Unavailable(_))), "{answer:?}");
@@ -113,7 +112,7 @@ async fn a_merge_is_not_signed_once_its_shares_are_lost_or_its_hospital_has_gone
 
     cluster.ledger(1).intake.fail(&pending.digest(), Failure::Unavailable("given up".into()));
     assert_fails(cluster.ledger(1).commit.sign(&order, commitments.clone(), now_s()).await, "abandoned");
-    fs::remove_dir_all(cluster.path(2, &format!("store/{}", order.folder()))).unwrap();
+    cluster.lose(&[(2, &format!("store/{}", order.folder()))]);
     assert!(cluster.ledger(2).commit.sign(&order, commitments, now_s()).await.is_err());
 }
 
@@ -229,7 +228,7 @@ async fn an_old_snapshot_can_be_kept_only_if_a_hold_has_saved_it() {
     show(&cluster, vec![claim_on(&cluster, 2, "ada")]).await;
     cluster.upload(3, "third", &[3]).await.unwrap();
     drop(query);
-    [0, 1].into_iter().for_each(|party| _ = fs::remove_dir_all(cluster.path(party, &folder)));
+    cluster.harm(|| _ = [0, 1].map(|party| fs::remove_dir_all(cluster.path(party, &folder))));
     assert_fails(ledger.leases.lease_terms(2).await, "is not kept");
 }
 
@@ -263,13 +262,10 @@ async fn a_timeline_that_is_lost_after_it_was_read_gets_no_receipt_and_frees_no_
     eventually(async || ledger.repair.poll_newest_held().await == Ok(Some(1))).await;
     // So it is not merged anew.
     cluster.kill_node(0, "worker");
-    let path = |party| cluster.path(party, &format!("store/{folder}"));
-    // A party may fetch its shares again before their other holder has lost them.
-    eventually(async || {
-        (0..PARTIES).for_each(|party| _ = fs::remove_dir_all(path(party)));
-        ledger.repair.restore(&ledger.newest_known().manifest.datasets).await == Ok(false)
-    })
-    .await;
+    let lost = format!("store/{folder}");
+    cluster.lose(&[0, 1, 2].map(|party| (party, &*lost)));
+    eventually(async || ledger.repair.restore(&ledger.newest_known().manifest.datasets).await == Ok(false))
+        .await;
     assert_fails(ledger.repair.poll_newest_held().await, "is lost");
     assert_fails(answer_to(&cluster, upload::Request::Submit(batch)).await, "are lost");
 }
@@ -328,7 +324,7 @@ async fn each_scrub_mends_the_log_and_the_record_of_signatures() {
         fs::write(&entry, "damage").unwrap();
         eventually(async || fs::read(&entry).unwrap() == sound).await;
     }
-    eventually(async || fs::remove_dir_all(&record).is_ok()).await;
+    eventually(async || cluster.harm(|| fs::remove_dir_all(&record)).is_ok()).await;
     eventually(async || record.exists()).await;
 }
 

@@ -141,7 +141,7 @@ async fn a_damaged_record_of_an_old_schema_is_fetched_again_from_the_other_parti
     cluster.upload(1, "first", &[10]).await.unwrap();
     cluster.upload(2, "second", &[20]).await.unwrap();
     restart_with(&mut cluster, &[0, 1, 2], &wider());
-    eventually(async || cluster.newest(2).await.manifest.schema.version == 2).await;
+    cluster.await_settled(|it| it.manifest.schema.version == 2).await;
     let ids = [cluster.first_schema, second_version(&cluster)];
     for party in 0..PARTIES {
         cluster.kill_node(party, "coordinator");
@@ -177,23 +177,26 @@ async fn a_change_that_has_failed_does_not_wait_for_an_upload_that_was_given_up(
     cluster.upload(1, "first", &[10]).await.unwrap();
     let paths =
         ["schemas", "uploads"].map(|name| (cluster.path(2, &format!("store/{name}")), cluster.path(2, name)));
-    let block = |(folder, aside): &(_, _)| {
-        fs::rename(folder, aside)
-            .and_then(|()| fs::write(folder, "nothing can be written below this"))
+    let block = |cluster: &Cluster, (folder, aside): &(_, _)| {
+        cluster
+            .harm(|| {
+                fs::rename(folder, aside)
+                    .and_then(|()| fs::write(folder, "nothing can be written below this"))
+            })
             .unwrap()
     };
-    block(&paths[0]);
+    block(&cluster, &paths[0]);
     restart_with(&mut cluster, &[0, 1, 2], &wider());
     eventually(async || matches!(status(&cluster, 0).await.schema_change, SchemaChange::Failed(_))).await;
     // The upload reaches the proposer, and not all three.
-    block(&paths[1]);
+    block(&cluster, &paths[1]);
     let has_arrived = async || cluster.ledger(0).uploads.backlog().0 > 0;
     tokio::select! {
         () = async { loop { cluster.upload(2, "second", &[20]).await.unwrap_err(); } } => {}
         () = eventually(has_arrived) => {}
     }
     for (folder, aside) in paths {
-        fs::remove_file(&folder).and_then(|()| fs::rename(aside, folder)).unwrap();
+        cluster.harm(|| fs::remove_file(&folder).and_then(|()| fs::rename(aside, folder)).unwrap());
     }
     eventually(async || cluster.newest(0).await.manifest.schema == second_version(&cluster)).await;
 }
@@ -204,10 +207,9 @@ async fn a_batch_that_is_lost_after_a_change_of_schema_and_key_can_be_sent_again
     let first = cluster.upload(1, "first", &[10, 30]).await.unwrap();
     let lost = cluster.newest(0).await.change.added[0].folder();
     restart_with(&mut cluster, &[0, 1, 2], &wider());
-    eventually(async || cluster.newest(2).await.manifest.schema == second_version(&cluster)).await;
-    for party in 0..PARTIES {
-        fs::remove_dir_all(cluster.path(party, &format!("store/{lost}"))).unwrap();
-    }
+    cluster.await_settled(|it| it.manifest.schema == second_version(&cluster)).await;
+    let lost = format!("store/{lost}");
+    cluster.lose(&[0, 1, 2].map(|party| (party, &*lost)));
     let mut renewed = cluster.keys.profile(Role::Hospital(1)).unwrap();
     renewed.earlier_keys.push(cluster.hospitals[&1].key.clone());
     cluster.hospitals.insert(1, renewed);
@@ -256,7 +258,7 @@ async fn start_with_another_schema() -> Cluster {
 async fn a_network_that_starts_over_reads_nothing_under_its_earlier_schema() {
     let mut cluster = start_with_another_schema().await;
     restart_with(&mut cluster, &[0, 1, 2], SCHEMA);
-    eventually(async || cluster.newest(2).await.manifest.schema != cluster.first_schema).await;
+    cluster.await_settled(|it| it.manifest.schema != cluster.first_schema).await;
     cluster.await_ready();
     cluster.upload(1, "first", &[10, 500]).await.unwrap();
     assert_sum(&cluster, 510).await;

@@ -148,7 +148,7 @@ async fn the_undoing_of_one_keep_ends_no_lease_that_another_was_granted_meanwhil
 
     // Nor does a renewal that one party fails to write.
     let obstacle = cluster.path(LIAR, "store/records/certified");
-    eventually(async || fs::remove_dir_all(&obstacle).and(fs::write(&obstacle, "no folder")).is_ok()).await;
+    cluster.harm(|| fs::remove_dir_all(&obstacle).and(fs::write(&obstacle, "no folder"))).unwrap();
     adas.keep(1, 30).await.unwrap_err();
     assert_eq!(days(&cluster), [Some(30); 2]);
 }

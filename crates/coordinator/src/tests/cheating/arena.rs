@@ -152,9 +152,8 @@ impl Arena {
         }
         if operation == Operation::Repair {
             let (next, cluster) = ((cheat + 1) % PARTIES, &self.network.cluster);
-            for (party, share) in [(cheat, cheat), (next, next)] {
-                _ = std::fs::remove_file(cluster.path(party, &format!("store/{}", self.raw[share])));
-            }
+            let files = [cheat, next].map(|party| cluster.path(party, &format!("store/{}", self.raw[party])));
+            _ = cluster.harm(|| files.map(std::fs::remove_file));
         }
     }
 

@@ -9,7 +9,6 @@ use trefoil_store::{Files, catalog, decode, encode};
 use trefoil_wire::{PARTIES, Party};
 
 use crate::ledger::tests::cluster::Cluster;
-use crate::testing::take_away;
 
 /// All that a result's file has before the receipts. The number says under which policy it was checked.
 type Content = (trefoil_store::Digest, Admission, Outcome, u32);
@@ -61,14 +60,14 @@ fn results_of(cluster: &Cluster, party: Party) -> Files {
 }
 
 pub fn lose_results(cluster: &Cluster, party: Party) {
-    take_away(cluster.path(party, "store/results"));
+    cluster.lose(&[(party, "store/results")]);
 }
 
 /// The party's coordinator starts again, with no trace of any detached query.
 pub async fn lose_tickets(cluster: &Cluster, party: Party) {
     cluster.kill_node(party, "coordinator");
     lose_results(cluster, party);
-    take_away(cluster.path(party, "store/records/ticket"));
+    cluster.lose(&[(party, "store/records/ticket")]);
     let catalog = catalog::open(cluster.path(party, "catalog").to_str().unwrap()).await.unwrap();
     for (key, _) in catalog.list("ticket/").await.unwrap() {
         catalog.swap(&[], &[(&key, None)]).await.unwrap();

@@ -17,7 +17,7 @@ use super::super::restore::Finished;
 use super::*;
 use crate::audit::DAY_S;
 use crate::ledger::tests::cluster::{Cluster, FAILED_LOANS, SCHEMA, SLOW_TO_READ};
-use crate::testing::{eventually, take_away};
+use crate::testing::eventually;
 
 const SQL: &str = "SELECT COUNT(*) FROM visits";
 
@@ -64,7 +64,7 @@ impl Scene {
         let results = self.cluster.path(party, "store/results");
         let shares =
             fs::read(fs::read_dir(&results).unwrap().next().unwrap().unwrap().path().join("content"));
-        take_away(results);
+        self.cluster.lose(&[(party, "store/results")]);
         shares.unwrap()
     }
 
@@ -253,7 +253,7 @@ async fn a_kept_snapshot_that_is_yet_to_be_repaired_is_not_gone() {
     RetentionClient::new(&scene.ada).unwrap().keep(1, 1).await.unwrap();
     scene.cluster.upload(1, "second", &[4]).await.unwrap();
     scene.lose_shares(1);
-    take_away(scene.cluster.path(1, "store/timelines"));
+    scene.cluster.lose(&[(1, "store/timelines")]);
     scene.fetch(ticket).await.unwrap();
 }
 
