@@ -2,7 +2,8 @@
 
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Proof, Question};
-use trefoil_protocol::query::{Ask, Reading, Reply, Request};
+use trefoil_protocol::query::{Ask, Reading, Request};
+use trefoil_replies::Reply;
 use trefoil_store::Digest;
 use trefoil_store::catalog::{self, Term};
 use trefoil_wire::{Endpoint, PARTIES, Role, Service};
