@@ -395,7 +395,7 @@ impl Coordinator {
 
     /// What `trefoil status` shows. Operators replace disks on its word, so the store is listed after they have asked.
     async fn tested_status(&self) -> Status {
-        let listed = tokio::time::timeout(SelfTest::TIMEOUT, self.queries.take_stock());
+        let listed = tokio::time::timeout(stretched(SelfTest::TIMEOUT), self.queries.take_stock());
         let (test, listed) = tokio::join!(self.test(), listed);
         let mut status = self.status(Some(test));
         if !matches!(listed, Ok(Ok(()))) {
