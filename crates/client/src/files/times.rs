@@ -132,9 +132,17 @@ fn offset_micros(zone: &str) -> Option<i64> {
     if ["UTC", "GMT"].iter().any(|name| name.eq_ignore_ascii_case(zone)) {
         return Some(0);
     }
+    // Local mean times have seconds, as in +01:19:32, and the library reads none.
+    let (zone, seconds) = match zone.as_bytes() {
+        &[sign, _, _, b':', _, _, b':', tens @ b'0'..=b'5', ones @ b'0'..=b'9'] => {
+            let seconds = i32::from(10 * (tens - b'0') + (ones - b'0'));
+            (&zone[..6], if sign == b'-' { -seconds } else { seconds })
+        }
+        _ => (zone, 0),
+    };
     let mut parsed = Parsed::new();
     format::parse(&mut parsed, zone, StrftimeItems::new("%#z")).ok()?;
-    Some(i64::from(parsed.to_fixed_offset().ok()?.local_minus_utc()) * 1_000_000)
+    Some(i64::from(parsed.to_fixed_offset().ok()?.local_minus_utc() + seconds) * 1_000_000)
 }
 
 /// The calendar's library would read on past spaces, drop a tenth decimal, and take a 60th second into the next minute.

@@ -15,6 +15,8 @@ const PROBE_PAUSE: Duration = Duration::from_secs(10);
 const MAX_FAILED_PROBES: u32 = 2;
 /// How the SQLSTATEs begin of a lost connection, a conflict, a lack of resources, a shutdown and a lock's timeout.
 const TRANSIENT_STATES: [&str; 5] = ["08", "40", "53", "57", "55P03"];
+const TLS_ADVICE: &str = ". The server needs TLS, with a certificate for its host under the roots in sslrootcert. \
+                          sslmode=disable would send the rows and the password in the clear";
 
 /// Why the database gave no answer.
 #[derive(Clone, Debug)]
@@ -108,7 +110,15 @@ async fn connect(database: &Database) -> Result<Client, Fault> {
     let limit = database.connect_timeout;
     let connected = timeout(limit, database.config.connect(database.tls.clone())).await;
     let (client, connection) = connected
-        .map_err(|_| Fault::transient(format!("the server has not answered within {limit:?}")))??;
+        .map_err(|_| Fault::transient(format!("the server has not answered within {limit:?}")))?
+        .map_err(|error| {
+            let mut fault = Fault::from(error);
+            // The driver tells its errors apart only by their words.
+            if !fault.is_transient && fault.message.contains("TLS handshake") {
+                fault.message += TLS_ADVICE;
+            }
+            fault
+        })?;
     tokio::spawn(connection);
     Ok(client)
 }

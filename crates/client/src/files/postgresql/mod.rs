@@ -8,6 +8,8 @@ mod link;
 mod settings;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod tls_tests;
 mod verifier;
 
 use std::io::{self, Read};
@@ -51,6 +53,10 @@ const REPLACED: &str = "WITH outdated AS (
 /// Some warehouses let no reader see this table.
 const FUNCTIONS: &str = "UNION ALL SELECT NULL, 'the function ' || proname, xmax::text::bigint FROM pg_proc
     WHERE prokind <> 'p' AND prorettype <> 'trigger'::regtype AND NOT pg_is_other_temp_schema(pronamespace)";
+/// The stand-in for [`FUNCTIONS`]. Replacing a function also replaces the row that ties it to its schema.
+const TIES_OF_FUNCTIONS: &str = "UNION ALL SELECT NULL, 'a function', xmax::text::bigint FROM pg_depend
+    WHERE classid = 'pg_proc'::regclass AND refclassid = 'pg_namespace'::regclass
+    AND NOT pg_is_other_temp_schema(refobjid)";
 /// A reload that is under way at the start ends before the locks are granted, and after the snapshot.
 const MAX_BEGINNINGS: u32 = 3;
 
@@ -113,9 +119,15 @@ fn in_savepoint<T>(link: &Link<'_>, work: impl FnOnce() -> Result<T, Fault>) -> 
 }
 
 fn check_tables(link: &Link<'_>) -> Result<(), Fault> {
-    let may_read =
-        link.wait(link.client.query_one("SELECT has_table_privilege('pg_proc', 'SELECT')", &[]))?;
-    let query = REPLACED.replace("{functions}", if may_read.try_get(0)? { FUNCTIONS } else { "" });
+    const RIGHTS: &str =
+        "SELECT has_table_privilege('pg_proc', 'SELECT'), has_table_privilege('pg_depend', 'SELECT')";
+    let may_read = link.wait(link.client.query_one(RIGHTS, &[]))?;
+    let functions = match (may_read.try_get(0)?, may_read.try_get(1)?) {
+        (true, _) => FUNCTIONS,
+        (false, true) => TIES_OF_FUNCTIONS,
+        (false, false) => "",
+    };
+    let query = REPLACED.replace("{functions}", functions);
     let replaced = link.wait(link.client.query(&query, &[]))?;
     let Some(row) = replaced.first() else { return Ok(()) };
     let table: &str = row.try_get(0)?;

@@ -4,24 +4,28 @@
 
 use std::collections::BTreeMap;
 use std::error::Error;
+use std::net::IpAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use percent_encoding::percent_decode_str;
 use regex::Regex;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::{ClientConfig, RootCertStore};
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{ClientConfig, RootCertStore, SupportedProtocolVersion, version};
 use tokio_postgres::Config;
 use tokio_postgres::config::{Host, SslMode};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::link::explain;
+use super::verifier::{Restated, Verifier};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The variable that stands in for each setting. The driver refuses those that neither it nor this module knows.
-const VARIABLES: [(&str, &str); 22] = [
+const VARIABLES: [(&str, &str); 23] = [
     ("host", "PGHOST"),
     ("hostaddr", "PGHOSTADDR"),
     ("port", "PGPORT"),
@@ -38,6 +42,7 @@ const VARIABLES: [(&str, &str); 22] = [
     ("sslcert", "PGSSLCERT"),
     ("sslkey", "PGSSLKEY"),
     ("ssl_min_protocol_version", "PGSSLMINPROTOCOLVERSION"),
+    ("ssl_max_protocol_version", "PGSSLMAXPROTOCOLVERSION"),
     ("sslcrl", "PGSSLCRL"),
     ("sslcrldir", "PGSSLCRLDIR"),
     ("gssencmode", "PGGSSENCMODE"),
@@ -102,18 +107,41 @@ impl Database {
             return Err("gssencmode=require is not supported; use sslmode=verify-full".into());
         }
         let tls = MakeRustlsConnect::new(take_tls(&mut settings)?);
+        if let Some(addresses) = settings.get("hostaddr").cloned() {
+            settings.entry("host".to_owned()).or_insert(addresses);
+        }
         let pair = |(key, value): (&String, &String)| {
             format!("{key}='{}' ", value.replace('\\', r"\\").replace('\'', r"\'"))
         };
         let mut config: Config = String::from_iter(settings.iter().map(pair)).parse()?;
-        // No server speaks TLS on a Unix socket.
-        let is_local = config.get_hostaddrs().is_empty()
-            && config.get_hosts().iter().all(|host| matches!(host, Host::Unix(_)));
-        config.ssl_mode(if is_local { SslMode::Disable } else { mode }).application_name("trefoil upload");
+        let mode = match mode {
+            // No server speaks TLS on a Unix socket.
+            _ if config.get_hostaddrs().is_empty() && config.get_hosts().iter().all(is_socket) => {
+                SslMode::Disable
+            }
+            SslMode::Prefer if !is_on_this_machine(&config) => SslMode::Require,
+            mode => mode,
+        };
+        config.ssl_mode(mode).application_name("trefoil upload");
         let each = config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
         let connect_timeout = each.saturating_mul(config.get_hosts().len().max(1) as u32);
         config.connect_timeout(each);
         Ok(Database { config, tls, connect_timeout, longest_silence })
+    }
+}
+
+fn is_socket(host: &Host) -> bool {
+    matches!(host, Host::Unix(_))
+}
+
+fn is_on_this_machine(config: &Config) -> bool {
+    let is_here = |host: &Host| match host {
+        Host::Tcp(name) => name == "localhost" || name.parse().is_ok_and(|it: IpAddr| it.is_loopback()),
+        Host::Unix(_) => true,
+    };
+    match config.get_hostaddrs() {
+        [] => config.get_hosts().iter().all(is_here),
+        addresses => addresses.iter().all(IpAddr::is_loopback),
     }
 }
 
@@ -184,26 +212,48 @@ fn take_tls(settings: &mut Settings) -> Outcome<ClientConfig> {
         let all = CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>);
         all.map_err(|error| format!("{path}: {error}"))
     };
-    let verifier = super::verifier::Verifier::new(match settings.remove("sslrootcert").as_deref() {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(match settings.remove("sslrootcert").as_deref() {
         None | Some("system") => rustls_native_certs::load_native_certs().certs,
         Some(path) => certificates(path)?,
     });
-    let versions = match settings.remove("ssl_min_protocol_version") {
-        Some(least) if least.eq_ignore_ascii_case("TLSv1.3") => vec![&rustls::version::TLS13],
-        _ => rustls::DEFAULT_VERSIONS.to_vec(),
-    };
-    let tls = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-        .with_protocol_versions(&versions)?;
-    let tls = match verifier {
-        Some(verifier) => tls.dangerous().with_custom_certificate_verifier(std::sync::Arc::new(verifier)),
-        None => tls.with_root_certificates(RootCertStore::empty()),
-    };
-    Ok(match (settings.remove("sslcert"), settings.remove("sslkey")) {
-        (Some(chain), Some(key)) => {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let verifier = Verifier { roots, algorithms: provider.signature_verification_algorithms };
+    let tls = ClientConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&take_versions(settings)?)?
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier));
+    let mut tls = match (settings.remove("sslcert"), settings.remove("sslkey")) {
+        (Some(path), Some(key)) => {
             let key = PrivateKeyDer::from_pem_file(&key).map_err(|error| format!("{key}: {error}"))?;
-            tls.with_client_auth_cert(certificates(&chain)?, key)?
+            let chain = certificates(&path)?;
+            let own = Restated::of(chain.first().ok_or("sslcert has no certificate")?)?;
+            // That checks the certificate against the key.
+            let key = CertifiedKey::from_der(vec![own.certificate], key, &provider)?.key;
+            tls.with_client_cert_resolver(Arc::new(SingleCertAndKey::from(CertifiedKey::new(chain, key))))
         }
         (Some(_), None) => return Err("sslcert needs sslkey".into()),
         (None, _) => tls.with_no_client_auth(),
-    })
+    };
+    tls.alpn_protocols = vec![b"postgresql".to_vec()];
+    Ok(tls)
+}
+
+fn take_versions(settings: &mut Settings) -> Outcome<Vec<&'static SupportedProtocolVersion>> {
+    const NAMES: [&str; 4] = ["TLSv1", "TLSv1.1", "TLSv1.2", "TLSv1.3"];
+    let mut minor_version = |key: &str, default| match settings.remove(key).filter(|it| !it.is_empty()) {
+        None => Ok(default),
+        Some(name) => (NAMES.iter().position(|it| it.eq_ignore_ascii_case(&name)))
+            .ok_or_else(|| format!("{key} is one of {}", NAMES.join(", "))),
+    };
+    let allowed =
+        minor_version("ssl_min_protocol_version", 2)?..=minor_version("ssl_max_protocol_version", 3)?;
+    let known = [(2, &version::TLS12), (3, &version::TLS13)].into_iter();
+    let versions = Vec::from_iter(known.filter(|(minor, _)| allowed.contains(minor)).map(|(_, it)| it));
+    if versions.is_empty() {
+        return Err(
+            "ssl_min_protocol_version and ssl_max_protocol_version must allow TLSv1.2 or TLSv1.3".into()
+        );
+    }
+    Ok(versions)
 }

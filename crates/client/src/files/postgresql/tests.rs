@@ -70,18 +70,25 @@ fn a_table_that_is_reloaded_meanwhile_is_never_read_as_empty() {
 /// See journal/bugs/W3903.
 #[test]
 fn a_reload_that_no_lock_holds_up_is_noticed() {
-    for (change, is_noticed) in [
+    let changes = [
         ("CREATE OR REPLACE FUNCTION f() RETURNS INT LANGUAGE sql STABLE AS 'SELECT 2'", true),
         ("ALTER TYPE e RENAME VALUE 'live' TO 'old'", true),
         ("DELETE FROM ONLY b; ALTER TABLE a INHERIT b", true),
         ("BEGIN; DROP FUNCTION f; ALTER TABLE a INHERIT b; ROLLBACK", false),
         ("CREATE FUNCTION g() RETURNS INT LANGUAGE sql AS 'SELECT 2'; ANALYZE b; DROP TABLE a", false),
-    ] {
+    ];
+    for ((change, is_noticed), hides) in changes.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut server = Postgres::start().unwrap();
         let others = "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); SELECT pg_advisory_lock(1);
             CREATE TYPE e AS ENUM ('live'); CREATE FUNCTION f() RETURNS INT LANGUAGE sql STABLE AS 'SELECT 1'";
         server.load(&format!("{TABLES} {others}")).unwrap();
-        let database = at(server.address());
+        let reader = "DO 'BEGIN CREATE ROLE guest LOGIN; EXCEPTION WHEN duplicate_object THEN END';
+            GRANT USAGE ON SCHEMA public TO guest; GRANT SELECT ON b TO guest";
+        server.execute(reader).unwrap();
+        if hides {
+            server.execute("REVOKE SELECT ON pg_proc FROM PUBLIC").unwrap();
+        }
+        let database = at(&format!("{} user=guest", server.address()));
         let queries = ["SELECT 1 AS n FROM pg_advisory_lock(1)", "SELECT n FROM b WHERE n = f()"];
         let upload = thread::spawn(move || read(database, queries));
         while waiting(&mut server) < 1 && !upload.is_finished() {}
