@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, coalesce_ranges};
@@ -31,7 +30,7 @@ pub(crate) struct Bucket {
     pub(crate) local_root: Option<PathBuf>,
     /// The S3 server, with no credentials.
     pub(crate) origin: Option<String>,
-    pub(crate) s3: Option<Arc<AmazonS3>>,
+    pub(crate) s3: Option<Arc<crate::s3::S3Bucket>>,
 }
 
 impl Bucket {
@@ -40,7 +39,7 @@ impl Bucket {
         if let Some(url) = crate::location::store_url(location)? {
             let s3 = Arc::new(crate::s3::open(&url)?);
             return Ok(Self {
-                objects: s3.clone(),
+                objects: s3.objects.clone(),
                 s3: Some(s3),
                 local_root: None,
                 origin: Some(url.origin().ascii_serialization()),

@@ -20,8 +20,7 @@ const UNSYNCED_SERVER: &str =
     "it is SeaweedFS, which acknowledges a write before it is on the disk, unless its folder is synchronous";
 const UNCHECKED_WRITES: &str = "it stores a write that does not match its checksum, so one that is broken off may replace a \
                                 sound object; try `AWS_CHECKSUM_ALGORITHM=sha256`";
-const UNKNOWN_VERSIONING: &str = "store confirms no erasure";
-const KEPT_VERSIONS: &str = "store does not erase withdrawn batches: its bucket has had versioning; copy it to a new one, and delete the old";
+const NO_ERASURE: &str = "store confirms no erasure";
 
 /// The reason to doubt that the catalog at `location` keeps what it acknowledges. It begins with "catalog".
 pub fn inspect_catalog(location: &str) -> Option<String> {
@@ -29,26 +28,22 @@ pub fn inspect_catalog(location: &str) -> Option<String> {
 }
 
 impl Bucket {
-    async fn keeps_versions(&self) -> Result<bool, StoreError> {
-        let Some(bucket) = &self.s3 else { return Ok(false) };
-        crate::s3::has_had_versioning(bucket).await
+    async fn why_not_erasing(&self) -> Result<Option<&'static str>, StoreError> {
+        let Some(bucket) = &self.s3 else { return Ok(None) };
+        bucket.why_not_erasing().await
     }
 
-    /// For a location that is about to get shares. `whose` is "store" or "backup".
+    /// Fails unless a location that is about to get shares erases what is deleted. `whose` is "store" or "backup".
     pub(crate) async fn refuse_versions(&self, whose: &str) -> Result<(), StoreError> {
-        match self.keeps_versions().await? {
-            true => Err(StoreError::Configuration(format!(
-                "the {whose}'s bucket has had versioning, so it erases nothing. Give a new one that has none"
-            ))),
-            false => Ok(()),
-        }
+        let why = self.why_not_erasing().await?;
+        why.map_or(Ok(()), |why| Err(StoreError::Configuration(format!("the {whose}'s {why}"))))
     }
 }
 
 impl Shares {
-    /// Whether objects that were deleted may still be there, as old versions.
-    pub async fn keeps_versions(&self) -> Result<bool, StoreError> {
-        self.0.keeps_versions().await
+    /// Why objects that were deleted may still be there. The text begins with "bucket".
+    pub async fn why_not_erasing(&self) -> Result<Option<&'static str>, StoreError> {
+        self.0.why_not_erasing().await
     }
 
     /// Writes an object as a share is written, and checks that reading and listing both see it at once.
@@ -93,14 +88,14 @@ impl Shares {
         warnings
     }
 
-    /// Brings the `warnings` of an inspection up to date on versioning, unless the store does not answer.
+    /// Brings the `warnings` of an inspection up to date on erasing, unless the store does not answer.
     pub async fn inspect_erasing(&self, warnings: &mut Vec<String>) {
-        let warning = match self.keeps_versions().await {
-            Ok(keeps_versions) => keeps_versions.then(|| KEPT_VERSIONS.to_owned()),
-            Err(StoreError::Configuration(why)) => Some(format!("{UNKNOWN_VERSIONING}: {why}")),
+        let warning = match self.why_not_erasing().await {
+            Ok(why) => why.map(|why| format!("{NO_ERASURE}: its {why}")),
+            Err(StoreError::Configuration(why)) => Some(format!("{NO_ERASURE}: {why}")),
             Err(_) => return,
         };
-        warnings.retain(|it| it != KEPT_VERSIONS && !it.starts_with(UNKNOWN_VERSIONING));
+        warnings.retain(|it| !it.starts_with(NO_ERASURE));
         warnings.extend(warning);
     }
 

@@ -152,9 +152,17 @@ mod tests {
             ("HTTP/1.1 403 Forbidden\r\n\r\n", Some("s3:GetBucketVersioning")),
             ("HTTP/1.1 200 OK\r\n\r\n<VersioningConfiguration/>", None),
             ("HTTP/1.1 501 Not Implemented\r\n\r\n", None),
+            (
+                "HTTP/1.1 200 OK\r\nX-GUploader-UploadID: 1\r\n\r\n<VersioningConfiguration/>",
+                Some("soft delet"),
+            ),
         ] {
-            let rule = move |_, request: &str| {
-                (Duration::ZERO, if request.contains("versioning") { answer } else { ANYTHING })
+            // A bucket's policy may forbid presigned URLs.
+            let rule = move |_, request: &str| match request {
+                _ if request.contains("X-Amz-Signature") => {
+                    (Duration::ZERO, "HTTP/1.1 403 Forbidden\r\n\r\n")
+                }
+                _ => (Duration::ZERO, if request.contains("versioning") { answer } else { ANYTHING }),
             };
             let (location, _) = server(Arc::new(rule)).await;
             let owner =

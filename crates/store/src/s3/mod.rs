@@ -1,19 +1,19 @@
 //! The client of an S3 bucket. The store's address alone says where shares go, whatever the environment holds.
 
+mod erasing;
 mod hedging;
 mod transport;
-mod versioning;
 
 use std::time::Duration;
 
-use object_store::aws::{AmazonS3, AmazonS3Builder, Checksum};
+use object_store::aws::{AmazonS3Builder, Checksum};
 use object_store::client::{HttpError, HttpErrorKind};
 use object_store::{BackoffConfig, RetryConfig, RetryError};
 use reqwest::Url;
 
+pub(crate) use self::erasing::S3Bucket;
 pub(crate) use self::hedging::Garbled;
 pub(crate) use self::transport::direct_client;
-pub(crate) use self::versioning::has_had_versioning;
 use crate::StoreError;
 use crate::error::causes;
 
@@ -50,7 +50,7 @@ const CREDENTIALS: [&str; 12] = [
     "AWS_IMDSV1_FALLBACK",
 ];
 
-pub(crate) fn open(url: &Url) -> Result<AmazonS3, StoreError> {
+pub(crate) fn open(url: &Url) -> Result<S3Bucket, StoreError> {
     let bucket = url.path().trim_matches('/');
     refuse_contradictions(url, bucket)?;
     let backoff = BackoffConfig { max_backoff: Duration::from_secs(1), ..BackoffConfig::default() };
@@ -76,7 +76,7 @@ pub(crate) fn open(url: &Url) -> Result<AmazonS3, StoreError> {
     if let Some(region) = url.host_str().and_then(region_of) {
         builder = builder.with_region(region);
     }
-    Ok(builder.build()?)
+    S3Bucket::new(builder, url)
 }
 
 /// Whether a read has failed because the server is busy, away or unwilling. That says nothing of the object.
@@ -151,7 +151,7 @@ mod tests {
     const STORE: &str = "TREFOIL_TEST_STORE";
 
     /// Its address, and the start of each request that it gets.
-    fn server(answer: String) -> (String, Receiver<String>) {
+    pub(super) fn server(answer: String) -> (String, Receiver<String>) {
         let (listener, (seen, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), channel());
         let address = listener.local_addr().unwrap().to_string();
         std::thread::spawn(move || {

@@ -160,12 +160,8 @@ impl Commit {
 
     /// Fails if this party's store keeps what it deletes.
     pub(in crate::ledger) async fn check_erasing(&self) -> Result<(), Failure> {
-        let why = "its bucket has had versioning, so its operator must copy the store to a new one, and delete the old";
-        if self.ledger.parts.shares.keeps_versions().await? {
-            Err(Failure::Unavailable(why.into()))
-        } else {
-            Ok(())
-        }
+        let why = self.ledger.parts.shares.why_not_erasing().await?;
+        why.map_or(Ok(()), |why| Err(Failure::Unavailable(format!("its {why}"))))
     }
 
     /// Whether a merge is under way, which is the rewrite or comes before it. Each party judges that by itself, since
