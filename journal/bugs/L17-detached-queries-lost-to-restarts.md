@@ -11,3 +11,4 @@
   `a_detached_query_outlasts_a_late_party_a_spent_quota_and_an_early_expiry_at_one_party` in `coordinator/src/tests/admission.rs`.
 - **Cost.** A job and its snapshot are kept while a party is away, and a query that can never run takes 15 minutes to fail. Tickets have a new form;
   the old is converted at the first start.
+- **Looked at again.** After one party's store had refused a result for 40 s, the first `fetch` exited 3 and said to fetch it later. The next, 10 s later, gave the right answer. So nothing is lost there.

@@ -10,7 +10,8 @@
 
 **Test.** `a_change_under_another_token_key_or_none_is_refused_unless_it_is_meant` in `trefoil/tests/tokens.rs`.
 
-**Open, with no possible fix.** Take one hospital that gave 6f922d06 identifiers and `--token-key`, and one that made the same tokens by hand. Their shares, MACs and receipts say the same.
-A list without a key is a mistake of the first, and right for the second. Nor would it help to open whether a row matched: a patient may withdraw before any visit, or twice.
-So a program must take both lists or refuse both. One upload with this release ends the doubt, since lists are compared with that.
+**Closed once the operators have signed a check value** ([W4140](W4140-two-token-keys.md)). A list for such batches then needs the network's key: `a_list_for_a_batch_of_6f922d06_needs_the_key_whose_check_value_is_signed`. Before that, a list with any key is refused.
+
+**Open in a network with no check value,** for a list with no key. Take one hospital that gave 6f922d06 identifiers and `--token-key`, and one that sent a linkage service's tokens. Their shares, MACs and receipts say the same.
+A list without a key is a mistake of the first, and right for the second. Nor can anything tell that an old batch had another key than the network's.
 `known_issue_a_list_without_the_token_key_of_a_batch_of_6f922d06_is_taken` in `trefoil/tests/releases.rs` shows it.

@@ -1,16 +1,21 @@
 //! Linkage tokens: the numbers by which all hospitals name one patient. See `docs/hospitals.md`.
 
+use std::collections::BTreeSet;
+use std::num::NonZero;
 use std::str::FromStr;
 use std::sync::LazyLock;
 
-use aws_lc_rs::hmac;
+use aws_lc_rs::{hmac, pbkdf2};
 use regex::Regex;
+use trefoil_schema::TokenCheck;
 use trefoil_wire::random_bytes;
 use unicode_normalization::is_nfkc;
 
 use crate::files::may_mark_null;
 
 const KEY_BYTES: usize = 32;
+/// Each guess at a key costs so many HMACs, if it is tested against the check value.
+const CHECK_ROUNDS: NonZero<u32> = NonZero::new(600_000).unwrap();
 
 /// Control and format characters, any space, dash or quote but the plain one, and what a decoder leaves for bad bytes.
 static UNSEEN: LazyLock<Regex> = LazyLock::new(|| {
@@ -32,12 +37,23 @@ static FORMATTED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
 
 /// The secret that the hospitals share, and that no party or researcher has.
 #[derive(Clone)]
-pub struct TokenKey(hmac::Key);
+pub struct TokenKey {
+    mac: hmac::Key,
+    /// Whether its bytes show that they were not drawn at random.
+    is_weak: bool,
+}
 
 /// Why a text is no [`TokenKey`].
 #[derive(Debug, thiserror::Error)]
 #[error("a token key is 64 hexadecimal digits; `trefoil token --new-key` makes one")]
 pub struct BadTokenKey;
+
+/// Why a key has no check value.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "this token key is a text or a pattern, and could be guessed; `trefoil token --new-key` makes a random one"
+)]
+pub struct WeakTokenKey;
 
 /// Why a text gets no token.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -96,7 +112,10 @@ impl FromStr for TokenKey {
     fn from_str(text: &str) -> Result<Self, BadTokenKey> {
         let mut bytes = [0; KEY_BYTES];
         hex::decode_to_slice(text.trim(), &mut bytes).map_err(|_| BadTokenKey)?;
-        Ok(TokenKey(hmac::Key::new(hmac::HMAC_SHA256, &bytes)))
+        // Random bytes are a text, or step in so few ways, less than once in 2^45 keys.
+        let steps = BTreeSet::from_iter(bytes.windows(2).map(|pair| pair[1].wrapping_sub(pair[0])));
+        let is_weak = steps.len() < KEY_BYTES / 2 || bytes.iter().all(|byte| matches!(byte, 0 | b' '..=b'~'));
+        Ok(TokenKey { mac: hmac::Key::new(hmac::HMAC_SHA256, &bytes), is_weak })
     }
 }
 
@@ -117,7 +136,17 @@ impl TokenKey {
 
     /// Tells this key from others. No identifier gives it, since its input is not UTF-8.
     pub(crate) fn fingerprint(&self) -> Vec<u8> {
-        hmac::sign(&self.0, b"\xfffingerprint").as_ref().to_vec()
+        hmac::sign(&self.mac, b"\xfffingerprint").as_ref().to_vec()
+    }
+
+    /// The value that the operators sign. A key that may be guessed has none, since that would confirm a guess.
+    pub fn check_value(&self) -> Result<TokenCheck, WeakTokenKey> {
+        if self.is_weak {
+            return Err(WeakTokenKey);
+        }
+        let (salt, mut value) = (b"trefoil token key check value", [0; 8]);
+        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, CHECK_ROUNDS, salt, &self.fingerprint(), &mut value);
+        Ok(TokenCheck(u64::from_be_bytes(value)))
     }
 
     /// As [`token`](Self::token), for an identifier whose odd spelling is meant.
@@ -126,7 +155,7 @@ impl TokenKey {
         if may_mark_null(identifier) {
             return Err(NoIdentifier::Null);
         }
-        let mac = hmac::sign(&self.0, identifier.as_bytes());
+        let mac = hmac::sign(&self.mac, identifier.as_bytes());
         let first = *mac.as_ref().first_chunk().expect("the MAC has 32 bytes");
         Ok((!identifier.is_empty()).then_some(i64::from_be_bytes(first)))
     }
@@ -156,6 +185,20 @@ mod tests {
         }
         for plain in ["12E45", "756.1234.5678.0", "O'NEIL \"JO\"", "943 476 5919"] {
             assert!(key.token(plain).is_ok(), "{plain}");
+        }
+    }
+
+    /// The value was made with Python's `hashlib`. It must never change, since networks have signed such values.
+    #[test]
+    fn only_a_key_that_looks_random_has_a_check_value() {
+        let check_value = |key: &str| key.parse::<TokenKey>().unwrap().check_value().map(|it| it.to_string());
+        assert_eq!(
+            check_value("aee544a48b3bbd5b4bb0ef5ecc4ae1282d93d35498c05b64409d1a243319e2db").as_deref(),
+            Ok("65cdddd4c31ed188")
+        );
+        let phrase = hex::encode("correct horse battery staple 123");
+        for weak in ["0".repeat(64), "deadbeef".repeat(8), hex::encode(Vec::from_iter(0..32)), phrase] {
+            assert_eq!(check_value(&weak), Err(WeakTokenKey), "{weak}");
         }
     }
 

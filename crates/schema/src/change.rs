@@ -41,6 +41,7 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
     }
     comparison.presumed_patient(old, new);
     comparison.public_tables(old, new);
+    comparison.token_key(old, new);
     comparison.refused.extend(new.unlike_patients().filter(|_| old.unlike_patients().is_none()));
     if comparison.refused.is_empty() {
         return Ok(comparison.allowed);
@@ -83,6 +84,19 @@ impl Comparison {
             (before, now) if before == now => {}
             (_, now) if now.is_empty() => self.allow(&new.name, "loses its index"),
             (_, now) => self.allow(&new.name, format!("is sorted anew, by ({})", now.join(", "))),
+        }
+    }
+
+    fn token_key(&mut self, old: &Schema, new: &Schema) {
+        const SEND_AGAIN: &str = "A patient counts twice while any hospital has rows under another key";
+        match new.token_check {
+            now if now == old.token_check => {}
+            Some(now) => {
+                self.allow("the token key", format!("must now have the check value {now}. {SEND_AGAIN}"))
+            }
+            None => {
+                self.refuse("the token key", "loses its check value, but hospitals' batches have its tokens")
+            }
         }
     }
 

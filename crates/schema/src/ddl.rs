@@ -45,6 +45,7 @@ pub(crate) struct Tables {
     pub secret: Vec<Table>,
     pub references: Vec<Reference>,
     pub vocabulary: Option<Vocabulary>,
+    pub token_check: Option<crate::TokenCheck>,
     /// What earlier releases took, and a new schema may not have. See [`crate::Schema::check_declarations`].
     pub unheeded: Vec<String>,
     /// The tables that PostgreSQL would fill otherwise for that reason, each with the clause.
@@ -118,7 +119,16 @@ pub(crate) fn tables(ddl: &str, hospitals: u32) -> Result<Tables, SchemaError> {
     }
     crate::foreign_keys::tie_to_patients(&statements, &mut tables);
     let sets = statements.iter().filter_map(set::declaration).map(str::to_owned).collect();
-    Ok(Tables { secret: tables, references, vocabulary: declared.vocabulary, unheeded, misread, sets })
+    let token_check = crate::TokenCheck::declared_in(&statements).map_err(SchemaError)?;
+    Ok(Tables {
+        secret: tables,
+        references,
+        vocabulary: declared.vocabulary,
+        token_check,
+        unheeded,
+        misread,
+        sets,
+    })
 }
 
 /// Refuses what would overflow the stack. Of a list in brackets, only the longest item counts.

@@ -33,6 +33,7 @@ mod saved;
 mod secondary_index;
 mod set;
 mod sizes;
+mod token_check;
 mod unique_key;
 mod version;
 pub mod vocabulary;
@@ -60,6 +61,7 @@ pub use saved::{Fraction, SavedColumn, SavedTable};
 pub use secondary_index::SecondaryIndexLayout;
 pub use set::{Set, SizedSet, StoredSet};
 pub use sizes::{Extent, Sizes};
+pub use token_check::TokenCheck;
 pub use unique_key::UniqueKey;
 pub use version::{Definition, SchemaRecord, SchemaVersion};
 pub use vocabulary::{Vocabulary, VocabularyId};
@@ -78,6 +80,9 @@ pub struct Schema {
     pub references: Vec<Reference>,
     /// The file that has the rows of some of those.
     pub vocabulary: Option<Vocabulary>,
+    /// That of the key under which hospitals make their tokens. Only an uploader needs it, so a planner is not sent it.
+    #[serde(skip)]
+    pub token_check: Option<TokenCheck>,
     /// What the DDL says and this release cannot honour. See [`Schema::check_declarations`].
     unheeded: Vec<String>,
     /// See [`Schema::why_unknown`].
@@ -126,11 +131,19 @@ impl Schema {
     /// Reads `CREATE TABLE`, `ALTER TABLE`, `CREATE INDEX`, `COMMENT ON` and `INSERT` statements, for a network whose hospitals are
     /// numbered from 1 to `hospitals`.
     pub fn parse(ddl: &str, hospitals: u32) -> Result<Schema, SchemaError> {
-        let ddl::Tables { secret: mut tables, references, vocabulary, unheeded, misread, sets } =
+        let ddl::Tables { secret: mut tables, references, vocabulary, token_check, unheeded, misread, sets } =
             ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        let mut schema =
-            Schema { tables, table_groups, references, vocabulary, unheeded, misread, sets: Vec::new() };
+        let mut schema = Schema {
+            tables,
+            table_groups,
+            references,
+            vocabulary,
+            token_check,
+            unheeded,
+            misread,
+            sets: Vec::new(),
+        };
         partition::check(&schema).map_err(SchemaError::new)?;
         match set::declared(&schema, &sets) {
             Ok(sets) => schema.sets = sets,

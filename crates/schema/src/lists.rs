@@ -176,7 +176,8 @@ impl Schema {
 
     fn with(&self, lists: impl IntoIterator<Item = List>) -> Schema {
         let (tables, table_groups) = (self.tables.clone(), self.table_groups.clone());
-        let mut schema = Schema { tables, table_groups, ..Schema::of_nothing() };
+        let mut schema =
+            Schema { tables, table_groups, token_check: self.token_check, ..Schema::of_nothing() };
         for list in lists {
             let (columns, List { name, targets, .. }) = (list.columns(self), list);
             schema.add_list(name, columns);
@@ -195,7 +196,16 @@ impl Schema {
 
     fn of_nothing() -> Schema {
         let (tables, table_groups, references, unheeded, misread, sets) = Default::default();
-        Schema { tables, table_groups, references, vocabulary: None, unheeded, misread, sets }
+        Schema {
+            tables,
+            table_groups,
+            references,
+            vocabulary: None,
+            token_check: None,
+            unheeded,
+            misread,
+            sets,
+        }
     }
 
     /// A list has its tag in plane 0, and then the value of each column.

@@ -73,7 +73,16 @@ impl Schema {
             layout.planes = layout.batch_planes + flags + layout.derived_columns.len();
         }
         let (references, vocabulary, unheeded, misread, sets) = Default::default();
-        let schema = Schema { tables, table_groups, references, vocabulary, unheeded, misread, sets };
+        let schema = Schema {
+            tables,
+            table_groups,
+            references,
+            vocabulary,
+            token_check: None,
+            unheeded,
+            misread,
+            sets,
+        };
         let sizes = Sizes::new(&schema, rows).without_derived_structures();
         (schema, sizes)
     }

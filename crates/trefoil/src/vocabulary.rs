@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use trefoil_client::files::build_vocabulary;
-use trefoil_schema::{Schema, VocabularyId};
+use trefoil_schema::{Schema, TokenCheck, VocabularyId};
 use trefoil_vocabulary::{Library, VocabularyFile};
 
 use crate::failure::{Blame, Failure};
@@ -82,16 +82,30 @@ pub fn next_schema(
     before: &str,
     schema: Option<&Path>,
     vocabulary: Option<&Path>,
+    token_check: Option<TokenCheck>,
 ) -> Result<String, Failure> {
     let ddl = schema
         .map(files::read_text)
         .transpose()?
         .map_or_else(|| before.to_owned(), |ddl| inheriting(ddl, before));
+    let ddl = with_token_check(ddl, before, token_check);
     let Some(path) = vocabulary else { return Ok(ddl) };
     let schema = Schema::parse(&ddl, 1).or_bad_input("the schema")?;
     VocabularyFile::open_unnamed(path).and_then(|file| file.check(&schema)).or_bad_input(path.display())?;
     let id = trefoil_vocabulary::id_of(path).or_bad_input(path.display())?;
     Ok(format!("{}{}", without_name(&ddl, &schema), last_line(id)))
+}
+
+/// The `new` DDL with the check value that is `given` in its first line. With none, it keeps its own, or that of the `old`.
+fn with_token_check(new: String, old: &str, given: Option<TokenCheck>) -> String {
+    let Ok(own) = Schema::parse(&new, 1).map(|schema| schema.token_check) else { return new };
+    match given.or(own).or_else(|| Schema::parse(old, 1).ok()?.token_check) {
+        Some(wanted) if Some(wanted) != own => {
+            let rest = own.map_or(new.clone(), |own| new.replacen(&own.declaration(), "", 1));
+            format!("{}\n{}", wanted.declaration(), rest.trim_start())
+        }
+        _ => new,
+    }
 }
 
 /// The `new` DDL with the vocabulary of the `old`, unless it names its own or has no use for one.

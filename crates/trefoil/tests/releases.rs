@@ -220,12 +220,26 @@ fn a_file_that_6f922d06_sent_is_stale_after_a_type_has_widened() {
     site.ok(upload);
 }
 
-/// How a `command` ends on a batch of one visit that 6f922d06 has read with a token key and a time zone, and the visits then.
-fn after_a_batch_of_6f922d06(command: &str) -> (i32, Value) {
+/// A network with a batch of one visit that 6f922d06 has read with a token key and a time zone.
+fn with_a_batch_of_6f922d06(signs_the_key: bool) -> Site {
     let mut site = unpack("6f922d06-files");
+    if signs_the_key {
+        site.agree(&format!(
+            "{POLICY} --token-check {}",
+            site.ok("token --key token.key --check-value").trim()
+        ));
+    }
     start_all(&mut site);
     await_status(&site, Some(0), "");
+    // The check value is in force once the parties have taken the new schema.
+    let check = "upload --profile 1 --check --token-key token.key --time-zone UTC visits=first.csv";
+    eventually(|| !signs_the_key || site.run(check).0 == 0);
     site.write("out.csv", "person\n7\n");
+    site
+}
+
+/// How a `command` of hospital 1 ends, and its visits then.
+fn after(site: &Site, command: &str) -> (i32, Value) {
     let code = site.run(&format!("{command} --profile 1 --work-dir work-1")).0;
     (code, json(&site.ok("totals --profile 1 --json"))[0]["rows"].take())
 }
@@ -234,8 +248,20 @@ fn after_a_batch_of_6f922d06(command: &str) -> (i32, Value) {
 #[test]
 #[should_panic(expected = "the patient stays")]
 fn known_issue_a_list_without_the_token_key_of_a_batch_of_6f922d06_is_taken() {
-    let (code, visits) = after_a_batch_of_6f922d06("withdraw --name out --patients out.csv");
+    let (code, visits) = after(&with_a_batch_of_6f922d06(false), "withdraw --name out --patients out.csv");
     assert!(code == 2 || visits == 0, "the patient stays");
+}
+
+/// See journal/bugs/S2301.
+#[test]
+fn a_list_for_a_batch_of_6f922d06_needs_the_key_whose_check_value_is_signed() {
+    let site = with_a_batch_of_6f922d06(true);
+    site.ok("token --key other.key --new-key");
+    for (key, ending) in [("", (2, 1)), ("--token-key other.key", (2, 1)), ("--token-key token.key", (0, 0))]
+    {
+        let (code, visits) = after(&site, &format!("withdraw --name out {key} --patients out.csv"));
+        assert_eq!((code, visits), (ending.0, ending.1.into()), "{key}");
+    }
 }
 
 /// See journal/bugs/W3124.
@@ -243,7 +269,7 @@ fn known_issue_a_list_without_the_token_key_of_a_batch_of_6f922d06_is_taken() {
 #[should_panic(expected = "counts twice")]
 fn known_issue_a_file_whose_times_6f922d06_misread_is_not_known_as_stale() {
     let stale = "upload --batch stale --token-key token.key --time-zone America/Vancouver visits=first.csv";
-    assert_eq!(after_a_batch_of_6f922d06(stale).1, 1, "the visit counts twice");
+    assert_eq!(after(&with_a_batch_of_6f922d06(true), stale).1, 1, "the visit counts twice");
 }
 
 #[test]

@@ -107,6 +107,7 @@ fn a_file_and_a_database_link_one_patient_by_the_token() {
     token("--new-key").succeeds();
     token("--new-key").fails(2, &["exists"]);
     token("NULL").fails(2, &["identifier 1 is a mark for NULL"]);
+    tokens::sign_key(&network, &key);
 
     let mut file =
         network.upload_command(1, "file", &[("t", "id;at;code\n007;24.03.2024 08:30;NA\n007;;E119  \n")]);

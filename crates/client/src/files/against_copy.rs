@@ -82,6 +82,16 @@ fn as_documented(body: &str, columns: &[usize], end: &str) -> String {
     lines.concat()
 }
 
+/// The file with the same `end` for each line that ends in a line feed outside quotes. A file of several columns may mix
+/// those, and `COPY` takes only one kind.
+fn with_line_ends(body: &str, end: &str) -> String {
+    let unmixed = |(place, part): (usize, &str)| match place % 2 == 0 && end != "\r" {
+        true => part.replace("\r\n", "\n").replace('\n', end),
+        false => part.to_owned(),
+    };
+    Vec::from_iter(body.split('"').enumerate().map(unmixed)).join("\"")
+}
+
 #[test]
 fn an_upload_stores_what_copy_stores_or_is_refused() {
     let (mut judge, folder) = (Postgres::start().unwrap(), TempDir::new().unwrap());
@@ -93,6 +103,7 @@ fn an_upload_stores_what_copy_stores_or_is_refused() {
         keeps_empty_rows: Some(true),
         keeps_spaces: Some(true),
         not_nulls,
+        keeps_guards: true,
         escapes: Some(Escapes::Nowhere),
         ..Dialect::default()
     };
@@ -128,7 +139,8 @@ fn an_upload_stores_what_copy_stores_or_is_refused() {
                 Some(rest) => (header + "\n", rest, "\r\n"),
                 None => (header, body.as_str(), end),
             };
-            std::fs::write(&file, format!("{header}{}", as_documented(body, &columns, end))).unwrap();
+            let body = if columns.len() > 1 { with_line_ends(body, end) } else { body.to_owned() };
+            std::fs::write(&file, format!("{header}{}", as_documented(&body, &columns, end))).unwrap();
             let copied = judge.copy("t", &file).map_err(|error| format!("{error:#}"));
             let mut theirs = copied.map(|()| judge.run("SELECT * FROM t").unwrap().unwrap().rows);
             judge.execute("DELETE FROM t").unwrap();

@@ -1,11 +1,11 @@
 //! What a field means in its column. Texts of CSV, of Parquet and from a database all pass through here.
 
-use trefoil_schema::{Column, Datum, Privacy, Type};
+use trefoil_schema::{Column, Datum, Domain, Privacy, Type};
 
-use super::dialect::{is_among, is_null_mark, may_mark_null};
+use super::dialect::{is_among, is_null_mark, may_mark_null, settles_empty_texts};
 use super::padding::Padding;
 use super::problem::quoted;
-use super::{Dialect, RowPlace, numbers, times};
+use super::{Dialect, RowPlace, guards, numbers, times};
 use crate::token::TokenKey;
 
 /// Reads one column of one file.
@@ -16,9 +16,12 @@ pub(super) struct ColumnReader<'a> {
     pub(super) token_key: Option<&'a TokenKey>,
     /// Whether the file may come from where `1.250` is over a thousand.
     pub(super) doubts_points: bool,
+    /// Whether its values are matched with others, so that none is prose.
+    pub(super) is_key: bool,
     /// The ordinals of the numbers or dates that stand for NULL.
     nulls: Vec<i128>,
     padding: Padding,
+    apostrophes: guards::Apostrophes,
 }
 
 impl<'a> ColumnReader<'a> {
@@ -28,7 +31,8 @@ impl<'a> ColumnReader<'a> {
         let token_key = dialect.token_key.as_ref().filter(|_| is_hashed);
         let nulls = dialect.nulls.iter().filter(|_| column.ty != Type::Boolean);
         let nulls = nulls.filter_map(|null| column.ty.ordinal(&spelled(column.ty, null, dialect)?)).collect();
-        Self { column, dialect, token_key, doubts_points: false, nulls, padding: Padding::default() }
+        let (is_key, (padding, apostrophes)) = (column.names_patients(), Default::default());
+        Self { column, dialect, token_key, doubts_points: false, is_key, nulls, padding, apostrophes }
     }
 
     /// Why it is not known whether the column's values are to be hashed.
@@ -51,6 +55,32 @@ impl<'a> ColumnReader<'a> {
     /// The value that `text` spells, or why it is in doubt. It `is_literal` if quotes set it apart from a mark for NULL.
     /// A text that spells no value of the column's type is passed on as text, to be refused with the row.
     pub(super) fn read(&mut self, row: RowPlace, text: &str, is_literal: bool) -> Result<Datum, String> {
+        let dialect = self.dialect;
+        match guards::removed(text, dialect) {
+            Some(within) if within.is_empty() && self.is_text() && !settles_empty_texts(dialect) => {
+                Err(format!("within a guard, {}", null_or_text("")))
+            }
+            // An exporter that guards all values guards its marks for NULL too.
+            Some(within) => self.read_unguarded(row, &within, false),
+            None => match self.doubt_of_guard(text, self.is_text() && !self.is_key) {
+                Some(doubt) => Err(doubt),
+                None => self.read_unguarded(row, text, is_literal),
+            },
+        }
+    }
+
+    fn doubt_of_guard(&self, text: &str, may_be_prose: bool) -> Option<String> {
+        let doubt = guards::doubt(text, may_be_prose, self.dialect)?;
+        // White space around a number, a date or an identifier never counts.
+        let is_dropped = !self.is_text() && text.starts_with('\t');
+        let is_meant = match (&self.token_key, &self.column.domain) {
+            (Some(_), _) => self.dialect.has_exact_identifiers,
+            (None, domain) => matches!(domain, Domain::Strings(_)) && domain.has_text(text),
+        };
+        (!is_dropped && !is_meant && !is_among(&self.dialect.nulls, text)).then_some(doubt)
+    }
+
+    fn read_unguarded(&mut self, row: RowPlace, text: &str, is_literal: bool) -> Result<Datum, String> {
         let (dialect, bare) = (self.dialect, text.trim());
         let is_text = self.is_text();
         // An empty text cannot be written without quotes, so those do not set it apart.
@@ -78,6 +108,7 @@ impl<'a> ColumnReader<'a> {
             let ignores_end = self.column.is_padded && !bare.is_empty();
             self.padding.note(row, if ignores_end { text.trim_end_matches(' ') } else { text }, bare);
         }
+        self.apostrophes.note(row, text);
         Ok(Datum::Text(text.to_owned()))
     }
 
@@ -138,13 +169,24 @@ impl<'a> ColumnReader<'a> {
             _ if fits && bare != text => Some("--spaces trim drops the spaces around it"),
             Type::Text { .. } | Type::Boolean => None,
             Type::Date | Type::Timestamp => times::advice(bare, self.dialect),
-            _ => numbers::advice(ty, bare, self.dialect),
+            _ => numbers::advice(ty, bare, self.dialect).or(self
+                .column
+                .names_patients()
+                .then_some("this column takes tokens, and --token-key makes those from record numbers")),
         };
         advice.map(str::to_owned)
     }
 
     /// What only the whole file puts in doubt, with the first row that shows it.
     pub(super) fn doubt(&self) -> Option<(RowPlace, String)> {
+        let guarded = self
+            .apostrophes
+            .suspect()
+            .and_then(|(row, text)| Some((*row, self.doubt_of_guard(text, false)?)));
+        guarded.or_else(|| self.doubt_of_padding())
+    }
+
+    fn doubt_of_padding(&self) -> Option<(RowPlace, String)> {
         let (row, text) = self.padding.suspect()?;
         let advice =
             "give --spaces trim to drop the spaces around texts, or --spaces keep if they belong to them";

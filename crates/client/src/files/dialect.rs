@@ -1,8 +1,9 @@
 //! What a hospital says about its export. Whatever can mean two things, and is not settled here, is refused.
 
 pub use encoding_rs::Encoding;
+use trefoil_schema::Schema;
 
-use super::{DateFormat, TimeZone};
+use super::{DateFormat, Guard, TimeZone};
 use crate::token::TokenKey;
 
 /// How an export is spelled. Each field is an option of `trefoil upload`.
@@ -26,6 +27,10 @@ pub struct Dialect {
     pub keeps_empty_rows: Option<bool>,
     /// Whether white space around a text is a part of it.
     pub keeps_spaces: Option<bool>,
+    /// The guards that are removed from all values that have them.
+    pub guards: Vec<Guard>,
+    /// Whether what looks like any other guard is a part of its text.
+    pub keeps_guards: bool,
     /// What stands for NULL, as an empty field with no quotes always does.
     pub nulls: Vec<String>,
     /// What looks like a mark for NULL, and is a text.
@@ -46,12 +51,44 @@ pub struct Dialect {
     pub allows_missing_columns: bool,
     /// With a key, each patient column holds an identifier, and its token is what is uploaded.
     pub token_key: Option<TokenKey>,
+    /// The key under which the hospital has made the tokens in its files. It is checked, and hashes nothing.
+    pub key_of_tokens: Option<TokenKey>,
     /// Whether an identifier that looks like another spelling of some other is meant.
     pub has_exact_identifiers: bool,
     /// Whether the columns that `REFERENCES` tie to a patient column hold identifiers too.
     pub hashes_references: Option<bool>,
-    /// Whether the key, or its absence, may differ from that of the hospital's earlier batches.
+    /// Whether the key, or its absence, may differ from that of the hospital's earlier batches. It may
+    /// never differ from the network's.
     pub allows_other_token_key: bool,
+}
+
+impl Dialect {
+    /// The key of the tokens that are uploaded, whoever makes them.
+    pub(crate) fn key(&self) -> Option<&TokenKey> {
+        self.token_key.as_ref().or(self.key_of_tokens.as_ref())
+    }
+
+    /// Fails unless the export's tokens are under the key whose check value the operators have signed, or neither exists.
+    pub(crate) fn check_key(&self, schema: &Schema) -> Result<(), String> {
+        let own = self.key().map(TokenKey::check_value).transpose().map_err(|weak| weak.to_string())?;
+        Err(match (own, schema.token_check) {
+            (own, signed) if own == signed => return Ok(()),
+            (None, _) => {
+                "this network's hospitals share a token key; give it with --token-key if the patient column has \
+                 identifiers, or with --tokens-made-with if it has that key's tokens already"
+            }
+            (Some(_), Some(_)) => {
+                "this token key is not the network's, so its patients would match nobody's at other hospitals; \
+                 get the key from a hospital that uploads already"
+            }
+            (Some(_), None) => {
+                "the network has no check value for a token key, so other hospitals may have another key. Give the \
+                 operators what `trefoil token --key FILE --check-value` prints. They sign it with \
+                 `trefoil network draft --token-check`, or in a practice network with `trefoil dev alter --token-check`"
+            }
+        }
+        .to_owned())
+    }
 }
 
 /// Where a backslash begins an escape.
@@ -80,4 +117,9 @@ pub(crate) fn may_mark_null(text: &str) -> bool {
     is_null_mark(text)
         || matches!(text, "(null)" | "[NULL]" | "<null>" | "N/A" | "n/a" | "#N/A" | "#NULL!")
         || matches!(text, "None" | "NaN" | "nan" | "NaT" | "<NA>")
+}
+
+/// Whether the hospital has said if an empty text stands for NULL.
+pub(super) fn settles_empty_texts(dialect: &Dialect) -> bool {
+    [&dialect.nulls, &dialect.not_nulls].iter().any(|marks| marks.contains(&String::new()))
 }

@@ -1,6 +1,7 @@
 //! Exports as programs write them. Each gives the rows of a clean file, at once or with the option that its refusal names.
 
 mod readings;
+mod spreadsheets;
 
 use std::io::Write;
 use std::sync::Arc;
@@ -125,7 +126,7 @@ fn a_refusal_names_the_option_that_settles_it() {
         (CLEAN.chars().map(|it| it as u8).collect(), "--encoding", |it| {
             it.encoding = Some(encoding_rs::WINDOWS_1252)
         }),
-        (CLEAN.replacen('\n', "\r\n", 1).into(), "--mixed-line-ends", |it| it.has_mixed_line_ends = true),
+        (CLEAN.replacen('\n', "\r", 1).into(), "--mixed-line-ends", |it| it.has_mixed_line_ends = true),
         (format!("Visits; \"all\r\n\n{CLEAN}").into(), "line 1 must be the header", |it| {
             it.skipped_lines = 1
         }),

@@ -11,6 +11,7 @@ mod dialect;
 #[cfg(test)]
 mod dialect_tests;
 mod folder;
+mod guards;
 mod keys;
 mod numbers;
 mod padding;
@@ -32,6 +33,7 @@ pub use csv::vocabulary::build_vocabulary;
 pub(crate) use dialect::may_mark_null;
 pub use dialect::{Dialect, Encoding, Escapes};
 use flate2::read::MultiGzDecoder;
+pub use guards::Guard;
 pub(crate) use keys::Keys;
 pub(crate) use portion::Portion;
 pub use postgresql::Database;
@@ -39,12 +41,20 @@ pub use problem::{Problem, RowPlace};
 use sink::{Reading, Sink};
 pub use times::{DateFormat, TimeZone};
 use trefoil_ingest::{BatchBuilder, PackedRows};
-use trefoil_schema::{Schema, Table, WITHDRAWN_PATIENTS};
+use trefoil_schema::{Column, Schema, Table, WITHDRAWN_PATIENTS};
 use trefoil_store::BatchKind;
 
 use crate::upload::Workspace;
 
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
+/// How the files begin that are often taken for an export, and what to do with them.
+const OTHER_FORMATS: [(&[u8], &str); 5] = [
+    (b"PK\x03\x04", "it is a ZIP archive, or a workbook such as .xlsx; unpack it, or save the sheet as CSV"),
+    (b"\xd0\xcf\x11\xe0", "it is an Excel workbook or the like; save the sheet as CSV"),
+    (b"\x28\xb5\x2f\xfd", "it is compressed with Zstandard; unpack it, or use gzip"),
+    (b"\xfd7zX", "it is compressed with xz; unpack it, or use gzip"),
+    (b"7z\xbc\xaf", "it is a 7-Zip archive; unpack it"),
+];
 
 /// The rows of one batch.
 #[derive(Clone)]
@@ -168,7 +178,16 @@ pub fn check_export(
     let mut reading =
         Reading::new(schema, &export.dialect, &mut builder, &mut keys, &mut forget, &mut carry_on);
     let (read, good_rows) = (read_sources(&export.sources, &mut reading), reading.good_rows);
-    read.and_then(|()| keys.check(&mut carry_on).map(drop)).unwrap_or_else(report);
+    let adds_patients = |portion: &Portion| {
+        let columns = schema.table(&portion.destination).map_or(&[][..], |table| &table.columns);
+        matches!(portion.action, Action::Insert(_) | Action::Update(_))
+            && columns.iter().any(Column::names_patients)
+    };
+    let needs_key = Portion::all(reading.portions).iter().any(adds_patients);
+    read.and_then(|()| keys.check(&mut carry_on).map(drop)).unwrap_or_else(&mut report);
+    if needs_key && let Err(why) = export.dialect.check_key(schema) {
+        report(Problem::of_source("the export", why));
+    }
     good_rows
 }
 
@@ -192,6 +211,8 @@ fn read_file(path: &Path, sink: &mut Sink<'_, '_, '_>) -> Result<(), Problem> {
         .map_err(|error| sink.unreadable(error))?;
     if start == parquet::MAGIC {
         parquet::read(file, sink)
+    } else if let Some((_, what)) = OTHER_FORMATS.iter().find(|(magic, _)| start == *magic) {
+        Err(sink.unreadable(what))
     } else if start.starts_with(GZIP_MAGIC) {
         csv::read(&mut MultiGzDecoder::new(start.chain(file)), sink.dialect(), sink)
     } else {

@@ -7,7 +7,7 @@ use trefoil_schema::{Column, Datum, HOSPITAL_COLUMN, Privacy, Schema, Table};
 
 use super::column::ColumnReader;
 use super::problem::quoted;
-use super::{Action, Dialect, Keys, OnProblem, Portion, Problem, Relief, RowPlace, STRIDE_ROWS};
+use super::{Action, Dialect, Keys, OnProblem, Portion, Problem, Relief, RowPlace, STRIDE_ROWS, guards};
 
 /// One pass over all the sources of an export.
 pub(super) struct Reading<'a, 'schema> {
@@ -96,7 +96,12 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
         let portion = Portion::empty(schema, action, table, &source);
         reading.keys.begin(&source, table, &portion.action);
         reading.portions.push(portion);
-        let columns = table.columns.iter().map(|column| ColumnReader::new(column, dialect)).collect();
+        let mut columns =
+            Vec::from_iter(table.columns.iter().map(|column| ColumnReader::new(column, dialect)));
+        let keys = table.unique_keys.iter().flat_map(|key| &key.columns).chain(&table.row_key);
+        for (number, reader) in columns.iter_mut().enumerate() {
+            reader.is_key |= matches!(action, Action::Delete(_)) || keys.clone().any(|&key| key == number);
+        }
         let (row, values) = (RowPlace::default(), vec![Datum::Null; table.columns.len()]);
         Ok(Sink { reading, source, table, table_number, list, columns, row, values, faulty: Vec::new() })
     }
@@ -124,10 +129,15 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
         let successor = |name| Some(&self.table.former_names[former_names[find_name(&former_names, name)?]]);
         let number_of =
             |name| find_name(&names, name).or_else(|| self.table.column_number(successor(name)?.as_ref()?));
-        let numbers: Vec<_> = header.iter().map(|name| number_of(name.trim())).collect();
+        let unguarded = |name: &str| guards::removed(name, self.dialect()).unwrap_or_else(|| name.to_owned());
+        let unguarded = Vec::from_iter(header.iter().map(|name| unguarded(name)));
+        let numbers: Vec<_> = unguarded.iter().map(|name| number_of(name.trim())).collect();
         let is_header = numbers.iter().any(Option::is_some);
         for (place, (name, number)) in header.iter().zip(&numbers).enumerate() {
-            let unknown = || format!("it has an unknown column {}", quoted(name));
+            let unknown = || {
+                let guarded = guards::doubt(name, false, self.dialect());
+                guarded.unwrap_or_else(|| format!("it has an unknown column {}", quoted(name)))
+            };
             match number {
                 Some(_) if numbers[..place].contains(number) => {
                     return refuse(format!("it has the column {name} twice"), "");

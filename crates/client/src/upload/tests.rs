@@ -126,13 +126,13 @@ fn a_try_that_was_interrupted_lends_no_mask_to_another_network() {
 fn a_list_after_unmarked_batches_does_not_settle_the_token_key() {
     let (folder, ddl) =
         (TempDir::new().unwrap(), "CREATE TABLE t (id BIGINT NOT NULL); CREATE INDEX ON t (id);");
-    let profile =
-        DevNetwork::generate(ddl.into(), 1, Policy::Open, 1).unwrap().profile(Role::Hospital(1)).unwrap();
+    let key: crate::token::TokenKey = crate::token::TokenKey::generate().parse().unwrap();
+    let ddl = key.check_value().unwrap().declaration() + ddl;
+    let profile = DevNetwork::generate(ddl, 1, Policy::Open, 1).unwrap().profile(Role::Hospital(1)).unwrap();
     let file = folder.path().join("rows.csv");
     std::fs::write(&file, "id\n7\n").unwrap();
     let prepare = |action: Action, is_keyed: bool| {
-        let dialect =
-            Dialect { token_key: "a".repeat(64).parse().ok().filter(|_| is_keyed), ..Dialect::default() };
+        let dialect = Dialect { token_key: is_keyed.then(|| key.clone()), ..Dialect::default() };
         let export =
             Export { sources: Sources::Files(vec![(action, file.clone())]), dialect, replaces: None };
         let input = Input {

@@ -1,5 +1,5 @@
-//! Refuses a change that names patients otherwise than the hospital's earlier batches: under another token key, under
-//! none, or in another column. It would match none of their rows.
+//! Refuses a change whose patients would not match those who are stored. New rows must be under the network's token key.
+//! Any change must name patients as the hospital's earlier batches do, which may be older than that key or its check value.
 //!
 //! The hospital keeps no state for this. A batch's nonce is a random salt and two short MACs, under a secret of the
 //! hospital. The first says where the batch names patients, and the second how. Both cover the salt, so to the parties the
@@ -47,18 +47,22 @@ impl Mark<'_> {
 
 /// The nonce for a batch with these `tallies`, from `random` bytes.
 pub(super) fn nonce(input: &Input, tallies: &[TableTally], random: [u8; 32]) -> Digest {
-    let adds_to =
-        |table| input.export.actions_on(table).any(|it| matches!(it, Action::Insert(_) | Action::Update(_)));
-    let column = filled_tables(input, tallies).flat_map(patient_columns).next();
-    let patients = match column {
-        Some(_) if filled_tables(input, tallies).any(adds_to) => Patients::InRows,
-        Some(_) => Patients::InLists,
-        None => Patients::Nowhere,
-    };
+    let (patients, column) =
+        (patients(input, tallies), filled_tables(input, tallies).flat_map(patient_columns).next());
     let (secret, fingerprint) = (input.profile.key.secret(KEY_PURPOSE), fingerprint(input));
     let naming = fingerprint.as_deref().zip(column);
     // Two tries with the same rows have the same `random` bytes.
     marked(&secret, &Digest(blake3::keyed_hash(&random, &encode(&naming)).into()), patients, naming)
+}
+
+fn patients(input: &Input, tallies: &[TableTally]) -> Patients {
+    let adds_to =
+        |table| input.export.actions_on(table).any(|it| matches!(it, Action::Insert(_) | Action::Update(_)));
+    match filled_tables(input, tallies).next() {
+        Some(_) if filled_tables(input, tallies).any(adds_to) => Patients::InRows,
+        Some(_) => Patients::InLists,
+        None => Patients::Nowhere,
+    }
 }
 
 /// Whether the hospital has a batch that does not say how it names patients.
@@ -67,29 +71,40 @@ pub(super) fn is_unknown(input: &Input, earlier: &Earlier) -> bool {
     nonces(earlier).any(|(name, _)| marks.iter().all(|it| it.name != name))
 }
 
-/// Rows must name patients as some earlier batch does. A list must do so as all do, since it is said to apply to all.
+/// Rows must name patients as some earlier rows do, and as all lists do, which are to keep patients out of them. A list
+/// must do so as all batches do, since it is said to apply to all.
 pub(super) fn check(input: &Input, tallies: &[TableTally], earlier: &Earlier) -> Result<(), Failure> {
-    if input.export.dialect.allows_other_token_key || filled_tables(input, tallies).next().is_none() {
+    let (dialect, patients) = (&input.export.dialect, patients(input, tallies));
+    if patients == Patients::Nowhere {
         return Ok(());
     }
     let fingerprint = fingerprint(input);
     let columns = input.schema.tables.iter().flat_map(patient_columns);
-    let namings = Vec::from_iter(columns.map(|column| fingerprint.as_deref().map(|key| (key, column))));
+    let mut namings = Vec::from_iter(columns.map(|column| fingerprint.as_deref().map(|key| (key, column))));
+    // The hospital's own tokens were sent without a key until the network had a check value.
+    namings.extend(dialect.key_of_tokens.as_ref().map(|_| None));
     // A list that could not be compared with the rows before it shows nothing of their key.
     let lists_count = !is_unknown(input, earlier);
     let (alike, others): (Vec<_>, Vec<_>) = marks(input, earlier)
         .into_iter()
         .filter(|mark| mark.patients == Patients::InRows || mark.patients == Patients::InLists && lists_count)
         .partition(|mark| namings.iter().any(|&it| mark.has(it)));
+    // A withdrawal never waits for the operators if it reaches the hospital's rows, whatever their key.
+    if patients == Patients::InRows || !alike.iter().any(|mark| mark.patients == Patients::InRows) {
+        dialect.check_key(&input.schema).map_err(Failure::Refused)?;
+    }
     let is_list = input.export.kind() == BatchKind::Patients;
-    let Some(mark @ Mark { name, .. }) = others.last().filter(|_| is_list || alike.is_empty()) else {
+    let is_in_the_way = |mark: &&Mark<'_>| is_list || alike.is_empty() || mark.patients == Patients::InLists;
+    let in_the_way = others.iter().rfind(is_in_the_way).filter(|_| !dialect.allows_other_token_key);
+    let Some(mark @ Mark { name, .. }) = in_the_way else {
         return Ok(());
     };
     let (how, remedy) = match fingerprint {
         None => ("with --token-key", "give that key"),
-        Some(_) if mark.has(None) => {
-            ("without --token-key", "if these are tokens already, leave that option out")
-        }
+        Some(_) if mark.has(None) => (
+            "without --token-key",
+            "if that batch has tokens of this key, make these with `trefoil token` too, and give --tokens-made-with",
+        ),
         Some(_) => (
             "with another --token-key, or while the schema had another column for the patient",
             "give that key, or have that column declared the patient",
@@ -97,8 +112,8 @@ pub(super) fn check(input: &Input, tallies: &[TableTally], earlier: &Earlier) ->
     };
     Err(Failure::Refused(format!(
         "batch {name:?} was sent {how}, so these patients may not match its own, and nothing was sent; {remedy}. \
-         If that batch was the mistake, withdraw it. Only if the difference is meant, \
-         give --allow-other-token-key"
+         If that batch was the mistake, or the network has a new key, withdraw it and send it again under this key, \
+         lists of patients before rows. Only if the difference is meant, give --allow-other-token-key"
     )))
 }
 
@@ -142,7 +157,7 @@ fn nonces(earlier: &Earlier) -> impl Iterator<Item = (&String, Digest)> {
 }
 
 fn fingerprint(input: &Input) -> Option<Vec<u8>> {
-    input.export.dialect.token_key.as_ref().map(TokenKey::fingerprint)
+    input.export.dialect.key().map(TokenKey::fingerprint)
 }
 
 /// Those that name patients.

@@ -11,7 +11,7 @@ use trefoil_client::schema::SchemaClient;
 use trefoil_node::Config;
 use trefoil_protocol::schema::{SchemaChange, definition_of};
 use trefoil_protocol::status::Status;
-use trefoil_schema::Definition;
+use trefoil_schema::{Definition, TokenCheck};
 use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 use super::folder::{Folder, Member};
@@ -33,11 +33,14 @@ pub struct Arguments {
     #[arg(long)]
     dir: PathBuf,
     /// The whole new schema, as CREATE TABLE and CREATE INDEX statements
-    #[arg(long, value_name = "FILE", required_unless_present_any = ["hospitals", "vocabulary"])]
+    #[arg(long, value_name = "FILE", required_unless_present_any = ["hospitals", "vocabulary", "token_check"])]
     schema: Option<PathBuf>,
     /// The rows of its vocabulary's tables, from `trefoil vocabulary build`
     #[arg(long, value_name = "FILE")]
     vocabulary: Option<PathBuf>,
+    /// The check value of the hospitals' token key, from `trefoil token --check-value`
+    #[arg(long, value_name = "VALUE")]
+    token_check: Option<TokenCheck>,
     /// The new number of member hospitals
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     hospitals: Option<u32>,
@@ -53,12 +56,14 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     ended.map_err(|_| Failure::new(Exit::Unavailable, why))?
 }
 
-async fn alter(Arguments { dir, schema, vocabulary, hospitals, .. }: Arguments) -> Result<(), Failure> {
+async fn alter(
+    Arguments { dir, schema, vocabulary, token_check, hospitals, .. }: Arguments,
+) -> Result<(), Failure> {
     let folder = existing(&dir)?;
     let _turn = take_turn(&folder).await?;
     let before = Settings::read(&folder)?.definition();
     let wanted = Definition {
-        ddl: next_schema(&before.ddl, schema.as_deref(), vocabulary.as_deref())?,
+        ddl: next_schema(&before.ddl, schema.as_deref(), vocabulary.as_deref(), token_check)?,
         hospitals: hospitals.unwrap_or(before.hospitals),
         capacities: Vec::new(),
     };

@@ -99,7 +99,7 @@ impl Settings {
     pub fn establish(folder: &Folder, options: &Options) -> Result<Settings, Failure> {
         let old = folder.state().exists().then(|| Settings::read(folder)).transpose()?;
         let before = old.as_ref().map_or(trefoil_client::synth::SCHEMA, |old| &old.keys.network.schema);
-        let schema = next_schema(before, options.schema.as_deref(), options.vocabulary.as_deref())?;
+        let schema = next_schema(before, options.schema.as_deref(), options.vocabulary.as_deref(), None)?;
         let old = old.map_or_else(|| Settings::generate(&schema, options), Ok)?;
         let network = &old.keys.network;
         let changes = [

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use trefoil_client::files::{
-    Action, Database, DateFormat, Dialect, Encoding, Escapes, Export, Sources, TimeZone,
+    Action, Database, DateFormat, Dialect, Encoding, Escapes, Export, Guard, Sources, TimeZone,
 };
 
 use super::token::read_key;
@@ -49,6 +49,10 @@ pub struct ExportOptions {
     /// Whether white space around a text is a part of it
     #[arg(long, value_name = "HOW", value_parser = either("keep", "trim"))]
     spaces: Option<bool>,
+    /// Remove this from each value that has it for a spreadsheet's sake: ="0389", '0389, or a tab or a character of no
+    /// width at the start. With `keep`, the others are a part of their texts. May be repeated
+    #[arg(long = "text-guard", value_name = "FORM", value_parser = guard())]
+    guards: Vec<Option<Guard>>,
     /// What stands for NULL, such as NA or \N. May be repeated
     #[arg(long = "null", value_name = "TEXT", allow_hyphen_values = true)]
     nulls: Vec<String>,
@@ -79,13 +83,16 @@ pub struct ExportOptions {
     /// The patient column holds identifiers: upload their tokens under this key, as `trefoil token` makes them
     #[arg(long, value_name = "FILE")]
     token_key: Option<PathBuf>,
+    /// The patient column holds tokens already, which were made with this key. It is only checked against the network's
+    #[arg(long, value_name = "FILE", conflicts_with = "token_key")]
+    tokens_made_with: Option<PathBuf>,
     /// Hash an identifier such as 1234.00 as it is spelled, though it is then another patient than 1234
     #[arg(long, requires = "token_key")]
     exact_identifiers: bool,
     /// What the columns hold that REFERENCES ties to a patient column
     #[arg(long, value_name = "WHAT", requires = "token_key", value_parser = either("identifiers", "tokens"))]
     patient_references: Option<bool>,
-    /// Go on though your earlier batches had another --token-key, or none, or had one and this has none
+    /// Go on though your earlier batches had another --token-key, or none, or had one and this has none. The network's key is still needed
     #[arg(long)]
     allow_other_token_key: bool,
 }
@@ -110,6 +117,8 @@ impl ExportOptions {
             has_mixed_line_ends: self.mixed_line_ends,
             keeps_empty_rows: self.empty_rows,
             keeps_spaces: self.spaces,
+            keeps_guards: self.guards.contains(&None),
+            guards: self.guards.into_iter().flatten().collect(),
             nulls: self.nulls,
             not_nulls: self.not_nulls,
             decimal_mark: self.decimal_mark,
@@ -119,6 +128,7 @@ impl ExportOptions {
             ignores_extra_columns: self.ignore_extra_columns,
             allows_missing_columns: self.allow_missing_columns,
             token_key: self.token_key.as_deref().map(read_key).transpose()?,
+            key_of_tokens: self.tokens_made_with.as_deref().map(read_key).transpose()?,
             has_exact_identifiers: self.exact_identifiers,
             hashes_references: self.patient_references,
             allows_other_token_key: self.allow_other_token_key,
@@ -146,6 +156,17 @@ fn escapes() -> impl TypedValueParser<Value = Escapes> {
         "escape" => Escapes::Anywhere,
         "escape-in-quotes" => Escapes::InQuotes,
         _ => Escapes::Nowhere,
+    })
+}
+
+fn guard() -> impl TypedValueParser<Value = Option<Guard>> {
+    PossibleValuesParser::new(["formula", "apostrophe", "invisible", "keep"]).map(|word| {
+        match word.as_str() {
+            "formula" => Some(Guard::Formula),
+            "apostrophe" => Some(Guard::Apostrophe),
+            "invisible" => Some(Guard::Invisible),
+            _ => None,
+        }
     })
 }
 

@@ -18,6 +18,9 @@ pub struct Arguments {
     /// Make the key. One hospital does that once, and gives it to the others
     #[arg(long, conflicts_with = "identifiers")]
     new_key: bool,
+    /// Print the key's check value, which the operators sign so that no hospital uploads under another key
+    #[arg(long, conflicts_with_all = ["identifiers", "new_key"])]
+    check_value: bool,
     /// Hash an identifier such as 1234.00 as it is spelled, though it is then another patient than 1234
     #[arg(long)]
     exact_identifiers: bool,
@@ -26,9 +29,14 @@ pub struct Arguments {
     identifiers: Vec<String>,
 }
 
-pub fn run(Arguments { key, new_key, exact_identifiers, identifiers }: Arguments) -> Result<(), Failure> {
+pub fn run(arguments: Arguments) -> Result<(), Failure> {
+    let Arguments { key, new_key, check_value, exact_identifiers, identifiers } = arguments;
     if new_key {
         return write_key(&key).or_bad_input(key.display());
+    }
+    if check_value {
+        let value = read_key(&key)?.check_value().or_bad_input(key.display())?;
+        return writeln!(std::io::stdout(), "{value}").or_bad_input("the output");
     }
     let (key, mut output) = (read_key(&key)?, BufWriter::new(std::io::stdout().lock()));
     let token_of = if exact_identifiers { TokenKey::token_as_spelled } else { TokenKey::token };

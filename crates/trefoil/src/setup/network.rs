@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use similar::ChangeTag;
 use trefoil_protocol::schema::{definition_of, schema_changes};
-use trefoil_schema::Schema;
+use trefoil_schema::{Schema, TokenCheck};
 use trefoil_wire::{Links, Network, NetworkFile, PARTIES, PartyEntry, PartyInfo};
 
 use super::keys::{Keys, KeysOption};
@@ -40,6 +40,9 @@ pub struct Draft {
     /// The rows of its vocabulary's tables, from `trefoil vocabulary build`
     #[arg(long, value_name = "FILE")]
     vocabulary: Option<PathBuf>,
+    /// The check value of the hospitals' token key, from `trefoil token --check-value`
+    #[arg(long, value_name = "VALUE")]
+    token_check: Option<TokenCheck>,
     /// The hospitals are numbered from 1 to this. It can be raised later
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1000))]
     #[arg(required_unless_present = "replaces")]
@@ -187,7 +190,12 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
     let unchanged = || in_force.expect("the command line demands a schema and hospitals for a first file");
     let hospitals = arguments.hospitals.map_or_else(|| unchanged().hospitals.clone(), |n| (1..=n).collect());
     let before = in_force.map_or("", |network| &network.schema);
-    let schema = next_schema(before, arguments.schema.as_deref(), arguments.vocabulary.as_deref())?;
+    let schema = next_schema(
+        before,
+        arguments.schema.as_deref(),
+        arguments.vocabulary.as_deref(),
+        arguments.token_check,
+    )?;
     if let Some(path) = &arguments.schema {
         let tables = Schema::parse(&schema, hospitals.last().copied().unwrap_or(1));
         tables.and_then(|tables| tables.check_declarations()).or_bad_input(path.display())?;

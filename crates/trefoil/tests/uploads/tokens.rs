@@ -1,47 +1,133 @@
-//! A hospital names its patients in one way, against real processes.
+//! All hospitals name their patients in one way, against real processes.
 
-use crate::support::{Ended, Network};
+use std::path::{Path, PathBuf};
+
+use crate::support::{Ended, Network, trefoil};
 
 const SCHEMA: &str =
     "CREATE TABLE t (old BIGINT NOT NULL, visit BIGINT PRIMARY KEY); ALTER TABLE t RENAME old TO id;
     CREATE INDEX ON t (id);";
 
-/// Runs a command whose last word is followed by a file of these `rows`, under the key with this digit.
+/// The file of the key with this name, which is made at its first use.
+fn key_file(network: &Network, name: &str) -> PathBuf {
+    let path = network.path().join(format!("{name}.key"));
+    if !path.exists() {
+        Ended::of(trefoil().args(["token", "--new-key", "--key"]).arg(&path)).succeeds();
+    }
+    path
+}
+
+/// Has the operators sign the check value of the key in this file.
+pub fn sign_key(network: &Network, key: &Path) {
+    let value = Ended::of(trefoil().args(["token", "--check-value", "--key"]).arg(key)).succeeds();
+    Ended::of(network.dev("alter").args(["--token-check", value.trim()])).succeeds();
+}
+
+/// Runs a command of hospital 1 whose last word is followed by a file of these `rows`, under the key with this name.
 fn send(network: &Network, command: &str, rows: &str, key: Option<&str>) -> Ended {
+    send_from(1, network, command, rows, key.map(|name| ("--token-key", name)))
+}
+
+fn send_from(
+    hospital: u32,
+    network: &Network,
+    command: &str,
+    rows: &str,
+    key: Option<(&str, &str)>,
+) -> Ended {
     let (words, last) = command.rsplit_once(' ').unwrap();
-    let mut command = network.client(words, "hospital-1");
+    let mut command = network.client(words, &format!("hospital-{hospital}"));
     command.arg(format!("{last}{}", network.write("rows.csv", rows).display()));
-    if let Some(digit) = key {
-        command.arg("--token-key").arg(network.write("token.key", &digit.repeat(64)));
+    if let Some((option, name)) = key {
+        command.arg(option).arg(key_file(network, name));
     }
     Ended::of(&mut command)
+}
+
+fn answer(network: &Network, query: &str) -> String {
+    Ended::of(network.client("query --format csv", "researcher").arg(query)).succeeds()
+}
+
+/// See journal/bugs/W4140.
+#[test]
+fn all_hospitals_name_patients_under_the_key_that_the_operators_have_signed() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "3"]);
+    let upload = |hospital, rows: &str, key| send_from(hospital, &network, "upload --batch b t=", rows, key);
+    let (rows, right, wrong) = ("id,visit\n7,1\n", Some(("--token-key", "a")), Some(("--token-key", "b")));
+    upload(1, rows, wrong).fails(2, &["no check value", "--token-check"]);
+    sign_key(&network, &key_file(&network, "a"));
+    upload(1, rows, right).succeeds();
+    upload(2, rows, wrong).fails(2, &["not the network's"]);
+    upload(2, rows, None).fails(2, &["--token-key", "--tokens-made-with"]);
+    for command in ["upload --batch b --allow-other-token-key t=", "upload --check t="] {
+        let ended = send_from(2, &network, command, rows, wrong);
+        assert!(ended.code == Some(2) && (ended.stdout + &ended.stderr).contains("not the network's"));
+    }
+    send_from(2, &network, "withdraw --patients=", "id\n7\n", wrong).fails(2, &["not the network's"]);
+    send_from(2, &network, "withdraw --patients=", "id\n7\n", None).fails(2, &["--tokens-made-with"]);
+
+    // A later schema keeps the check value, and no profile has been renewed since it was signed.
+    let wider = network.write("new.sql", &format!("{SCHEMA} ALTER TABLE t ADD n INT;"));
+    Ended::of(network.dev("alter").arg("--schema").arg(wider)).succeeds();
+    upload(2, rows, wrong).fails(2, &["not the network's"]);
+    upload(2, rows, right).succeeds();
+    let token = Ended::of(trefoil().args(["token", "7", "--key"]).arg(key_file(&network, "a"))).succeeds();
+    let by_hand = format!("id,visit\n{},1\n", token.trim());
+    upload(3, &by_hand, Some(("--tokens-made-with", "b"))).fails(2, &["not the network's"]);
+    upload(3, &by_hand, Some(("--tokens-made-with", "a"))).succeeds();
+    assert_eq!(answer(&network, "SELECT COUNT(DISTINCT id) p, COUNT(*) n FROM t"), "p,n\n1,3\n");
+}
+
+#[test]
+fn a_new_key_blocks_no_withdrawal_and_brings_no_patient_back() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let send = |command: &str, rows: &str, key| send(&network, command, rows, Some(key));
+    let withdraw =
+        |name: &str| Ended::of(network.client("withdraw", "hospital-1").args(["--batch", name])).succeeds();
+    let rows = "id,visit\n7,1\n8,2\n";
+    sign_key(&network, &key_file(&network, "a"));
+    send("upload --batch old t=", rows, "a").succeeds();
+    sign_key(&network, &key_file(&network, "b"));
+    send("upload --batch next t=", "id,visit\n9,3\n", "a").fails(2, &["not the network's"]);
+    send("withdraw --patients=", "id\n7\n", "b").fails(2, &["\"old\" was sent with another"]);
+    send("withdraw --name out --wait --patients=", "id\n7\n", "a").succeeds();
+    assert_eq!(answer(&network, "SELECT visit FROM t"), "visit\n2\n");
+
+    withdraw("old");
+    send("upload --batch new t=", rows, "b").fails(2, &["\"out\" was sent with another"]);
+    withdraw("out");
+    send("withdraw --patients=", "id\n7\n", "b").succeeds();
+    send("upload --batch new t=", rows, "b").succeeds();
+    assert_eq!(answer(&network, "SELECT visit FROM t"), "visit\n2\n");
 }
 
 #[test]
 fn a_change_under_another_token_key_or_none_is_refused_unless_it_is_meant() {
     let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
     let send = |command: &str, rows: &str, key| send(&network, command, rows, key);
-    send("upload --batch first t=", "id,visit\n7,1\n8,2\n9,3\n", Some("a")).succeeds();
+    send("upload --batch by-hand t=", "id,visit\n5,5\n", None).succeeds();
+    sign_key(&network, &key_file(&network, "a"));
+    let first = "id,visit\n7,1\n8,2\n9,3\n";
+    send("upload --batch first t=", first, Some("a")).fails(2, &["\"by-hand\" was sent without --token-key"]);
+    let made_with = Some(("--tokens-made-with", "a"));
+    send_from(1, &network, "upload --batch by-hand-2 t=", "id,visit\n6,6\n", made_with).succeeds();
+    send("upload --batch first --allow-other-token-key t=", first, Some("a")).succeeds();
+    send("withdraw --patients=", "id\n5\n", Some("a")).fails(2, &["without --token-key"]);
+    for name in ["by-hand", "by-hand-2"] {
+        Ended::of(network.client("withdraw", "hospital-1").args(["--batch", name])).succeeds();
+    }
     for (command, rows) in [
         ("withdraw --patients=", "id\n7\n"),
         ("upload --batch next t=", "id,visit\n7,4\n"),
         ("upload --batch next --update=t=", "id,visit\n7,1\n"),
         ("upload --batch next --replaces first t=", "id,visit\n7,1\n"),
     ] {
-        send(command, rows, None).fails(2, &["\"first\" was sent with --token-key"]);
-        send(command, rows, Some("b")).fails(2, &["another --token-key"]);
+        send(command, rows, None).fails(2, &["give it with --token-key"]);
+        send(command, rows, Some("b")).fails(2, &["not the network's"]);
     }
     send("upload --batch no-patients --delete=t=", "visit\n2\n\n", None).succeeds();
     send("withdraw --patients=", "sep=,\nold\n7\n\n", Some("a")).succeeds();
-    let visits = Ended::of(network.client("query --format csv", "researcher").arg("SELECT visit FROM t"));
-    assert_eq!(visits.succeeds(), "visit\n3\n");
-
-    send("upload --batch by-hand --allow-other-token-key t=", "id,visit\n5,5\n", None).succeeds();
-    send("upload --batch by-hand-2 t=", "id,visit\n6,6\n", None).succeeds();
-    send("withdraw --patients=", "id\n5\n", Some("a")).fails(2, &["without --token-key"]);
-    send("upload --batch r --replaces by-hand t=", "id,visit\n5,5\n", Some("a")).succeeds();
-    Ended::of(&mut network.client("withdraw --batch by-hand-2", "hospital-1")).succeeds();
-    send("withdraw --patients=", "id\n5\n", Some("a")).succeeds();
+    assert_eq!(answer(&network, "SELECT visit FROM t"), "visit\n3\n");
 }
 
 #[test]
@@ -49,6 +135,7 @@ fn no_change_of_schema_moves_the_hashing_to_another_column_unasked() {
     let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
     let alter =
         |ddl: &str| Ended::of(network.dev("alter").arg("--schema").arg(network.write("new.sql", ddl)));
+    sign_key(&network, &key_file(&network, "a"));
     send(&network, "upload --batch first t=", "id,visit\n7,1\n", Some("a")).succeeds();
     let more = ["u", "v"]
         .map(|it| format!("CREATE TABLE {it} (visit BIGINT NOT NULL); CREATE INDEX ON {it} (visit);"));

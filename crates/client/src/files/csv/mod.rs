@@ -16,7 +16,7 @@ use records::{Record, Records};
 use trefoil_schema::{Datum, HOSPITAL_COLUMN, Type};
 
 use super::column::null_or_text;
-use super::dialect::is_among;
+use super::dialect::{is_among, settles_empty_texts};
 use super::{Dialect, Encoding, Escapes, Problem, Sink};
 
 const NAME_THE_ENCODING: &str = "name another encoding, as in --encoding windows-1252";
@@ -90,8 +90,9 @@ fn read_header<'d>(
         let is_odd = |scale| columns.len() == 1 || delimiter == b';' || delimiter != b',' && scale < 3;
         reader.doubts_points = dialect.decimal_mark.is_none() && column.ty.scale().is_some_and(is_odd);
     }
-    let is_settled = [&dialect.nulls, &dialect.not_nulls].iter().any(|marks| marks.contains(&String::new()));
-    let empty_quotes = (!is_settled).then_some(EmptyQuotes { may_be_null: quotes_texts, is_in_text: false });
+    records.shows_cut_rows = columns.len() > 1 || in_file().any(|column| column.names_patients());
+    let empty_quotes = (!settles_empty_texts(dialect))
+        .then_some(EmptyQuotes { may_be_null: quotes_texts, is_in_text: false });
     Ok(Rows {
         dialect,
         encoding,

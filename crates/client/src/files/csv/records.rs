@@ -3,7 +3,7 @@
 use std::io::{self, BufRead};
 
 use super::backslashes::control;
-use crate::files::{Dialect, Escapes};
+use crate::files::{Dialect, Escapes, guards};
 
 /// A quote that is never closed must not pull a whole file into memory.
 const LONGEST_RECORD_BYTES: usize = 1 << 24;
@@ -11,6 +11,7 @@ const LONGEST_RECORD_BYTES: usize = 1 << 24;
 const MAX_FIELDS: usize = 1 << 16;
 /// The first of these in a header is the file's delimiter, unless one is given.
 const DELIMITERS: [u8; 4] = *b",\t|;";
+const CARRIAGE_RETURN: &str = "a carriage return";
 
 #[derive(Default)]
 pub(super) struct Record {
@@ -57,7 +58,10 @@ impl Record {
     }
 
     fn end_field(&mut self, quoting: Quoting) {
-        self.bad_quotes = self.bad_quotes.or(quoting.fault());
+        let field = &self.bytes[self.ends.last().map_or(0, |&(end, _)| end)..];
+        // Exporters for spreadsheets write ="0389" without quotes around it. The field's column judges that.
+        let is_guarded = quoting == Quoting::QuoteInUnquoted && guards::is_formula(field);
+        self.bad_quotes = self.bad_quotes.or(quoting.fault().filter(|_| !is_guarded));
         let is_escaped = std::mem::take(&mut self.is_escaped);
         self.ends.push((self.bytes.len(), is_escaped || quoting == Quoting::Closed));
     }
@@ -73,8 +77,11 @@ pub(super) struct Records<R> {
     escapes: Option<Escapes>,
     has_mixed_line_ends: bool,
     line: u64,
-    /// How the header's line ends. So must all others, since a stray line break would cut a row in two.
+    /// How the header's line ends. Another line break may be a stray one, and cut a row in two.
     line_end: Option<&'static str>,
+    /// Whether a stray line feed would leave too few fields, or cannot be a part of any value. Lines may then end in a
+    /// line feed with or without a carriage return.
+    pub(super) shows_cut_rows: bool,
     /// Whether a line before the header has named the delimiter.
     pub(super) has_hint: bool,
     record: Record,
@@ -93,6 +100,7 @@ impl<R: BufRead> Records<R> {
             has_mixed_line_ends,
             line: 1,
             line_end: None,
+            shows_cut_rows: false,
             has_hint: false,
             record,
         }
@@ -217,11 +225,12 @@ impl<R: BufRead> Records<R> {
                 self.input.consume(1);
                 "a carriage return and a line feed"
             }
-            (b'\r', _) => "a carriage return",
+            (b'\r', _) => CARRIAGE_RETURN,
             _ => "a line feed",
         };
         let (usual, line) = (*self.line_end.get_or_insert(end), self.line);
-        if end != usual && !self.has_mixed_line_ends {
+        let is_harmless = self.shows_cut_rows && ![end, usual].contains(&CARRIAGE_RETURN);
+        if end != usual && !is_harmless && !self.has_mixed_line_ends {
             let why = format!(
                 "line {line} has {end} outside quotes, but the header ends with {usual}; if that ends a row, \
                  give --mixed-line-ends"

@@ -62,6 +62,12 @@ fn fields(record: &Record) -> io::Result<Vec<&str>> {
     if record.bad_quotes.is_some() {
         return Err(on_line(record, "a field has a quote, but does not start and end with one"));
     }
+    if record.fields().any(|(field, _)| crate::files::guards::is_formula(field)) {
+        return Err(on_line(
+            record,
+            "a field is a spreadsheet's formula, as in =\"0389\"; export plain values",
+        ));
+    }
     let texts = record.fields().map(|(field, _)| str::from_utf8(field));
     texts.collect::<Result<_, _>>().map_err(|_| on_line(record, "it is not UTF-8"))
 }
