@@ -240,13 +240,14 @@ impl History {
     /// A list of patients is withdrawn only once no batch has them, so no snapshot needs it any more.
     fn withdrawn_by<'a>(&self, change: &'a Change, number: u64) -> Option<&'a BatchName> {
         let is_list = |name| self.batch(name).is_some_and(|(it, _)| it.kind == BatchKind::Patients);
-        let mut withdrawn = change.withdrawn.iter().filter(|name| !(change.is_of_format_3 && is_list(name)));
+        let mut withdrawn =
+            change.withdrawn.iter().filter(|name| !(change.has_standing_lists() && is_list(name)));
         withdrawn.find(|name| self.was_added_by(name, self.last_rows_for(change, number)))
     }
 
     /// The last entry whose rows this `change` takes the snapshot `number` to have. What an earlier format has erased is gone.
     fn last_rows_for(&self, change: &Change, number: u64) -> u64 {
-        if change.is_of_format_3 { self.origin_of(number) } else { number }
+        if change.has_standing_lists() { self.origin_of(number) } else { number }
     }
 
     /// The first entry that has withdrawn a batch of the snapshot with this number, or patients who may be in it. From
@@ -395,7 +396,7 @@ impl History {
             let (hospital, turn) = (batch.name.hospital, self.turn_of(batch, 0));
             self.turns.insert(batch.name.clone(), turn);
             self.first_snapshots.entry(hospital).or_insert(position.number);
-            if batch.kind == BatchKind::Patients {
+            if batch.kind == BatchKind::Patients && !self.batches.contains_key(&batch.name) {
                 self.patient_lists.insert((hospital, turn), batch.name.clone());
                 self.standing.extend(snapshot.change.makes_stand(batch).then(|| batch.name.clone()));
             }

@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dataset, Digest, Folder, Manifest};
+use crate::numbered::{each, numbered, optional};
+use crate::{Dataset, Digest, Folder, Manifest, Refresh};
 
 /// A place in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -16,7 +17,7 @@ pub struct Position {
 }
 
 /// What a hospital calls a batch. A name is used once.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BatchName {
     /// The hospital's number.
     pub hospital: u32,
@@ -43,7 +44,7 @@ impl fmt::Display for BatchName {
 }
 
 /// One try at uploading a batch, as its hospital describes it to all three parties.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
     /// Whose it is, and what it is called.
     pub name: BatchName,
@@ -61,7 +62,21 @@ pub struct Batch {
     pub kind: BatchKind,
     /// Whether it repeats a lost list of patients that did not stand, and so must not stand either.
     pub spares_later_batches: bool,
+    /// The refresh of which it is the rows or the opt-out list.
+    pub refresh: Option<Refresh>,
 }
+
+numbered!(Batch {
+    1: name,
+    2: content,
+    3: nonce,
+    4: manifest,
+    5: table_macs,
+    6: replaces,
+    7: kind,
+    8: spares_later_batches,
+    9: refresh as optional,
+});
 
 /// What the shares of a batch hold.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,8 +100,7 @@ const MAY_REPEAT_KEYS: Digest = Digest(*b"trefoil: a batch may repeat keys");
 impl Batch {
     /// A batch of rows that replaces none, and has no MACs of its tables.
     pub fn new(name: BatchName, content: Digest, nonce: Digest, manifest: Manifest) -> Self {
-        let (table_macs, replaces, kind, spares_later_batches) = Default::default();
-        Self { name, content, nonce, manifest, table_macs, replaces, kind, spares_later_batches }
+        Self { name, content, nonce, manifest, ..Self::default() }
     }
 
     /// The batch that it [replaces](Batch::replaces).
@@ -108,7 +122,8 @@ impl Batch {
 
     /// The same for every try that would have the same effect.
     pub fn intent(&self) -> Digest {
-        Digest::of("trefoil intent to add", &(&self.name, self.content, &self.replaces))
+        let refresh = self.refresh.as_ref().map(|it| (it.contents, &it.ends));
+        Digest::of("trefoil intent to add", &(&self.name, self.content, &self.replaces, refresh))
     }
 
     /// Where its raw shares lie.
@@ -130,12 +145,15 @@ pub struct Change {
     pub withdrawn: Vec<BatchName>,
     /// If there is one, nothing else changes, and this entry's number names the revision.
     pub revision: Option<Revision>,
-    /// Whether it adds a list of patients or withdraws a batch by the rules of stored format 3. Such a list applies to
-    /// later batches too, and neither [erases](crate::History::erasure_of) a snapshot that it takes no rows from.
-    pub is_of_format_3: bool,
+    /// The stored format whose rules it follows. Before format 4 an entry states that only where it matters, and else has 0.
+    pub format: u32,
     /// Whether earlier lists of patients name other rows from here on, and so must be erased again.
     pub rematches: bool,
+    /// The [superseded](crate::History::superseded_in) batches whose shares nobody needs any more.
+    pub discarded: Vec<BatchName>,
 }
+
+numbered!(Change { 1: format, 2: added as each, 3: withdrawn, 4: revision, 5: rematches, 6: discarded });
 
 /// A kept snapshot that is made again, without the patients who have withdrawn since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,9 +165,20 @@ pub struct Revision {
 }
 
 impl Change {
+    /// The stored format from which a new list of patients applies to later batches too.
+    pub const STANDING_LISTS_FORMAT: u32 = 3;
+    /// The stored format from which entries have numbered fields, and hospitals can refresh.
+    pub const NUMBERED_FORMAT: u32 = 4;
+
+    /// Whether its lists of patients apply to later batches too. Neither they nor its withdrawals then
+    /// [erase](crate::History::erasure_of) a snapshot that they take no rows from.
+    pub fn has_standing_lists(&self) -> bool {
+        self.format >= Self::STANDING_LISTS_FORMAT
+    }
+
     /// Whether this one of its new batches is a list of patients that applies to later batches too.
     pub fn makes_stand(&self, batch: &Batch) -> bool {
-        self.is_of_format_3 && batch.kind == BatchKind::Patients && !batch.spares_later_batches
+        self.has_standing_lists() && batch.kind == BatchKind::Patients && !batch.spares_later_batches
     }
 
     /// Whether some rows of earlier snapshots must be erased.
@@ -159,9 +188,11 @@ impl Change {
             || self.added.iter().any(|batch| batch.kind == BatchKind::Patients)
     }
 
-    /// Whether the parties have made it by themselves, after patients have withdrawn.
+    /// Whether the parties have made it by themselves, after patients have withdrawn or a hospital has refreshed.
     pub fn is_upkeep(&self) -> bool {
-        self.revision.is_some() || self.added.iter().any(|it| matches!(it.kind, BatchKind::Rewritten { .. }))
+        self.revision.is_some()
+            || !self.discarded.is_empty()
+            || self.added.iter().any(|it| matches!(it.kind, BatchKind::Rewritten { .. }))
     }
 }
 

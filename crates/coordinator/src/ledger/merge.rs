@@ -31,8 +31,7 @@ use super::running::Running;
 use super::sources::Job;
 use super::{Ledger, Pinned, Repair, blocking};
 
-/// The stored format from which a new list of patients applies to later batches too.
-pub(super) const STANDING_LISTS_FORMAT: u32 = 3;
+pub(super) const STANDING_LISTS_FORMAT: u32 = Change::STANDING_LISTS_FORMAT;
 
 /// The proposer's word to make a snapshot. It names the pending changes and the schema, but cannot make any up.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -455,8 +454,16 @@ impl Commit {
         let draft = self.merges.result(&order.job_name()).filter(|draft| !draft.is_part);
         let draft = draft.ok_or_else(|| unavailable("that merge has not ended here"))?;
         let snapshot = draft.complete(self.ledger.party, commitments).map(|it| Snapshot { time_s, ..it });
-        let snapshot =
+        let mut snapshot =
             snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
+        // A revision is made under its origin's schema, which may be of an earlier format than the entry's.
+        let format = match snapshot.manifest.schema == draft.schema.id {
+            true => draft.schema.format(),
+            false => self.ledger.schema_of(&snapshot.manifest).await?.format(),
+        };
+        if format >= Change::NUMBERED_FORMAT && snapshot.change != Change::default() {
+            snapshot.change.format = format;
+        }
         if !self.ledger.intake.not_passed(order.pending_changes.clone()).is_empty() {
             return Err(unavailable("a hospital has abandoned what that merge was for"));
         }

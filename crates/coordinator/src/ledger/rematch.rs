@@ -141,7 +141,7 @@ impl Ledger {
     ) -> Result<Change, Failure> {
         let rematches = target.format() >= STANDING_LISTS_FORMAT
             && !self.rematched(parent, target, |it| it.kind == BatchKind::Patients).await?.is_empty();
-        let is_of_format_3 = target.format() >= STANDING_LISTS_FORMAT && change.erases();
-        Ok(Change { is_of_format_3, rematches, ..change })
+        let lists_stand = target.format() >= STANDING_LISTS_FORMAT && change.erases();
+        Ok(Change { format: if lists_stand { STANDING_LISTS_FORMAT } else { 0 }, rematches, ..change })
     }
 }

@@ -141,10 +141,7 @@ mod tests {
             content: Digest::default(),
             nonce: parent.digest,
             manifest: Manifest { datasets, ..Manifest::default() },
-            table_macs: Vec::new(),
-            replaces: None,
-            kind: BatchKind::Rows,
-            spares_later_batches: false,
+            ..Batch::default()
         };
         let change = Change { added: vec![batch], ..Change::default() };
         let snapshot = Snapshot { parent, change, ..Snapshot::default() }.into();

@@ -208,7 +208,7 @@ fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Reques
             table_macs: Vec::new(),
             replaces: None,
             kind: Default::default(),
-            spares_later_batches: false,
+            ..Batch::default()
         }),
         objects,
     )
