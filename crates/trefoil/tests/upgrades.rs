@@ -319,9 +319,9 @@ fn a_network_that_began_in_a_later_format_says_so_and_votes_for_no_release_that_
     network.write("visits.csv", "person,day,code\n1,2024-02-29,530\n");
     crate::records::run(&network, "hospital-1", "upload", &["--batch", "a", "visits=visits.csv"]).succeeds();
     let operate = |line: &str| crate::backup::operate(&network, 1, &format!("upgrade {line}"));
-    assert!(operate("status").succeeds().contains("Format 3 is stored"));
-    operate("activate 0.1.0-e30-s2 --offline votes").fails(2, &["cannot read format 3"]);
+    assert!(operate("status").succeeds().contains("Format 4 is stored"));
+    operate("activate 0.1.0-e30-s2 --offline votes").fails(2, &["cannot read format 4"]);
     assert!(
-        operate("activate 9.0.0-e99-s3 --offline votes").succeeds().contains("storing format 3 (step 1)")
+        operate("activate 9.0.0-e99-s4 --offline votes").succeeds().contains("storing format 4 (step 1)")
     );
 }
