@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::{PrivateKey, PublicKey, Signature, SigningKey, SigningKeys};
 
-use crate::{Batch, BatchKind, BatchName, Change, Dataset, Folder, Position, Snapshot, encode};
+use crate::{Batch, BatchKind, BatchName, Change, Dataset, Folder, Position, Refresh, Snapshot, encode};
 
 const SIGNING_CONTEXT: &str = "trefoil snapshot signature";
 const CO_SIGNERS_CONTEXT: &str = "trefoil snapshot signature, with these keys only";
@@ -159,7 +159,7 @@ pub struct History {
     batches: BTreeMap<BatchName, (Fate, Place)>,
     /// See [`History::turn_of`].
     turns: BTreeMap<BatchName, usize>,
-    /// The lists of patients that are not withdrawn, by hospital and turn.
+    /// The lists of patients that are neither withdrawn nor discarded, by hospital and turn.
     patient_lists: BTreeMap<(u32, usize), BatchName>,
     /// The lists of patients that apply to later batches too, until they are withdrawn.
     standing: BTreeSet<BatchName>,
@@ -167,6 +167,12 @@ pub struct History {
     rematches: BTreeMap<u64, u64>,
     /// By hospital.
     first_snapshots: BTreeMap<u32, u64>,
+    /// See [`History::last_change_by`].
+    last_changes: BTreeMap<u32, Position>,
+    /// See [`History::superseded_in`].
+    superseded: BTreeMap<BatchName, u64>,
+    /// The superseded batches whose shares are gone, each with the number of the entry that says so.
+    discarded: BTreeMap<BatchName, u64>,
     /// For each snapshot that has been revised, the number of its latest revision.
     revisions: BTreeMap<u64, u64>,
     /// Where the sharing in each folder is listed, and the number of the entry that withdrew or replaced it, if any.
@@ -222,7 +228,69 @@ impl History {
 
     /// The batches in the newest snapshot.
     pub fn live_batches(&self) -> impl Iterator<Item = &Batch> {
-        self.batches().filter(|(_, fate)| fate.withdrawn.is_none()).map(|(batch, _)| batch)
+        self.stored_batches().filter(|batch| !self.superseded.contains_key(&batch.name))
+    }
+
+    /// Whether the newest snapshot has the batch of this name.
+    pub fn is_live(&self, name: &BatchName) -> bool {
+        self.is_stored(name) && !self.superseded.contains_key(name)
+    }
+
+    /// The batches whose shares the parties hold: the live ones, and the superseded ones until they are discarded.
+    pub fn stored_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.batches().map(|(batch, _)| batch).filter(|batch| self.is_stored(&batch.name))
+    }
+
+    /// Whether the batch of this name is among those.
+    pub fn is_stored(&self, name: &BatchName) -> bool {
+        self.batches.get(name).is_some_and(|(fate, _)| fate.withdrawn.is_none())
+            && !self.discarded.contains_key(name)
+    }
+
+    /// The number of the entry whose refresh has taken this batch out. The snapshots before that one keep it.
+    pub fn superseded_in(&self, name: &BatchName) -> Option<u64> {
+        self.superseded.get(name).copied()
+    }
+
+    /// The batches that this refresh would take out: all that its hospital has, but for the lists that stay in force.
+    pub fn superseded_by<'a>(
+        &'a self,
+        hospital: u32,
+        refresh: &'a Refresh,
+    ) -> impl Iterator<Item = &'a BatchName> {
+        let own = self.batches.range(BatchName { hospital, name: String::new() }..).map(|(name, _)| name);
+        own.take_while(move |name| name.hospital == hospital)
+            .filter(|name| self.is_live(name) && (!self.stands(name) || refresh.ends.contains(&name.name)))
+    }
+
+    /// The batches of the newest snapshot that a snapshot with this `change` would lack.
+    pub fn taken_out_by(&self, change: &Change) -> BTreeSet<BatchName> {
+        let superseded =
+            self.refreshes_in(change).flat_map(|(hospital, it)| self.superseded_by(hospital, it));
+        change.withdrawn.iter().filter(|name| self.is_live(name)).chain(superseded).cloned().collect()
+    }
+
+    /// The refreshes that are new in the next `change`, with their hospitals. A new sharing of one is none.
+    fn refreshes_in<'a>(&'a self, change: &'a Change) -> impl Iterator<Item = (u32, &'a Refresh)> {
+        let new =
+            change.added.iter().filter(|it| it.kind == BatchKind::Rows && self.batch(&it.name).is_none());
+        new.filter_map(|batch| Some((batch.name.hospital, batch.refresh.as_ref()?)))
+    }
+
+    /// The refresh with which this batch was added.
+    pub fn refresh_of(&self, name: &BatchName) -> Option<&Refresh> {
+        let added = &self.snapshot(self.batch(name)?.1.added.number)?.change.added;
+        added.iter().find(|batch| batch.name == *name)?.refresh.as_ref()
+    }
+
+    /// The last entry that has added or withdrawn a batch of this hospital, or the default. A new sharing is no change.
+    pub fn last_change_by(&self, hospital: u32) -> Position {
+        self.last_changes.get(&hospital).copied().unwrap_or_default()
+    }
+
+    /// Whether the snapshot with this number, which is no revision, was made with a batch that was not withdrawn before it.
+    pub fn was_in(&self, name: &BatchName, number: u64) -> bool {
+        self.was_added_by(name, number) && self.superseded_in(name).is_none_or(|end| number < end)
     }
 
     /// Orders a hospital's batches: as they were added, but one that replaces another has that one's turn. A batch that
@@ -242,7 +310,7 @@ impl History {
         let is_list = |name| self.batch(name).is_some_and(|(it, _)| it.kind == BatchKind::Patients);
         let mut withdrawn =
             change.withdrawn.iter().filter(|name| !(change.has_standing_lists() && is_list(name)));
-        withdrawn.find(|name| self.was_added_by(name, self.last_rows_for(change, number)))
+        withdrawn.find(|name| self.was_in(name, self.last_rows_for(change, number)))
     }
 
     /// The last entry whose rows this `change` takes the snapshot `number` to have. What an earlier format has erased is gone.
@@ -282,7 +350,7 @@ impl History {
         self.first_snapshots.get(&hospital).copied().unwrap_or(u64::MAX)
     }
 
-    /// Whether this is a list of patients that applies to its hospital's later batches too.
+    /// Whether this is a list of patients that applies to its hospital's later batches too, up to any refresh that ends it.
     pub fn stands(&self, list: &BatchName) -> bool {
         self.standing.contains(list)
     }
@@ -290,7 +358,7 @@ impl History {
     /// The lists of patients that apply to whatever this hospital sends next.
     pub fn standing_lists(&self, hospital: u32) -> impl Iterator<Item = &BatchName> {
         let lists = self.patient_lists.range((hospital, 0)..(hospital, usize::MAX));
-        lists.map(|(_, name)| name).filter(|name| self.stands(name))
+        lists.map(|(_, name)| name).filter(|name| self.stands(name) && self.is_live(name))
     }
 
     /// The lists of patients that apply to this batch of the log, and whose patients its shares may still have.
@@ -302,15 +370,17 @@ impl History {
             BatchKind::Rows | BatchKind::Patients => usize::MAX,
         };
         let (hospital, own_turn) = (batch.name.hospital, self.turn_of(batch, 0));
+        let added = self.batches.get(&batch.name).map_or(u64::MAX, |(fate, _)| fate.added.number);
         self.patient_lists
             .range((hospital, first)..(hospital, usize::MAX))
             .filter(move |((_, turn), name)| *turn > own_turn || self.stands(name))
+            .filter(move |(_, name)| self.superseded_in(name).is_none_or(|end| added < end))
             .filter_map(|(_, name)| Some(self.batch(name)?.0))
     }
 
     /// Whether some raw batch may still have the patients of this list.
     pub fn is_being_erased(&self, list: &BatchName) -> bool {
-        let own = self.live_batches().filter(|batch| batch.name.hospital == list.hospital);
+        let own = self.stored_batches().filter(|batch| batch.name.hospital == list.hospital);
         self.batch(list).is_some_and(|(batch, _)| batch.kind == BatchKind::Patients)
             && own.flat_map(|batch| self.lists_to_erase_from(batch)).any(|it| it.name == *list)
     }
@@ -339,21 +409,23 @@ impl History {
         self.after(number).map(|entry| &*entry.snapshot).find(|snapshot| snapshot.change.revision.is_none())
     }
 
-    /// The number of the last entry that added a batch, replaced its shares or withdrew it, or 0.
+    /// The number of the last entry that added a batch, replaced its shares, withdrew it or discarded it, or 0.
     pub fn last_change_of(&self, name: &BatchName) -> u64 {
-        self.batches.get(name).map_or(0, |(fate, (listed_in, _))| fate.latest().number.max(*listed_in))
+        let listed =
+            self.batches.get(name).map_or(0, |(fate, (listed_in, _))| fate.latest().number.max(*listed_in));
+        listed.max(self.discarded.get(name).copied().unwrap_or(0))
     }
 
-    /// The number of the entry that withdrew the batch whose shares lie in `folder`, or replaced them with new ones.
+    /// The number of the entry that withdrew or discarded the batch whose shares lie in `folder`, or replaced them with new ones.
     pub fn end_of(&self, folder: Folder) -> Option<u64> {
         self.uploads.get(&folder)?.1
     }
 
     /// The rewritten batch that has since taken the place of the shares in `folder`.
     pub fn rewrite_of(&self, folder: Folder) -> Option<&Batch> {
-        let (batch, fate) = self.batch(&self.sharing_since(folder, 0)?.name)?;
+        let (batch, _) = self.batch(&self.sharing_since(folder, 0)?.name)?;
         let is_rewritten = matches!(batch.kind, BatchKind::Rewritten { .. }) && batch.folder() != folder;
-        (is_rewritten && fate.withdrawn.is_none()).then_some(batch)
+        (is_rewritten && self.is_stored(&batch.name)).then_some(batch)
     }
 
     /// The number of the last snapshot before number `number` that has other timelines, or 0.
@@ -374,7 +446,7 @@ impl History {
         timelines.chain(raw).filter(move |dataset| dataset.folder == folder)
     }
 
-    /// The batch whose shares lie in `folder`, if they are part of some snapshot from number `oldest` on.
+    /// The batch whose shares lie in `folder`, if no entry up to number `oldest` has [ended](History::end_of) them.
     pub fn sharing_since(&self, folder: Folder, oldest: u64) -> Option<&Batch> {
         let &(place, end) = self.uploads.get(&folder)?;
         end.is_none_or(|end| end > oldest).then(|| self.batch_at(place))
@@ -392,11 +464,17 @@ impl History {
         assert_eq!(entry.snapshot.parent, self.head(), "an entry follows the head");
         let (position, snapshot) = (entry.snapshot.position(), entry.snapshot.clone());
         self.entries.push((position, entry));
+        let refreshes = self.refreshes_in(&snapshot.change);
+        let superseded =
+            Vec::from_iter(refreshes.flat_map(|(hospital, it)| self.superseded_by(hospital, it)).cloned());
+        self.superseded.extend(superseded.into_iter().map(|name| (name, position.number)));
         for (index, batch) in snapshot.change.added.iter().enumerate() {
             let (hospital, turn) = (batch.name.hospital, self.turn_of(batch, 0));
             self.turns.insert(batch.name.clone(), turn);
             self.first_snapshots.entry(hospital).or_insert(position.number);
-            if batch.kind == BatchKind::Patients && !self.batches.contains_key(&batch.name) {
+            let is_new = !self.batches.contains_key(&batch.name);
+            self.last_changes.extend(is_new.then_some((hospital, position)));
+            if is_new && batch.kind == BatchKind::Patients {
                 self.patient_lists.insert((hospital, turn), batch.name.clone());
                 self.standing.extend(snapshot.change.makes_stand(batch).then(|| batch.name.clone()));
             }
@@ -412,10 +490,14 @@ impl History {
             self.rematches.extend(first.map(|first| (position.number, first)));
         }
         self.revisions.extend(snapshot.change.revision.as_ref().map(|it| (it.of, position.number)));
-        for name in &snapshot.change.withdrawn {
+        for name in snapshot.change.withdrawn.iter().chain(&snapshot.change.discarded) {
             self.patient_lists.retain(|_, list| list != name);
             self.standing.remove(name);
             self.end_sharing(name, position.number);
+        }
+        self.discarded.extend(snapshot.change.discarded.iter().map(|name| (name.clone(), position.number)));
+        for name in &snapshot.change.withdrawn {
+            self.last_changes.insert(name.hospital, position);
             self.batches.entry(name.clone()).and_modify(|(fate, _)| fate.withdrawn = Some(position));
         }
     }
@@ -423,7 +505,7 @@ impl History {
     /// Notes that the entry with this number ends the shares that a batch has had, and returns its fate until then.
     fn end_sharing(&mut self, name: &BatchName, number: u64) -> Option<Fate> {
         let (folder, fate) = self.batch(name).map(|(batch, fate)| (batch.folder(), fate))?;
-        self.uploads.entry(folder).and_modify(|(_, end)| *end = Some(number));
+        self.uploads.entry(folder).and_modify(|(_, end)| _ = end.get_or_insert(number));
         Some(fate)
     }
 }

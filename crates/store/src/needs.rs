@@ -9,7 +9,7 @@ impl History {
         let newest = self.snapshot(self.head().number).map(|snapshot| &snapshot.manifest);
         let kept =
             kept.into_iter().filter_map(|number| Some(self.snapshot(self.form_of(number)?)?.readable()));
-        let raw = self.live_batches().map(|batch| &batch.manifest);
+        let raw = self.stored_batches().map(|batch| &batch.manifest);
         newest.into_iter().chain(kept).chain(raw).flat_map(|manifest| &manifest.datasets)
     }
 

@@ -96,6 +96,12 @@ pub enum Request {
     /// Fails unless the party's store erases what it deletes.
     #[n(37)]
     CheckErasing,
+    /// Asks for the hospital's [last change](crate::History::last_change_by).
+    #[n(50)]
+    LastChange,
+    /// Asks which of the hospital's batches a refresh has superseded, of those whose names come after this one.
+    #[n(51)]
+    Superseded(#[n(0)] Option<String>),
 }
 
 trefoil_wire::message!(from_client Request);
@@ -173,7 +179,7 @@ pub struct AtStake {
     /// For each table, the batch that changes it last, counting those that wait under other names than the new batch's.
     #[n(12)]
     pub last_changes: Option<BTreeMap<String, String>>,
-    /// Those batches of [`Request::TableMacs`] that are withdrawn or replaced.
+    /// Those batches of [`Request::TableMacs`] that are withdrawn, replaced or discarded.
     #[n(16)]
     pub withdrawn: Option<Vec<String>>,
 }
@@ -243,6 +249,12 @@ pub enum Reply {
     /// The answer to [`Request::Restores`].
     #[n(20)]
     Restores(#[n(0)] BTreeSet<Digest>),
+    /// The answer to [`Request::LastChange`].
+    #[n(50)]
+    LastChange(#[n(0)] crate::Position),
+    /// The next few superseded batches, each with the number of its refresh's snapshot; none at the end.
+    #[n(51)]
+    Superseded(#[n(0)] Vec<(String, u64)>),
 }
 
 trefoil_wire::message!(to_client Reply);

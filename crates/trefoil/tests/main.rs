@@ -33,6 +33,7 @@ mod real_network;
 mod rebuilds;
 mod receipts;
 mod records;
+mod refreshes;
 mod releases;
 mod repeats;
 mod restores;

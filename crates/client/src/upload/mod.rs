@@ -6,6 +6,7 @@ mod party;
 mod receipts;
 mod recheck;
 mod recovery;
+mod refresh;
 mod resume_token;
 mod sharing;
 mod sorting;
@@ -27,6 +28,7 @@ use party::{Conversation, Offer, Outcome};
 use receipts::{Options, Saved};
 use recheck::Recheck;
 pub use recovery::give_up;
+pub use refresh::{FullExport, Refreshed, refresh, superseded};
 use resume_token::ResumeToken;
 use serde::{Deserialize, Serialize};
 use sharing::{Input, SharedBatch};
@@ -188,14 +190,7 @@ pub async fn upload_after(
         let name = hospital.batch_name(name)?;
         let schema = hospital.schema_for(&name, &export).await?;
         let is_list = export.kind() == BatchKind::Patients;
-        let input = Input {
-            profile: profile.clone(),
-            name: name.clone(),
-            workspace: workspace.clone(),
-            schema_id: schema.id,
-            schema: export.batch_schema(&schema.version.schema),
-            export,
-        };
+        let input = Input::new(profile, name.clone(), export, workspace, &schema);
         let done = send(&hospital, saved, input, duplicates, progress).await?;
         if is_list {
             hospital.check_reach(&name, &schema).await?;
@@ -214,23 +209,11 @@ async fn send(
 ) -> Result<Done, Failure> {
     let input = hospital.as_first_sent(input, saved).await?;
     let (name, input) = (input.name.clone(), hospital.as_first_read(input).await?);
-    let (report, mut reported) = watch::channel(Progress::Reading { rows: 0 });
-    let preparing = tokio::task::spawn_blocking({
-        let input = input.clone();
-        move || SharedBatch::prepare(&input, &|now| _ = report.send(now))
-    });
-    let prepared = async {
-        while reported.changed().await.is_ok() {
-            let now = *reported.borrow();
-            progress(now);
-        }
-        preparing.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-    };
-    // The parties are asked while the files are read, so a stale export looks to them like any other bad one.
-    let (mut shared, earlier) = tokio::select! {
-        both = try_join(prepared, hospital.earlier(&input)) => both?,
-        never = hospital.parties[PROPOSER].keep_announcing() => match never {},
-    };
+    let (mut shared, earlier) = hospital.prepare(&input, &progress).await?;
+    if shared.batch.kind == BatchKind::Patients && shared.is_empty() {
+        shared.resume_token.spend();
+        return Err(Failure::Refused("the list names no patient".into()));
+    }
     if duplicates == Duplicates::Refuse {
         shared = hospital.with_retyped_tallies(shared, &input, &earlier).await?;
     }
@@ -272,32 +255,14 @@ async fn send(
 
     let outcomes = hospital.submit(&shared, Offer::At(stamp), turn, recheck, &progress).await;
     let effect = outcomes.as_deref().ok().and_then(verdict::effect);
-    let receipts = match outcomes {
-        Ok(outcomes) => match verdict::lost_sharing(&outcomes) {
-            Some(lost) => hospital.send_again(shared.clone(), lost, input.clone(), &progress).await,
-            None => verdict::receipts(outcomes),
-        },
-        Err(failure) => Err(failure),
-    };
-    if !matches!(receipts, Err(Failure::Unavailable(_))) {
-        shared.resume_token.spend_all_tries();
-    }
+    let receipts = hospital.receipts_after(outcomes, &shared, &input, &progress).await;
     let receipts = receipts.map_err(|failure| match failure {
         Failure::Refused(why) if again.and_then(|lost| lost.awaited_rows()).is_some() => Failure::Refused(format!(
             "{why}. This batch was lost: to send it in any other form, first run `trefoil batches --give-up` with its name"
         )),
         other => other,
     });
-    let acknowledgment = agree_on(&name, receipts?)?;
-    ResumeToken::spend_for(&input.workspace.folder, acknowledgment.receipt.content);
-    if acknowledgment.receipt.fate.withdrawn.is_some() {
-        return Err(Failure::Refused(format!(
-            "{name} was withdrawn, and a name is used once; choose another"
-        )));
-    }
-    if !hospital.is_repeat(&acknowledgment.receipt, shared, input).await? {
-        return Err(other_rows(&name));
-    }
+    let acknowledgment = hospital.acknowledgment_of(receipts?, shared, input).await?;
     let replaced = effect.as_ref().map_or(&options.replaces, |it| &it.replaced).clone();
     let done = Done::new(losses.file_for(acknowledgment, again, Some((effect, options))), replaced, saved);
     hospital.report_if_last(again, saved).await;
@@ -525,6 +490,72 @@ impl Hospital {
             return Err(Failure::Unavailable(why));
         }
         Ok(schema)
+    }
+
+    /// Reads and shares the rows. The parties are asked meanwhile, so a stale export looks to them like any other bad one.
+    async fn prepare(
+        &self,
+        input: &Input,
+        progress: &impl Fn(Progress),
+    ) -> Result<(SharedBatch, stale::Earlier), Failure> {
+        let (report, mut reported) = watch::channel(Progress::Reading { rows: 0 });
+        let preparing = tokio::task::spawn_blocking({
+            let input = input.clone();
+            move || SharedBatch::prepare(&input, &|now| _ = report.send(now))
+        });
+        let prepared = async {
+            while reported.changed().await.is_ok() {
+                let now = *reported.borrow();
+                progress(now);
+            }
+            preparing.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+        };
+        tokio::select! {
+            both = try_join(prepared, self.earlier(input)) => both,
+            never = self.parties[PROPOSER].keep_announcing() => match never {},
+        }
+    }
+
+    /// The receipts for a batch that was submitted. If it was in, and its shares are lost, it is sent again first.
+    async fn receipts_after(
+        &self,
+        outcomes: Result<Vec<Outcome>, Failure>,
+        shared: &Arc<SharedBatch>,
+        input: &Input,
+        progress: &(impl Fn(Progress) + Sync),
+    ) -> Result<Vec<SignedReceipt>, Failure> {
+        let receipts = match outcomes {
+            Ok(outcomes) => match verdict::lost_sharing(&outcomes) {
+                Some(lost) => self.send_again(shared.clone(), lost, input.clone(), progress).await,
+                None => verdict::receipts(outcomes),
+            },
+            Err(failure) => Err(failure),
+        };
+        if !matches!(receipts, Err(Failure::Unavailable(_))) {
+            shared.resume_token.spend_all_tries();
+        }
+        receipts
+    }
+
+    /// Fails unless the `receipts` say that the parties hold just the rows that were `sent`.
+    async fn acknowledgment_of(
+        &self,
+        receipts: Vec<SignedReceipt>,
+        sent: Arc<SharedBatch>,
+        input: Input,
+    ) -> Result<Acknowledgment, Failure> {
+        let name = input.name.clone();
+        let acknowledgment = agree_on(&name, receipts)?;
+        ResumeToken::spend_for(&input.workspace.folder, acknowledgment.receipt.content);
+        if acknowledgment.receipt.fate.withdrawn.is_some() {
+            return Err(Failure::Refused(format!(
+                "{name} was withdrawn, and a name is used once; choose another"
+            )));
+        }
+        match self.is_repeat(&acknowledgment.receipt, sent, input).await? {
+            true => Ok(acknowledgment),
+            false => Err(other_rows(&name)),
+        }
     }
 
     /// Fails if another column became the patient while a `list` was on its way. Once that stands, none can.

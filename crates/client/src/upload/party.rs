@@ -12,7 +12,7 @@ use trefoil_store::upload::{
     AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Places, Receipt, Reply,
     Request, SignedReceipt, Stamp, Statement, TableMacs, Wait,
 };
-use trefoil_store::{Digest, Folder, ObjectId, encode};
+use trefoil_store::{Digest, Folder, ObjectId, Position, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
 use super::recheck::Recheck;
@@ -70,6 +70,23 @@ impl Conversation {
             }
         };
         persist(ask).await
+    }
+
+    pub(super) async fn last_change(&self) -> Result<Position, Failure> {
+        let ask = || async {
+            match self.call(&Request::LastChange, CALL_TIMEOUT).await? {
+                Reply::LastChange(position) => Ok(Some(position)),
+                _ => Err(self.cheated("sent something other than the last change")),
+            }
+        };
+        persist(ask).await
+    }
+
+    /// The hospital's superseded batches, each with the number of its refresh's snapshot.
+    pub(super) async fn superseded(&self) -> Result<Vec<(String, u64)>, Failure> {
+        let request = |last: Option<&(String, u64)>| Request::Superseded(last.map(|(name, _)| name.clone()));
+        let read = |reply| Ok(Some(if let Reply::Superseded(page) = reply { page } else { Vec::new() }));
+        self.pages(request, read).await
     }
 
     pub(super) async fn restores(&self) -> Result<BTreeSet<Digest>, Failure> {
@@ -283,6 +300,8 @@ impl Conversation {
             Request::Announce
             | Request::Places
             | Request::Restores
+            | Request::LastChange
+            | Request::Superseded(_)
             | Request::Logged(_)
             | Request::Effects(_)
             | Request::List(_)

@@ -19,6 +19,7 @@ const EXTENSION: &str = "ticket";
 /// By then the parties have long dropped what was sent.
 const LIFETIME: Duration = Duration::from_secs(48 * 3600);
 
+#[derive(Clone)]
 pub(super) struct ResumeToken {
     path: PathBuf,
     /// A MAC of the batch's name, with which the file of each try ends.

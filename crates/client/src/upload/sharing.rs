@@ -13,8 +13,8 @@ use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, TableTally, rows_in};
 use trefoil_schema::{Column, Datum, Schema, Sizes, Table};
 use trefoil_store::upload::LostSharing;
 use trefoil_store::{
-    Batch, BatchKind, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, SchemaId, Seed,
-    encode, shares_of,
+    Batch, BatchName, ChunkSize, Commitment, Dataset, Digest, Manifest, Object, RecordedSchema, SchemaId,
+    Seed, encode, shares_of,
 };
 use trefoil_wire::{PrivateKey, Profile};
 
@@ -68,6 +68,24 @@ pub(super) struct Input {
 }
 
 impl Input {
+    pub(super) fn new(
+        profile: &Profile,
+        name: BatchName,
+        export: Export,
+        workspace: &Workspace,
+        schema: &RecordedSchema,
+    ) -> Self {
+        let (profile, workspace) = (profile.clone(), workspace.clone());
+        Self {
+            profile,
+            name,
+            workspace,
+            schema_id: schema.id,
+            schema: export.batch_schema(&schema.version.schema),
+            export,
+        }
+    }
+
     fn corrected_tables(&self) -> impl Iterator<Item = &Table> {
         self.schema
             .tables
@@ -154,6 +172,10 @@ impl SharedBatch {
         })
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.tallies.iter().all(|tally| tally.rows == 0)
+    }
+
     /// Whether `content` is the MAC of these rows, which were read as `input`, under the schema of `earlier`.
     pub(super) fn has_content(&self, content: Digest, input: &Input, earlier: &Input) -> io::Result<bool> {
         for rows in [&self.plain].into_iter().chain(&self.padded) {
@@ -238,7 +260,7 @@ impl SharedBatch {
         let resume_token = ResumeToken::claim(&input.workspace.folder, &input.profile, &input.name, purpose);
         let mut shared =
             Self::share(earlier, chunks, tallies, self.portions.clone(), resume_token, &mut || ())?;
-        shared.batch.content = lost.content;
+        (shared.batch.content, shared.batch.refresh) = (lost.content, self.batch.refresh.clone());
         Ok(Some(shared))
     }
 
@@ -288,9 +310,6 @@ fn read_runs(
     };
     let portions = read_export(schema, export, &mut builder, keys, &mut relief)?;
     let sizes = builder.sizes_in(this_year()).map_err(refused)?;
-    if export.kind() == BatchKind::Patients && builder.tallies().iter().all(|tally| tally.rows == 0) {
-        return Err(refused("the list names no patient"));
-    }
     runs.take(builder.held()).map_err(refused)?;
     Ok(((runs, sizes, builder.tallies().to_vec()), portions))
 }

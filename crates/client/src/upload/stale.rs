@@ -112,7 +112,7 @@ pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), 
 }
 
 /// Fails if two sources bring just the same rows, as a file and its compressed copy do.
-fn check_no_copies(portions: &[Portion]) -> Result<(), Failure> {
+pub(super) fn check_no_copies(portions: &[Portion]) -> Result<(), Failure> {
     let mut seen = std::collections::HashMap::new();
     for Portion { action, source, tally, .. } in portions {
         if let (Action::Insert(table) | Action::Update(table), Some(source)) = (action, source)

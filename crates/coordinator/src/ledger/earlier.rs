@@ -31,7 +31,7 @@ impl<'a> Earlier<'a> {
     }
 
     fn live(&self) -> impl Iterator<Item = &'a Batch> {
-        self.logged.iter().filter(|(_, fate)| fate.withdrawn.is_none()).map(|&(batch, _)| batch)
+        self.logged.iter().map(|&(batch, _)| batch).filter(|batch| self.history.is_live(&batch.name))
     }
 
     /// A batch shares it with all that it has replaced.
@@ -44,8 +44,16 @@ impl<'a> Earlier<'a> {
     }
 
     /// A batch that was withdrawn with nothing in its place may come again, unless it would so get past a list.
+    /// The rows of a superseded batch are taken to be in the last refresh, for as long as that or its replacement is in.
     fn compared(&self) -> impl Iterator<Item = &'a Batch> {
-        let live = BTreeSet::from_iter(self.live().map(|batch| self.turn(batch)));
+        let is_refresh =
+            |it: &&Batch| it.kind != BatchKind::Patients && self.history.refresh_of(&it.name).is_some();
+        let last_refresh = self.logged.iter().map(|&(batch, _)| batch).find(is_refresh);
+        let mut live = BTreeSet::from_iter(self.live().map(|batch| self.turn(batch)));
+        if last_refresh.is_some_and(|it| live.contains(&self.turn(it))) {
+            let kept = self.logged.iter().filter(|(_, fate)| fate.withdrawn.is_none());
+            live.extend(kept.map(|(batch, _)| self.turn(batch)));
+        }
         let last_passable =
             self.lists().filter(|it| !self.history.stands(&it.name)).map(|it| self.turn(it)).max();
         let counts = move |it: &&Batch| live.contains(&self.turn(it)) || Some(self.turn(it)) < last_passable;
@@ -117,8 +125,7 @@ impl Ledger {
             let last_list = earlier.lists().map(|it| earlier.turn(it)).max();
             let replaced =
                 earlier.logged.iter().find(|(batch, _)| Some(&batch.name.name) == replaced.as_ref());
-            let is_withdrawn =
-                |it: &Batch| history.batch(&it.name).is_some_and(|(_, fate)| fate.withdrawn.is_some());
+            let is_withdrawn = |it: &Batch| history.batch(&it.name).is_some() && !history.is_stored(&it.name);
             let at_stake = AtStake {
                 batches_before_lists: earlier.names(|it| Some(earlier.turn(it)) < last_list),
                 outdated_lists: Some(earlier.outdated_lists()),
@@ -128,7 +135,7 @@ impl Ledger {
                 withdrawn: Some(earlier.names(is_withdrawn)),
                 ..AtStake::default()
             };
-            let replaced = replaced.filter(|(_, fate)| fate.withdrawn.is_none());
+            let replaced = replaced.filter(|(it, _)| history.is_live(&it.name));
             (at_stake, replaced.map(|(it, _)| it.manifest.clone()), earlier.by_effect(own.as_ref()))
         };
         if let Some(manifest) = replaced {

@@ -34,6 +34,7 @@ const BATCHES_PER_REWRITE: usize = 32;
 const REWRITE_PERIOD_S: u64 = 7 * DAY_S;
 /// A hospital that has not asked for this long no longer waits.
 const PATIENCE: Duration = Duration::from_secs(60);
+const DISCARD_PERIOD: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 
 /// The work of an entry that changes no row of the newest snapshot.
@@ -43,6 +44,8 @@ pub(crate) enum Erasure {
     Batches(Vec<BatchName>),
     /// The kept snapshot with this number is made again, from the raw batches.
     Snapshot(u64),
+    /// These superseded batches are discarded.
+    Superseded(Vec<BatchName>),
 }
 
 /// What the proposer knows of erasures that somebody waits for. Whoever asks is the memory, and asks again.
@@ -96,10 +99,12 @@ impl Commit {
             } else if let Some(erasure) = self.due_erasure().await {
                 return erasure;
             } else {
+                // Neither a backup nor the end of a lease wakes this loop.
+                let pause = if self.ledger.has_superseded_batches() { DISCARD_PERIOD } else { PATIENCE };
                 tokio::select! {
                     _ = grown.changed() => {}
                     () = self.erasures.is_wanted.notified() => {}
-                    () = sleep(PATIENCE) => {}
+                    () = sleep(pause) => {}
                 }
             }
         }
@@ -116,34 +121,36 @@ impl Commit {
                 self.erasures.snapshots.lock().remove(&number);
             }
         }
+        let discarded = self.discardable_everywhere().await;
         if !self.due_batches(&BTreeSet::new()).is_empty() {
-            due.extend(
-                self.due_batches(&self.repair.batches_lost_anywhere().await)
-                    .into_iter()
-                    .map(Erasure::Batches),
-            );
+            let mut spared = self.repair.batches_lost_anywhere().await;
+            spared.extend(discarded.iter().cloned());
+            due.extend(self.due_batches(&spared).into_iter().map(Erasure::Batches));
         }
+        due.extend((!discarded.is_empty()).then_some(Erasure::Superseded(discarded)));
         // By chance, so that one which keeps failing holds up no other.
         let chosen = (random_number() as usize).checked_rem(due.len())?;
         Some(due.swap_remove(chosen))
     }
 
-    /// Sets of batches that can be rewritten next, without the `lost` ones. Those of a set have the same lists.
-    fn due_batches(&self, lost: &BTreeSet<BatchName>) -> Vec<Vec<BatchName>> {
+    /// Sets of batches that can be rewritten next, without the `spared` ones. Those of a set have the same lists.
+    fn due_batches(&self, spared: &BTreeSet<BatchName>) -> Vec<Vec<BatchName>> {
         let (history, now_s) = (self.ledger.log.history(), self.ledger.clock_s());
         let is_waited_for = |list: &Batch| {
             let [own, last] = [history.turn_of(list, 0), usize::MAX].map(|turn| (list.name.hospital, turn));
             self.erasures.lists.lock().range(own..=last).any(|(_, at)| at.elapsed() < PATIENCE)
         };
         let mut by_list = BTreeMap::<_, (Vec<_>, usize)>::new();
-        for batch in history.live_batches().filter(|batch| !lost.contains(&batch.name)) {
-            let Some(list) = history.lists_to_erase_from(batch).next() else { continue };
+        for batch in history.stored_batches().filter(|batch| !spared.contains(&batch.name)) {
+            let lists = next_lists(&history, batch);
+            let Some(&list) = lists.first() else { continue };
             // One rewrite may take only some of the lists that are due. The others follow at once.
             let has_rested = batch.kind == BatchKind::Rows
                 || history.last_change_of(&list.name) < history.last_change_of(&batch.name)
                 || now_s.saturating_sub(listed_s(&history, batch)) >= REWRITE_PERIOD_S;
-            if !lost.contains(&list.name) && (has_rested || is_waited_for(list)) {
-                let (names, bytes) = by_list.entry(&list.name).or_default();
+            if !spared.contains(&list.name) && (has_rested || is_waited_for(list)) {
+                let (names, bytes) =
+                    by_list.entry(Vec::from_iter(lists.iter().map(|it| &it.name))).or_default();
                 if names.len() < BATCHES_PER_REWRITE && *bytes < BATCH_BYTES_PER_MERGE {
                     names.push(batch.name.clone());
                     *bytes += encode(batch).len();
@@ -264,16 +271,19 @@ fn listed_s(history: &History, batch: &Batch) -> u64 {
 /// The batches with these names, and the next lists of patients that they have yet to lose, if those are the same for all.
 fn rewrite_for(history: &History, names: &[BatchName]) -> Option<(Vec<Batch>, Vec<Batch>)> {
     (names.len() <= BATCHES_PER_REWRITE && names.is_sorted_by(|one, next| one < next)).then_some(())?;
-    let live = |name| {
-        history.batch(name).filter(|(_, fate)| fate.withdrawn.is_none()).map(|(batch, _)| batch.clone())
-    };
-    let batches: Vec<Batch> = names.iter().map(live).collect::<Option<_>>()?;
-    let first = history.lists_to_erase_from(batches.first()?).next()?;
-    batches.iter().all(|batch| history.lists_to_erase_from(batch).next() == Some(first)).then_some(())?;
-    let lists =
-        history.lists_to_erase_from(&batches[0]).take_while(|it| it.manifest.schema == first.manifest.schema);
-    let lists = lists.take(BATCHES_PER_JOB).cloned().collect();
-    Some((batches, lists))
+    let stored =
+        |name| history.batch(name).filter(|_| history.is_stored(name)).map(|(batch, _)| batch.clone());
+    let batches: Vec<Batch> = names.iter().map(stored).collect::<Option<_>>()?;
+    let lists = next_lists(history, batches.first()?);
+    let are_same = !lists.is_empty() && batches.iter().all(|batch| next_lists(history, batch) == lists);
+    are_same.then(|| (batches, lists.into_iter().cloned().collect()))
+}
+
+/// The lists whose patients the next rewrite of this batch takes out. One job reads lists of one schema.
+fn next_lists<'a>(history: &'a History, batch: &Batch) -> Vec<&'a Batch> {
+    let mut lists = history.lists_to_erase_from(batch).peekable();
+    let schema = lists.peek().map(|first| first.manifest.schema);
+    lists.take_while(|it| Some(it.manifest.schema) == schema).take(BATCHES_PER_JOB).collect()
 }
 
 /// The batch as it is rewritten into `folder`. Its receipts stay as they are.
@@ -290,7 +300,7 @@ impl Ledger {
     /// the proposer could just never begin.
     pub(crate) fn overdue_erasure(&self) -> Option<String> {
         let (history, due_s) = (self.log.history(), self.clock_s().saturating_sub(REWRITE_PERIOD_S + DAY_S));
-        history.live_batches().find_map(|batch| {
+        history.stored_batches().find_map(|batch| {
             let list = history.lists_to_erase_from(batch).next()?;
             (listed_s(&history, batch).max(listed_s(&history, list)) < due_s).then(|| {
                 format!("the patients of {} are overdue to be erased from {}", list.name, batch.name)
@@ -311,9 +321,8 @@ impl Ledger {
     fn lists_before_revision(&self, number: u64) -> BTreeSet<BatchName> {
         let history = self.log.history();
         let version = history.snapshot(number).map_or(0, |it| it.manifest.schema.version);
-        let batches =
-            history.batches().filter(|(_, fate)| fate.withdrawn.is_none() && fate.added.number <= number);
-        let lists = batches.flat_map(|(batch, _)| history.lists_to_erase_from(batch));
+        let batches = history.stored_batches().filter(|batch| history.was_in(&batch.name, number));
+        let lists = batches.flat_map(|batch| history.lists_to_erase_from(batch));
         let is_later =
             |list: &&Batch| list.manifest.schema.version > version || history.last_rematch() > number;
         lists.filter(is_later).map(|list| list.name.clone()).collect()

@@ -24,6 +24,7 @@ use trefoil_wire::Sender;
 
 use super::intake::{PendingChange, Stage};
 use super::merge::STANDING_LISTS_FORMAT;
+use super::refresh::check_outcome;
 use super::room::OBSTACLE_AFTER;
 use super::running::Readings;
 use super::sequence::{Rank, Reach, must_stay};
@@ -135,6 +136,10 @@ impl UploadSession {
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
             Request::AtStake(replaced, own) => self.at_stake(replaced, own).await.map(Reply::AtStake),
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
+            Request::LastChange => self.ledger.last_change_by(self.hospital).await.map(Reply::LastChange),
+            Request::Superseded(after) => {
+                self.ledger.superseded(self.hospital, after).await.map(Reply::Superseded)
+            }
             Request::CheckErasing => self.uploads.commit.check_erasing().await.map(|()| Reply::Noted),
         }
     }
@@ -150,11 +155,15 @@ impl UploadSession {
             return Err(Failure::Unavailable("it has yet to hear that the upgrade is finalized".into()));
         }
         let schema = ledger.schema_of_batch(batch).await?;
+        ledger.check_refresh(&pending).await?;
         let tables = schema.version.schema.tables.len();
         let has_lists = batch.manifest.sizes.table_rows.iter().skip(tables).any(|&rows| rows > 0);
         let corrects = has_lists || withdraws_list(&ledger.log.history(), &pending);
         let would_stand = schema.format() >= STANDING_LISTS_FORMAT && !batch.spares_later_batches;
         let reach = match batch.kind {
+            // The rows of a refresh keep the place of its list too.
+            BatchKind::Patients if batch.refresh.is_some() => Reach::Unordered,
+            _ if batch.refresh.is_some() => Reach::Refreshes,
             BatchKind::Patients if batch.replaces.is_none() && would_stand => Reach::Stands,
             _ if corrects => Reach::Corrects,
             _ => Reach::Adds,
@@ -384,6 +393,7 @@ impl UploadSession {
         let newest = ledger.pin_newest().await?;
         let (receipt, batch, listed_in) = {
             let history = ledger.log.history();
+            check_outcome(&history, pending)?;
             check_replaced(&history, pending)?;
             let (batch, fate) =
                 history.batch(name).ok_or_else(|| Failure::Refused(format!("there is no {name}")))?;
@@ -448,7 +458,7 @@ impl UploadSession {
             let history = self.ledger.log.history();
             for (batch, fate) in self.page(&history, after) {
                 receipts.push((receipt_for(&history, batch, fate), batch.folder()));
-                raw.extend(batch.manifest.datasets.iter().filter(|_| fate.withdrawn.is_none()).cloned());
+                raw.extend(batch.manifest.datasets.iter().filter(|_| history.is_live(&batch.name)).cloned());
                 newest = newest.max(history.last_change_of(&batch.name));
             }
         }
@@ -483,6 +493,7 @@ fn check_lists_stand(history: &History, lost: &Batch) -> Result<(), Failure> {
     let was_applied = |(list, fate): &(&Batch, Fate)| {
         (list.name.hospital, list.kind) == (lost.name.hospital, BatchKind::Patients)
             && fate.withdrawn > added
+            && history.superseded_in(&list.name).is_none_or(|end| Some(end) > added.map(|it| it.number))
             && history.turn_of(list, 0) <= through
     };
     match history.batches().find(was_applied) {
@@ -540,6 +551,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         Request::Withdraw(name)
         | Request::WithdrawAt(name, _)
         | Request::Logged(Some(name))
+        | Request::Superseded(Some(name))
         | Request::List(Some(name))
         | Request::TableMacs(name)
         | Request::Erase(name) => {
@@ -552,6 +564,8 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         | Request::Places
         | Request::Restores
         | Request::CheckErasing
+        | Request::LastChange
+        | Request::Superseded(None)
         | Request::Logged(None)
         | Request::List(None) => true,
     };

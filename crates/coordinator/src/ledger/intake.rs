@@ -12,9 +12,12 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::{Failure, Stamp};
-use trefoil_store::{Batch, BatchName, Dataset, Digest, Folder, History, Log, StoreError, decode, encode};
+use trefoil_store::{
+    Batch, BatchName, Dataset, Digest, Folder, History, Log, Refresh, StoreError, decode, encode,
+};
 
 use super::POLL;
+use super::refresh::obstacle_to_refresh;
 use super::sequence::{LastPlaces, Queued, Rank, note_done};
 use crate::clock::Clock;
 
@@ -63,6 +66,19 @@ impl PendingChange {
         }
     }
 
+    /// The refresh of which it adds the rows or the opt-out list.
+    pub(super) fn refresh(&self) -> Option<&Refresh> {
+        if let Self::Add(batch) = self { batch.refresh.as_ref() } else { None }
+    }
+
+    /// The batches of the newest snapshot that the next one would lack because of it.
+    pub(super) fn taken_out(&self, history: &History) -> Vec<BatchName> {
+        match self.refresh() {
+            Some(refresh) => history.superseded_by(self.name().hospital, refresh).cloned().collect(),
+            None => Vec::from_iter(self.withdrawn().filter(|name| history.is_live(name))),
+        }
+    }
+
     /// The batches that it changes. One entry changes each of them once.
     pub(super) fn names(&self) -> BTreeSet<BatchName> {
         self.withdrawn().into_iter().chain([self.name().clone()]).collect()
@@ -94,16 +110,19 @@ impl PendingChange {
         })
     }
 
-    /// Whether there is nothing left to do: it has been done, the name has gone to another batch, or what it was to
-    /// replace is gone.
+    /// Whether there is nothing left to do: it has been done, the name has gone to another batch, what it was to
+    /// replace is gone, or it is a refresh that can no longer go in.
     pub(super) fn is_settled_in(&self, history: &History) -> bool {
         let found = history.batch(self.name());
-        let is_gone = |name: &BatchName| history.batch(name).is_none_or(|(_, fate)| fate.withdrawn.is_some());
         match self {
-            Self::Add(batch) => found.is_some() || batch.replaced().as_ref().is_some_and(is_gone),
-            Self::Withdraw(name) => is_gone(name),
+            Self::Add(batch) => {
+                found.is_some()
+                    || batch.replaced().is_some_and(|old| !history.is_live(&old))
+                    || obstacle_to_refresh(history, batch).is_some()
+            }
+            Self::Withdraw(_) => found.is_none_or(|(_, fate)| fate.withdrawn.is_some()),
             Self::Resend { lost, .. } => {
-                found.is_none_or(|(batch, fate)| fate.withdrawn.is_some() || batch.folder() != *lost)
+                found.is_none_or(|(batch, _)| !history.is_live(&batch.name) || batch.folder() != *lost)
             }
         }
     }
@@ -505,11 +524,19 @@ impl Intake {
         pending_changes.waiting.iter().map(|(digest, it)| (*digest, it.pending.name().hospital)).collect()
     }
 
-    /// The batches that their hospitals want withdrawn.
-    pub(super) fn withdrawals(&self) -> BTreeSet<BatchName> {
-        let pending_changes = self.pending_changes.borrow();
-        let waiting = pending_changes.waiting.values().filter(|it| !self.is_abandoned(it));
-        waiting.filter_map(|it| it.pending.withdrawn()).collect()
+    /// The batches that their hospitals want withdrawn or superseded.
+    pub(super) fn withdrawals(&self, log: &Log) -> BTreeSet<BatchName> {
+        let waiting = {
+            let pending_changes = self.pending_changes.borrow();
+            let waiting = pending_changes.waiting.values().filter(|it| !self.is_abandoned(it));
+            Vec::from_iter(waiting.map(|it| it.pending.clone()))
+        };
+        let history = log.history();
+        waiting
+            .iter()
+            .filter(|it| !it.is_settled_in(&history))
+            .flat_map(|it| it.taken_out(&history))
+            .collect()
     }
 
     /// Drops the pending changes that are settled, or abandoned. The places of those that are done are kept.

@@ -93,7 +93,16 @@ impl Ledger {
         self.numbers_of(self.leases_in(state, LeaseStatus::Claimed, self.records().unanimous_time_s()))
     }
 
-    /// The timelines of those, and of the snapshots on which a ticket's result may have to be computed again.
+    /// The snapshots that may yet have to be made again, since some lease on them may be certified. None is a revision.
+    pub(super) fn saved_origins(&self) -> BTreeSet<u64> {
+        let leases =
+            self.leases_in(&self.records().state(), LeaseStatus::Claimed, self.records().unanimous_time_s());
+        let history = self.log.history();
+        let known = leases.iter().filter(|lease| is_in(&history, lease.snapshot));
+        known.map(|lease| history.origin_of(lease.snapshot.number)).collect()
+    }
+
+    /// The timelines of the saved snapshots, and of the snapshots on which a ticket's result may have to be computed again.
     pub(crate) fn saved_timelines(&self) -> Vec<Dataset> {
         self.timelines_of(&self.saved_numbers(&self.records().state()) | &self.ticketed_numbers())
     }

@@ -29,7 +29,7 @@ impl Repair {
         Losses { batches: self.lost_batches().into_iter().collect(), snapshots }
     }
 
-    /// The batches of the newest snapshot of which this party has found raw shares to be lost.
+    /// The stored batches of which this party has found raw shares to be lost.
     pub(super) fn lost_batches(&self) -> BTreeSet<BatchName> {
         let folders: BTreeSet<Folder> = self.lost.lock().iter().map(|id| id.folder).collect();
         let history = self.ledger.log.history();
@@ -64,7 +64,8 @@ impl Repair {
         };
         let newest = self.ledger.newest_known().manifest.datasets;
         let has_the_rows = !self.has_lost(&newest) && self.restore(&newest).await?
-            || self.lost_batches().is_empty() && self.restore(&raw()).await?;
+            || !self.lost_batches().iter().any(|it| self.ledger.log.history().is_live(it))
+                && self.restore(&raw()).await?;
         if !has_the_rows {
             return Err(Failure::Unavailable(format!(
                 "shares of snapshot {number} and of acknowledged batches are missing, as when stores are not mounted"
@@ -137,8 +138,10 @@ impl Repair {
     /// Fails while the merge of these `changes` would read a lost batch that is not being withdrawn too.
     pub(super) async fn check_mergeable(&self, changes: &[PendingChange]) -> Result<(), Failure> {
         let timelines = self.has_lost(&self.ledger.newest_known().manifest.datasets);
-        let (lost, withdrawn) =
-            (Lost { batches: self.lost_batches(), timelines }, self.ledger.intake.withdrawals());
+        let (lost, withdrawn) = (
+            Lost { batches: self.lost_batches(), timelines },
+            self.ledger.intake.withdrawals(&self.ledger.log),
+        );
         let mut in_the_way = BTreeSet::new();
         for change in changes {
             in_the_way.extend(self.ledger.lost_sources_of(change, &withdrawn, &lost).await);
@@ -156,7 +159,7 @@ impl Repair {
         let names: Vec<_> = in_the_way.iter().take(MAX_NAMED).map(describe).collect();
         Err(Failure::Unavailable(format!(
             "the change stays pending until the batches with lost shares are uploaded again or withdrawn too: {} \
-             ({} in all)",
+             ({} in all). A refresh by their hospital takes their place too",
             names.join(", "),
             in_the_way.len()
         )))

@@ -26,6 +26,7 @@ use super::erasure::{Erasure, Erasures};
 use super::intake::{PendingChange, Stage};
 use super::pacing::Pacing;
 use super::progress::Part;
+use super::refresh::has_whole_refreshes;
 use super::remerge::Remerges;
 use super::running::Running;
 use super::sources::Job;
@@ -243,6 +244,9 @@ impl Commit {
                 "a merge was proposed for a snapshot that needs no revision".into(),
             ));
         }
+        if !change.discarded.is_empty() {
+            self.check_discardable(&change.discarded).await?;
+        }
         if order.is_empty(&parent.manifest) {
             self.ledger.empty_entries.note_tried(order.parent.number + 1);
         }
@@ -265,6 +269,7 @@ impl Commit {
         }
         let (schema, revised) = match &order.erasure {
             None => (self.schema_for(&order, &parent).await?, None),
+            Some(Erasure::Superseded(_)) => unreachable!("that entry changes no row"),
             Some(Erasure::Batches(_)) => {
                 return self.rewrite_batches(&order, &parent.manifest).await.map(Arc::new);
             }
@@ -435,6 +440,15 @@ impl Commit {
             && (!names.is_empty() || order.anew || order.schema != parent.manifest.schema)
         {
             return stale("that would erase and change rows too");
+        }
+        if resent == 0 && !has_whole_refreshes(&change) {
+            return stale("with a part of a refresh, or with another change of its hospital");
+        }
+        if let Some(Erasure::Superseded(names)) = &order.erasure {
+            if names.is_empty() {
+                return stale("that would discard nothing");
+            }
+            return Ok((Change { discarded: names.clone(), ..change }, true));
         }
         let keeps_rows = names.len() == resent && !order.anew && order.schema == parent.manifest.schema;
         if resent > 0 && !keeps_rows {

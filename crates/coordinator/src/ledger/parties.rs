@@ -78,6 +78,8 @@ pub(crate) enum Request {
     Backup,
     /// Run the check of the keys that a merge adds, and give the shares of its bits.
     Keys { order: MergeCommand, round: u64 },
+    /// From the proposer: which superseded batches would this party discard?
+    Discardable,
 }
 
 impl Request {
@@ -178,6 +180,7 @@ impl Storage {
                 }
                 Request::HasLost(order) => reply(self.commit.has_lost_draft(&order).await),
                 Request::Abandon(order) => reply(self.commit.abandon(&order).await),
+                Request::Discardable => reply(self.commit.discardable().await),
                 Request::WantedSchema => reply(self.ledger.wanted_schema().await),
                 Request::Learn => reply(self.ledger.fetch_log().await.map(drop)),
             }

@@ -214,7 +214,12 @@ impl Commit {
         };
         let pending_changes = if anew { self.taken_along(called_off).await } else { pending_changes };
         // The timelines may be waiting for just that withdrawal, of a batch that is lost too.
-        let withdraws = |it| self.ledger.intake.look_up(it).is_some_and(|(it, _)| it.withdrawn().is_some());
+        let withdraws = |it| {
+            self.ledger
+                .intake
+                .look_up(it)
+                .is_some_and(|(it, _)| !it.taken_out(&self.ledger.log.history()).is_empty())
+        };
         let anew =
             anew || pending_changes.iter().any(withdraws) && self.is_lost_anywhere(parent.number).await;
         Some(MergeCommand {
@@ -379,6 +384,8 @@ impl Commit {
             // Their entry reads no timeline, so it can be made whatever else is lost.
             admitted.retain(is_resent);
         } else {
+            let deferred = self.beside_a_refresh(admitted.iter().map(|it| it.1)).await;
+            admitted.retain(|(_, digest, _)| !deferred.contains(digest));
             let blocked = self.blocked(&Vec::from_iter(admitted.iter().map(|it| it.2.clone()))).await;
             admitted.retain(|(_, digest, _)| !blocked.contains(digest));
             retain_due(&mut admitted);
@@ -394,8 +401,8 @@ impl Commit {
         }
         let batches = self.repair.batches_lost_anywhere().await;
         let timelines = !batches.is_empty() && self.is_lost_anywhere(self.ledger.head().number).await;
-        let (lost, withdrawn) =
-            (Lost { batches, timelines }, changes.iter().filter_map(PendingChange::withdrawn).collect());
+        let withdrawn = changes.iter().flat_map(|it| it.taken_out(&self.ledger.log.history())).collect();
+        let lost = Lost { batches, timelines };
         for change in changes {
             if !self.ledger.lost_sources_of(change, &withdrawn, &lost).await.is_empty() {
                 blocked.insert(change.digest());

@@ -88,8 +88,8 @@ impl Ledger {
         }
         let old = self.for_lists(self.schema_of(parent).await?).await?;
         let mut reader = Reader::new(self, target);
-        let batches = reader.live(&Change::default(), |batch, _| wanted(batch)).await?;
-        let live = reader.live(&Change::default(), |_, _| true).await?;
+        let batches = reader.live(&Change::default(), wanted).await?;
+        let live = reader.live(&Change::default(), |_| true).await?;
         let rematched = batches.iter().filter(|(batch, _)| {
             names_other_rows(batch, parent, &old, target)
                 || target.format() >= STANDING_LISTS_FORMAT && may_have_missed(batch, &old, &live)
@@ -109,8 +109,8 @@ impl Ledger {
         let schema = self.for_lists(schema).await?;
         let is_known = |batch: &Batch| batch.manifest.schema.version <= schema.id.version;
         let mut reader = Reader::new(self, &schema);
-        let batches = reader.live(&Change::default(), |it, _| is_known(it) && wanted(it)).await?;
-        let live = reader.live(&Change::default(), |it, _| is_known(it) && !batches.is_empty()).await?;
+        let batches = reader.live(&Change::default(), |it| is_known(it) && wanted(it)).await?;
+        let live = reader.live(&Change::default(), |it| is_known(it) && !batches.is_empty()).await?;
         Ok(batches.iter().any(|(batch, _)| may_have_missed(batch, &schema, &live)))
     }
 

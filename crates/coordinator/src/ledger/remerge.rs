@@ -160,7 +160,12 @@ impl Commit {
         let is_first = self.remerges.0.borrow().made == 0;
         if (is_first || target.id != newest.manifest.schema)
             && self.ledger.has_doubtful_lists(|_| true).await?
-            && self.repair.batches_lost_anywhere().await.is_empty()
+            && !self
+                .repair
+                .batches_lost_anywhere()
+                .await
+                .iter()
+                .any(|it| self.ledger.log.history().is_live(it))
         {
             self.remerges.want_after(newest.position.number);
         }

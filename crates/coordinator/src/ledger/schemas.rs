@@ -288,9 +288,8 @@ impl Ledger {
     /// One of the standing lists of patients for each schema that has any.
     fn standing_lists_by_schema(&self) -> BTreeMap<SchemaId, BatchName> {
         let history = self.log.history();
-        let standing =
-            history.batches().filter(|(it, fate)| fate.withdrawn.is_none() && history.stands(&it.name));
-        standing.map(|(it, _)| (it.manifest.schema, it.name.clone())).collect()
+        let standing = history.live_batches().filter(|it| history.stands(&it.name));
+        standing.map(|it| (it.manifest.schema, it.name.clone())).collect()
     }
 
     /// Why `next` may not follow `current`, if it would take a patient column from one of these `lists`.

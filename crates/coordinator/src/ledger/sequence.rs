@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use trefoil_store::upload::{Failure, Places, Stamp};
-use trefoil_store::{BatchKind, Digest, History, StoreError};
+use trefoil_store::{BatchKind, Digest, History, OptOuts, StoreError};
 
 use super::Ledger;
 use super::intake::{PendingChange, Stage};
@@ -30,6 +30,8 @@ pub(super) enum Reach {
     EndsList,
     /// It is a list of patients that stands, and so reaches the rows of earlier changes even if it overtakes them.
     Stands,
+    /// It is the rows of a refresh, which is refused after any other change, and so waits for none.
+    Refreshes,
 }
 
 impl Reach {
@@ -37,6 +39,7 @@ impl Reach {
     fn holds_back(self, later: Self) -> bool {
         match (self, later) {
             (Self::Unordered, _) | (_, Self::Unordered) => false,
+            (Self::Stands, Self::Refreshes) => false,
             (_, Self::Stands) => self == Self::EndsList,
             _ => self != later || self == Self::Corrects,
         }
@@ -84,8 +87,22 @@ impl Queued {
         let withdrawn = self.pending.withdrawn();
         self.place() < other.place()
             && !self.is_try_beside(other)
+            && other.rank.reach != Reach::Refreshes
             && (self.rank.reach.holds_back(other.rank.reach)
                 || (withdrawn.is_some() && withdrawn == other.pending.withdrawn()))
+    }
+
+    /// Whether these are the rows and the opt-out list of one refresh.
+    fn is_partner_of(&self, other: &Self) -> bool {
+        self.pending.refresh().is_some()
+            && self.pending.refresh() == other.pending.refresh()
+            && self.pending.name() != other.pending.name()
+    }
+
+    /// Whether it can go in by itself, or with one of these `others`.
+    fn is_whole_with<'a>(&self, mut others: impl Iterator<Item = &'a Self>) -> bool {
+        self.pending.refresh().is_none_or(|it| it.opt_outs != OptOuts::Listed)
+            || others.any(|it| it.is_partner_of(self))
     }
 
     /// Whether both would add a batch of one name.
@@ -117,6 +134,11 @@ impl Queue {
         }
         changes.retain(|it| !it.pending.is_settled_in(history));
         changes.sort_by_key(Queued::place);
+        // Half a refresh holds nothing back.
+        for at in 0..changes.len() {
+            let coming = changes.iter().filter(|it| it.is_advancing && !matches!(it.stage, Stage::Failed(_)));
+            changes[at].is_advancing &= changes[at].is_whole_with(coming);
+        }
         let is_premature =
             |it: &&Queued| it.pending.withdrawn().is_some_and(|it| history.is_being_erased(&it));
         let premature = changes.iter().filter(is_premature).map(|it| it.digest).collect();
@@ -139,6 +161,13 @@ impl Queue {
         if self.unsettled.iter().any(|newer| newer.supersedes(change)) {
             // No refusal, since this party may have signed it already.
             Some(Failure::Unavailable(format!("a newer upload of {name} has ended this one")))
+        } else if self.last_places.get(&Reach::Refreshes) > Some(&change.place())
+            && reach.holds_back(Reach::Refreshes)
+        {
+            Some(Failure::Refused(format!(
+                "the change to {name} was held up, and a refresh that you sent later has gone in first, so it is not made. \
+                 Send it again only if that refresh lacks it"
+            )))
         } else if self.last_places.iter().any(|(it, &place)| place > change.place() && reach.holds_back(*it))
         {
             Some(Failure::Refused(format!(
@@ -181,8 +210,10 @@ impl Queue {
     /// Those of `offered` that can share the next entry, and overtake nothing.
     fn due(&self, offered: &BTreeSet<Digest>) -> Vec<Digest> {
         let mut due = Vec::<&Queued>::new();
-        for change in self.live().filter(|it| offered.contains(&it.digest) && self.obstacle_to(it).is_none())
-        {
+        let offered = Vec::from_iter(
+            self.live().filter(|it| offered.contains(&it.digest) && self.obstacle_to(it).is_none()),
+        );
+        for change in offered.iter().filter(|it| it.is_whole_with(offered.iter().copied())) {
             let is_due =
                 |ahead: &Queued| due.iter().any(|it| it.digest == ahead.digest || it.is_try_beside(ahead));
             if self.ahead_of(&change.digest).all(is_due) {

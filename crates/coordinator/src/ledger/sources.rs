@@ -239,27 +239,32 @@ impl<'a> Reader<'a> {
         Ok(added)
     }
 
-    /// The batches of the newest snapshot that are `wanted`, given when they were added. Each comes with whether it stays in the next.
+    /// The `wanted` batches of the newest snapshot. Each comes with whether it stays in the next.
     pub(super) async fn live(
         &mut self,
         change: &Change,
-        wanted: impl Fn(&Batch, u64) -> bool,
+        wanted: impl Fn(&Batch) -> bool,
     ) -> Result<Vec<(Input, bool)>, Failure> {
-        let batches: Vec<_> = {
+        let (batches, taken_out) = {
             let history = self.ledger.log.history();
-            let batches = history
-                .batches()
-                .filter(|(it, fate)| fate.withdrawn.is_none() && wanted(it, fate.added.number));
-            batches
-                .map(|(batch, _)| (batch.clone(), stamp_of(&history, batch, 0, history.stands(&batch.name))))
-                .collect()
+            (
+                Vec::from_iter(history.live_batches().filter(|it| wanted(it)).cloned()),
+                history.taken_out_by(change),
+            )
         };
+        let stay = Vec::from_iter(batches.iter().map(|it| !taken_out.contains(&it.name)));
+        Ok(self.logged(batches).await?.into_iter().zip(stay).collect())
+    }
+
+    /// Reads these batches of the log.
+    pub(super) async fn logged(&mut self, batches: Vec<Batch>) -> Result<Vec<Input>, Failure> {
         let mut inputs = Vec::new();
-        for (batch, stamp) in batches {
-            inputs.push((
-                self.read(batch.manifest, Some(stamp)).await?,
-                !change.withdrawn.contains(&batch.name),
-            ));
+        for batch in batches {
+            let stamp = {
+                let history = self.ledger.log.history();
+                stamp_of(&history, &batch, 0, history.stands(&batch.name))
+            };
+            inputs.push(self.read(batch.manifest, Some(stamp)).await?);
         }
         Ok(inputs)
     }
@@ -294,6 +299,7 @@ impl Ledger {
             return BTreeSet::new();
         }
         let mut sources = &lost.batches - withdrawn;
+        sources.retain(|name| self.log.history().is_live(name));
         if let Ok(Some(Reads { whole, own_lists })) = self.reads(pending, withdrawn, lost.timelines).await {
             let history = self.log.history();
             let is_own_list =
@@ -310,7 +316,7 @@ impl Ledger {
         withdrawn: &BTreeSet<BatchName>,
         are_timelines_lost: bool,
     ) -> Result<Option<Reads>, Failure> {
-        let withdraws = pending.withdrawn().is_some();
+        let withdraws = !pending.taken_out(&self.log.history()).is_empty();
         if withdraws && are_timelines_lost {
             return Ok(None);
         }
@@ -320,7 +326,7 @@ impl Ledger {
             let stamp = Stamp { hospital: batch.name.hospital, turn: 0 };
             added.push(Reader::new(self, &target).read(batch.manifest.clone(), Some(stamp)).await?);
         }
-        let withdrawn = Vec::from_iter(withdrawn.iter().filter(|_| withdraws).cloned());
+        let withdrawn = withdrawn.iter().filter(|_| withdraws).cloned().collect();
         Ok(self.merged_again(&parent, &withdrawn, &added, &target).await?.map(|mut whole| {
             whole.extend(
                 added.iter().filter(|it| it.has_keys_without_owners(&target)).filter_map(Input::hospital),
@@ -337,7 +343,7 @@ impl Ledger {
     async fn merged_again(
         self: &Arc<Self>,
         parent: &Manifest,
-        withdrawn: &[BatchName],
+        withdrawn: &BTreeSet<BatchName>,
         added: &[Input],
         target: &Arc<RecordedSchema>,
     ) -> Result<Option<BTreeSet<u32>>, Failure> {
@@ -353,7 +359,7 @@ impl Ledger {
         {
             return Ok(None);
         }
-        let batches = Reader::new(self, target).live(&Change::default(), |_, _| true).await?;
+        let batches = Reader::new(self, target).live(&Change::default(), |_| true).await?;
         let mut senders = BTreeMap::<_, BTreeSet<u32>>::new();
         for (batch, _) in &batches {
             ownerless_tables(batch.source())
@@ -377,15 +383,16 @@ impl Ledger {
     ) -> Result<Sources, Failure> {
         let mut reader = Reader::new(self, target);
         let added = reader.added(change).await?;
+        let taken_out = self.log.history().taken_out_by(change);
         // Before the first batch, the schema need not follow from the parent's.
         let hospitals = match anew || !self.has_had_a_batch() {
             true => None,
-            false => self.merged_again(parent, &change.withdrawn, &added, target).await?,
+            false => self.merged_again(parent, &taken_out, &added, target).await?,
         };
         let leaves = |hospital| hospitals.as_ref().is_none_or(|it| it.contains(&hospital));
         let (mut again, mut last) =
-            (reader.live(change, |it, _| leaves(it.name.hospital)).await?, Job::default());
-        let staying = reader.live(change, |it, _| !again.is_empty() && !leaves(it.name.hospital)).await?;
+            (reader.live(change, |it| leaves(it.name.hospital)).await?, Job::default());
+        let staying = reader.live(change, |it| !again.is_empty() && !leaves(it.name.hospital)).await?;
         let do_rows_stay = match again.is_empty() {
             true => hospitals.is_some() && parent.rows() > 0,
             false => staying.iter().any(|(batch, _)| batch.has_rows()),
@@ -406,7 +413,7 @@ impl Ledger {
             let senders = added.iter().filter(|it| it.has_rows()).filter_map(Input::hospital);
             senders.filter(|&it| !leaves(it)).flat_map(|it| history.standing_lists(it)).cloned().collect()
         };
-        again.extend(reader.live(change, |it, _| standing.contains(&it.name)).await?);
+        again.extend(reader.live(change, |it| standing.contains(&it.name)).await?);
         last.batches =
             again.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).chain(added).collect();
 
@@ -421,15 +428,32 @@ impl Ledger {
         target: &Arc<RecordedSchema>,
     ) -> Result<Sources, Failure> {
         let mut reader = Reader::new(self, target);
-        let is_wanted = |batch: &Batch, added| {
-            added <= number
-                || batch.kind == BatchKind::Patients && batch.manifest.schema.version <= target.id.version
-        };
-        let batches =
-            reader.live(&Change::default(), is_wanted).await?.into_iter().map(|(batch, _)| batch).collect();
+        let batches = batches_of_revision(&self.log.history(), number, target.id.version)?;
+        let batches = reader.logged(batches).await?;
         let old = Some(reader.read(Manifest::empty(target), None).await?);
         Ok(Sources::of(Job { old, batches, ..Job::default() }))
     }
+}
+
+/// The batches of the snapshot with this number, and the later lists of patients up to this `version` of the schema.
+fn batches_of_revision(history: &History, number: u64, version: u32) -> Result<Vec<Batch>, Failure> {
+    let mut batches = Vec::new();
+    for (batch, fate) in history.batches().filter(|(_, fate)| fate.withdrawn.is_none()) {
+        let is_list = batch.kind == BatchKind::Patients;
+        let is_later_list = is_list && fate.added.number > number && batch.manifest.schema.version <= version;
+        match (history.was_in(&batch.name, number) || is_later_list, history.is_stored(&batch.name)) {
+            (true, true) => batches.push(batch.clone()),
+            // A list is discarded only once no stored batch has its patients.
+            (true, false) if !is_list => {
+                return Err(Failure::Unavailable(format!(
+                    "snapshot {number} had {}, which is discarded",
+                    batch.name
+                )));
+            }
+            _ => {}
+        }
+    }
+    Ok(batches)
 }
 
 impl Sources {

@@ -51,7 +51,7 @@ impl Ledger {
         }
         let checked = self.keys_checked_since(target).await?;
         let batches =
-            Reader::new(self, target).live(change, |it, _| at_risk.contains_key(&it.name.hospital)).await?;
+            Reader::new(self, target).live(change, |it| at_risk.contains_key(&it.name.hospital)).await?;
         for (batch, _) in batches.iter().filter(|(_, stays)| *stays) {
             let (source, stamp) = batch.stamped();
             let (Some(checked), (name, at_risk)) =
@@ -69,7 +69,8 @@ impl Ledger {
         Ok(undoing)
     }
 
-    /// The unique keys of the tables from which this batch deletes. A list of patients goes only once it has no rows to give back.
+    /// The unique keys of the tables from which this batch deletes. A list of patients goes only once it has no rows to give back,
+    /// and a superseded batch gives none back.
     async fn keys_freed_by(
         self: &Arc<Self>,
         name: &BatchName,
@@ -77,7 +78,9 @@ impl Ledger {
     ) -> Result<UniqueKeys, Failure> {
         let (schema, mut keys) = (&target.version.schema, UniqueKeys::new());
         let batch = self.log.history().batch(name).map(|(batch, _)| batch.clone());
-        if let Some(batch) = batch.filter(|it| it.kind != BatchKind::Patients) {
+        if let Some(batch) =
+            batch.filter(|it| it.kind != BatchKind::Patients && self.log.history().is_live(name))
+        {
             let batch = Reader::new(self, target).read(batch.manifest, None).await?;
             for (table, _) in named_columns(batch.source(), schema) {
                 keys.extend(

@@ -114,14 +114,15 @@ impl Ledger {
         let (mut whole, mut standing) = (hospitals.clone(), BTreeSet::new());
         for (batch, hospital) in keyed.filter_map(|it| Some((it, it.hospital()?))) {
             let history = self.log.history();
-            let is_first =
-                history.batches().all(|(it, fate)| it.name.hospital != hospital || fate.withdrawn.is_some());
-            if is_first && change.added.iter().filter(|it| it.name.hospital == hospital).count() == 1 {
+            let is_first = history.live_batches().all(|it| it.name.hospital != hospital);
+            let own = Vec::from_iter(change.added.iter().filter(|it| it.name.hospital == hospital));
+            // These rows meet no others, and the hospital has compared them with each other.
+            if is_first && own.len() == 1 || own.iter().all(|it| it.refresh.is_some()) {
                 continue;
             }
             hospitals.insert(hospital);
             standing.extend(history.standing_lists(hospital).cloned());
-            let withdraws = change.withdrawn.iter().any(|it| it.hospital == hospital);
+            let withdraws = change.withdrawn.iter().any(|it| it.hospital == hospital && history.is_live(it));
             if anew
                 || rematched.contains(&hospital)
                 || is_first
@@ -138,7 +139,7 @@ impl Ledger {
         let (places, new): (Vec<usize>, _) =
             added.filter(|(place, _)| hospitals.contains(&change.added[*place].name.hospital)).unzip();
         let earlier =
-            reader.live(change, |it, _| whole.contains(&it.name.hospital) || standing.contains(&it.name));
+            reader.live(change, |it| whole.contains(&it.name.hospital) || standing.contains(&it.name));
         let earlier =
             earlier.await?.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).collect();
         let timelines =

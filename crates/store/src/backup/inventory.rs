@@ -79,6 +79,9 @@ impl Inventory {
             sharings(history).zip(self.held.iter().chain(std::iter::repeat(&false))).peekable();
         let mut lacking = BTreeSet::new();
         let is_whole = |number: &u64| {
+            for name in history.snapshot(*number).iter().flat_map(|it| &it.change.discarded) {
+                lacking.remove(name);
+            }
             while let Some(((_, batch), &is_held)) = sharings.next_if(|((first, _), _)| first == number) {
                 match is_held || !is_live(history, batch) {
                     true => lacking.remove(&batch.name),
@@ -90,7 +93,13 @@ impl Inventory {
         (1..=self.head.number).filter(is_whole).collect()
     }
 
-    /// The same, in runs of numbers.
+    /// Whether the two backups together give back the snapshot with this number, or a later one.
+    pub fn gives_back_with(&self, other: &Self, history: &History, number: u64) -> bool {
+        [self, other].iter().all(|it| history.contains(it.head))
+            && (&self.snapshots(history) & &other.snapshots(history)).last() >= Some(&number)
+    }
+
+    /// Its snapshots, in runs of numbers.
     pub(super) fn restorable(&self, history: &History) -> Vec<RangeInclusive<u64>> {
         let numbers = Vec::from_iter(self.snapshots(history));
         numbers.chunk_by(|one, next| one + 1 == *next).map(|run| run[0]..=run[run.len() - 1]).collect()
@@ -102,7 +111,7 @@ impl Inventory {
         let common = (0..3).flat_map(|at| &snapshots[at] & &snapshots[(at + 1) % 3]).max().unwrap_or(0);
         let at_risk = common + 1..=all.iter().map(|it| it.head.number).min()?;
         let mut live =
-            history.batches().filter(|(it, fate)| it.kind != BatchKind::Patients && fate.withdrawn.is_none());
+            history.batches().filter(|(it, _)| it.kind != BatchKind::Patients && history.is_live(&it.name));
         live.find(|(_, fate)| at_risk.contains(&fate.added.number)).map(|(batch, _)| batch)
     }
 

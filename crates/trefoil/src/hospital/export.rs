@@ -11,7 +11,7 @@ use trefoil_client::files::{
 use super::token::read_key;
 use crate::failure::{Blame, Failure};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Reading the rows")]
 pub struct ExportOptions {
     /// Read from this database, and take each FILE for the text of a query. PGPASSWORD, PGSSLMODE and the like apply

@@ -1,6 +1,7 @@
 //! A hospital's commands: `upload`, `batches`, `withdraw`, `totals` and `token`.
 
 mod export;
+mod refresh;
 pub mod token;
 pub mod totals;
 
@@ -9,7 +10,7 @@ use std::path::PathBuf;
 
 use trefoil_client::files::{Action, Export, Problem, check_export};
 use trefoil_client::upload::{self, Acknowledgment, Done, Duplicates, Progress, Receipt, Wait, Workspace};
-use trefoil_schema::{Table, TablePrivacy};
+use trefoil_schema::{Schema, Table, TablePrivacy};
 use trefoil_store::BatchKind;
 use trefoil_wire::{Profile, Role, random_bytes};
 
@@ -34,6 +35,15 @@ pub struct Upload {
     /// The keys of your earlier rows that are to go. May be repeated
     #[arg(long, value_name = "TABLE=FILE", value_parser = table_and_file)]
     delete: Vec<(String, String)>,
+    /// Make your rows exactly those of these files, which must name every table
+    #[arg(long, conflicts_with_all = ["replaces", "update", "delete"])]
+    refresh: bool,
+    /// The patients who have withdrawn, as for `withdraw --patients`. The list may be empty, and your earlier lists stay in force
+    #[arg(long, value_name = "FILE", requires = "refresh")]
+    opt_outs: Option<String>,
+    /// End this earlier opt-out list with the refresh. Its patients' rows are then taken, unless another list names them. May be repeated
+    #[arg(long, value_name = "NAME", requires = "opt_outs")]
+    end_list: Vec<String>,
     /// Add a table's rows even if they are just those of an earlier batch
     #[arg(long)]
     allow_duplicates: bool,
@@ -104,6 +114,9 @@ fn table_and_file(text: &str) -> Result<(String, String), &'static str> {
 }
 
 pub async fn upload(arguments: Upload) -> Result<(), Failure> {
+    if arguments.refresh {
+        return refresh::run(arguments).await;
+    }
     let profile = arguments.profile.load()?;
     let with = |action: fn(String) -> Action| move |(table, source)| (action(table), source);
     let sources = (arguments.files.into_iter().map(with(Action::Insert)))
@@ -111,7 +124,7 @@ pub async fn upload(arguments: Upload) -> Result<(), Failure> {
         .chain(arguments.delete.into_iter().map(with(Action::Delete)));
     let export = Export { replaces: arguments.replaces, ..arguments.options.export(sources.collect())? };
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
-        return check(&profile, &export, &arguments.sending.workspace()).await;
+        return check(&profile, &[&export], &arguments.sending.workspace()).await;
     };
     let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
     let done = arguments.sending.send(&arguments.profile, &name, export, duplicates).await?;
@@ -144,9 +157,22 @@ impl Sending {
         export: Export,
         duplicates: Duplicates,
     ) -> Result<Done, Failure> {
+        let (kind, receipts, workspace) = (export.kind(), profile.notes(), self.workspace());
+        let profile = profile.load()?;
+        self.report(kind, async |show| {
+            upload::upload_after(&profile, Some(&receipts), name, export, duplicates, &workspace, show).await
+        })
+        .await
+    }
+
+    /// Shows the progress of `sending` a batch of this `kind`, and writes its receipt.
+    async fn report(
+        &self,
+        kind: BatchKind,
+        sending: impl AsyncFnOnce(&(dyn Fn(Progress) + Sync)) -> Result<Done, upload::Failure>,
+    ) -> Result<Done, Failure> {
         let receipt_file = self.receipt.as_deref().map(Output::json::<Acknowledgment>).transpose()?;
-        let line = Line::new("Starting");
-        let (kind, standing_lists) = (export.kind(), std::sync::OnceLock::new());
+        let (line, standing_lists) = (Line::new("Starting"), std::sync::OnceLock::new());
         let show = |progress| match progress {
             Progress::StandingLists(count) => _ = standing_lists.set(count),
             Progress::UnknownTokenKey if kind == BatchKind::Patients => warn(
@@ -169,17 +195,7 @@ impl Sending {
                 "Waiting for every hospital, or for the end of the window {window} UTC"
             )),
         };
-        let (receipts, workspace) = (profile.notes(), self.workspace());
-        let done = upload::upload_after(
-            &profile.load()?,
-            Some(&receipts),
-            name,
-            export,
-            duplicates,
-            &workspace,
-            show,
-        )
-        .await?;
+        let done = sending(&show).await?;
         drop(line);
         standing_lists.get().inspect(|&&count| warn_of_lists(kind, count));
         warn_if_unsaved(&done);
@@ -216,19 +232,20 @@ fn warn(text: &str) {
     _ = writeln!(std::io::stderr(), "{text}");
 }
 
-async fn check(profile: &Profile, export: &Export, workspace: &Workspace) -> Result<(), Failure> {
+async fn check(profile: &Profile, exports: &[&Export], workspace: &Workspace) -> Result<(), Failure> {
     let Role::Hospital(hospital) = profile.role else {
         return Err(Failure::bad_input("this is not a hospital's profile"));
     };
     let schema = schema_of(profile).await?;
     let (mut problems, mut outage) = (0u64, None);
-    let report = |problem: Problem| {
+    let mut report = |problem: Problem| {
         problems += 1;
         println!("{problem}");
         outage = problem.is_transient.then_some(problem);
     };
-    let good_rows =
-        tokio::task::block_in_place(|| check_export(&schema, hospital, export, workspace, report));
+    let good_rows: u64 = tokio::task::block_in_place(|| {
+        exports.iter().map(|export| check_export(&schema, hospital, export, workspace, &mut report)).sum()
+    });
     if let Some(problem) = outage {
         return Err(upload::Failure::from(problem).into());
     }
@@ -251,11 +268,26 @@ pub async fn batches(arguments: Batches) -> Result<(), Failure> {
     if let Some(error) = &listing.unsaved {
         warn(&format!("A receipt could not be saved: {error}"));
     }
-    let (batches, headings) =
-        (&listing.acknowledged, ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in"]);
-    let rows = batches.iter().map(|batch| row(&batch.receipt));
-    println!("{}", if arguments.json { json(batches) } else { grid(headings, rows).to_string() });
+    let superseded = upload::superseded(&profile).await?;
+    let batches = Vec::from_iter(listing.acknowledged.iter().map(|acknowledgment| Listed {
+        acknowledgment,
+        superseded_in: superseded.get(&acknowledgment.receipt.name.name),
+    }));
+    let headings = ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in", "superseded in"];
+    let rows = batches.iter().map(|it| {
+        [row(&it.acknowledgment.receipt), vec![it.superseded_in.map(u64::to_string).unwrap_or_default()]]
+            .concat()
+    });
+    println!("{}", if arguments.json { json(&batches) } else { grid(headings, rows).to_string() });
     Ok(listing.check_none_is_lost()?)
+}
+
+#[derive(serde::Serialize)]
+struct Listed<'a> {
+    #[serde(flatten)]
+    acknowledgment: &'a Acknowledgment,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    superseded_in: Option<&'a u64>,
 }
 
 fn row(receipt: &Receipt) -> Vec<String> {
@@ -281,10 +313,7 @@ pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
 }
 
 async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(), Failure> {
-    let is_unreached =
-        |table: &&Table| table.patient_column().is_none() && table.privacy != TablePrivacy::Public;
     let schema = schema_of(profile).await?;
-    let unreached = schema.tables.iter().filter(is_unreached).map(|table| &table.name);
     // The same patients may have been sent again since an earlier list, so the name cannot follow from them.
     let name =
         arguments.name.unwrap_or_else(|| format!("patients-{:016x}", u64::from_le_bytes(random_bytes())));
@@ -294,11 +323,7 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
     let Done { acknowledgment, is_outdated, .. } =
         sent.inspect_err(|_| warn(&format!("To repeat this list, give --name {name}.")))?;
     let number = acknowledgment.receipt.fate.added.number;
-    for table in unreached {
-        warn(&format!(
-            "The table {table} has no column of patients, so none of its rows is taken out. Use --replaces for those."
-        ));
-    }
+    warn_of_unreached_tables(&schema, "Use --replaces for those.");
     let done = format!("The patients of {name} are in no answer, since snapshot {number}.");
     if arguments.wait {
         let _line =
@@ -317,6 +342,16 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
         done
     });
     Ok(())
+}
+
+fn warn_of_unreached_tables(schema: &Schema, remedy: &str) {
+    let is_unreached =
+        |table: &&Table| table.patient_column().is_none() && table.privacy != TablePrivacy::Public;
+    for Table { name, .. } in schema.tables.iter().filter(is_unreached) {
+        warn(&format!(
+            "The table {name} has no column of patients, so none of its rows is taken out. {remedy}"
+        ));
+    }
 }
 
 /// The change is acknowledged all the same.

@@ -288,7 +288,7 @@ async fn a_withdrawal_that_has_waited_for_a_merge_anew_goes_before_a_change_of_t
     restart_with(&mut cluster, &[0, 1, 2], &wider());
     cluster.await_first_coordinators();
     let resume = async {
-        eventually(async || !cluster.ledger(0).intake.withdrawals().is_empty()).await;
+        eventually(async || !cluster.ledger(0).intake.withdrawals(&cluster.ledger(0).log).is_empty()).await;
         cluster.start_node(1, "worker");
     };
     tokio::join!(resume, eventually(async || withdraw(&cluster.hospitals[&2], "taken").await.is_ok()));

@@ -1,0 +1,228 @@
+//! A refresh makes a hospital's rows exactly those of one full export. `crates/store/README.md` has the argument.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::{try_join, try_join_all};
+use tokio::time::{Instant, sleep};
+use trefoil_schema::Schema;
+use trefoil_store::upload::{Stamp, check_name};
+use trefoil_store::{Digest, OptOuts, Position, Refresh};
+use trefoil_wire::Profile;
+
+use super::party::{Conversation, Offer};
+use super::receipts::Options;
+use super::resume_token::ResumeToken;
+use super::sharing::{Input, SharedBatch};
+use super::stale::{self, Earlier};
+use super::{
+    AGREEMENT_PAUSE, AGREEMENT_TIMEOUT, Done, Duplicates, Failure, Hospital, Progress, Workspace, macs,
+    token_key, verdict,
+};
+use crate::files::{Action, Export, Sources};
+use crate::notes::Notes;
+
+/// All that a hospital has now.
+#[derive(Clone)]
+pub struct FullExport {
+    /// The rows of every table.
+    pub tables: Export,
+    /// The patients who have withdrawn. It may name none.
+    pub opt_outs: Option<Export>,
+    /// The names of the opt-out lists that are no longer to apply.
+    pub ends: BTreeSet<String>,
+}
+
+impl FullExport {
+    /// Fails unless it has a source for each table of `schema`, and only adds rows.
+    pub fn check_tables(&self, schema: &Schema) -> Result<(), Failure> {
+        if self.tables.replaces.is_some()
+            || self.tables.actions().iter().any(|it| !matches!(it, Action::Insert(_)))
+        {
+            return Err(Failure::Refused("a refresh has whole tables, and no corrections".into()));
+        }
+        let lacking = schema.tables.iter().filter(|table| self.tables.actions_on(table).next().is_none());
+        match &Vec::from_iter(lacking.map(|table| &*table.name))[..] {
+            [] => Ok(()),
+            names => Err(Failure::Refused(format!(
+                "a refresh names every table, and this one lacks {}. If you have no rows there, give a file with only \
+                 its header, or a query without rows",
+                names.join(", ")
+            ))),
+        }
+    }
+
+    /// Its opt-outs, unless they are a file without a single byte, which has no header either.
+    pub fn opt_outs_to_read(&self) -> Option<&Export> {
+        let is_empty = |path: &std::path::Path| {
+            use std::os::unix::fs::FileTypeExt;
+            path.metadata().is_ok_and(|it| it.len() == 0 && (it.is_file() || it.file_type().is_char_device()))
+        };
+        self.opt_outs.as_ref().filter(|list| match &list.sources {
+            Sources::Files(files) => !files.iter().all(|(_, path)| is_empty(path)),
+            Sources::Queries(..) => true,
+        })
+    }
+}
+
+/// A refresh that all three parties have acknowledged.
+pub struct Refreshed {
+    /// Its batch of rows.
+    pub rows: Done,
+    /// Its opt-out list, if that names anybody.
+    pub list: Option<Done>,
+}
+
+/// One of the two batches of a refresh, ready to be sent.
+struct Part {
+    /// A connection carries one batch at a time.
+    hospital: Hospital,
+    input: Input,
+    shared: SharedBatch,
+    earlier: Earlier,
+}
+
+/// Puts `export` in the place of all the hospital's batches, in one change. It is safe to repeat, as an upload is.
+pub async fn refresh(
+    profile: &Profile,
+    saved: Option<&Notes>,
+    name: &str,
+    export: FullExport,
+    duplicates: Duplicates,
+    workspace: &Workspace,
+    progress: impl Fn(Progress) + Sync,
+) -> Result<Refreshed, Failure> {
+    let refreshed = async {
+        let hospital = Hospital::with(profile, saved)?;
+        let after = hospital.last_change().await?;
+        let schema = hospital.schema_for(&hospital.batch_name(name)?, &export.tables).await?;
+        export.check_tables(&schema.version.schema)?;
+        let list_name = Refresh::list_name(name);
+        export
+            .ends
+            .iter()
+            .chain(export.opt_outs.as_ref().map(|_| &list_name))
+            .try_for_each(|it| check_name(it))?;
+        let prepare = async |name: &str, export: &Export| {
+            let hospital = Hospital::with(profile, saved)?;
+            let input = Input::new(profile, hospital.batch_name(name)?, export.clone(), workspace, &schema);
+            let (shared, earlier) = hospital.prepare(&input, &progress).await?;
+            Ok::<_, Failure>(Part { hospital, input, shared, earlier })
+        };
+        let mut rows = prepare(name, &export.tables).await?;
+        // The list is read last, so it has whoever withdraws while the tables are read.
+        let mut list = match export.opt_outs_to_read() {
+            Some(opt_outs) => {
+                Some(prepare(&list_name, opt_outs).await.inspect_err(|_| rows.shared.resume_token.spend())?)
+            }
+            None => None,
+        };
+        if let Some(empty) = list.take_if(|it| it.shared.is_empty()) {
+            empty.shared.resume_token.spend();
+        }
+        let parts = || [&rows].into_iter().chain(&list);
+        let checked = parts().try_for_each(|part| part.check(duplicates));
+        checked.inspect_err(|_| parts().for_each(|part| part.shared.resume_token.spend()))?;
+
+        let refresh = Refresh {
+            name: name.to_owned(),
+            after,
+            contents: Digest::of(
+                "trefoil refresh",
+                &Vec::from_iter(parts().map(|it| it.shared.batch.content)),
+            ),
+            opt_outs: match (&export.opt_outs, &list) {
+                (None, _) => OptOuts::Unstated,
+                (Some(_), None) => OptOuts::Empty,
+                (Some(_), Some(_)) => OptOuts::Listed,
+            },
+            ends: export.ends.clone(),
+        };
+        for part in [&mut rows].into_iter().chain(&mut list) {
+            part.shared.batch.refresh = Some(refresh.clone());
+        }
+        let kept_lists = rows.earlier.standing_lists().map(|count| count.saturating_sub(refresh.ends.len()));
+        progress(Progress::StandingLists(kept_lists));
+
+        let keys = [&profile.key].into_iter().chain(&profile.earlier_keys);
+        let commands = Vec::from_iter(keys.map(|key| macs::command(key, &rows.input, &rows.shared.portions)));
+        let stamp = hospital.stamp(&commands).await?;
+        let tokens =
+            Vec::from_iter([&rows].into_iter().chain(&list).map(|it| it.shared.resume_token.clone()));
+        let send_list = async {
+            let Some(list) = list else { return Ok(None) };
+            list.send(stamp, saved, &|_| ()).await.map(Some)
+        };
+        let sent = try_join(rows.send(stamp, saved, &progress), send_list).await;
+        if !matches!(sent, Err(Failure::Unavailable(_))) {
+            tokens.iter().for_each(ResumeToken::spend);
+        }
+        let (rows, list) = sent?;
+        if let Some(list) = &list {
+            hospital.check_reach(&list.acknowledgment.receipt.name, &schema).await?;
+        }
+        Ok(Refreshed { rows, list })
+    };
+    refreshed.await.map_err(verdict::undecided)
+}
+
+impl Part {
+    /// Its rows meet no earlier ones, so they are compared only with each other. A part that is in adds nothing.
+    fn check(&self, duplicates: Duplicates) -> Result<(), Failure> {
+        let Self { input, shared, earlier, .. } = self;
+        if earlier.has(&input.name.name) {
+            return Ok(());
+        }
+        token_key::check(input, &shared.tallies, earlier)?;
+        match (&shared.bad_keys, duplicates) {
+            (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
+            (None, Duplicates::Refuse) => stale::check_no_copies(&shared.portions),
+            (None, Duplicates::Allow) => Ok(()),
+        }
+    }
+
+    async fn send(
+        self,
+        stamp: Stamp,
+        saved: Option<&Notes>,
+        progress: &(impl Fn(Progress) + Sync),
+    ) -> Result<Done, Failure> {
+        let (hospital, input, shared) = (self.hospital, self.input, Arc::new(self.shared));
+        let (losses, options) = (hospital.losses(saved).await?, Options::of(&input.export));
+        let outcomes = hospital.submit(&shared, Offer::At(stamp), None, None, progress).await;
+        let effect = outcomes.as_deref().ok().and_then(verdict::effect);
+        let receipts = hospital.receipts_after(outcomes, &shared, &input, progress).await?;
+        let acknowledgment = hospital.acknowledgment_of(receipts, shared, input).await?;
+        Ok(Done::new(losses.file_for(acknowledgment, None, Some((effect, options))), None, saved))
+    }
+}
+
+impl Hospital {
+    /// The hospital's last change, once all three parties name the same. They store an entry in turn.
+    async fn last_change(&self) -> Result<Position, Failure> {
+        let deadline = Instant::now() + AGREEMENT_TIMEOUT;
+        loop {
+            let named = try_join_all(self.parties.iter().map(Conversation::last_change)).await;
+            let named = named.map_err(verdict::turned_away)?;
+            if named.iter().all(|it| *it == named[0]) {
+                return Ok(named[0]);
+            }
+            if Instant::now() > deadline {
+                let numbers = Vec::from_iter(named.iter().map(|it| it.number));
+                return Err(Failure::Unavailable(format!(
+                    "the parties differ on your last change, and name the snapshots {numbers:?}. If that lasts, tell the \
+                     three operators"
+                )));
+            }
+            sleep(AGREEMENT_PAUSE).await;
+        }
+    }
+}
+
+/// The batches that two parties call superseded, each with the number of its refresh's snapshot.
+pub async fn superseded(profile: &Profile) -> Result<BTreeMap<String, u64>, Failure> {
+    let hospital = Hospital::new(profile)?;
+    let said = try_join_all(hospital.parties.iter().map(Conversation::superseded)).await?;
+    let said = Vec::from_iter(said.into_iter().map(BTreeSet::from_iter));
+    Ok((0..said.len()).flat_map(|party| &said[party] & &said[(party + 1) % said.len()]).collect())
+}

@@ -1,0 +1,234 @@
+//! `trefoil upload --refresh`, against real processes.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::Command;
+
+use crate::backup::back_up;
+use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
+use crate::lists::alter;
+use crate::support::{Ended, Network, eventually};
+
+/// Hospital 1 has the people 1 and 2 in the batch `a`. Hospital 2 has the person 1.
+fn loaded() -> Network {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
+    upload(&network, 2, "a", &[("", "visits", &visits("1,2,10,5"))]).succeeds();
+    let people = ("", "people", "person,hospital_id 1,1 2,1");
+    upload(&network, 1, "a", &[("", "visits", &visits("1,1,10,1 2,1,11,2")), people]).succeeds();
+    network
+}
+
+/// A refresh of hospital 1 with a row in `people`, and a visit, for each of `people`.
+fn command(network: &Network, options: &str, people: &[u32], opt_outs: Option<&str>) -> Command {
+    let mut command = network.client(&format!("upload --refresh --batch {options}"), "hospital-1");
+    let lines = |line: fn(&u32) -> String| String::from_iter(people.iter().map(line));
+    for (table, text) in [
+        ("visits", format!("person,hospital_id,id,cost\n{}", lines(|it| format!("{it},1,{it}0,7\n")))),
+        ("people", format!("person,hospital_id\n{}", lines(|it| format!("{it},1\n")))),
+        ("notes", "person,id\n".into()),
+    ] {
+        command.arg(format!("{table}={}", network.write(&format!("{table}.csv"), &text).display()));
+    }
+    if let Some(lines) = opt_outs {
+        command.arg("--opt-outs").arg(network.write("opt-outs.csv", &lines.replace(' ', "\n")));
+    }
+    command
+}
+
+fn refresh(network: &Network, options: &str, people: &[u32], opt_outs: Option<&str>) -> Ended {
+    Ended::of(&mut command(network, options, people, opt_outs))
+}
+
+fn run(network: &Network, profile: &str, line: &str) -> Ended {
+    Ended::of(&mut network.client(line, profile))
+}
+
+fn people_in(network: &Network, snapshot: &str) -> Ended {
+    let mut query = network.client(&format!("query --format csv --snapshot {snapshot}"), "researcher");
+    Ended::of(query.arg("SELECT person FROM people ORDER BY person"))
+}
+
+/// The number under which a kept snapshot lives on, once patients have left it.
+fn revision_of(network: &Network, snapshot: &str) -> String {
+    crate::support::first_of(|| {
+        let said = people_in(network, snapshot).stderr;
+        Some(said.split_once("as snapshot ")?.1.chars().take_while(char::is_ascii_digit).collect())
+    })
+}
+
+/// The folders of raw shares at all three parties.
+fn raw_folders(network: &Network) -> BTreeSet<PathBuf> {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let of_party = |party| {
+        let store = network.path().join(format!("party-{party}/store"));
+        let folders =
+            runtime.block_on(trefoil_store::Shares::open(store.to_str().unwrap()).unwrap().folders());
+        folders.unwrap().into_iter().filter(|it| it.is_raw()).map(move |it| store.join(it.to_string()))
+    };
+    (0..3).flat_map(of_party).collect()
+}
+
+#[test]
+fn a_refresh_leaves_exactly_its_rows_less_the_patients_of_lists_in_force() {
+    let network = loaded();
+    withdraw(&network, "--name early", "person 3").succeeds();
+    upload(&network, 1, "fix", &[("--delete", "people", "person 2"), ("", "notes", "person,id 1,1")])
+        .succeeds();
+
+    let said = refresh(&network, "q1", &[2, 3, 4, 5], Some("person 4")).succeeds();
+    assert!(said.contains("q1.opt-outs"), "{said}");
+    assert_holds(&network, "visits", "1,2,10,5 2,1,20,7 5,1,50,7");
+    assert_eq!([rows(&network, "people"), rows(&network, "notes")], ["2,1 5,1", ""]);
+    assert!(run(&network, "hospital-1", "totals").succeeds().contains("people: 2 rows"));
+    let listed = run(&network, "hospital-1", "batches --json").succeeds();
+    let listed: Vec<serde_json::Value> = serde_json::from_str(&listed).unwrap();
+    let superseded =
+        listed.iter().filter(|it| it["superseded_in"].is_u64()).map(|it| &it["receipt"]["name"]["name"]);
+    assert_eq!(Vec::from_iter(superseded), ["a", "fix"]);
+
+    // Unchanged files are taken, and an empty list ends no earlier one.
+    for (name, nobody) in [("q2", None), ("q3", Some("")), ("q4", Some("person"))] {
+        refresh(&network, name, &[2, 3, 4, 5], nobody).succeeds();
+        assert_eq!(rows(&network, "people"), "2,1 5,1");
+    }
+    refresh(&network, "q5 --end-list nothing", &[3], Some("")).fails(2, &["no opt-out list \"nothing\""]);
+    refresh(&network, "q5 --end-list early", &[2, 3, 4, 5], Some("person 5")).succeeds();
+    assert_holds(&network, "people", "2,1 3,1");
+}
+
+#[test]
+fn a_bad_or_partial_refresh_changes_nothing() {
+    let network = loaded();
+    let partial = [("", "visits", &*visits("1,1,10,1"))];
+    upload(&network, 1, "q --refresh", &partial).fails(2, &["names every table", "people, notes"]);
+    upload(&network, 1, "q --refresh --check", &partial).fails(2, &["names every table"]);
+    refresh(&network, "q", &[3, 3], Some("person 1")).fails(2, &["person"]);
+    refresh(&network, "q", &[3], Some("person 1 x")).fails(2, &["opt-outs.csv"]);
+    refresh(&network, "q --replaces a", &[3], None).fails(2, &["--replaces"]);
+    refresh(&network, "a", &[1, 2], Some("person 1")).fails(2, &["no part of this refresh", "another name"]);
+    assert_eq!(rows(&network, "people"), "1,1 2,1");
+
+    // The refresh has begun once it opens its list, which is a pipe.
+    let (mut slow, pipe) = (command(&network, "q", &[3], None), network.path().join("pipe"));
+    Ended::of(Command::new("mkfifo").arg(&pipe)).succeeds();
+    std::thread::scope(|scope| {
+        let slow = scope.spawn(|| Ended::of(slow.arg("--opt-outs").arg(&pipe)));
+        let mut list = fs::OpenOptions::new().write(true).open(&pipe).unwrap();
+        upload(&network, 1, "night", &[("", "people", "person,hospital_id 9,1")]).succeeds();
+        list.write_all(b"person\n1\n").unwrap();
+        drop(list);
+        slow.join().unwrap().fails(2, &["went in after the refresh began"]);
+    });
+    assert_holds(&network, "people", "1,1 2,1 9,1");
+    refresh(&network, "q", &[1, 3], None).succeeds();
+    assert_eq!(rows(&network, "people"), "1,1 3,1");
+}
+
+#[test]
+fn later_changes_apply_to_a_refresh_and_bring_no_superseded_row_back() {
+    let network = loaded();
+    let again = |people, opt_outs| refresh(&network, "q", people, opt_outs);
+    again(&[2, 3, 4], Some("person 4")).succeeds();
+    upload(&network, 1, "fix", &[("--update", "visits", &visits("3,1,30,8"))]).succeeds();
+    again(&[2, 3, 4], Some("person 4")).succeeds();
+    again(&[2, 3], Some("person 4")).fails(2, &["other rows"]);
+    again(&[2, 3, 4], Some("person 3")).fails(2, &["other rows"]);
+    again(&[2, 3, 4], None).fails(2, &["another --opt-outs"]);
+
+    let old = [("", "visits", &*visits("1,1,10,1 2,1,11,2"))];
+    upload(&network, 1, "a", &old).fails(2, &["superseded", "used once"]);
+    upload(&network, 1, "stale", &old).fails(2, &["stale", "\"a\""]);
+    upload(&network, 1, "b --replaces a", &old).fails(2, &["superseded"]);
+    upload(&network, 1, "b", &[("", "people", "person,hospital_id 3,1")]).fails(2, &["PRIMARY KEY"]);
+    upload(&network, 1, "b", &[("", "people", "person,hospital_id 1,1")]).succeeds();
+    run(&network, "hospital-1", "withdraw --batch a").succeeds();
+    assert_holds(&network, "visits", "1,2,10,5 2,1,20,7 3,1,30,8");
+
+    let replacement =
+        [("", "visits", &*visits("3,1,30,9 6,1,60,9")), ("", "people", "person,hospital_id 6,1")];
+    upload(&network, 1, "c --replaces q", &replacement).succeeds();
+    assert_holds(&network, "visits", "1,2,10,5 3,1,30,8 6,1,60,9");
+    refresh(&network, "last", &[7], None).succeeds();
+    run(&network, "hospital-1", "withdraw --batch last").succeeds();
+    assert_holds(&network, "visits", "1,2,10,5");
+}
+
+#[test]
+fn a_kept_snapshot_outlives_a_refresh_and_loses_only_withdrawn_patients() {
+    let network = loaded();
+    upload(&network, 1, "b", &[("", "people", "person,hospital_id 3,1 4,1")]).succeeds();
+    run(&network, "researcher", "snapshots keep 3").succeeds();
+    refresh(&network, "q1", &[1, 5], None).succeeds();
+    assert_eq!(people_in(&network, "3").succeeds(), "person\n1\n2\n3\n4\n");
+
+    refresh(&network, "q2", &[1, 2, 5], Some("person 2")).succeeds();
+    assert_eq!(people_in(&network, &revision_of(&network, "3")).succeeds(), "person\n1\n3\n4\n");
+
+    // The patient consents again, and stays out of the kept snapshot, also under a later schema.
+    alter(&network, &SCHEMA.replace("cost INT", "cost BIGINT")).succeeds();
+    refresh(&network, "q3 --end-list q2.opt-outs", &[2, 5], Some("")).succeeds();
+    withdraw(&network, "--name late --wait", "person 3").succeeds();
+    run(&network, "hospital-1", "withdraw --batch late").succeeds();
+    assert_eq!(people_in(&network, &revision_of(&network, "3")).succeeds(), "person\n1\n4\n");
+    assert_holds(&network, "people", "2,1 5,1");
+
+    run(&network, "hospital-1", "withdraw --batch b").succeeds();
+    people_in(&network, "3").fails(2, &["erased", "\"b\""]);
+    assert_eq!(rows(&network, "people"), "2,1 5,1");
+    // Hospital 2's batch and the last refresh are left.
+    eventually(|| raw_folders(&network).len() == 2 * 3);
+}
+
+#[test]
+fn superseded_batches_go_once_the_backups_have_the_refresh_and_then_leave_those_too() {
+    let network = loaded();
+    (0..3).for_each(|party| _ = back_up(&network, party));
+    let before = raw_folders(&network);
+    refresh(&network, "q", &[3], None).succeeds();
+    (0..2).for_each(|party| _ = back_up(&network, party));
+    // The proposer has looked for batches to discard before each of these entries.
+    for name in ["b", "c"] {
+        upload(&network, 2, name, &[("", "notes", &format!("person,id 1,{}", name.as_bytes()[0]))])
+            .succeeds();
+    }
+    assert!(before.is_subset(&raw_folders(&network)));
+
+    back_up(&network, 2);
+    eventually(|| (&before - &raw_folders(&network)).len() == 3);
+    let gone = &before - &raw_folders(&network);
+    let in_backup = |folder: &PathBuf| {
+        PathBuf::from((0..3).fold(folder.display().to_string(), |path, party| {
+            path.replace(&format!("party-{party}/store"), &format!("backup-{party}"))
+        }))
+    };
+    assert!(gone.iter().all(|it| in_backup(it).exists()));
+    (0..6).for_each(|run| _ = back_up(&network, run % 3));
+    assert!(gone.iter().all(|it| !in_backup(it).exists()));
+    assert_holds(&network, "people", "3,1");
+}
+
+#[test]
+fn a_refresh_takes_the_place_of_batches_and_lists_that_two_parties_have_lost() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
+    upload(&network, 2, "a", &[("", "visits", &visits("1,2,10,5"))]).succeeds();
+    let others = raw_folders(&network);
+    upload(&network, 1, "a", &[("", "people", "person,hospital_id 1,1 2,1")]).succeeds();
+    withdraw(&network, "--name out --wait", "person 1").succeeds();
+    let lost = &raw_folders(&network) - &others;
+    network.kill(|_| true);
+    lost.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    for party in 0..3 {
+        fs::remove_dir_all(network.path().join(format!("party-{party}/store/timelines"))).unwrap();
+    }
+    let mut up = network.dev("up").stderr(std::process::Stdio::null()).spawn().unwrap();
+    eventually(|| run(&network, "hospital-1", "batches").stderr.contains("lost shares of \"a\", \"out\""));
+
+    refresh(&network, "q --end-list out", &[1, 2, 3], Some("person 1")).succeeds();
+    assert_holds(&network, "visits", "1,2,10,5 2,1,20,7 3,1,30,7");
+    run(&network, "hospital-1", "batches").succeeds();
+    eventually(|| run(&network, "auditor", "status").code == Some(0));
+    withdraw(&network, "--name q.opt-outs --wait", "person 1").succeeds();
+    up.wait().unwrap();
+}
