@@ -37,6 +37,7 @@ mod refreshes;
 mod releases;
 mod repeats;
 mod restores;
+mod rich_release;
 mod saved_tables;
 mod scripts;
 mod services;
