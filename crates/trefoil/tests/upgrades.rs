@@ -282,7 +282,7 @@ fn a_switch_needs_all_three_and_stragglers_follow_it_until_finalizing_ends_the_w
 
     // Party 0's vote has taken a number, so the others may have to vote twice.
     eventually(|| {
-        (site.agree(&["finalize", new]), status(1)).1.contains(&format!("In force: {new}, storing format 4"))
+        (site.agree(&["finalize", new]), status(1)).1.contains(&format!("In force: {new}, storing format 5"))
     });
     site.operate(1, &["activate", old]).fails(2, &["cannot read format 4"]);
     assert!(site.all_run(new) && site.count() == 2);

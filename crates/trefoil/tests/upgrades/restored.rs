@@ -20,7 +20,7 @@ fn no_restore_undoes_a_finalized_release_while_one_party_remembers_it() {
     site.switch_to(new);
     site.agree(&["finalize", new]);
     let is_final = |party| {
-        site.operate(party, &["status"]).succeeds().contains(&format!("In force: {new}, storing format 4"))
+        site.operate(party, &["status"]).succeeds().contains(&format!("In force: {new}, storing format 5"))
     };
     eventually(|| (0..3).all(is_final));
     operate(network, 0, "backup --to backup-0").fails(2, &["cannot read format 4"]);
