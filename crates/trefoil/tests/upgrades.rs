@@ -284,7 +284,7 @@ fn a_switch_needs_all_three_and_stragglers_follow_it_until_finalizing_ends_the_w
     eventually(|| {
         (site.agree(&["finalize", new]), status(1)).1.contains(&format!("In force: {new}, storing format 5"))
     });
-    site.operate(1, &["activate", old]).fails(2, &["cannot read format 4"]);
+    site.operate(1, &["activate", old]).fails(2, &["cannot read format 5"]);
     assert!(site.all_run(new) && site.count() == 2);
 }
 

@@ -23,7 +23,7 @@ fn no_restore_undoes_a_finalized_release_while_one_party_remembers_it() {
         site.operate(party, &["status"]).succeeds().contains(&format!("In force: {new}, storing format 5"))
     };
     eventually(|| (0..3).all(is_final));
-    operate(network, 0, "backup --to backup-0").fails(2, &["cannot read format 4"]);
+    operate(network, 0, "backup --to backup-0").fails(2, &["cannot read format 5"]);
 
     for parties in [&[0][..], &[0, 1]] {
         wipe(network, parties);
@@ -35,7 +35,7 @@ fn no_restore_undoes_a_finalized_release_while_one_party_remembers_it() {
         }
         site.up(&[]);
         assert!(site.all_run(new) && site.count() == 1);
-        site.operate(0, &["activate", old]).fails(2, &["cannot read format 4"]);
+        site.operate(0, &["activate", old]).fails(2, &["cannot read format 5"]);
     }
     site.back_up_with_new_program(0);
 }
