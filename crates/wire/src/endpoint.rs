@@ -29,11 +29,11 @@ use crate::{
 };
 
 /// Changes whenever a circuit or a message between nodes does. Nodes that differ refuse each other.
-pub(crate) const ENGINE: u32 = 34;
+pub(crate) const ENGINE: u32 = 35;
 /// Changes whenever this release can store something that the one before could not read.
 pub(crate) const STORED: u32 = 4;
 /// Changes whenever something does that a client sends, reads or checks.
-pub const CLIENT: u32 = 29;
+pub const CLIENT: u32 = 30;
 /// A coordinator serves clients from this version to its own [`CLIENT`].
 pub const OLDEST_CLIENT: u32 = 29;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

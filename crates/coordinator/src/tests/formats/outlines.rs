@@ -146,15 +146,17 @@ fn outline<'a>(
     outline
 }
 
-/// It is encoded within another field, and no client receives it. Older clients' samples show that theirs are still read.
-const SHARES_ITS_BYTES: &str = "store::snapshot::Batch/7";
+/// These fields take no bytes in a batch that lacks them, and no client receives a batch. Older clients' samples show that
+/// theirs are still read.
+const OPTIONAL_IN_BATCHES: [&str; 1] = ["store::snapshot::Batch/8"];
 
 /// The paths at which a client with the `old` messages would not get along with the `new`.
 fn breaks(old: &BTreeMap<String, String>, new: &BTreeMap<String, String>) -> BTreeSet<String> {
     let changed = old.iter().filter(|(path, line)| new.get(*path) != Some(line));
     let demanded = new.iter().filter(|(path, line)| {
         let (parent, place) = path.rsplit_once('/').unwrap_or_default();
-        let is_optional = place.starts_with('#') && line.contains(":Option<") || *path == SHARES_ITS_BYTES;
+        let is_optional = place.starts_with('#') && line.contains(":Option<")
+            || OPTIONAL_IN_BATCHES.contains(&path.as_str());
         !old.contains_key(*path) && old.contains_key(parent) && !is_optional
     });
     changed.chain(demanded).map(|(path, _)| path.clone()).collect()
