@@ -14,16 +14,17 @@ use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Proof, Question};
 use trefoil_protocol::job::{Delivery, Outcome};
 pub use trefoil_protocol::query::Progress;
-use trefoil_protocol::query::{
-    Admission, Ask, Confirmation, MAX_OUTAGE, Offer, Reading, Refusal, Reply, Request, odd_one_out,
-};
+use trefoil_protocol::query::{Ask, Confirmation, MAX_OUTAGE, Reading, Refusal, Request, odd_one_out};
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
 use trefoil_records::SignedVotes;
+use trefoil_replies::{Admission, Offer, Reply};
 use trefoil_sandbox::permit::basis_of;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
-use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Sender, Service, WireError, printable, random_bytes};
+use trefoil_wire::{
+    Endpoint, PARTIES, Party, Profile, Sender, Service, WireError, printable, random_bytes, stretched,
+};
 
 use crate::retention::{RetentionClient, TIMEOUT};
 use crate::switch::{Confirmed, Switches};
@@ -231,7 +232,7 @@ async fn leave_to_parties(retention: &RetentionClient, mut submission: Submissio
         }
     };
     let detach = async {
-        let deadline = Instant::now() + 2 * TIMEOUT;
+        let deadline = Instant::now() + stretched(2 * TIMEOUT);
         loop {
             match retention.all::<()>(&RetentionRequest::Detach(ticket)).await {
                 Err(Failure::Unavailable(_)) if Instant::now() < deadline => {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 use trefoil_store::BatchName;
-use trefoil_wire::{Endpoint, Links, PARTIES, Party, Service, WireError, Zeros};
+use trefoil_wire::{Endpoint, Links, PARTIES, Party, Service, WireError, Zeros, stretched};
 
 use crate::links::ImpairedLink;
 use crate::schedule::WorkerId;
@@ -300,15 +300,27 @@ impl Status {
     /// Asks the coordinator of `party` for what it knows already.
     pub async fn ask(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
         let ask = async { endpoint.connect_coordinator(party, Service::Status).await?.receiver.recv().await };
-        tokio::time::timeout(timeout, ask).await?
+        tokio::time::timeout(stretched(timeout), ask).await?
+    }
+
+    /// The number of the newest snapshot, if all three parties report the same one and have no change or job under way.
+    pub async fn settled_snapshot(endpoint: &Endpoint) -> Option<u64> {
+        let mut numbers = BTreeSet::new();
+        for party in 0..PARTIES {
+            let status = Self::ask(endpoint, party, SelfTest::TIMEOUT).await.ok()?;
+            let is_idle =
+                status.uploads + status.background_jobs == 0 && status.schema_change != SchemaChange::Pending;
+            numbers.insert(is_idle.then_some(status.snapshot)?);
+        }
+        numbers.pop_first().filter(|_| numbers.is_empty())
     }
 
     /// Has it make a self-test first, after any that is under way.
     pub async fn test(endpoint: &Endpoint, party: Party, timeout: Duration) -> Result<Self, WireError> {
         let dial = endpoint.connect_coordinator(party, Service::SelfTest);
-        let mut channel = tokio::time::timeout(timeout, dial).await??;
+        let mut channel = tokio::time::timeout(stretched(timeout), dial).await??;
         // A status is short, so no message in transit draws this out.
-        tokio::time::timeout(timeout + 2 * SelfTest::TIMEOUT, channel.receiver.recv()).await?
+        tokio::time::timeout(stretched(timeout + 2 * SelfTest::TIMEOUT), channel.receiver.recv()).await?
     }
 
     /// That of all the party's workers together.

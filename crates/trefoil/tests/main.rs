@@ -35,6 +35,7 @@ mod rebuilds;
 mod receipts;
 mod records;
 mod refreshed_tables;
+mod refreshes;
 mod releases;
 mod repeats;
 mod restores;

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_store::upload::{Failure, Reply, Wait};
 use trefoil_store::{Change, Digest, SchemaId, decode, encode};
-use trefoil_wire::{PARTIES, Signature, random_bytes};
+use trefoil_wire::{PARTIES, Signature, random_bytes, stretched};
 
 use super::intake::{PendingChange, PendingChanges, Stage};
 use super::merge::{AllCommitments, Commit, MergeCommand, OwnCommitments};
@@ -214,7 +214,12 @@ impl Commit {
         };
         let pending_changes = if anew { self.taken_along(called_off).await } else { pending_changes };
         // The timelines may be waiting for just that withdrawal, of a batch that is lost too.
-        let withdraws = |it| self.ledger.intake.look_up(it).is_some_and(|(it, _)| it.withdrawn().is_some());
+        let withdraws = |it| {
+            self.ledger
+                .intake
+                .look_up(it)
+                .is_some_and(|(it, _)| !it.taken_out(&self.ledger.log.history()).is_empty())
+        };
         let anew =
             anew || pending_changes.iter().any(withdraws) && self.is_lost_anywhere(parent.number).await;
         Some(MergeCommand {
@@ -379,6 +384,8 @@ impl Commit {
             // Their entry reads no timeline, so it can be made whatever else is lost.
             admitted.retain(is_resent);
         } else {
+            let deferred = self.beside_a_refresh(admitted.iter().map(|it| it.1)).await;
+            admitted.retain(|(_, digest, _)| !deferred.contains(digest));
             let blocked = self.blocked(&Vec::from_iter(admitted.iter().map(|it| it.2.clone()))).await;
             admitted.retain(|(_, digest, _)| !blocked.contains(digest));
             retain_due(&mut admitted);
@@ -394,8 +401,8 @@ impl Commit {
         }
         let batches = self.repair.batches_lost_anywhere().await;
         let timelines = !batches.is_empty() && self.is_lost_anywhere(self.ledger.head().number).await;
-        let (lost, withdrawn) =
-            (Lost { batches, timelines }, changes.iter().filter_map(PendingChange::withdrawn).collect());
+        let withdrawn = changes.iter().flat_map(|it| it.taken_out(&self.ledger.log.history())).collect();
+        let lost = Lost { batches, timelines };
         for change in changes {
             if !self.ledger.lost_sources_of(change, &withdrawn, &lost).await.is_empty() {
                 blocked.insert(change.digest());
@@ -547,7 +554,9 @@ fn for_one_entry<'a>(admitted: impl Iterator<Item = (Digest, &'a PendingChange)>
 /// Whether a hospital waits for a change that has arrived here, and has yet to pass at all three parties.
 fn is_checking(pending_changes: &PendingChanges) -> bool {
     let mut waiting = pending_changes.waiting.values();
-    waiting.any(|it| matches!(it.stage, Stage::Arrived | Stage::Passed) && it.touched.elapsed() < SILENCE)
+    waiting.any(|it| {
+        matches!(it.stage, Stage::Arrived | Stage::Passed) && it.touched.elapsed() < stretched(SILENCE)
+    })
 }
 
 fn is_more_to_come(pending_changes: &PendingChanges) -> bool {
@@ -558,7 +567,7 @@ fn is_more_to_come(pending_changes: &PendingChanges) -> bool {
     under_way
         .map(|it| &it.touched)
         .chain(pending_changes.announced.values())
-        .any(|heard| heard.elapsed() < SILENCE)
+        .any(|heard| heard.elapsed() < stretched(SILENCE))
 }
 
 /// All the commitments, if the two holders of each share agree.
