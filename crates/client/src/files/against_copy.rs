@@ -83,7 +83,7 @@ fn as_documented(body: &str, columns: &[usize], end: &str) -> String {
 }
 
 /// The file with the same `end` for each line that ends in a line feed outside quotes. A file of several columns may mix
-/// those, and `COPY` takes only one kind.
+/// those, unless the last is a text, and `COPY` takes only one kind.
 fn with_line_ends(body: &str, end: &str) -> String {
     let unmixed = |(place, part): (usize, &str)| match place % 2 == 0 && end != "\r" {
         true => part.replace("\r\n", "\n").replace('\n', end),
@@ -139,7 +139,8 @@ fn an_upload_stores_what_copy_stores_or_is_refused() {
                 Some(rest) => (header + "\n", rest, "\r\n"),
                 None => (header, body.as_str(), end),
             };
-            let body = if columns.len() > 1 { with_line_ends(body, end) } else { body.to_owned() };
+            let may_mix = columns.len() > 1 && !declared[1].contains("CHAR");
+            let body = if may_mix { with_line_ends(body, end) } else { body.to_owned() };
             std::fs::write(&file, format!("{header}{}", as_documented(&body, &columns, end))).unwrap();
             let copied = judge.copy("t", &file).map_err(|error| format!("{error:#}"));
             let mut theirs = copied.map(|()| judge.run("SELECT * FROM t").unwrap().unwrap().rows);

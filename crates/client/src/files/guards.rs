@@ -5,9 +5,10 @@
 use super::problem::quoted;
 use super::{Dialect, RowPlace};
 
-/// A tab, the spaces and joiners of no width, the marks of direction, and the byte order mark.
-const INVISIBLE: [char; 8] =
-    ['\t', '\u{200b}', '\u{200c}', '\u{200d}', '\u{200e}', '\u{200f}', '\u{2060}', '\u{feff}'];
+/// The spaces and joiners of no width, the marks of direction, and the byte order mark.
+fn has_no_width(character: char) -> bool {
+    matches!(character, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}' | '\u{feff}')
+}
 
 /// One way to have a spreadsheet take a value as text.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,7 +17,7 @@ pub enum Guard {
     Formula,
     /// `'0389`.
     Apostrophe,
-    /// A tab or a character of no width, and then `0389`.
+    /// A tab before `0389`, or characters of no width on either side of it.
     Invisible,
 }
 
@@ -29,7 +30,8 @@ impl Guard {
             return within.split("\"\"").all(|part| !part.contains('"')).then_some((Guard::Formula, within));
         }
         let apostrophe = text.strip_prefix('\'').map(|within| (Guard::Apostrophe, within));
-        apostrophe.or_else(|| Some((Guard::Invisible, text.strip_prefix(INVISIBLE)?)))
+        let visible = text.strip_prefix('\t').unwrap_or(text).trim_matches(has_no_width);
+        apostrophe.or((visible.len() < text.len()).then_some((Guard::Invisible, visible)))
     }
 
     fn word(self) -> &'static str {
@@ -45,9 +47,14 @@ pub(super) fn is_formula(field: &[u8]) -> bool {
     matches!(str::from_utf8(field).ok().and_then(Guard::around), Some((Guard::Formula, _)))
 }
 
+/// Spaces that the hospital has asked to drop hide no guard.
+fn unpadded<'t>(text: &'t str, dialect: &Dialect) -> &'t str {
+    if dialect.keeps_spaces == Some(false) { text.trim_matches(' ') } else { text }
+}
+
 /// What is within the guard of `text`, if the hospital has named that guard.
 pub(super) fn removed(text: &str, dialect: &Dialect) -> Option<String> {
-    match Guard::around(text).filter(|(guard, _)| dialect.guards.contains(guard))? {
+    match Guard::around(unpadded(text, dialect)).filter(|(guard, _)| dialect.guards.contains(guard))? {
         (Guard::Formula, within) => Some(within.replace("\"\"", "\"")),
         (_, within) => Some(within.to_owned()),
     }
@@ -55,7 +62,7 @@ pub(super) fn removed(text: &str, dialect: &Dialect) -> Option<String> {
 
 /// Why `text` cannot be taken as it is, if it seems to have a guard. Unless it `may_be_prose`, any guard counts.
 pub(super) fn doubt(text: &str, may_be_prose: bool, dialect: &Dialect) -> Option<String> {
-    let (guard, within) = Guard::around(text).filter(|_| !dialect.keeps_guards)?;
+    let (guard, within) = Guard::around(unpadded(text, dialect)).filter(|_| !dialect.keeps_guards)?;
     let is_settled_as_space = text.starts_with('\t') && dialect.keeps_spaces.is_some();
     if is_settled_as_space || may_be_prose && guard != Guard::Formula && !needs_guard(within) {
         return None;

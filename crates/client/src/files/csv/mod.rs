@@ -90,7 +90,10 @@ fn read_header<'d>(
         let is_odd = |scale| columns.len() == 1 || delimiter == b';' || delimiter != b',' && scale < 3;
         reader.doubts_points = dialect.decimal_mark.is_none() && column.ty.scale().is_some_and(is_odd);
     }
-    records.shows_cut_rows = columns.len() > 1 || in_file().any(|column| column.names_patients());
+    // A row that is cut within its last field has all its fields, and the rest may pass for another row.
+    let may_end_in_text = columns.last().copied().flatten().is_none_or(|last| sink.columns[last].is_text());
+    records.shows_cut_rows =
+        !may_end_in_text && (columns.len() > 1 || in_file().any(|column| column.names_patients()));
     let empty_quotes = (!settles_empty_texts(dialect))
         .then_some(EmptyQuotes { may_be_null: quotes_texts, is_in_text: false });
     Ok(Rows {

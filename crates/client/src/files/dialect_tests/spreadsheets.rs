@@ -51,11 +51,38 @@ fn a_word_has_a_guard_if_it_is_a_key_or_if_all_its_column_has_one() {
 
 #[test]
 fn line_feeds_with_and_without_carriage_returns_may_be_mixed() {
-    for file in ["id,code\r\n1,a\n2,b\r\n", "id,code\n1,a\r\n2,b\n"] {
+    for file in ["code,id\r\na,1\nb,2\r\n", "code,id\na,1\r\nb,2\n"] {
         assert_eq!(read(CODES, file, NONE).unwrap(), ["1,a", "2,b"]);
     }
     assert_eq!(read_parts(PATIENTS, &[("f", b"id\r\n1\n2\r\n")], NONE).unwrap(), ["1", "2"]);
-    assert_refused(read(CODES, "id,code\r\n1,cut\nin two\r\n", NONE), "it has 1 fields");
+    assert_refused(read(CODES, "code,id\r\ncut\nin two,1\r\n", NONE), "it has 1 fields");
+}
+
+/// See journal/bugs/W4262.
+#[test]
+fn a_line_feed_in_a_last_text_makes_no_second_row() {
+    assert_refused(read(CODES, "id,code\r\n1,on day\n12, sent home\r\n", NONE), "--mixed-line-ends");
+}
+
+/// See journal/bugs/W4263.
+#[test]
+fn a_guard_is_found_within_spaces_and_at_the_end() {
+    let file = "id,code\n1,\" =\"\"0389\"\" \"\n";
+    assert_refused(read(CODES, file, |it| it.keeps_spaces = Some(false)), "--text-guard formula");
+    let removed = read(CODES, file, |it| (it.keeps_spaces, it.guards) = (Some(false), vec![Guard::Formula]));
+    assert_eq!(removed.unwrap(), ["1,0389"]);
+    for code in ["0389\u{200b}", "\u{202d}0389\u{202c}", "\u{200e}0389\u{200e}"] {
+        let file = format!("id,code\n1,{code}\n");
+        assert_refused(read(CODES, &file, NONE), "--text-guard invisible");
+        assert_eq!(read(CODES, &file, |it| it.guards = vec![Guard::Invisible]).unwrap(), ["1,0389"]);
+    }
+}
+
+/// See journal/bugs/W4263.
+#[test]
+#[should_panic(expected = "stored with its guard")]
+fn known_issue_a_guarded_word_passes_beside_unguarded_texts() {
+    assert!(read(CODES, "id,code\n1,'1a\n2,IV\n", NONE).is_err(), "it is stored with its guard");
 }
 
 #[test]
