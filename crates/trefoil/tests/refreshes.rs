@@ -9,6 +9,8 @@ use std::process::Command;
 use crate::backup::back_up;
 use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
 use crate::lists::alter;
+use crate::releases::{finalize, unpack};
+use crate::support::aged::{await_status, start_all};
 use crate::support::{Ended, Network, eventually};
 
 /// Hospital 1 has the people 1 and 2 in the batch `a`. Hospital 2 has the person 1.
@@ -231,4 +233,56 @@ fn a_refresh_takes_the_place_of_batches_and_lists_that_two_parties_have_lost() {
     eventually(|| run(&network, "auditor", "status").code == Some(0));
     withdraw(&network, "--name q.opt-outs --wait", "person 1").succeeds();
     up.wait().unwrap();
+}
+
+#[test]
+fn a_list_reaches_superseded_rows_whose_table_is_given_a_patient_column() {
+    let ddl = "CREATE TABLE people (person INT); CREATE TABLE labs (who INT, n INT);
+        COMMENT ON COLUMN people.person IS 'trefoil: patient';";
+    let network = Network::with_schema(ddl, &["--hospitals", "1"]);
+    withdraw(&network, "--name out", "person 1").succeeds();
+    upload(&network, 1, "a", &[("", "people", "person 2"), ("", "labs", "who,n 1,1 2,2")]).succeeds();
+    withdraw(&network, "--name out --wait", "person 1").succeeds();
+    run(&network, "researcher", "snapshots keep 3").succeeds();
+    upload(&network, 1, "q --refresh", &[("", "people", "person 2"), ("", "labs", "who,n")]).succeeds();
+
+    alter(&network, &format!("{ddl} COMMENT ON COLUMN labs.who IS 'trefoil: patient';")).succeeds();
+    assert!(people_in(&network, "3").stderr.contains("is erased"));
+    let revision = revision_of(&network, "3");
+    let mut query = network.client(&format!("query --format csv --snapshot {revision}"), "researcher");
+    assert_eq!(Ended::of(query.arg("SELECT n FROM labs")).succeeds(), "n\n2\n");
+}
+
+#[test]
+fn a_refresh_reads_its_tables_and_its_list_from_postgresql() {
+    let (network, mut database) = (loaded(), trefoil_judge::Postgres::start().unwrap());
+    database.load("CREATE TABLE p AS SELECT generate_series(2, 4) AS person, 1 AS hospital_id").unwrap();
+    for (name, opt_outs, right) in [("q1", "false", "2,1 3,1 4,1"), ("q2", "person = 3", "2,1 4,1")] {
+        let mut command = network.client(&format!("upload --refresh --batch {name}"), "hospital-1");
+        command.args(["--postgresql", database.address(), "people=TABLE p"]);
+        command.args([
+            "visits=SELECT *, 1 AS id, 1 AS cost FROM p",
+            "notes=SELECT 1 AS person, 1 AS id WHERE false",
+        ]);
+        Ended::of(command.arg("--opt-outs").arg(format!("SELECT person FROM p WHERE {opt_outs}"))).succeeds();
+        assert_eq!(rows(&network, "people"), right);
+    }
+}
+
+#[test]
+fn a_network_of_stored_format_3_says_how_a_refresh_becomes_possible() {
+    let mut site = unpack("2fc72f49");
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
+    start_all(&mut site);
+    await_status(&site, Some(0), "");
+    let header = site.read("first.csv").lines().next().unwrap().to_owned();
+    site.write("nothing.csv", &(header + "\n"));
+    let refresh = "upload --profile 1 --work-dir work-1 --batch all --refresh visits=nothing.csv";
+    site.expect(refresh, 2, &trefoil_wire::Release::own().to_string());
+    finalize(&site);
+    site.ok(refresh);
+    let wards = "query --format csv --file wards.sql --profile ada";
+    site.expect(wards, 0, "a,20,1200.00\nicu,20,1220.00\n");
+    site.expect(&format!("{wards} --snapshot 1"), 0, "a,20,400.00\nicu,20,420.00\n");
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use trefoil_store::upload::{Failure, check_name};
 use trefoil_store::{Batch, BatchKind, BatchName, Change, Digest, History, Position};
+use trefoil_wire::Release;
 
 use super::Ledger;
 use super::intake::PendingChange;
@@ -99,8 +100,9 @@ impl Ledger {
             Change::NUMBERED_FORMAT.. => Ok(()),
             format => Err(Failure::Refused(format!(
                 "the network stores format {format}, and a refresh needs format {}. \
-                 Ask all three operators to run `trefoil upgrade finalize`",
-                Change::NUMBERED_FORMAT
+                 Ask all three operators to run `trefoil upgrade finalize {} --config FILE`",
+                Change::NUMBERED_FORMAT,
+                Release::own()
             ))),
         }
     }

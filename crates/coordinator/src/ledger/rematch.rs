@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trefoil_ingest::named_columns;
+use trefoil_ingest::{Source, named_columns};
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, BatchKind, BatchName, Change, Manifest, RecordedSchema};
@@ -30,15 +30,19 @@ fn may_have_missed(batch: &Input, schema: &RecordedSchema, live: &[(Input, bool)
         && now.iter().any(|(table, column)| column.may_have_padding() || was_passed_over(&table.name))
 }
 
-/// Whether the lists of this `batch` may name other rows of the `parent`, whose schema is `old`, under the `new` one.
-fn names_other_rows(batch: &Input, parent: &Manifest, old: &RecordedSchema, new: &RecordedSchema) -> bool {
-    let stored = trefoil_ingest::Source { schema: &old.version.schema, sizes: &parent.sizes };
+/// Whether the lists of this `batch` may name other `stored` rows under the `new` schema than under the `old` one.
+fn names_other_rows(
+    batch: &Input,
+    stored: &[Source<'_>],
+    old: &RecordedSchema,
+    new: &RecordedSchema,
+) -> bool {
     let [before, after] = [old, new].map(|recorded| {
         let named = named_columns(batch.source(), &recorded.version.schema).into_iter();
         let mut names = Vec::from_iter(named.map(|(table, column)| (&table.name, column.name.clone())));
         names.retain(|(table, column)| {
-            stored.rows_of(table) > 0
-                && stored.schema.table(table).is_some_and(|it| it.column(column).is_some())
+            stored.iter().any(|it| it.rows_of(table) > 0)
+                && old.version.schema.table(table).is_some_and(|it| it.column(column).is_some())
         });
         names.sort();
         names
@@ -90,8 +94,16 @@ impl Ledger {
         let mut reader = Reader::new(self, target);
         let batches = reader.live(&Change::default(), wanted).await?;
         let live = reader.live(&Change::default(), |_| true).await?;
+        // The lists must reach the rows of superseded batches too, which the parent lacks.
+        let superseded = {
+            let history = self.log.history();
+            history.stored_batches().filter(|it| !history.is_live(&it.name)).cloned().collect()
+        };
+        let superseded = reader.logged(superseded).await?;
+        let mut stored = Vec::from_iter(superseded.iter().map(Input::source));
+        stored.push(Source { schema: &old.version.schema, sizes: &parent.sizes });
         let rematched = batches.iter().filter(|(batch, _)| {
-            names_other_rows(batch, parent, &old, target)
+            names_other_rows(batch, &stored, &old, target)
                 || target.format() >= STANDING_LISTS_FORMAT && may_have_missed(batch, &old, &live)
         });
         Ok(rematched.filter_map(|(batch, _)| batch.hospital()).collect())

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use trefoil_client::files::{Action, Dialect, Export, Sources};
-use trefoil_client::upload::{Duplicates, Workspace};
+use trefoil_client::upload::{Duplicates, FullExport, Workspace};
 
 use super::sequence::{until_waiting, without_merges};
 use super::*;
@@ -38,9 +38,16 @@ struct Sent {
 impl Sent {
     async fn send(&self, cluster: &Cluster, hospital: u32) -> Result<(), Failure> {
         let profile = &cluster.hospitals[&hospital];
-        let Some(action) = self.action.clone() else {
+        if self.action.is_none() {
             return withdraw(profile, self.withdrawn.as_ref().unwrap()).await.map(drop);
-        };
+        }
+        let ((export, _file), workspace) = (self.export(hospital), Workspace::new(cluster.work_folder()));
+        trefoil_client::upload::upload(profile, &self.name, export, Duplicates::Allow, &workspace, drop)
+            .await
+            .map(drop)
+    }
+
+    fn export(&self, hospital: u32) -> (Export, tempfile::NamedTempFile) {
         let line = |row: &Row| {
             let [person, id] =
                 [0, 1].map(|it| format!("{:1$}", row.keys[it], 1 + usize::from(row.is_padded[it])));
@@ -50,14 +57,11 @@ impl Sent {
             (tempfile::NamedTempFile::new().unwrap(), String::from_iter(self.rows.iter().map(line)));
         fs::write(&file, format!("n,person,id,hospital_id,note\n{lines}")).unwrap();
         let export = Export {
-            sources: Sources::Files(vec![(action, file.path().into())]),
+            sources: Sources::Files(vec![(self.action.clone().unwrap(), file.path().into())]),
             dialect: Dialect { ignores_extra_columns: true, ..Dialect::default() },
             replaces: self.withdrawn.clone(),
         };
-        let workspace = Workspace::new(cluster.work_folder());
-        trefoil_client::upload::upload(profile, &self.name, export, Duplicates::Allow, &workspace, drop)
-            .await
-            .map(drop)
+        (export, file)
     }
 
     fn names(&self, row: &Row, is_later: bool) -> bool {
@@ -137,6 +141,46 @@ fn random_night(random: &mut StdRng, clear: &Clear, night: usize, key: usize) ->
     (0..CHANGES_PER_NIGHT).map(change).collect()
 }
 
+/// Refreshes with some of the rows that the hospital has sent, deleted ones too. It may bring a list, and end some.
+async fn refresh_at_random(cluster: &Cluster, random: &mut StdRng, clear: &mut Clear, night: usize) {
+    let (mut rows, mut ids) =
+        (Vec::from_iter(clear.0.iter().flat_map(|it| it.rows.clone())), BTreeSet::new());
+    rows.shuffle(random);
+    rows.retain(|row| ids.insert(row.keys[1]));
+    let sent = |name, action, rows: &[Row]| Sent {
+        name,
+        action: Some(action),
+        rows: rows.into(),
+        key: 0,
+        withdrawn: None,
+    };
+    let all = sent(format!("{night}-all"), Action::Insert("t".into()), &rows);
+    let list = sent(
+        format!("{night}-all.opt-outs"),
+        Action::Withdraw,
+        &rows[..rows.len().min(random.random_range(0..2))],
+    );
+    clear.0.retain(|it| it.action == Some(Action::Withdraw));
+    let ends = clear.0.extract_if(.., |_| random.random()).map(|it| it.name).collect();
+    println!("{all:?} with {list:?} ends {ends:?}");
+
+    let ((tables, _rows), (opt_outs, _list)) = (all.export(1), list.export(1));
+    let (export, workspace) =
+        (FullExport { tables, opt_outs: Some(opt_outs), ends }, Workspace::new(cluster.work_folder()));
+    let refreshing = trefoil_client::upload::refresh(
+        &cluster.hospitals[&1],
+        None,
+        &all.name,
+        export,
+        Duplicates::Allow,
+        &workspace,
+        drop,
+    );
+    refreshing.await.map(drop).unwrap();
+    clear.0.push(all);
+    clear.0.extend(Some(list).filter(|it| !it.rows.is_empty()));
+}
+
 /// Gives all parties a network file with this schema, and perhaps an upload window that is open for an hour or more.
 pub(super) async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
     let hour = now_s() / 3600;
@@ -200,7 +244,7 @@ async fn run_night(cluster: &Cluster, random: &mut StdRng, changes: &[Sent], tak
 }
 
 /// `SEED` draws another history, and `NIGHTS`, up to 30, makes it longer.
-async fn check_history(columns: &str) {
+async fn check_history(columns: &str, has_refreshes: bool) {
     let setting = |name, usual: u64| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
     let (seed, nights) = (setting("SEED", 0), setting("NIGHTS", 4));
     println!("SEED={seed}");
@@ -229,7 +273,10 @@ async fn check_history(columns: &str) {
     let (mut random, mut clear) = (StdRng::seed_from_u64(seed), Clear::default());
     for night in 0..nights as usize {
         let key = usize::from(random.random_ratio(2, 3));
-        change_network(&mut cluster, ddl(key), random.random_ratio(1, 3)).await;
+        change_network(&mut cluster, ddl(key), random.random_ratio(1, 3) && !has_refreshes).await;
+        if has_refreshes && night > 0 {
+            refresh_at_random(&cluster, &mut random, &mut clear, night).await;
+        }
         let changes = random_night(&mut random, &clear, night, key);
         let taken = Vec::from_iter(changes.iter().map(|it| clear.takes(it)));
         println!("{changes:?}: {taken:?}");
@@ -252,18 +299,29 @@ async fn check_history(columns: &str) {
 async fn a_narrow_table_takes_random_changes_as_they_were_sent() {
     let texts = TEXTS.map(|it| format!("'{it}', '{it} '")).join(", ");
     let [person, id] = KEYS.map(|it| format!("{it} CHAR(2) NOT NULL CHECK ({it} IN ({texts}))"));
-    check_history(&format!("{person}, {id}, hospital_id INT NOT NULL")).await;
+    check_history(&format!("{person}, {id}, hospital_id INT NOT NULL"), false).await;
 }
 
 #[tokio::test]
 async fn a_wide_table_takes_random_changes_as_they_were_sent() {
     check_history(
         "person CHAR(6) NOT NULL, id CHAR(14) NOT NULL, hospital_id INT NOT NULL, note VARCHAR(70)",
+        false,
     )
     .await;
 }
 
 #[tokio::test]
 async fn a_table_without_hospitals_takes_random_changes_as_they_were_sent() {
-    check_history("person CHAR(2) NOT NULL, id CHAR(3) NOT NULL").await;
+    check_history("person CHAR(2) NOT NULL, id CHAR(3) NOT NULL", false).await;
+}
+
+#[tokio::test]
+async fn random_changes_follow_random_refreshes() {
+    check_history("person CHAR(2) NOT NULL, id CHAR(3) NOT NULL, hospital_id INT NOT NULL", true).await;
+}
+
+#[tokio::test]
+async fn a_table_without_hospitals_takes_random_refreshes() {
+    check_history("person CHAR(2) NOT NULL, id CHAR(3) NOT NULL", true).await;
 }

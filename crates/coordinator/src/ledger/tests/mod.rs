@@ -12,6 +12,7 @@ mod losses;
 mod many_batches;
 mod one_partys_word;
 mod preconditions;
+mod refreshes;
 mod results;
 mod schemas;
 mod sequence;

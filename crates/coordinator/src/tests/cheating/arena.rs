@@ -1,6 +1,7 @@
 //! A network in which trials are run one after another, and what it must hold after each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use trefoil_client::files::Action;
 use trefoil_client::query::{self, Answer, QueryError};
@@ -8,7 +9,7 @@ use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::{await_erasure, withdraw};
 use trefoil_schema::Datum;
 use trefoil_store::upload::Failure;
-use trefoil_store::{ObjectId, Snapshot};
+use trefoil_store::{BatchKind, ObjectId, Snapshot};
 use trefoil_wire::{PARTIES, Party, Policy};
 
 use super::loss::{StoredResult, lose_results, lose_tickets};
@@ -55,6 +56,8 @@ pub enum Operation {
     Erasure,
     /// An upload has a patient whom a standing list names.
     ListedPatient,
+    /// A hospital's rows give way to a full export, of whose patients one is in its opt-out list.
+    Refresh,
 }
 
 pub struct Arena {
@@ -130,6 +133,13 @@ impl Arena {
             self.sent.insert(list.clone(), Default::default());
             self.kept.insert(list);
         }
+        if operation == Operation::Refresh {
+            // No other operation gets rows of this hospital in.
+            let (name, cluster) = (format!("outdated-{number}"), &self.network.cluster);
+            cluster.upload_tables(2, &name, [&[998], &[]]).await.unwrap();
+            self.sent.insert(name, [vec![998], vec![]]);
+            self.await_upkeep().await;
+        }
         if operation == Operation::Undoing {
             let (note, freed) = (self.new_note(), format!("freed-{number}"));
             self.upload(&format!("early-{number}"), [vec![], note.clone()]).await.unwrap();
@@ -156,6 +166,23 @@ impl Arena {
                 _ = std::fs::remove_file(cluster.path(party, &format!("store/{}", self.raw[share])));
             }
         }
+    }
+
+    /// Waits until no batch of hospital 2 is left to be rewritten or discarded.
+    async fn await_upkeep(&mut self) {
+        let cluster = &self.network.cluster;
+        let is_over = |party| {
+            let ledger = cluster.ledger(party);
+            let history = ledger.history();
+            let mut own = history.stored_batches().filter(|it| it.name.hospital == 2);
+            own.all(|it| history.is_live(&it.name) && history.lists_to_erase_from(it).next().is_none())
+        };
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !(0..PARTIES).all(is_over) {
+            assert!(Instant::now() < deadline, "the upkeep never ended");
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        self.newest = cluster.newest(0).await;
     }
 
     /// What a batch has in the newest snapshot.
@@ -259,6 +286,15 @@ impl Arena {
                 self.kept.insert(name);
                 await_erasure(&cluster.hospitals[&4], &format!("standing-{number}")).await
             }
+            Operation::Refresh => {
+                let (name, cluster) = (format!("refresh-{number}"), &self.network.cluster);
+                let list = format!("{name}.opt-outs");
+                self.kept.retain(|it| !it.starts_with("refresh-") || it.ends_with(".opt-outs"));
+                self.sent.extend([(name.clone(), [vec![999], vec![]]), (list.clone(), Default::default())]);
+                cluster.refresh(2, &name, &[leaving(number), 999], &[leaving(number)]).await?;
+                self.kept.extend([name, list.clone()]);
+                await_erasure(&cluster.hospitals[&2], &list).await
+            }
             Operation::Undoing => {
                 match withdraw(&self.network.cluster.hospitals[&1], &format!("freed-{number}"))
                     .await
@@ -311,7 +347,15 @@ impl Arena {
         assert!(logs[1].starts_with(&logs[0]), "the honest parties' logs have forked");
         let mut live = BTreeSet::new();
         for change in logs[0].iter().map(|snapshot| &snapshot.change) {
-            live.extend(change.added.iter().map(|batch| batch.name.name.clone()));
+            let new = change.added.iter().filter(|it| !matches!(it.kind, BatchKind::Rewritten { .. }));
+            if new.clone().any(|it| it.refresh.is_some()) {
+                assert_eq!(new.clone().filter(|it| it.refresh.is_some()).count(), 2, "half a refresh");
+                live.retain(|it: &String| {
+                    !(it.starts_with("outdated-") || it.starts_with("refresh-")) || it.ends_with(".opt-outs")
+                });
+            }
+            live.extend(new.map(|batch| batch.name.name.clone()));
+            assert!(change.discarded.iter().all(|it| !live.contains(&it.name)), "a live batch is discarded");
             live.retain(|name| change.withdrawn.iter().all(|gone| gone.name != *name));
         }
         assert!(self.kept.is_subset(&live), "an acknowledged batch is missing");

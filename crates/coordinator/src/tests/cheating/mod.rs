@@ -24,7 +24,7 @@ use self::arena::{Arena, FEW_VISITS, MANY_VISITS, Operation};
 use self::forger::{Earlier, Way};
 use self::trial::{Ending, Mishap, Report, Setting, Target};
 
-const SCENES: [(Operation, Option<Mishap>); 17] = [
+const SCENES: [(Operation, Option<Mishap>); 18] = [
     (Operation::DetachedQuery, None),
     (Operation::Query, None),
     (Operation::Query, Some(Mishap::Break)),
@@ -42,6 +42,7 @@ const SCENES: [(Operation, Option<Mishap>); 17] = [
     (Operation::ListedPatient, None),
     (Operation::LostResult, None),
     (Operation::LostTicket, None),
+    (Operation::Refresh, None),
 ];
 /// Every batch makes the later merges more expensive.
 const BATCHES_PER_ARENA: usize = 12;
@@ -229,6 +230,12 @@ async fn no_false_share_of_a_key_s_verdict_lets_a_repeat_in_or_deletes_a_batch()
 async fn no_false_gate_gets_past_the_check_of_keys_or_a_standing_list() {
     alter_first("mesh: gate", &[Operation::Undoing, Operation::ListedPatient]).await;
     alter_first("reply: Keys", &[Operation::ListedPatient]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_false_gate_or_verdict_spoils_a_refresh() {
+    alter_first("mesh: gate", &[Operation::Refresh]).await;
+    alter_first("reply: Check", &[Operation::Refresh]).await;
 }
 
 /// Each party forges its first reply to this `errand`. A slow party may not be asked, and then the trial is repeated.

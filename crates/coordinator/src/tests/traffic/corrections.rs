@@ -43,6 +43,31 @@ async fn no_traffic_shows_whether_a_list_has_matched() {
     all.iter().zip(&none).for_each(|(one, other)| assert_eq!(one.difference(other), None));
 }
 
+/// Hospital 1 has the people below 32. It refreshes with 32 from `first` on, and a list of 32 from `first_listed` on.
+async fn record_refresh(first: u64, first_listed: u64) -> (Transcript, usize) {
+    let network = Tapped::start_untimed(KEYED_SCHEMA, Policy::Open).await;
+    let (cluster, [old, new, listed]) =
+        (&network.cluster, [0, first, first_listed].map(|first| Vec::from_iter(first..first + 32)));
+    cluster.upload_tables(2, "others", [&Vec::from_iter(200..400), &[]]).await.unwrap();
+    cluster.upload_tables(1, "old", [&old, &[]]).await.unwrap();
+    // The lease keeps the old batch, so it is rewritten too.
+    trefoil_client::retention::RetentionClient::new(&network.researcher).unwrap().keep(2, 1).await.unwrap();
+    network.ready().await;
+    let refreshing = async {
+        cluster.refresh(1, "all", &new, &listed).await.unwrap();
+        trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "all.opt-outs").await.unwrap();
+    };
+    let transcript = watched(&network, Fault::None, refreshing).await.1;
+    (transcript, cluster.first_column(0, &cluster.newest(0).await.manifest.datasets[0]).await.len())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_traffic_shows_what_a_refresh_has_changed_or_whom_its_list_has_matched() {
+    let ((all, left), (none, untouched)) = tokio::join!(record_refresh(0, 0), record_refresh(100, 500));
+    assert_eq!((left, untouched, all.messages > 0), (200, 232, true));
+    assert_eq!(all.difference(&none), None);
+}
+
 /// The hospital may hear of a refusal before the parties have called off its merge.
 async fn watched_refusal<T>(network: &Tapped, command: impl Future<Output = T>) -> (T, Transcript) {
     watched(network, Fault::None, async { (command.await, network.cluster.await_call_off().await).0 }).await
