@@ -15,6 +15,7 @@ use trefoil_store::upload::{Failure, Stamp};
 use trefoil_store::{
     Batch, BatchName, Dataset, Digest, Folder, History, Log, Refresh, StoreError, decode, encode,
 };
+use trefoil_wire::stretched;
 
 use super::POLL;
 use super::refresh::obstacle_to_refresh;
@@ -434,7 +435,7 @@ impl Intake {
             rank: it.rank,
             stage: it.stage.clone(),
             is_advancing: matches!(it.stage, Stage::Admitted(_))
-                || it.touched.max(it.seen_whole).elapsed() < PATIENCE,
+                || it.touched.max(it.seen_whole).elapsed() < stretched(PATIENCE),
         });
         (queued.collect(), pending_changes.last_places.get(&hospital).cloned().unwrap_or_default())
     }
