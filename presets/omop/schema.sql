@@ -314,6 +314,31 @@ ALTER TABLE cost ALTER cost_domain_id TYPE VARCHAR(20), ALTER "total_*" TYPE DEC
     ALTER amount_allowed TYPE DECIMAL(12, 2);
 ALTER TABLE drug_strength ALTER "*_value" TYPE DECIMAL(36, 18);
 
+-- Uploads check these keys among one hospital's rows, and hospitals correct rows by them.
+ALTER TABLE person ADD PRIMARY KEY (person_id);
+ALTER TABLE observation_period ADD PRIMARY KEY (observation_period_id);
+ALTER TABLE visit_occurrence ADD PRIMARY KEY (visit_occurrence_id);
+ALTER TABLE visit_detail ADD PRIMARY KEY (visit_detail_id);
+ALTER TABLE condition_occurrence ADD PRIMARY KEY (condition_occurrence_id);
+ALTER TABLE drug_exposure ADD PRIMARY KEY (drug_exposure_id);
+ALTER TABLE procedure_occurrence ADD PRIMARY KEY (procedure_occurrence_id);
+ALTER TABLE device_exposure ADD PRIMARY KEY (device_exposure_id);
+ALTER TABLE measurement ADD PRIMARY KEY (measurement_id);
+ALTER TABLE observation ADD PRIMARY KEY (observation_id);
+ALTER TABLE death ADD PRIMARY KEY (person_id);
+ALTER TABLE note ADD PRIMARY KEY (note_id);
+ALTER TABLE note_nlp ADD PRIMARY KEY (note_nlp_id);
+ALTER TABLE specimen ADD PRIMARY KEY (specimen_id);
+ALTER TABLE location ADD PRIMARY KEY (location_id);
+ALTER TABLE care_site ADD PRIMARY KEY (care_site_id);
+ALTER TABLE provider ADD PRIMARY KEY (provider_id);
+ALTER TABLE payer_plan_period ADD PRIMARY KEY (payer_plan_period_id);
+ALTER TABLE cost ADD PRIMARY KEY (cost_id);
+ALTER TABLE drug_era ADD PRIMARY KEY (drug_era_id);
+ALTER TABLE dose_era ADD PRIMARY KEY (dose_era_id);
+ALTER TABLE condition_era ADD PRIMARY KEY (condition_era_id);
+ALTER TABLE episode ADD PRIMARY KEY (episode_id);
+
 -- A narrower domain takes fewer secret bits. An end that has not come yet is often written 2099-12-31.
 ALTER TABLE "*" ADD CHECK ("*_date" BETWEEN DATE '1900-01-01' AND DATE '2099-12-31'), ADD CHECK ("*concept_id*" >= 0);
 ALTER TABLE person ADD CHECK (gender_concept_id IN (0, 8507, 8521, 8532, 8551, 8570)),

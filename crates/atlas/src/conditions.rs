@@ -1,6 +1,6 @@
 //! What a group of criteria asks of an event `e`, before it is known which observation period that is tried in.
 
-use crate::criteria::{Reading, tells_events_apart};
+use crate::criteria::{Reading, Told};
 use crate::definition::{Attributes, Correlated, Group, Observed, Occurrence, Quantifier};
 use crate::matches::{Counted, END, Matches, SAME_PERSON, SAME_VISIT, START, bounds};
 use crate::values::{all, any};
@@ -139,9 +139,9 @@ impl Writer<'_> {
         let is_outer = occurrence.comparison == 1;
         let mut matches = Matches { records: String::new(), own, bounds, counted, at_least: 1, is_outer };
         let counts = counted == Counted::Rows && too_many.unwrap_or(least) > 1;
-        let tells_apart = tells_events_apart(&format!("{} {}", matches.count(), matches.test()), "a");
+        let told_apart = Told::by(&format!("{} {}", matches.count(), matches.test()), "a");
         let records =
-            self.records(&correlated.criteria, Reading { tells_apart, counts, counts_copies: counts })?;
+            self.records(&correlated.criteria, Reading { told_apart, counts, counts_copies: counts })?;
         matches.records = match counted {
             Counted::Distinct(VISIT) => self.filtered("with_visit", &records.table, "visit_id IS NOT NULL"),
             _ => records.table,

@@ -1,5 +1,7 @@
 //! The records that one criterion describes.
 
+use std::collections::BTreeSet;
+
 use serde::Deserialize;
 use serde_json::Value;
 
@@ -47,12 +49,35 @@ pub(crate) struct Records {
 /// What a reader of events does with several of one person and day.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Reading {
-    /// It reads something in which they may differ.
-    pub tells_apart: bool,
+    pub told_apart: Told,
     /// It matters how many they are.
     pub counts: bool,
     /// And how often Circe lists each.
     pub counts_copies: bool,
+}
+
+/// How far one day's events must be put in order, for a reader to get the same whichever of two peers it is given.
+/// Ids never suffice, since several hospitals may use one.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Told {
+    /// The reader reads only whose an event is, and its day.
+    #[default]
+    Alike,
+    ByEnd,
+    ByVisit,
+    ByConcept,
+}
+
+impl Told {
+    /// For `sql` that reads an event under this `alias`.
+    pub fn by(sql: &str, alias: &str) -> Told {
+        let needed = |column| match column {
+            "visit_id" | "visit_occurrence_id" => Told::ByVisit,
+            "concept_id" => Told::ByConcept,
+            _ => Told::ByEnd,
+        };
+        telling_columns(sql, alias).map(needed).max().unwrap_or_default()
+    }
 }
 
 /// Whether a criterion asks for the first of a person's records.
@@ -60,13 +85,11 @@ pub(crate) fn is_first(criterion: &Criterion) -> bool {
     criterion.values().all(|attributes| attributes.get("First") == Some(&Value::Bool(true)))
 }
 
-/// Whether SQL reads more of an event than whose it is and its day. If not, a day's events are all alike.
-pub(crate) fn tells_events_apart(sql: &str, alias: &str) -> bool {
-    let name = format!("{alias}.");
-    let reads =
-        sql.match_indices(&name).filter(|(at, _)| !sql[..*at].ends_with(|it: char| it.is_alphanumeric()));
-    let is_alike = |rest: &str| ["person_id", "start_date", "period_"].iter().any(|it| rest.starts_with(it));
-    reads.into_iter().any(|(at, _)| !is_alike(&sql[at + name.len()..]))
+/// The columns that `sql` reads of the event `alias`, and in which one day's events of a person may differ.
+fn telling_columns<'s>(sql: &'s str, alias: &str) -> impl Iterator<Item = &'s str> {
+    let names = sql.split(|it: char| !it.is_alphanumeric() && !"._".contains(it));
+    let columns = names.filter_map(move |name| name.strip_prefix(alias)?.strip_prefix('.'));
+    columns.filter(|it| !["person_id", "start_date", "period_start", "period_end"].contains(it))
 }
 
 impl Writer<'_> {
@@ -94,23 +117,29 @@ impl Writer<'_> {
         let (sets, mut filter) = (all(&conditions.sets), conditions.of_record());
         let mut columns = own_dates(domain, adjustment)?;
         if is_first(criterion) {
-            let tells_apart = reading.tells_apart
-                || adjustment.is_some()
-                || tells_events_apart(&filter, "c")
-                || nested.as_ref().is_some_and(|nested| tells_events_apart(nested, "e"));
-            columns +=
-                &format!(", {} AS is_first", first_of_person(domain, Reading { tells_apart, ..reading }));
+            let told_apart = (reading.told_apart.max(Told::by(&filter, "c")))
+                .max(Told::by(nested.as_deref().unwrap_or_default(), "e"))
+                .max(if adjustment.is_some() { Told::ByEnd } else { Told::Alike });
+            let is_first = first_of_person(domain, Reading { told_apart, ..reading }, &filter);
+            columns += &format!(", {is_first} AS is_first");
             filter = format!("c.is_first AND {filter}");
         }
         let Domain { table, id, concept, .. } = domain;
         let visit = if domain.has_visits { "visit_occurrence_id" } else { "CAST(NULL AS INTEGER)" };
         let (has_copies, copies) =
             (copies.is_some(), copies.map_or(String::new(), |it| format!(", {it} AS copies")));
+        let rows = match domain.name {
+            // Several hospitals may report one death, and disagree about its day.
+            "Death" => format!(
+                "(SELECT person_id, MIN(death_date) AS death_date, MIN({concept}) AS {concept} FROM death WHERE {sets} GROUP BY person_id) d"
+            ),
+            _ => format!("{table} WHERE {sets}"),
+        };
         let table = self.add(
             table,
             format!(
                 "SELECT person_id, {id} AS event_id, {dates}, start_date AS sort_date, {visit} AS visit_id, \
-                 COALESCE({concept}, 0) AS concept_id{copies}\nFROM (SELECT *, {columns} FROM {table} WHERE {sets}) c\nWHERE {filter}"
+                 COALESCE({concept}, 0) AS concept_id{copies}\nFROM (SELECT *, {columns} FROM {rows}) c\nWHERE {filter}"
             ),
         );
         let records = Records { table, has_copies };
@@ -146,6 +175,7 @@ impl Writer<'_> {
             match attribute {
                 _ if key.ends_with("Exclude") => {}
                 Attribute::SourceSet(column) => sets.push(self.in_set(column, u32::deserialize(value)?)?),
+                Attribute::Reported(column) => sets.push(membership(column)?),
                 Attribute::Concepts(column) => record.push(membership(column)?),
                 Attribute::Related(PERSON, column) => person.push(membership(column)?),
                 Attribute::Related(..) if value["IsExclusion"] == true && value["CodesetId"].is_null() => {
@@ -207,17 +237,23 @@ impl Conditions {
     }
 }
 
-/// That a row is its person's first. Ties are broken only as far as the reader could tell, since that costs gates.
-fn first_of_person(Domain { start, id, .. }: &Domain, reading: Reading) -> String {
-    match reading {
-        Reading { tells_apart: true, .. } if *id != "person_id" => {
-            format!("ROW_NUMBER() OVER (PARTITION BY person_id ORDER BY {start}, {id}) = 1")
-        }
-        Reading { tells_apart: false, counts: false, .. } => {
-            format!("{start} = MIN({start}) OVER (PARTITION BY person_id)")
-        }
-        _ => format!("ROW_NUMBER() OVER (PARTITION BY person_id ORDER BY {start}) = 1"),
+/// That a row is its person's first. Ties are broken only as far as the reader or the record's own `filter` could tell,
+/// since that costs gates.
+fn first_of_person(domain: &Domain, reading: Reading, filter: &str) -> String {
+    let (start, told) = (domain.start, reading.told_apart);
+    if told == Told::Alike && !reading.counts {
+        return format!("{start} = MIN({start}) OVER (PARTITION BY person_id)");
     }
+    let mut order = vec![start];
+    // A person has one death by now.
+    if told != Told::Alike && domain.name != "Death" {
+        order.extend([domain.id, domain.end]);
+        order.extend((told >= Told::ByVisit && domain.has_visits).then_some("visit_occurrence_id"));
+        order.extend((told >= Told::ByConcept).then_some(domain.concept));
+        let tested = telling_columns(filter, "c").filter(|it| *it != "end_date" && !order.contains(it));
+        order.extend(BTreeSet::from_iter(tested));
+    }
+    format!("ROW_NUMBER() OVER (PARTITION BY person_id ORDER BY {}) = 1", order.join(", "))
 }
 
 /// The columns `start_date` and `end_date` of a table's row.
@@ -254,7 +290,7 @@ fn defined_dates(period: &Period, conditions: &mut Conditions) -> Result<String>
 mod tests {
     use serde_json::json;
 
-    use crate::{Definition, Periods};
+    use crate::Definition;
 
     #[test]
     fn attributes_mean_what_they_do_in_java() {
@@ -277,7 +313,7 @@ mod tests {
                 "PrimaryCriteriaLimit": {"Type": "All"},
             });
             let text = json!({"ConceptSets": [], "PrimaryCriteria": entry}).to_string();
-            let sql = Definition::parse(&text).unwrap().cohort(Periods::Any).unwrap();
+            let sql = Definition::parse(&text).unwrap().cohort().unwrap();
             assert!(sql.contains(expected), "{expected}: {sql}");
         }
     }

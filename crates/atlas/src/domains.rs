@@ -22,6 +22,8 @@ pub(crate) enum Attribute {
     SourceSet(&'static str),
     /// That the column is in a list. `NameExclude` turns it round, and `NameCS` gives a concept set for the list.
     Concepts(&'static str),
+    /// The same, of each hospital's report of a death, before the earliest is chosen.
+    Reported(&'static str),
     /// The same, of a row in another table: what follows `FROM` to find it, and its column.
     Related(&'static str, &'static str),
     /// The difference between the year of this date and that of birth.
@@ -238,7 +240,6 @@ pub(crate) const DOMAINS: &[Domain] = &[
     Domain {
         name: "Death",
         table: "death",
-        // A person's deaths are not told apart.
         id: "person_id",
         concept: "cause_concept_id",
         start: "death_date",
@@ -246,7 +247,7 @@ pub(crate) const DOMAINS: &[Domain] = &[
         has_visits: false,
         attributes: &[
             ("DeathSourceConcept", SourceSet("cause_source_concept_id")),
-            ("DeathType", Concepts("c.death_type_concept_id")),
+            ("DeathType", Reported("death_type_concept_id")),
         ],
     },
     Domain {

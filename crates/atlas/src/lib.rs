@@ -24,7 +24,6 @@ mod values;
 mod writer;
 
 pub use definition::Definition;
-pub use periods::Periods;
 
 /// Why a definition cannot be made a query.
 #[derive(Debug, thiserror::Error)]

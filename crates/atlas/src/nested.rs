@@ -5,6 +5,7 @@
 //! those copies together, and a group counts each member that holds once for each copy. A record in two periods therefore
 //! fails "all of one". That is hardly meant, but it is what ATLAS gives, and so it is what we give.
 
+use crate::Result;
 use crate::conditions::{Condition, holding};
 use crate::criteria::{EVENT, Records};
 use crate::definition::{Group, Observed, Quantifier};
@@ -12,7 +13,6 @@ use crate::matches::{Counted, DAY, Matches, PERIOD_END, PERIOD_START};
 use crate::periods::reach;
 use crate::values::any;
 use crate::writer::Writer;
-use crate::{Periods, Result};
 
 /// What is known of how often Circe lists a record.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,11 +34,7 @@ impl Writer<'_> {
 
     /// What a group asks of a record `e` in its longest period.
     pub(crate) fn nested(&mut self, group: &Group, has_copies: bool) -> Result<String> {
-        let copies = match self.periods {
-            _ if has_copies => Copies::ByPeriodsAndJoins,
-            Periods::Disjoint => Copies::One,
-            Periods::Any => Copies::ByPeriods,
-        };
+        let copies = if has_copies { Copies::ByPeriodsAndJoins } else { Copies::ByPeriods };
         self.nested_group(group, copies)
     }
 

@@ -4,25 +4,6 @@ use crate::definition::Observed;
 use crate::values::plus;
 use crate::writer::Writer;
 
-/// What may be assumed of one person's observation periods.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Periods {
-    /// Nothing. The answer is Circe's.
-    Any,
-    /// No two share a day, as the model demands. The answer is Circe's only if that is so, and can be much cheaper.
-    Disjoint,
-}
-
-impl Periods {
-    /// Counts the people of whom [`Periods::Disjoint`] is untrue, in the group 1. With a filter in place of the groups,
-    /// the policy would also mask a count of nearly everybody.
-    pub const OVERLAPPING: &str = "SELECT CASE WHEN reached >= first_day THEN 1 ELSE 0 END, COUNT(DISTINCT person_id) FROM (
-  SELECT person_id, observation_period_start_date AS first_day,
-    LAG(observation_period_end_date) OVER (PARTITION BY person_id ORDER BY observation_period_start_date) AS reached
-  FROM observation_period
-) o GROUP BY 1";
-}
-
 /// The furthest `last_day` of the `spans` that the person of `e` has begun by `day`.
 pub(crate) fn reach(spans: &str, day: &str) -> String {
     format!(

@@ -1,11 +1,11 @@
 //! A definition's stages, each a common table expression: entry, inclusion, exit, and the joining of entries into eras.
 
 use crate::conditions::Condition;
-use crate::criteria::{EVENT, Reading, is_first, tells_events_apart};
+use crate::criteria::{EVENT, Reading, Told, is_first};
 use crate::definition::{Definition, Limit, Observed, Period};
 use crate::values::{all, date_of};
 use crate::writer::{Facts, Writer};
-use crate::{DefinitionError, Periods, Result};
+use crate::{DefinitionError, Result};
 
 impl Definition {
     /// The names of the steps of its attrition: the entry, and then each inclusion rule.
@@ -16,8 +16,8 @@ impl Definition {
     }
 
     /// A query that gives one row. For each of the steps, it counts the people with an event that has passed it and all before.
-    pub fn attrition(&self, periods: Periods) -> Result<String> {
-        let mut writer = Writer::new(self, periods);
+    pub fn attrition(&self) -> Result<String> {
+        let mut writer = Writer::new(self);
         let (events, steps) = writer.qualified(None)?;
         let (table, passes) = writer.people_passing(events, &steps);
         let flags = passes.iter().enumerate().map(|(step, passes)| format!(",\n{passes} AS step_{step}"));
@@ -29,8 +29,8 @@ impl Definition {
     }
 
     /// A query that gives `subject_id`, `cohort_start_date` and `cohort_end_date`.
-    pub fn cohort(&self, periods: Periods) -> Result<String> {
-        let mut writer = Writer::new(self, periods);
+    pub fn cohort(&self) -> Result<String> {
+        let mut writer = Writer::new(self);
         let end = writer.end_date()?;
         let (events, steps) = writer.qualified(Some(&end))?;
         let mut included = writer.passing_in_each_period(events, Condition::all(steps));
@@ -61,8 +61,8 @@ impl Definition {
 struct Events {
     table: String,
     rows: Rows,
-    /// Whether a later stage reads more of an event than whose it is and its day.
-    are_told_apart: bool,
+    /// What a later stage reads of an event, besides whose it is and its day.
+    told_apart: Told,
     /// Whether no person has two.
     are_firsts: bool,
 }
@@ -95,8 +95,8 @@ impl Writer<'_> {
             steps.push(self.group(&rule.expression, self.observed())?);
         }
         let is_limited_again = additional_criteria.is_some() && *qualified_limit != Limit::All;
-        let by_rules = steps.iter().any(|step| tells_events_apart(&step.sql(), "e"));
-        let mut events = self.entry(by_rules || exit.is_some_and(|sql| tells_events_apart(sql, "e")))?;
+        let later = String::from_iter(steps.iter().map(Condition::sql).chain(exit.map(str::to_owned)));
+        let mut events = self.entry(Told::by(&later, "e"))?;
         if primary_criteria.primary_criteria_limit != Limit::All {
             events = self.longest(events);
             events = self.limited(events, primary_criteria.primary_criteria_limit, "sort_date");
@@ -118,10 +118,10 @@ impl Writer<'_> {
         Ok((events, steps))
     }
 
-    fn entry(&mut self, are_told_apart: bool) -> Result<Events> {
+    fn entry(&mut self, told_apart: Told) -> Result<Events> {
         let criteria = &self.definition.primary_criteria.criteria_list;
         let are_firsts = matches!(&criteria[..], [only] if is_first(only));
-        let reading = Reading { tells_apart: are_told_apart, counts: are_firsts, counts_copies: false };
+        let reading = Reading { told_apart, counts: are_firsts, counts_copies: false };
         let selects =
             criteria.iter().map(|it| Ok(format!("SELECT {EVENT} FROM {}", self.records(it, reading)?.table)));
         let selects: Vec<String> = selects.collect::<Result<_>>()?;
@@ -132,7 +132,7 @@ impl Writer<'_> {
         // A scan has one row for a record that two criteria take, and each rule is then asked once.
         let is_dated_by_user =
             criteria.iter().flat_map(|it| it.values()).any(|it| it.contains_key("UserDefinedPeriod"));
-        if selects.len() > 1 && !are_told_apart && !is_dated_by_user {
+        if selects.len() > 1 && told_apart == Told::Alike && !is_dated_by_user {
             let alike = "0 AS event_id, start_date, start_date AS end_date, start_date AS sort_date, 0 AS visit_id, 0 AS concept_id";
             table = self.add(
                 "days",
@@ -142,7 +142,7 @@ impl Writer<'_> {
         Ok(Events {
             table,
             rows: Rows::Events,
-            are_told_apart: are_told_apart || is_dated_by_user,
+            told_apart: told_apart.max(if is_dated_by_user { Told::ByEnd } else { Told::Alike }),
             are_firsts,
         })
     }
@@ -175,9 +175,7 @@ impl Writer<'_> {
     }
 
     fn needs_each_period(&self, events: &Events, steps: &[Condition]) -> bool {
-        events.rows == Rows::Events
-            && self.periods == Periods::Any
-            && !steps.iter().all(Condition::suits_longest_period)
+        events.rows == Rows::Events && !steps.iter().all(Condition::suits_longest_period)
     }
 
     /// The events in their periods, and for each of the `steps` the SQL that a row passes that and all before.
@@ -206,8 +204,8 @@ impl Writer<'_> {
         (Events { table, ..events }, (1..=steps.len()).map(|count| all(&rules[..count])).collect())
     }
 
-    /// Each person's first or last event, or all of them. Of one day's events, it keeps the one with the lowest id, and of
-    /// that one's periods the longest. Ties are broken only as far as a later stage could tell, since that costs gates.
+    /// Each person's first or last event, or all of them. Of one day's events, it keeps the one with the lowest id, then the
+    /// earliest end, then the lowest visit, and of that one's periods the longest. Ties are broken only as far as a later stage could tell, since that costs gates.
     fn limited(&mut self, events: Events, limit: Limit, date: &str) -> Events {
         let is_single = events.are_firsts && events.rows != Rows::Pairs;
         let mut order = match limit {
@@ -215,12 +213,12 @@ impl Writer<'_> {
             Limit::All | Limit::First => date.to_owned(),
             Limit::Last => format!("{date} DESC"),
         };
-        if events.are_told_apart {
-            order += if date == "sort_date" { ", event_id" } else { ", sort_date, event_id" };
-            // Ids of different tables may be equal.
-            if self.definition.primary_criteria.criteria_list.len() > 1 {
-                order += ", end_date, visit_id";
-            }
+        if events.told_apart != Told::Alike {
+            order +=
+                if date == "sort_date" { ", event_id, end_date" } else { ", sort_date, event_id, end_date" };
+        }
+        if events.told_apart >= Told::ByVisit {
+            order += ", visit_id";
         }
         if events.rows == Rows::Pairs {
             order += ", period_end DESC, period_start";

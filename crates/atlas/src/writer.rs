@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Definition, DefinitionError, Periods, Result, concept_sets};
+use crate::{Definition, DefinitionError, Result, concept_sets};
 
 /// One query of a definition.
 #[derive(Clone)]
 pub(crate) struct Writer<'a> {
     pub definition: &'a Definition,
-    pub periods: Periods,
     /// The concept sets that are among the `tables`.
     sets: BTreeSet<u32>,
     /// Each with its name.
@@ -16,8 +15,8 @@ pub(crate) struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(definition: &'a Definition, periods: Periods) -> Writer<'a> {
-        Writer { definition, periods, sets: BTreeSet::new(), tables: Vec::new() }
+    pub fn new(definition: &'a Definition) -> Writer<'a> {
+        Writer { definition, sets: BTreeSet::new(), tables: Vec::new() }
     }
 
     /// The name of a table with the rows of `query`. If it is new, its name is like `stem`.

@@ -2,7 +2,6 @@
 
 import { definitionTab } from "./definition.js";
 import { card, h } from "./dom.js";
-import { checkbox } from "./filters.js";
 
 function fields(form, atlas) {
   const take = (json) => {
@@ -17,14 +16,12 @@ function fields(form, atlas) {
     h("small", {}, "It needs OMOP's tables"),
     h("input", { type: "file", accept: ".json,.txt", "aria-label": "Definition file", onchange }),
     text,
-    checkbox(form, "No person's observation periods overlap", atlas, "disjoint_periods"),
-    h("div.footer", {}, "That asks a cheaper query. Another checks it, as far as the policy shows."),
   );
 }
 
 export const atlasTab = (app) =>
   definitionTab(app, "atlas", {
-    blank: { json: "", disjoint_periods: false },
+    blank: { json: "" },
     isBlank: ({ json }) => json.trim() === "",
     draw: fields,
     advice: "Choose a definition, and run it to see how many people each inclusion rule leaves.",

@@ -14,16 +14,6 @@ async function save(app, name, query, form) {
   await app.refresh();
 }
 
-/** Does `work` whatever the count of overlaps shows, and fails afterwards. Otherwise the parties would learn what it showed. */
-async function withPeriodsChecked({ overlaps }, ask, work, help) {
-  if (!overlaps) return work();
-  const found = await ask({ sql: overlaps }).catch((problem) => (problem.title === "No answer" ? { problem } : Promise.reject(problem)));
-  const done = await work();
-  if (found.problem) throw { ...found.problem, help };
-  if (found.rows.some(([group]) => group === "1")) throw { message: "The observation periods of some people overlap.", help };
-  return done;
-}
-
 /** A list of saved tables, to open again or to drop. */
 export function savedCard(app, title, tables, tools) {
   const fault = h("div");
@@ -38,7 +28,7 @@ export function savedCard(app, title, tables, tools) {
 
 export function definitionTab(app, tab, { draw, advice, ...options }) {
   const cards = (answer, { steps, definition }) => cohortCards(answer, steps, app.network.minCell, definition.strata ?? []);
-  const conduct = async (order, ask, display) => display(cards(await withPeriodsChecked(order, ask, () => ask(order), "Clear the box that says that none overlap."), order));
+  const conduct = async (order, ask, display) => display(cards(await ask(order), order));
   const runner = createRunner(app, { conduct, placeholder: h("p.empty", {}, advice) });
   const [name, outcome, sql] = [h("input", { "aria-label": "Cohort's name", placeholder: "Name this cohort" }), h("span.words"), h("pre.code")];
   const sqlCard = card("Its SQL", button("Open in the editor", () => app.open("sql", sql.textContent)), sql);
@@ -49,9 +39,7 @@ export function definitionTab(app, tab, { draw, advice, ...options }) {
     if (app.network.views.some((view) => view.name === chosen) && !confirm(`Replace ${chosen}?`)) return;
     keep.disabled = true;
     try {
-      const ask = (query) => api.run({ snapshot: app.snapshot(), ...query }, undefined, () => {});
-      const work = () => save(app, chosen, order.members, { tab, definition: order.definition, sql: order.sql, steps: order.steps });
-      await withPeriodsChecked(order, ask, work, `${chosen} has been saved, and may be wrong. Clear the box that says that none overlap, and save it again.`);
+      await save(app, chosen, order.members, { tab, definition: order.definition, sql: order.sql, steps: order.steps });
       show(outcome, `Saved as ${chosen}. Compare it, or name it in any query.`);
     } catch (problem) {
       show(outcome, problemBox(problem));

@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use serde_json::json;
-use trefoil_atlas::Periods;
 use trefoil_client::synth::omop::{Domain, SCHEMA};
 use trefoil_judge::is_ordered;
 use trefoil_judge::omop::{Cohorts, Omop, Outcome, Preset, Trial, queries_in};
@@ -117,7 +116,7 @@ fn what_a_definition_may_not_have_is_refused_by_name() {
     let refusal = |criterion: &str| {
         let json = format!(r#"{{"PrimaryCriteria": {{"CriteriaList": [{criterion}]}}}}"#);
         let definition = trefoil_atlas::Definition::parse(&json);
-        definition.and_then(|it| it.attrition(Periods::Any)).unwrap_err().to_string()
+        definition.and_then(|it| it.attrition()).unwrap_err().to_string()
     };
     assert_eq!(refusal(r#"{"LocationRegion": {}}"#), "the domain LocationRegion is not supported");
     assert_eq!(
@@ -147,8 +146,7 @@ fn a_definition_with_fifty_concept_sets_can_be_planned() {
         "PrimaryCriteria": {"CriteriaList": [records(0)]},
         "InclusionRules": [{"expression": {"Type": "ALL", "CriteriaList": Vec::from_iter((1..50).map(none))}}],
     });
-    let sql =
-        trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().attrition(Periods::Any).unwrap();
+    let sql = trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().attrition().unwrap();
     let sizes = Sizes::new(&preset.schema, vec![1000; preset.schema.tables.len()]);
     compile(&preset.schema, &sizes, &sql, &Options::default()).unwrap();
 }
@@ -160,7 +158,7 @@ fn the_presets_definitions_are_self_service() {
     let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };
     for file in Path::new(env!("CARGO_MANIFEST_DIR")).join("../../presets/omop/cohorts").read_dir().unwrap() {
         let json = std::fs::read_to_string(file.unwrap().path()).unwrap();
-        let sql = trefoil_atlas::Definition::parse(&json).unwrap().attrition(Periods::Any).unwrap();
+        let sql = trefoil_atlas::Definition::parse(&json).unwrap().attrition().unwrap();
         compile(&preset.schema, &sizes, &sql, &options).unwrap_or_else(|error| panic!("{error}\n{json}"));
     }
 }
@@ -188,11 +186,7 @@ fn a_definition_with_a_hundred_nested_criteria_can_be_planned() {
         "PrimaryCriteria": {"CriteriaList": Vec::from_iter((0..8).map(entry)), "PrimaryCriteriaLimit": {"Type": "All"}},
         "InclusionRules": Vec::from_iter((0..5).map(rule)),
     });
-    plan(
-        200,
-        &trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().attrition(Periods::Any).unwrap(),
-        None,
-    );
+    plan(200, &trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().attrition().unwrap(), None);
 }
 
 #[test]
@@ -205,8 +199,7 @@ fn known_issue_the_first_event_of_two_domains_needs_a_study() {
         },
         "EndStrategy": {"DateOffset": {"DateField": "EndDate", "Offset": 7}},
     });
-    let cohort =
-        trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().cohort(Periods::Any).unwrap();
+    let cohort = trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().cohort().unwrap();
     plan(
         200,
         &format!("WITH c AS TABLE ({cohort}) SELECT COUNT(*) FROM c"),
@@ -229,34 +222,72 @@ fn known_issue_some_names_are_not_left_to_the_client() {
     assert!(!lookups.contains(&0), "{lookups:?}");
 }
 
-#[test]
-#[should_panic(expected = "another cohort")]
-fn known_issue_periods_that_are_said_to_be_disjoint_are_not_checked() {
-    let preset = Preset::new(200, "").unwrap();
-    let (table, mut records) =
-        (preset.schema.table_number("observation_period").unwrap(), preset.records(12, 150, 1));
-    let [start, end] = ["start", "end"].map(|it| {
-        preset.schema.tables[table].column_number(&format!("observation_period_{it}_date")).unwrap()
+/// The rows of a definition's cohort, as text. The hospitals' `rows` give a table and its first columns, and arrive in both orders.
+fn cohort_of(rows: &[&str], definition: serde_json::Value) -> String {
+    let sql = trefoil_atlas::Definition::parse(&definition.to_string()).unwrap().cohort().unwrap();
+    let [forwards, backwards] = [false, true].map(|is_reversed| {
+        let preset = Preset::new(200, "").unwrap();
+        let (sample, mut tables) = (preset.records(100, 20, 1), vec![Vec::new(); preset.schema.tables.len()]);
+        for row in ["observation_period 1 1 2019-01-01 2021-12-31"].iter().chain(rows) {
+            let (name, cells) = row.split_once(' ').unwrap();
+            let table = preset.schema.table_number(name).unwrap();
+            let mut row = sample[table][0].clone();
+            let columns = row.iter_mut().zip(&preset.schema.tables[table].columns);
+            for ((value, column), cell) in columns.zip(cells.split(' ')) {
+                *value = column.ty.parse(cell).unwrap_or(Datum::Null);
+            }
+            let place = if is_reversed { 0 } else { tables[table].len() };
+            tables[table].insert(place, row);
+        }
+        let mut omop = Omop::new(preset, tables).unwrap();
+        let sql = format!("SELECT * FROM ({sql}) c ORDER BY 1, 2");
+        let rows = omop.postgres.run(&sql).unwrap().unwrap().rows;
+        assert_eq!(omop.plain.run(&sql).unwrap().rows, rows, "{sql}");
+        Vec::from_iter(rows.concat().into_iter().flatten()).join(" ")
     });
-    for mut period in records[table].clone() {
-        let [&Datum::Date(first), &Datum::Date(last)] = [&period[start], &period[end]] else {
-            panic!("no dates")
-        };
-        (period[start], period[end]) = (Datum::Date(first + 200), Datum::Date(last + 200));
-        records[table].push(period);
-    }
-    let omop = Omop::new(preset, records).unwrap();
-    let definition = r#"{"PrimaryCriteria": {"CriteriaList": [{"ConditionOccurrence": {"CorrelatedCriteria": {
-        "Type": "ALL", "CriteriaList": [{
-            "Criteria": {"ConditionOccurrence": {}}, "Occurrence": {"Type": 2, "Count": 1},
-            "StartWindow": {"Start": {"Days": 7, "Coeff": -1}, "End": {"Days": 7, "Coeff": 1}}
-        }]}}}]}}"#;
-    let definition = trefoil_atlas::Definition::parse(definition).unwrap();
-    let count = |periods| {
-        omop.plain
-            .run(&format!("SELECT * FROM ({}) c ORDER BY 1, 2", definition.cohort(periods).unwrap()))
-            .map(|run| run.rows)
+    assert_eq!(forwards, backwards, "the order of the rows decides");
+    forwards
+}
+
+/// See journal/bugs/W2418.
+#[test]
+fn records_that_share_an_id_and_a_day_are_told_apart() {
+    let rows = [
+        "condition_occurrence 7 1 5 2020-01-01 - 2020-01-20 - 2",
+        "condition_occurrence 7 1 5 2020-01-01 - 2020-01-10 - 2",
+        "condition_occurrence 7 1 5 2020-01-01 - 2020-01-10 - 1",
+    ];
+    let cohort = |criterion, limit| {
+        let entry = json!({"CriteriaList": [{"ConditionOccurrence": criterion}], "PrimaryCriteriaLimit": {"Type": limit}});
+        let exit = json!({"DateOffset": {"DateField": "EndDate", "Offset": 0}});
+        cohort_of(&rows, json!({"PrimaryCriteria": entry, "EndStrategy": exit}))
     };
-    let right = count(Periods::Any).unwrap();
-    assert!(count(Periods::Disjoint).ok().is_none_or(|found| found == right), "another cohort");
+    assert_eq!(cohort(json!({}), "First"), "1 2020-01-01 2020-01-10");
+    let of_type = |id| json!({"First": true, "ConditionType": [{"CONCEPT_ID": id}]});
+    assert_eq!(cohort(of_type(1), "All"), "1 2020-01-01 2020-01-10");
+    assert_eq!(cohort(of_type(2), "All"), "");
+}
+
+/// See journal/bugs/W2418.
+#[test]
+fn a_person_dies_once_however_many_hospitals_report_it() {
+    let rows = ["death 1 2020-03-05 - 1", "death 1 2020-03-01 - 2", "death 1 2020-03-01 - 2"];
+    let cohort = |criterion| {
+        let entry = json!({"CriteriaList": [{"Death": criterion}], "PrimaryCriteriaLimit": {"Type": "All"}});
+        let exit = json!({"DateOffset": {"DateField": "StartDate", "Offset": 0}});
+        let all = json!({"Type": "All"});
+        cohort_of(&rows, json!({"PrimaryCriteria": entry, "EndStrategy": exit, "ExpressionLimit": all}))
+    };
+    assert_eq!(cohort(json!({})), "1 2020-03-01 2020-03-01");
+    assert_eq!(cohort(json!({"DeathType": [{"CONCEPT_ID": 1}]})), "1 2020-03-05 2020-03-05");
+}
+
+/// See journal/bugs/W2418.
+#[test]
+fn the_preset_has_a_key_for_each_table_that_a_definition_reads() {
+    let schema = Schema::parse(SCHEMA, 1).unwrap();
+    for table in schema.tables.iter().filter(|table| table.key_column.is_some()) {
+        let key = if table.name == "death" { "person_id".to_owned() } else { format!("{}_id", table.name) };
+        assert_eq!((table.describe_row_key(), table.unique_keys.len()), (key, 1));
+    }
 }

@@ -86,18 +86,6 @@ fn a_definition_from_atlas_gives_its_attrition_and_a_saved_cohort() {
 }
 
 #[test]
-fn the_console_checks_periods_that_are_said_to_be_disjoint() {
-    let network = Network::stopped();
-    let ddl = trefoil_client::synth::omop::SCHEMA.to_owned() + include_str!("../../../presets/omop/lean.sql");
-    start_synthetic(&network, &ddl, "--omop 60 --concepts 500 --rows-each 10", "files/vocabulary");
-    let mut again = network.client("upload --allow-duplicates --batch again", "hospital-1");
-    again.arg("observation_period=files/hospital-1/night-0/observation_period.csv");
-    Ended::of(again.current_dir(network.path())).succeeds();
-    let console = Console::start(&network, "researcher");
-    Ended::of(browser("overlaps.py").arg(&console.link)).succeeds();
-}
-
-#[test]
 fn a_text_without_its_commit_is_not_reported_as_done() {
     let network = Network::loaded(&[]);
     let console = Console::start(&network, "researcher");

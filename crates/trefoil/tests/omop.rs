@@ -206,43 +206,28 @@ fn a_definition_from_atlas_is_counted_on_synthetic_hospitals() {
 
 /// See journal/bugs/W2418.
 #[test]
-fn periods_that_are_said_to_be_disjoint_are_counted_first() {
+fn a_hospital_may_not_repeat_an_id_and_another_hospital_may() {
     let options = "--hospitals 2 --workers 1 --policy guarded";
     let network = Network::empty(Path::new(env!("CARGO_BIN_EXE_trefoil")), SCHEMA, options).unwrap();
     let call = |command: &str| network.call(&command.split(' ').collect::<Vec<_>>());
     call("synth --dir data --omop 60 --concepts 500 --hospitals 1 --csv").unwrap();
     use_vocabulary(&network, Path::new("data/vocabulary"));
-    let definition = r#"{"PrimaryCriteria": {"CriteriaList": [{"ConditionOccurrence": {"CorrelatedCriteria": {
-        "Type": "ALL", "CriteriaList": [{
-            "Criteria": {"ConditionOccurrence": {}}, "Occurrence": {"Type": 2, "Count": 1},
-            "StartWindow": {"Start": {"Days": 7, "Coeff": -1}, "End": {"Days": 7, "Coeff": 1}}
-        }]}}}]}}"#;
-    fs::write(network.folder().join("nested.json"), definition).unwrap();
-    let after_upload = |batch: &str| {
+    let upload = |hospital: u32, batch: &str| {
         let file = "observation_period=data/hospital-1/night-0/observation_period.csv";
         call(&format!(
-            "upload --profile net/profiles/hospital-1.toml --allow-duplicates --batch {batch} {file}"
-        ))
-        .unwrap();
-        call(&format!(
-            "cohort --profile net/profiles/researcher.toml --disjoint-periods --save {batch} nested.json"
+            "upload --profile net/profiles/hospital-{hospital}.toml --allow-duplicates --batch {batch} {file}"
         ))
     };
-    // Only the attrition names this table. A party logs a query before it admits it.
-    let asked =
-        || call("audit --profile net/profiles/auditor.toml").unwrap().matches("condition_occurrence").count();
+    upload(1, "first").unwrap();
+    let error = format!("{:?}", upload(1, "again").unwrap_err());
+    assert!(error.contains("observation_period_id"), "{error}");
+    upload(2, "first").unwrap();
+    let definition = r#"{"PrimaryCriteria": {"CriteriaList": [{"ObservationPeriod": {}}]}}"#;
+    fs::write(network.folder().join("observed.json"), definition).unwrap();
     // The name is a reserved word: see journal/bugs/B3780.
-    after_upload("case").unwrap();
-    let without_overlaps = asked();
-    // All but a few overlap: see journal/bugs/W3540.
-    let file = network.folder().join("data/hospital-1/night-0/observation_period.csv");
-    let text = fs::read_to_string(&file).unwrap();
-    fs::write(file, String::from_iter(text.split_inclusive('\n').take(text.lines().count() - 4))).unwrap();
-    let error = format!("{:?}", after_upload("twice").unwrap_err());
-    assert!(error.contains("people overlap") && error.contains("twice has been saved"), "{error}");
-    // See journal/bugs/S3710.
-    assert!(without_overlaps > 0);
-    assert_eq!(asked(), 2 * without_overlaps, "the parties can tell that periods overlap");
+    let attrition =
+        call("cohort --profile net/profiles/researcher.toml --format csv --save case observed.json");
+    assert_eq!(attrition.unwrap(), "step,people\nEntry,60\n");
 }
 
 /// See journal/bugs/B2423.

@@ -17,7 +17,7 @@ mod study;
 mod tests;
 
 use serde::{Deserialize, Serialize};
-use trefoil_schema::{Column, Domain, HOSPITAL_COLUMN, Schema, Table, Type};
+use trefoil_schema::{Column, Domain, Schema, Table, Type};
 
 pub use atlas::Atlas;
 use filter::Events;
@@ -59,9 +59,6 @@ pub struct Query {
     steps: Vec<String>,
     /// A query of those who remain, which can be saved as a [`Named`] cohort.
     members: String,
-    /// If those two take observation periods not to overlap: a query that has the group 1 where they do.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    overlaps: Option<String>,
 }
 
 impl Cohort {
@@ -110,12 +107,7 @@ impl Cohort {
         }
         let (views, counts) = (views.join(", "), counts.join("\nUNION ALL "));
         let order = places([1].into_iter().chain(3..3 + strata.len()));
-        Ok(Query {
-            sql: format!("{SUPPRESS}WITH {views}\n{counts}\nORDER BY {order}"),
-            steps,
-            members,
-            overlaps: None,
-        })
+        Ok(Query { sql: format!("{SUPPRESS}WITH {views}\n{counts}\nORDER BY {order}"), steps, members })
     }
 
     fn entries(&self) -> Vec<&Events> {
@@ -183,12 +175,6 @@ impl<'a> Source<'a> {
 
     fn key(&self) -> String {
         quoted(&self.patient().name)
-    }
-
-    /// Whether the schema gives each hospital one row of a patient.
-    fn is_keyed_by_patient(&self) -> bool {
-        let key = self.table.row_key.iter().copied();
-        key.filter(|&it| self.table.columns[it].name != HOSPITAL_COLUMN).eq(self.table.patient_column())
     }
 
     /// The date that its rows are kept in the order of.

@@ -84,9 +84,6 @@ impl Criterion {
             let date = source.column(&window.column)?;
             if source.table.order_column.is_some() || date.ty != Type::Date || at_least > 1 {
                 terms.push(window.term(&source)?);
-            } else if source.is_keyed_by_patient() {
-                // Such a date, of death for one, is a fact about the person. It is cheap once there is only one.
-                return Ok(if_known(window.days.test(&source.least(date, &terms), day)?));
             } else {
                 terms.push(window.test()?);
             }

@@ -55,17 +55,17 @@ fn the_answers_equal_postgresqls() {
     }
 }
 
-/// See journal/bugs/W3900.
+/// No key holds across hospitals. See journal/bugs/W3900 and W4008.
 #[test]
-fn any_row_meets_a_window_unless_the_patient_is_the_table_s_key() {
+fn any_row_meets_a_window_whatever_the_table_s_key() {
     let rows = "INSERT INTO c SELECT n, '2021-01-15' FROM generate_series(1, 5) n;
         INSERT INTO shots VALUES (1, 1, '2017-10-15'), (1, 2, '2020-10-15'), (2, 1, '2020-10-15'),
             (3, 1, '2017-10-15'), (4, 1, NULL);";
-    for (key, meet) in [
-        ("", 2),
-        ("trefoil: key (hospital_id)", 2),
-        ("trefoil: key (patient_id)", 1),
-        ("trefoil: key (hospital_id, patient_id)", 1),
+    for key in [
+        "",
+        "trefoil: key (hospital_id)",
+        "trefoil: key (patient_id)",
+        "trefoil: key (hospital_id, patient_id)",
     ] {
         let ddl = format!(
             "CREATE TABLE c (patient_id BIGINT NOT NULL, index_date DATE NOT NULL);
@@ -74,7 +74,7 @@ fn any_row_meets_a_window_unless_the_patient_is_the_table_s_key() {
         );
         let mut postgres = trefoil_judge::Postgres::start().unwrap();
         postgres.load(&format!("{ddl}{rows}")).unwrap();
-        for (excludes, stay) in [(false, meet), (true, 5 - meet)] {
+        for (excludes, stay) in [(false, 2), (true, 3)] {
             let rule = json!({
                 "kind": "events", "excludes": excludes, "events": {"table": "shots", "filters": []}, "at_least": 1,
                 "window": {"column": "given", "days": {"from": -365, "to": -1}},

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
-use trefoil_atlas::{Definition, Periods};
+use trefoil_atlas::Definition;
 use trefoil_client::explain::Explanation;
 use trefoil_ingest::{Source, merge_graph};
 use trefoil_plan::{Disclosure, Options, compile};
@@ -37,9 +37,6 @@ pub struct Costs {
     /// Also counts the merge of a night's batches.
     #[arg(long)]
     night: bool,
-    /// Takes no person's observation periods to overlap.
-    #[arg(long)]
-    disjoint_periods: bool,
     /// Also counts so many of the definitions that `judge cohorts` draws.
     #[arg(long, default_value_t = 0)]
     random: u64,
@@ -75,8 +72,7 @@ impl Costs {
     }
 
     fn queries(&self, preset: &Preset) -> Result<Vec<(String, String)>> {
-        let periods = if self.disjoint_periods { Periods::Disjoint } else { Periods::Any };
-        let attrition = |json: &str| Definition::parse(json)?.attrition(periods);
+        let attrition = |json: &str| Definition::parse(json)?.attrition();
         let mut queries = Vec::new();
         for seed in 0..self.random {
             queries

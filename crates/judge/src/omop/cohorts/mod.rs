@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result};
 pub(super) use generate::definition;
-use trefoil_atlas::{Definition, Periods};
+use trefoil_atlas::Definition;
 
 use super::{Omop, Outcome, Preset};
 
@@ -19,7 +19,7 @@ const CIRCES_COHORT: &str = "SELECT subject_id, cohort_start_date, cohort_end_da
 const COHORT_TABLE: &str = "CREATE TABLE cohort (
     cohort_definition_id int, subject_id bigint, cohort_start_date date, cohort_end_date date); SET jit = off";
 
-/// A run of random definitions. In one set of records in five no periods overlap, and the queries are told so.
+/// A run of random definitions. In one set of records in five no periods overlap.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Cohorts {
     #[arg(long, default_value_t = 0)]
@@ -51,8 +51,7 @@ impl Cohorts {
         let seeds: Vec<u64> = (self.seed..self.seed + self.count).collect();
         for seeds in seeds.chunk_by(|a, b| a / DEFINITIONS_EACH == b / DEFINITIONS_EACH) {
             let (number, preset) = (seeds[0] / DEFINITIONS_EACH, Preset::new(200, "")?);
-            let periods = if number % 5 == 4 { Periods::Disjoint } else { Periods::Any };
-            let records = records::rough(&preset, periods, number);
+            let records = records::rough(&preset, number % 5 != 4, number);
             let mut omop = Omop::new(preset, records)?;
             omop.postgres.execute(COHORT_TABLE)?;
             for &seed in seeds {
@@ -60,19 +59,19 @@ impl Cohorts {
                     Some(file) => std::fs::read_to_string(file)?.replace('\n', " "),
                     None => definition(seed, omop.preset.concepts).to_string(),
                 };
-                let outcome = self.judge(&mut omop, &circe.script(&definition)?, &definition, periods)?;
+                let outcome = self.judge(&mut omop, &circe.script(&definition)?, &definition)?;
                 report(Trial { seed, definition, outcome });
             }
         }
         Ok(())
     }
 
-    fn judge(&self, omop: &mut Omop, script: &str, definition: &str, periods: Periods) -> Result<Outcome> {
+    fn judge(&self, omop: &mut Omop, script: &str, definition: &str) -> Result<Outcome> {
         omop.postgres.execute("DISCARD TEMP")?;
         if let Err(error) = omop.postgres.execute(script) {
             return Ok(Outcome::Unjudged(format!("{error:#}")));
         }
-        let queries = |it: Definition| Ok((it.cohort(periods)?, it.attrition(periods)?, it.steps().len()));
+        let queries = |it: Definition| Ok((it.cohort()?, it.attrition()?, it.steps().len()));
         let (cohort, attrition, steps) = match Definition::parse(definition).and_then(queries) {
             Ok(queries) => queries,
             Err(error) => return Ok(Outcome::Refused(error.to_string())),

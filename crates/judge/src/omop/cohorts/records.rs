@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_atlas::Periods;
 use trefoil_schema::Datum;
 
 use super::Preset;
@@ -13,8 +12,8 @@ const PATIENTS: u32 = 14;
 const FIRST_NEW_ID: i64 = 1 << 40;
 
 /// Most dates lie on a coarse grid, so that records share days and meet the edges of windows and of periods. Some records
-/// end before they start. Unless the `periods` are disjoint, most people have several that overlap.
-pub(super) fn rough(preset: &Preset, periods: Periods, seed: u64) -> Vec<Vec<Vec<Datum>>> {
+/// end before they start. If periods may `overlap`, most people have several that do.
+pub(super) fn rough(preset: &Preset, overlap: bool, seed: u64) -> Vec<Vec<Vec<Datum>>> {
     let (mut tables, mut choices) = (preset.records(PATIENTS, 100, seed), Choices::random(seed));
     for (table, rows) in preset.schema.tables.iter().zip(&mut tables) {
         for (value, column) in rows.iter_mut().flat_map(|row| row.iter_mut().zip(&table.columns)) {
@@ -31,8 +30,8 @@ pub(super) fn rough(preset: &Preset, periods: Periods, seed: u64) -> Vec<Vec<Vec
         visit_days.entry(person.clone()).or_default().push(*day);
     }
     let rows = &mut tables[of_periods];
-    match periods {
-        Periods::Disjoint => {
+    match overlap {
+        false => {
             let mut kept: Vec<Vec<Datum>> = Vec::new();
             for row in std::mem::take(rows) {
                 let overlaps =
@@ -41,7 +40,7 @@ pub(super) fn rough(preset: &Preset, periods: Periods, seed: u64) -> Vec<Vec<Vec
             }
             *rows = kept;
         }
-        Periods::Any => {
+        true => {
             for (number, mut row) in (0..).zip([rows.clone(), rows.clone()].concat()) {
                 let Some(days) = visit_days.get(&row[1]).filter(|_| choices.chance(60)) else { continue };
                 let mut ends = [(); 2].map(|()| choices.pick(days) + choices.pick(&[0, 0, 1, -1, -30, 30]));
