@@ -207,9 +207,9 @@ FROM followed WHERE LEAST(outcome_date, end_date) > index_date",
 fn arms_view(arms: &[Named; 2], key: &str, has_exit: bool) -> String {
     let if_exit = |text: String| if has_exit { text } else { String::new() };
     let select = |Named { table, patient, entry, exit, .. }: &Named, treated: u8| {
-        // Only a row that gives day 0 gives the exit.
+        // The exit is the earliest of the rows that give day 0. A condition would count as dropping the later entries.
         let exit = exit.as_ref().map_or("CAST(NULL AS DATE)".to_owned(), |exit| {
-            format!("CASE WHEN {entry} = MIN({entry}) OVER (PARTITION BY {patient}) THEN {exit} END")
+            format!("FIRST_VALUE({exit}) OVER (PARTITION BY {patient} ORDER BY {entry}, {exit})")
         });
         let exit = if_exit(format!(", {exit} AS exit_date"));
         format!("SELECT {patient} AS {key}, {treated} AS treated, {entry} AS entry_date{exit} FROM {table}")

@@ -61,7 +61,6 @@ fn covariate(builder: &mut Builder) -> Value {
     covariate
 }
 
-/// The steps that need no study, each with the tables that it reads spelled out.
 fn descriptions(schema: &Schema, seed: u64) -> Vec<String> {
     let builder = &mut Builder::new(schema, seed);
     let views = ["first", "second", "third"].map(|name| saved(builder, schema, name));
@@ -73,12 +72,17 @@ fn descriptions(schema: &Schema, seed: u64) -> Vec<String> {
         "last_day": "2060-01-01", "ends_at_exit": true, "censors": some(0, occurrence), "covariates": some(1, covariate),
         "adjustment": {"by": "terms"}, "points": 4, "max_rows": 1024,
     });
+    spelled_out(study, schema, views.into())
+}
+
+/// The steps that need no study, each with the tables that it reads spelled out.
+fn spelled_out(study: Value, schema: &Schema, views: Vec<View>) -> Vec<String> {
     let steps =
         serde_json::from_value::<Study>(study).unwrap().protocol(schema, &views, false).unwrap().steps;
     let table = steps[0].sql.split_once(" AS\n").unwrap().1.strip_suffix(";\nCOMMIT").unwrap();
     let with = format!(
         "WITH analytic AS TABLE (WITH {} SELECT * FROM ({table}) made)\n",
-        views.map(|view| view.definition).join(", ")
+        Vec::from_iter(views.into_iter().map(|view| view.definition)).join(", ")
     );
     let open = steps[1..].iter().filter(|step| !step.needs_study);
     open.map(|step| step.sql.replace(SUPPRESS, &with)).collect()
@@ -163,4 +167,47 @@ fn the_table_follows_the_manual() {
     let mut last = events("stays", "began");
     last[0]["is_final"] = json!(true);
     assert_eq!(table(last, events("people", "died")), ["(4,1,0,2,)", "(6,1,1,60,1)", "(7,1,0,7,0)"]);
+}
+
+/// See journal/bugs/B3950.
+#[test]
+fn self_service_describes_a_comparison_though_a_few_patients_enter_twice() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let visit =
+        |who: usize, day: &str, group: usize| format!("{who},1,{who},2020-{day},1,IP,{group},E041,7,1");
+    let entries = (0..80).map(|who| visit(who, "01-01", 1 + who % 2)).chain([visit(0, "06-01", 1)]);
+    let outcomes = (0..40).map(|who| visit(who, "01-20", 3));
+    let parse = |line: String| {
+        let cells = line.split(',').zip(&schema.tables[1].columns);
+        Vec::from_iter(cells.map(|(cell, column)| column.ty.parse(cell).unwrap()))
+    };
+    let tables = vec![Vec::new(), entries.chain(outcomes).map(parse).collect(), Vec::new()];
+    let plain = trefoil_judge::Plain::new(&schema, &Data { tables, padding: 3, chunk_len: 64 }).unwrap();
+    let views: [View; 2] = [("first", 1), ("second", 2)].map(|(name, group)| {
+        let definition = format!(
+            "{name}(who, since, till) AS TABLE (SELECT patient_id, admit_date, admit_date + 100 FROM encounters WHERE dx_group = {group})"
+        );
+        let columns = [("who", Kind::Integer), ("since", Kind::Date), ("till", Kind::Date)];
+        let columns = columns.map(|(name, kind)| Heading { name: name.into(), kind });
+        let table = json!({"snapshot": 1, "columns": [], "is_declared": false, "parts": []});
+        serde_json::from_value(json!({"name": name, "definition": definition, "columns": columns, "table": table}))
+            .unwrap()
+    });
+    let events =
+        json!({"table": "encounters", "filters": [{"column": "dx_group", "test": "is", "values": ["3"]}]});
+    let study = json!({
+        "name": "analytic", "target": "first", "comparator": "second", "days": 365, "last_day": "", "ends_at_exit": true,
+        "outcomes": [{"kind": "events", "events": events, "column": "admit_date"}], "censors": [], "covariates": [],
+        "adjustment": {"by": "terms"}, "points": 4, "max_rows": 1024,
+    });
+    let options = trefoil_plan::Options {
+        disclosure: Some(trefoil_plan::Disclosure::self_service(11)),
+        ..Default::default()
+    };
+    let queries = spelled_out(study, &schema, views.into());
+    assert!(!queries.is_empty());
+    for sql in queries {
+        let [guarded, open] = [plain.run_with(&sql, &options), plain.run(&sql)];
+        assert_eq!(guarded.unwrap_or_else(|error| panic!("{error}\n{sql}")).rows, open.unwrap().rows);
+    }
 }
