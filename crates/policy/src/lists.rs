@@ -13,6 +13,7 @@ use trefoil_sql::{
 use crate::Guard;
 use crate::across::Asked;
 use crate::complements::patients_of;
+use crate::counting::least;
 use crate::joins::can_repeat;
 use crate::self_service::MAX_LIST_ROWS;
 use crate::support::{Set, Support, Supports};
@@ -129,22 +130,27 @@ impl Guard<'_> {
         let steps = along(steps, &whose, (before, lag));
         let changes = Scalar::from(before).compare(Comparison::Ne, rows.into());
 
-        let values = self.known.bounds.of(&key.into()).values.min(MAX_LIST_ROWS as f64) as usize;
-        let word_count = values.max(1).div_ceil(VALUES_PER_WORD);
+        let values = self.known.bounds.of(&key.into()).values;
+        let word_count = (values.min(MAX_LIST_ROWS as f64) as usize).max(1).div_ceil(VALUES_PER_WORD);
+        // NULL takes a place too. The planner knows no bound on a rank or a sum, and the courses are sorted by them.
+        let places = values + 1.0;
+        let per_word = places.min(VALUES_PER_WORD as f64) as usize;
+        let is_short = places <= (word_count * per_word) as f64;
+        let at_most = |id: ColumnId, most: usize| match is_short {
+            true => least([id.into(), number(most).cast(id.ty())]),
+            false => id.into(),
+        };
         let is_at = |of: Scalar, count, at| {
             of.arithmetic(Remainder, number(count)).compare(Comparison::Eq, number(at))
         };
         let bits = |at: usize| {
             let bit = changes.clone().choose(number(2 << (2 * at)), number(1 << (2 * at)));
-            (is_at(place.into(), VALUES_PER_WORD, at), bit)
+            (is_at(place.into(), per_word, at), bit)
         };
-        let bits = Scalar::Case {
-            branches: (0..VALUES_PER_WORD).map(bits).collect(),
-            otherwise: Box::new(number(0)),
-        };
+        let bits =
+            Scalar::Case { branches: (0..per_word).map(bits).collect(), otherwise: Box::new(number(0)) };
         let words = Vec::from_iter((0..word_count).map(|at| {
-            let filter =
-                is_at(Scalar::from(place).arithmetic(Divide, number(VALUES_PER_WORD)), word_count, at);
+            let filter = is_at(Scalar::from(place).arithmetic(Divide, number(per_word)), word_count, at);
             let word = Aggregate { filter, ..Aggregate::new(Sum, bits.clone()) };
             (self.ids.fresh(word.ty()), word)
         }));
@@ -159,11 +165,12 @@ impl Guard<'_> {
         let mut rel = steps.aggregate(whose, [&outline[..], &words].concat());
         let reach = Scalar::from(last).arithmetic(Subtract, first.into()).arithmetic(Add, number(1));
         let is_run = Scalar::all([reach.compare(Comparison::Eq, length.into()), !Scalar::from(is_uneven)]);
-        let mut only_if = |condition: Scalar, id: ColumnId| {
-            rel.materialize(condition.choose(id.into(), number(0).cast(id.ty())), self.ids)
+        let mut only_if = |condition: Scalar, id: ColumnId, most| {
+            rel.materialize(condition.choose(at_most(id, most), number(0).cast(id.ty())), self.ids)
         };
-        let ends = [first, last].map(|id| only_if(is_run.clone(), id));
-        let words = words.iter().map(|(id, _)| only_if(!is_run.clone(), *id)).collect();
+        let ends = [first, last].map(|id| only_if(is_run.clone(), id, places as usize));
+        let words =
+            words.iter().map(|(id, _)| only_if(!is_run.clone(), *id, (1 << (2 * per_word)) - 1)).collect();
         let spans = rel.materialize(Scalar::from(length).compare(Comparison::Gt, number(1)), self.ids);
         Courses { rel, ends, words, spans }
     }
