@@ -114,7 +114,7 @@ impl Guard<'_> {
         }
         let mut node = match self.is_self_service() && is_cut {
             true => {
-                let mut node = self.with_outsiders(across, &mut groups);
+                let mut node = self.with_outsiders(across, &mut groups, &aggregates);
                 let asked = Asked { input: &input, rows: &rows, keys: &keys, aggregates: &aggregates };
                 self.with_sides(&mut node, &mut groups, &asked);
                 self.with_steps(&mut node, &mut groups, &asked);

@@ -52,6 +52,10 @@ impl Guard<'_> {
             if !of.is_scale() {
                 counts.extend(self.complement(across, patient, id, of));
                 counts.extend(self.passed_over(across, patient, of));
+                for lost in self.lost_in_cell(across.input(), of) {
+                    let count = self.count(across, patient, lost);
+                    counts.push(self.unless_nobody(count));
+                }
                 // A condition within the value, such as a factor, may well drop no row.
                 if self.known.lineage.of(&of.argument).has_condition && across.counted_by(of) != Some(patient)
                 {
@@ -120,9 +124,15 @@ impl Guard<'_> {
 
     /// Makes the cells of some `groups` rest on the patients outside them: those of the other groups; those of the tables who
     /// are not in the group, or in none; and those whom each table's filter leaves out.
-    pub(crate) fn with_outsiders(&mut self, mut across: Across, groups: &mut Supports) -> Rel {
+    pub(crate) fn with_outsiders(
+        &mut self,
+        mut across: Across,
+        groups: &mut Supports,
+        cells: &[(ColumnId, Aggregate)],
+    ) -> Rel {
         let Rel::Aggregate { input, keys, .. } = &across.node else { unreachable!("it is an aggregate") };
         let (rows, keys, patient) = ((**input).clone(), keys.clone(), patients_of(&across.rows)[0]);
+        let read = across.node.columns_read();
         let inside = self.count(&mut across, patient, Scalar::TRUE);
         let (is_unique, of_rows, mut counts) = (across.is_unique(patient), across.rows.clone(), Vec::new());
         let (mut node, mut sum) = (across.finish(), inside.clone());
@@ -161,8 +171,13 @@ impl Guard<'_> {
             }
         }
         let outside = least(counts.iter().map(|count| self.unless_nobody(count.clone())));
-        let mut supports = self.outside_filters(&rows);
+        let mut supports = self.outside_filters(&rows, read);
         groups.chosen_by.extend(supports.iter().filter(|_| !self.disclosure.suppresses));
+        for (id, cell) in cells {
+            if !self.known.flags.contains(id) {
+                groups.columns.entry(*id).or_default().extend(self.lost_below(&rows, cell));
+            }
+        }
         supports.extend((!counts.is_empty()).then(|| Support::exactly(node.materialize(outside, self.ids))));
         groups
             .columns

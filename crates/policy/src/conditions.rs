@@ -13,21 +13,31 @@ use crate::constants::StandIn;
 
 impl Guard<'_> {
     /// For each condition within an aggregate below some `rows`, rows of just the patients who lose a row to it.
-    pub(crate) fn dropped_within_totals(&mut self, rows: &Rel) -> Vec<Rel> {
+    /// The cells `read` these columns. To those come all that a step reads, other than to tell one patient's groups apart.
+    pub(crate) fn dropped_within_totals(&mut self, rows: &Rel, mut read: ColumnSet) -> Vec<Rel> {
         // The columns that a total further up takes its values from.
         let (mut taken, mut dropped) = (ColumnSet::new(), Vec::new());
         rows.walk(&mut |node| {
             let conditions =
-                BTreeSet::from_iter(self.conditions_of(node, &mut taken).into_iter().map(simplify));
+                BTreeSet::from_iter(self.conditions_of(node, &read, &mut taken).into_iter().map(simplify));
             for condition in conditions.iter().filter(|it| !it.columns().is_empty()) {
-                dropped.push(self.losing(node, condition));
+                let matched = node.clone().map_inputs(&mut |it| without_unmatched(it, &condition.columns()));
+                dropped.push(self.losing(matched, condition));
             }
+            read.extend(match node {
+                Rel::Aggregate { .. } => node.scalars().into_iter().flat_map(Scalar::columns).collect(),
+                Rel::Project { columns, .. } => {
+                    let used = columns.iter().filter(|(id, _)| read.contains(id));
+                    used.flat_map(|(_, value)| value.columns()).collect()
+                }
+                _ => node.columns_read(),
+            });
         });
         dropped
     }
 
     /// The conditions that a row must meet to count towards the aggregates of `node`, or those that have `taken` its columns.
-    fn conditions_of(&self, node: &Rel, taken: &mut ColumnSet) -> Vec<Scalar> {
+    fn conditions_of(&self, node: &Rel, read: &ColumnSet, taken: &mut ColumnSet) -> Vec<Scalar> {
         let (mut totals, mut values) = (Vec::new(), Vec::new());
         match node {
             Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
@@ -36,6 +46,11 @@ impl Guard<'_> {
             Rel::Window { functions, .. } => {
                 for (id, function) in functions {
                     match function {
+                        // A running sum of flags that only numbers a patient's episodes is no total of anything.
+                        WindowFunction::Aggregate(of, _)
+                            if !read.contains(id)
+                                && of.filter == Scalar::TRUE
+                                && self.is_flag(&of.argument) => {}
                         WindowFunction::Aggregate(of, _) => totals.push(of),
                         _ if taken.contains(id) => values.extend(function.scalars()),
                         _ => {}
@@ -119,13 +134,12 @@ impl Guard<'_> {
         conditions
     }
 
-    fn is_flag(&self, value: &Scalar) -> bool {
+    pub(crate) fn is_flag(&self, value: &Scalar) -> bool {
         value.ty() == Type::Boolean || value.ty().is_number() && self.known.bounds.of(value).is_indicator()
     }
 
     /// Rows of just the patients for whom `node` reads a row, or a pair, that fails a `condition`.
-    fn losing(&mut self, node: &Rel, condition: &Scalar) -> Rel {
-        let rows = without_unmatched(node.inputs()[0].clone(), &condition.columns());
+    pub(crate) fn losing(&mut self, node: Rel, condition: &Scalar) -> Rel {
         // Two counts are as easy to plan as the total itself, where the negation could make the planner list pairs.
         let [all, kept] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
         let counts = vec![
@@ -133,13 +147,9 @@ impl Guard<'_> {
             (kept, Aggregate { filter: condition.clone(), ..Aggregate::count_rows() }),
         ];
         let counted = match node {
-            Rel::Join { right, on, .. } => rows.join(
-                JoinKind::Group(counts),
-                without_unmatched((**right).clone(), &condition.columns()),
-                on.clone(),
-            ),
-            Rel::Aggregate { keys, .. } if self.has_pairs(&rows) => rows.aggregate(keys.clone(), counts),
-            _ => return self.failing(&rows, condition),
+            Rel::Join { left, right, on, .. } => left.join(JoinKind::Group(counts), *right, on),
+            Rel::Aggregate { input, keys, .. } if self.has_pairs(&input) => input.aggregate(keys, counts),
+            node => return self.failing(node.inputs()[0], condition),
         };
         counted.filter(Scalar::from(all).compare(Comparison::Gt, kept.into()))
     }

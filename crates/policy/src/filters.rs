@@ -1,7 +1,6 @@
 //! A cell less the same cell without one filter is the rows that the filter drops. So self-service counts their patients,
 //! wherever the filter lies: on a table, above a join, a window or a patient's totals, or in a join's condition.
 
-use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use trefoil_sql::{
@@ -24,11 +23,15 @@ pub enum Dropped {
     AtLeast,
 }
 
+/// Rows whose patients are counted, and whether they are needed: if so, none are too few as well.
+pub(crate) type Counted = (Rel, bool);
+
 impl Guard<'_> {
     /// The patients whose rows each filter below some `rows` drops. If those whom it keeps can exclude rows, also them:
     /// `NOT IN` a few leaves out a few.
-    pub(crate) fn outside_filters(&mut self, rows: &Rel) -> Set {
-        let mut counted = Vec::from_iter(self.dropped_within_totals(rows).into_iter().map(|it| (it, false)));
+    pub(crate) fn outside_filters(&mut self, rows: &Rel, read: ColumnSet) -> Set {
+        let mut counted =
+            Vec::from_iter(self.dropped_within_totals(rows, read).into_iter().map(|it| (it, false)));
         for_each_node(rows, Role::Kept, &ColumnSet::new(), &mut |node, role, excludes| {
             let picked = picked_by(node).filter(|_| role == Role::Excluding);
             let picked = picked.map(|it| (it, !self.disclosure.shows_zeros));
@@ -39,19 +42,24 @@ impl Guard<'_> {
             };
             counted.extend(dropped.into_iter().chain(matched).chain(picked));
         });
-        let (mut checked, mut supports) = (Vec::new(), BTreeSet::new());
-        for (rows, needed) in counted {
-            let alike = rows.duplicate(&mut ColumnIds::default()).0;
-            if !checked.contains(&alike) {
-                checked.push(alike);
-                supports.insert(self.patients_in_all(rows, needed));
-            }
-        }
-        supports
+        self.patients_in_each(counted)
+    }
+
+    /// A support for each of those that are `counted`.
+    pub(crate) fn patients_in_each(&mut self, counted: Vec<Counted>) -> Set {
+        let count = |(rows, needed): Counted| {
+            let alike = (rows.duplicate(&mut ColumnIds::default()).0, needed);
+            self.counted.iter().find(|it| it.0 == alike).map(|it| it.1).unwrap_or_else(|| {
+                let support = self.patients_in_all(rows, needed);
+                self.counted.push((alike, support));
+                support
+            })
+        };
+        counted.into_iter().map(count).collect()
     }
 
     /// The rows of [`Dropped::AtLeast`], if that is how `node` is counted.
-    fn wholly_dropped_by(&mut self, node: &Rel) -> Option<Rel> {
+    pub(crate) fn wholly_dropped_by(&mut self, node: &Rel) -> Option<Rel> {
         let Rel::Join { kind: JoinKind::Inner, left, right, on } = node else { return None };
         let (link, others) = self.link_and_others(on, right);
         if self.dropped == Dropped::Exactly
@@ -85,11 +93,7 @@ impl Guard<'_> {
             [_, has_events] if has_events || matches!(left, Rel::Values { .. }) => vec![(right, left)],
             _ => vec![(left, right)],
         };
-        let unmatched = |(ours, theirs): (&Rel, &Rel)| {
-            let (copy, names) = self.copy(theirs);
-            let linked = self.keys_of(ours, on).join(JoinKind::Semi, copy, link.clone().rename(&names));
-            linked.join(JoinKind::Anti, theirs.clone(), on.clone())
-        };
+        let unmatched = |(ours, theirs): (&Rel, &Rel)| self.unmatched(ours, theirs, &link, on);
         let mut dropped = Vec::from_iter(sides.into_iter().map(unmatched));
         // A row that keeps one match can lose another, and a sum changes with each.
         if *kind == JoinKind::Inner
@@ -103,9 +107,16 @@ impl Guard<'_> {
         dropped
     }
 
+    /// Those of `ours` that have no match `on` the whole condition, though the `link` alone gives them one.
+    pub(crate) fn unmatched(&mut self, ours: &Rel, theirs: &Rel, link: &Scalar, on: &Scalar) -> Rel {
+        let (copy, names) = self.copy(theirs);
+        let linked = self.keys_of(ours, on).join(JoinKind::Semi, copy, link.clone().rename(&names));
+        linked.join(JoinKind::Anti, theirs.clone(), on.clone())
+    }
+
     /// As much of a `side` as tells whose rows a join drops. Rows with the same keys are dropped together,
     /// and the planner can find the distinct keys of an earlier join without listing its pairs.
-    fn keys_of(&self, side: &Rel, on: &Scalar) -> Rel {
+    pub(crate) fn keys_of(&self, side: &Rel, on: &Scalar) -> Rel {
         let columns = side.columns();
         let is_on_keys = on.conjuncts().iter().all(|term| term.as_equality_with(&columns).is_some());
         let keys = &columns & &on.columns();
@@ -165,7 +176,7 @@ impl Guard<'_> {
     }
 
     /// The patients' equality in a join's condition, and its other terms.
-    fn link_and_others(&self, on: &Scalar, right: &Rel) -> (Scalar, Vec<Scalar>) {
+    pub(crate) fn link_and_others(&self, on: &Scalar, right: &Rel) -> (Scalar, Vec<Scalar>) {
         let is_link = |term: &Scalar| {
             term.as_equality_with(&right.columns()).is_some() && term.reads_only(&self.known.patients)
         };
@@ -223,7 +234,7 @@ fn picked_by(node: &Rel) -> Option<Rel> {
 }
 
 /// `condition IS NOT TRUE`, in terms that the planner can take apart.
-fn fails(condition: &Scalar) -> Scalar {
+pub(crate) fn fails(condition: &Scalar) -> Scalar {
     match condition {
         Scalar::Or(terms) => Scalar::all(terms.iter().map(fails)),
         Scalar::And(terms) => Scalar::any(terms.iter().map(fails)),

@@ -9,6 +9,7 @@ use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, JoinKind, Rel, Scalar, SqlErro
 use crate::constants::StandIn;
 use crate::counting::{least, window};
 use crate::distinct_rows::DistinctRows;
+use crate::filters::Counted;
 use crate::joins::can_repeat;
 use crate::lineage::Lineage;
 use crate::regrouped::Origin;
@@ -67,6 +68,8 @@ pub(crate) struct Guard<'a> {
     pub known: Known<'a>,
     /// For each [`Support::Total`], a relation of one row and its count. Only a copy may be added to the query.
     pub totals: Vec<(Rc<Rel>, ColumnId)>,
+    /// The rows whose patients have been counted, without their columns' ids, so that none are counted twice.
+    pub counted: Vec<(Counted, Support)>,
     pub findings: Findings,
 }
 

@@ -7,7 +7,8 @@
 //!
 //! Each row and each value has *supports*: counts of the patients behind it (`support`). One pass adds them (`guard`), by the
 //! four rules. They are counted where rows are summed up (`across`, `counting`), among the rows that contribute (`constants`),
-//! and in self-service among the others too (`complements`, `filters`, `conditions`, `scales`, `percentiles`, `lists`, `subtotals`).
+//! and in self-service among the others too (`complements`, `filters`, `conditions`, `lost_values`, `scales`,
+//! `percentiles`, `lists`, `subtotals`).
 //! They follow the values through `joins` and `unions`.
 //! A small one masks a value (`answer`), and never takes a large row away (`deciding`, `lookups`, `regrouped`).
 
@@ -27,6 +28,7 @@ mod joins;
 mod lineage;
 mod lists;
 mod lookups;
+mod lost_values;
 mod models;
 mod percentiles;
 mod regrouped;
@@ -106,9 +108,9 @@ impl Disclosure {
         }
         let with_ties = (!is_self_service && rel.has_open_ties()).then(|| rel.clone());
         let guarded = |rel, ids: &mut ColumnIds| {
-            let (is_paged, known, totals, findings) = Default::default();
+            let (is_paged, known, totals, counted, findings) = Default::default();
             let mut guard =
-                Guard { disclosure: self, dropped, schema, ids, is_paged, known, totals, findings };
+                Guard { disclosure: self, dropped, schema, ids, is_paged, known, totals, counted, findings };
             Ok::<_, SqlError>((guard.answer(rel, fields, implied_order)?, guard.findings.copies_ties))
         };
         // A copy that counts patients must choose among peers as its original does. Self-service has no open ties.

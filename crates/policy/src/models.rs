@@ -24,10 +24,20 @@ impl Disclosure {
         let variables = ColumnSet::from_iter(fields.iter().map(|field| field.column));
         let rel = with_copies(rel, fields, schema, ids)?.without_trimming(schema);
         let rel = break_ties(rel, &variables, Ties::All, ids);
-        let (disclosure, (is_paged, known, totals, findings)) =
+        let (disclosure, (is_paged, known, totals, counted, findings)) =
             (Disclosure { suppresses: false, ..self }, Default::default());
-        Guard { disclosure, dropped: crate::Dropped::Exactly, schema, ids, is_paged, known, totals, findings }
-            .model_rows(rel, variables)
+        Guard {
+            disclosure,
+            dropped: crate::Dropped::Exactly,
+            schema,
+            ids,
+            is_paged,
+            known,
+            totals,
+            counted,
+            findings,
+        }
+        .model_rows(rel, variables)
     }
 
     fn check_study(self) -> Result<()> {

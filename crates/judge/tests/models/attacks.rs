@@ -200,12 +200,11 @@ fn small_rates_and_weights_keep_their_digits_or_are_an_error() {
     }
 }
 
-/// See journal/bugs/S2513.
+/// A limit of exact answers, which docs/policy.md states. If this fails, that page promises too little.
 #[test]
-#[should_panic(expected = "one patient's value is shown")]
-fn known_issue_known_numbers_pad_an_arm() {
+fn known_numbers_can_pad_an_arm() {
     let text = "FIT linear 'ifelse(x == 0 | k == 5, cost, 150) ~ x'; SELECT * FROM t";
-    assert!(fit(&small_cohort(1).guarded(Some(11)), text).is_err(), "one patient's value is shown");
+    fit(&small_cohort(1).guarded(Some(11)), text).unwrap();
 }
 
 #[test]

@@ -179,8 +179,7 @@ fn a_condition_within_a_patient_s_total_drops_the_rows_of_a_few() {
 
 /// See journal/bugs/S3860.
 #[test]
-#[should_panic(expected = "40.00")]
-fn known_issue_stored_nulls_pad_the_few_whose_rows_a_cell_s_case_drops() {
+fn stored_nulls_do_not_pad_the_few_whose_rows_a_cell_s_case_drops() {
     with_second_visits(1).hides(&[
         "SELECT SUM(CASE WHEN EXTRACT(DAY FROM admit_date) <> 15 THEN charge ELSE 0 END) FROM encounters",
     ]);
@@ -188,8 +187,7 @@ fn known_issue_stored_nulls_pad_the_few_whose_rows_a_cell_s_case_drops() {
 
 /// See journal/bugs/S3861.
 #[test]
-#[should_panic(expected = "40.00")]
-fn known_issue_a_correlated_condition_drops_the_rows_of_a_few_from_a_subquery_s_total() {
+fn a_correlated_condition_drops_the_rows_of_a_few_from_a_subquery_s_total() {
     with_second_visits(1).hides(&["SELECT SUM((SELECT SUM(charge) FROM encounters e
          WHERE e.patient_id = p.patient_id AND EXTRACT(DAY FROM admit_date) <> zip3)) FROM patients p"]);
 }

@@ -12,6 +12,7 @@ mod generated;
 mod guards;
 mod large_rows;
 mod late_counts;
+mod lost_values;
 mod mixed_rows;
 mod oracle;
 mod outer_joins;

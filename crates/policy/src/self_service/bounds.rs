@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use trefoil_schema::{Column, Domain, Schema};
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, Constant, DatePart, Function, JoinKind,
-    Numeric, Rel, Scalar, Type, WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Constant, DatePart, Function,
+    JoinKind, Numeric, Rel, Scalar, Type, WindowFunction,
 };
 
 /// The most values that a stored measure may have.
@@ -110,7 +110,11 @@ impl Bound {
 
 /// The bounds of the columns that have been made so far.
 #[derive(Default)]
-pub(crate) struct Bounds(BTreeMap<ColumnId, Bound>);
+pub(crate) struct Bounds {
+    columns: BTreeMap<ColumnId, Bound>,
+    /// The columns that are not zero even before any filter.
+    never_zero: ColumnSet,
+}
 
 impl Bounds {
     /// Notes the columns that `node` makes, and what its filter says of the others.
@@ -158,7 +162,15 @@ impl Bounds {
             }
             Rel::Join { .. } | Rel::Sort { .. } => Vec::new(),
         };
-        self.0.extend(made);
+        let is_new = |id: &ColumnId| !self.columns.contains_key(id);
+        let never_zero =
+            made.iter().filter(|(id, bound)| is_new(id) && (bound.low > 0.0 || bound.high < 0.0));
+        self.never_zero.extend(never_zero.map(|(id, _)| *id));
+        self.columns.extend(made);
+    }
+
+    pub fn can_be_zero(&self, column: ColumnId) -> bool {
+        !self.never_zero.contains(&column)
     }
 
     fn narrow(&mut self, term: &Scalar) {
@@ -174,7 +186,7 @@ impl Bounds {
             },
             _ => {}
         }
-        self.0.insert(id, bound);
+        self.columns.insert(id, bound);
     }
 
     /// Whether `value` may be summed over many patients. A factor for all rows alike, as in a percentage, is no weight.
@@ -194,7 +206,7 @@ impl Bounds {
             _ if value.ty() == Type::Boolean => {
                 Bound { is_weighed: true, is_score: true, ..Bound::whole(0.0, 1.0) }
             }
-            Scalar::Column(id) => self.0.get(id).copied().unwrap_or(Bound::UNKNOWN),
+            Scalar::Column(id) => self.columns.get(id).copied().unwrap_or(Bound::UNKNOWN),
             Scalar::Cast(from, _) => self.of(from),
             Scalar::Arithmetic(operator, a, b) => self.arithmetic(*operator, a, b),
             Scalar::Call(Function::Float | Function::Numeric(Numeric::Mean | Numeric::OfFloat), of) => {

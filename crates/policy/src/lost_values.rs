@@ -1,0 +1,315 @@
+//! Self-service follows each value of a cell back to the table that stores it.
+//!
+//! **The invariant.** At each step on that way, the patients who lose a value to the step's condition are none, or enough.
+//! Only a row that has a value can lose one, so NULLs, zeros and the rows that an outer join makes up pad no count.
+//!
+//! A cell less the same cell without one condition is just those lost values. So the rule names no spelling of SQL: it takes
+//! apart every kind of node and of join, and a new kind does not compile until it says what it can lose.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use trefoil_sql::{
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel,
+    Scalar, WindowFunction, simplify,
+};
+
+use crate::constants::StandIn;
+use crate::filters::{Counted, fails};
+use crate::joins::can_repeat;
+use crate::support::Set;
+use crate::{Guard, coalesce};
+
+/// What a row must have to add something to a cell.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Load {
+    /// Nothing, since the row itself is counted.
+    Row,
+    /// Any value in this column.
+    Known(ColumnId),
+    /// A number other than zero in this column.
+    Amount(ColumnId),
+}
+
+/// The loads of some rows, each with the condition under which it gets into the value that is made of them.
+type Flows = BTreeSet<(Load, Scalar)>;
+
+impl Load {
+    fn column(self) -> Option<ColumnId> {
+        match self {
+            Load::Row => None,
+            Load::Known(id) | Load::Amount(id) => Some(id),
+        }
+    }
+
+    /// The same kind of load in another column.
+    fn moved_to(self, id: ColumnId) -> Load {
+        if matches!(self, Load::Amount(_)) && id.ty().is_number() {
+            Load::Amount(id)
+        } else {
+            Load::Known(id)
+        }
+    }
+}
+
+impl Guard<'_> {
+    /// The conditions of which each picks the `rows` that lose a value within the `cell`'s own expression.
+    pub(crate) fn lost_in_cell(&self, rows: &Rel, cell: &Aggregate) -> BTreeSet<Scalar> {
+        let not_null = rows.not_null(self.schema);
+        let flows = self.flows_into(cell, true, &not_null).into_iter();
+        let lost = flows.filter_map(|(load, passes)| {
+            // If every row has the load, the cell's other counts have these rows already.
+            let lacks = self.lacks(load, &not_null);
+            (lacks != Scalar::FALSE && passes != Scalar::TRUE)
+                .then(|| simplify(fails(&Scalar::any([lacks, passes]))))
+        });
+        lost.filter(|it| *it != Scalar::FALSE).collect()
+    }
+
+    /// For each step below a `cell` of some `rows`, the patients who lose one of its values there.
+    pub(crate) fn lost_below(&mut self, rows: &Rel, cell: &Aggregate) -> Set {
+        let flows = self.flows_into(cell, true, &rows.not_null(self.schema));
+        let mut counted = Vec::new();
+        self.follow_loads(rows, flows.into_iter().map(|(load, _)| load).collect(), &mut counted);
+        self.patients_in_each(counted)
+    }
+
+    /// Adds what `node` and the nodes below it lose of the `loads` of its rows.
+    fn follow_loads(&mut self, node: &Rel, loads: BTreeSet<Load>, counted: &mut Vec<Counted>) {
+        if loads.is_empty() {
+            return;
+        }
+        let inputs = node.inputs();
+        let not_null = ColumnSet::from_iter(inputs.iter().flat_map(|it| it.not_null(self.schema)));
+        let flows =
+            Flows::from_iter(loads.iter().flat_map(|&load| self.flows_through(node, load, &not_null)));
+        for (load, passes) in flows.iter().filter(|(_, passes)| *passes != Scalar::TRUE) {
+            let lacks = self.lacks(*load, &not_null);
+            // `filters` counts all the rows that a filter drops.
+            if lacks != Scalar::FALSE || !matches!(node, Rel::Filter { .. }) {
+                let keeps = simplify(Scalar::any([lacks, passes.clone()]));
+                counted.extend((keeps != Scalar::TRUE).then(|| (self.losing(node.clone(), &keeps), false)));
+            }
+        }
+        let needs = |load| flows.iter().any(|it| it.0 == load);
+        for (side, input) in inputs.into_iter().enumerate() {
+            let columns = input.columns();
+            let own =
+                flows.iter().map(|it| it.0).filter(|it| it.column().is_some_and(|id| columns.contains(&id)));
+            let mut own = BTreeSet::from_iter(own);
+            let rows_count = match node {
+                Rel::Join { kind, on, .. } if side == 1 => match kind {
+                    JoinKind::Inner | JoinKind::Full => needs(Load::Row),
+                    JoinKind::Left => needs(Load::Row) && can_repeat(input, on),
+                    JoinKind::Group(totals) => totals.iter().any(|(id, of)| {
+                        counts_rows(of) && loads.iter().any(|load| load.column() == Some(*id))
+                    }),
+                    JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_) | JoinKind::Single => false,
+                },
+                _ => needs(Load::Row),
+            };
+            own.extend(rows_count.then_some(Load::Row));
+            for lacks in
+                BTreeSet::from_iter(own.iter().map(|&it| (it == Load::Row, self.lacks(it, &not_null))))
+            {
+                counted.extend(self.lost_in_join(node, side, lacks));
+            }
+            self.follow_loads(input, own, counted);
+        }
+    }
+
+    /// The loads of a node's inputs that make a `load` of its own rows.
+    fn flows_through(&self, node: &Rel, load: Load, not_null: &ColumnSet) -> Flows {
+        fn made<T>(columns: &[(ColumnId, T)], load: Load) -> Option<&T> {
+            columns.iter().find(|(id, _)| Some(*id) == load.column()).map(|(_, it)| it)
+        }
+        let of_total = |total| self.flows_into(total, matches!(load, Load::Amount(_)), not_null);
+        let of_value = |value| self.flows_in(value, load, not_null);
+        let flows = match node {
+            Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } => Some(Flows::new()),
+            Rel::Filter { predicate, .. } => {
+                // A lone `COUNT(x)` has become a count of the rows that pass `x IS NOT NULL`.
+                let known = predicate.conjuncts().iter().filter_map(known_by);
+                let numbers = known.filter(|it| load == Load::Row && it.ty().is_number());
+                let counted = numbers.flat_map(|it| self.sources(it, not_null).into_keys()).map(Load::Known);
+                Some(counted.chain([load]).map(|it| (it, predicate.clone())).collect())
+            }
+            Rel::Sort { .. } => None,
+            Rel::Project { columns, .. } => made(columns, load).map(of_value),
+            // A group is there as long as any of its rows is.
+            Rel::Aggregate { .. } if load == Load::Row => Some(Flows::new()),
+            Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
+                made(aggregates, load).map(of_total)
+            }
+            Rel::Join { .. } => None,
+            Rel::Window { functions, .. } => made(functions, load).map(|function| match function {
+                WindowFunction::Aggregate(total, _) => of_total(total),
+                _ => function.scalars().into_iter().flat_map(of_value).collect(),
+            }),
+            Rel::UnionAll { columns, .. } => made(columns, load)
+                .map(|sources| sources.iter().map(|&id| (load.moved_to(id), Scalar::TRUE)).collect()),
+        };
+        flows.unwrap_or_else(|| [(load, Scalar::TRUE)].into())
+    }
+
+    /// The loads that make a `total`. If its `amount` matters, and not only that it has one, then so do theirs.
+    fn flows_into(&self, total: &Aggregate, amount: bool, not_null: &ColumnSet) -> Flows {
+        let (mut values, mut terms) = (Vec::new(), Vec::new());
+        // `COUNT(x)` has `x IS NOT NULL` in its filter.
+        for term in total.filter.conjuncts() {
+            match known_by(term).filter(|_| counts_rows(total)) {
+                Some(value) => values.push((value, false)),
+                None => terms.push(term.clone()),
+            }
+        }
+        values.push((&total.argument, false));
+        values.extend(
+            (amount && total.function != AggregateFunction::Count).then_some((&total.argument, true)),
+        );
+        let mut flows = Flows::from_iter(counts_rows(total).then_some((Load::Row, Scalar::TRUE)));
+        for (value, is_amount) in values.into_iter().filter(|_| !total.is_scale()) {
+            let Some(id) = value.columns().pop_first() else { continue };
+            let kind = if is_amount { Load::Amount(id) } else { Load::Known(id) };
+            for (load, passes) in self.flows_in(value, kind, not_null) {
+                // The patients behind a cell, and those outside it, are counted anyway.
+                if load.column().is_none_or(|id| !total.distinct || !self.known.patients.contains(&id)) {
+                    let passes = Scalar::all(terms.iter().cloned().chain([passes]));
+                    flows.insert((load, if load == Load::Row { Scalar::TRUE } else { simplify(passes) }));
+                }
+            }
+        }
+        flows
+    }
+
+    /// The loads that make one of this `kind` in a `value`.
+    fn flows_in(&self, value: &Scalar, kind: Load, not_null: &ColumnSet) -> Flows {
+        if value.columns().is_empty() {
+            return [(Load::Row, Scalar::TRUE)].into();
+        }
+        let sources = self.sources(value, not_null).into_iter();
+        sources.map(|(id, passes)| (kind.moved_to(id), simplify(passes))).collect()
+    }
+
+    /// The columns that a `value` is computed from, and not merely chosen by, each with the condition under which it is.
+    fn sources(&self, value: &Scalar, not_null: &ColumnSet) -> BTreeMap<ColumnId, Scalar> {
+        let is_known =
+            |it: &Scalar| if it.never_null(not_null) { Scalar::TRUE } else { !it.clone().is_null() };
+        let is_number = value.ty().is_number();
+        // Each operand, and the condition under which it bears on the value.
+        let operands: Vec<(&Scalar, Scalar)> = match value {
+            // A flag is a condition on its row, and no value of it.
+            _ if self.is_flag(value) => Vec::new(),
+            Scalar::Column(id) => return [(*id, Scalar::TRUE)].into(),
+            Scalar::Case { branches, otherwise } => {
+                let is_chosen = |at: usize| {
+                    let before =
+                        branches[..at].iter().map(|(when, _)| !coalesce(when.clone(), Scalar::FALSE));
+                    Scalar::all(before.chain(branches.get(at).map(|(when, _)| when.clone())))
+                };
+                let values = branches.iter().map(|(_, then)| then).chain([&**otherwise]);
+                values.zip(0..).map(|(it, at)| (it, is_chosen(at))).collect()
+            }
+            Scalar::Call(Function::Tagged | Function::WithScale, operands) => {
+                vec![(&operands[0], Scalar::TRUE)]
+            }
+            Scalar::Call(Function::Coalesce, choices) if is_number => {
+                let is_reached = |at: usize| Scalar::all(choices[..at].iter().map(|it| it.clone().is_null()));
+                choices.iter().zip(0..).map(|(it, at)| (it, is_reached(at))).collect()
+            }
+            Scalar::Call(Function::Least | Function::Greatest, choices) if is_number => {
+                choices.iter().map(|it| (it, it.clone().compare(Comparison::Eq, value.clone()))).collect()
+            }
+            _ => {
+                let operands = value.arguments();
+                let admits = |other: &Scalar| match value {
+                    _ if !other.ty().is_number() || other.columns().is_empty() => Scalar::TRUE,
+                    Scalar::Arithmetic(Arithmetic::Multiply, ..) => StandIn::Zero.is_own(other),
+                    _ => is_known(other),
+                };
+                let others = |at| operands.iter().enumerate().filter(move |(place, _)| *place != at);
+                let bears = |at| Scalar::all(others(at).map(|(_, other)| admits(other)));
+                operands.iter().enumerate().map(|(at, it)| (*it, bears(at))).collect()
+            }
+        };
+        let mut ways = BTreeMap::<ColumnId, Vec<Scalar>>::new();
+        for (operand, bears) in operands {
+            for (id, passes) in self.sources(operand, not_null) {
+                ways.entry(id).or_default().push(Scalar::all([bears.clone(), passes]));
+            }
+        }
+        ways.into_iter().map(|(id, ways)| (id, Scalar::any(ways))).collect()
+    }
+
+    /// That a row does not have the `load`. It is never NULL.
+    fn lacks(&self, load: Load, not_null: &ColumnSet) -> Scalar {
+        let Some(id) = load.column() else { return Scalar::FALSE };
+        let value = Scalar::from(id);
+        let is_zero = (matches!(load, Load::Amount(_)) && self.known.bounds.can_be_zero(id))
+            .then(|| value.clone().compare(Comparison::Eq, Scalar::integer(0).cast(id.ty())));
+        Scalar::any((!not_null.contains(&id)).then(|| value.is_null()).into_iter().chain(is_zero))
+    }
+
+    /// If `node` is a join, the rows of one `side` that it leaves out, and those that lose a pair. A row that `lacks` the load
+    /// is among neither.
+    fn lost_in_join(&mut self, node: &Rel, side: usize, (is_row, lacks): (bool, Scalar)) -> Vec<Counted> {
+        let Rel::Join { kind, left, right, on } = node else { return Vec::new() };
+        let (ours, theirs) = if side == 0 { (&**left, &**right) } else { (&**right, &**left) };
+        // Whether a row needs a match, and whether it is there once for each.
+        let (needs_match, is_repeated) = match (kind, side) {
+            // `filters` counts what these lose of all their rows.
+            (JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, _) if lacks == Scalar::FALSE => {
+                (false, false)
+            }
+            (JoinKind::Inner, _) | (JoinKind::Left | JoinKind::Single | JoinKind::Group(_), 1) => {
+                (true, true)
+            }
+            (JoinKind::Semi, _) => (true, false),
+            (JoinKind::Full | JoinKind::Left, _) => (false, !is_row || side == 1),
+            (JoinKind::Anti, _) => {
+                let excluded = ours.clone().filter(!lacks).join(JoinKind::Semi, theirs.clone(), on.clone());
+                return vec![(excluded, false)];
+            }
+            (JoinKind::Mark(_) | JoinKind::Single | JoinKind::Group(_), _) => (false, false),
+        };
+        let is_repeated = is_repeated && can_repeat(theirs, &self.link_and_others(on, right).0);
+        // A list has no patients to count.
+        if !needs_match && !is_repeated || matches!(ours, Rel::Values { .. }) {
+            return Vec::new();
+        }
+        let (link, others) = self.link_and_others(on, right);
+        let loaded = ours.clone().filter(simplify(!lacks));
+        let mut counted = Vec::new();
+        if needs_match && link != Scalar::TRUE && (side == 0 || *kind == JoinKind::Inner) {
+            counted.push((loaded.clone().join(JoinKind::Anti, theirs.clone(), link.clone()), false));
+        }
+        if others.is_empty() {
+            return counted;
+        }
+        let pairs = match side {
+            0 => loaded.clone().join(JoinKind::Inner, theirs.clone(), on.clone()),
+            _ => theirs.clone().join(JoinKind::Inner, loaded.clone(), on.clone()),
+        };
+        if let Some(rows) = self.wholly_dropped_by(&pairs) {
+            counted.push((rows, true));
+            return counted;
+        }
+        counted.extend(needs_match.then(|| (self.unmatched(&loaded, theirs, &link, on), false)));
+        if is_repeated && link != Scalar::TRUE {
+            let failing = Scalar::all([link, fails(&Scalar::all(others))]);
+            counted.push((self.keys_of(&loaded, on).join(JoinKind::Semi, theirs.clone(), failing), false));
+        }
+        counted
+    }
+}
+
+/// The `x` of a `term` that is `x IS NOT NULL`.
+fn known_by(term: &Scalar) -> Option<&Scalar> {
+    match term {
+        Scalar::Not(it) if let Scalar::IsNull(value) = &**it => Some(value),
+        _ => None,
+    }
+}
+
+/// Whether a `total` changes with how often each of its rows is there.
+fn counts_rows(total: &Aggregate) -> bool {
+    !total.distinct && !matches!(total.function, AggregateFunction::Min | AggregateFunction::Max)
+}
