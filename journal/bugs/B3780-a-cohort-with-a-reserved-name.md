@@ -3,4 +3,4 @@
 - **Found by** a model's test of the fix of W3343, which caused it.
 - **Cause.** The command put the name into `CREATE TABLE` as it was, and reserved words now need quotes there.
 - **Fix.** It quotes them.
-- **Test.** `periods_that_are_said_to_be_disjoint_are_counted_first` saves under that name.
+- **Test.** `a_hospital_may_not_repeat_an_id_and_another_hospital_may` saves under that name.

@@ -16,3 +16,5 @@ So are [dropped pairs](S3790-a-join-drops-one-patient-s-pair.md). Where a count 
 **Test.** `a_filter_that_drops_the_rows_of_a_few_masks_wherever_it_lies` and the three after it in `judge/tests/policy/dropped_rows.rs`. `oracle.rs` generates such joins and windows too.
 
 **Within a patient's own total,** see [S3841](S3841-a-filter-within-a-patient-s-total.md).
+
+**Outer joins, subqueries, and counts that NULLs or zeros pad** are closed by the rule of [lost values](../lost-values.md).

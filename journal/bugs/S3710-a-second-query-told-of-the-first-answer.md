@@ -8,3 +8,5 @@
   Python and R have no client but the proxy. A script, or a message of several statements, stops at a query that is withheld or fails on the data, as in PostgreSQL. To go on would run statements that were meant to follow a success.
   The parties can see that, as they can any next step of the researcher's (docs/security.md).
 - **Tests.** `periods_that_are_said_to_be_disjoint_are_counted_first` compares the audit logs, and `the_console_checks_periods_that_are_said_to_be_disjoint` the page's requests.
+
+The option `--disjoint-periods` has since been removed, with its check and that check's tests ([W2418](W2418-omop-assumptions-are-not-checked.md)).

@@ -1,4 +1,4 @@
-# W2418. OMOP cohorts rest on assumptions that nothing checks (open in part)
+# W2418. OMOP cohorts rested on assumptions that nothing checked
 
 **Found by** a model's reading of the documents.
 
@@ -6,8 +6,12 @@
 
 **Cause.** The SQL of a cohort is cheap because it assumes these.
 
-**Fix.** Where `--disjoint-periods` changes the SQL, `trefoil cohort` and the console count the people whose periods overlap, by an ordinary query. If they are shown any, they fail once the rest has been asked ([S3710](S3710-a-second-query-told-of-the-first-answer.md)).
+**The first fix failed.** An ordinary query counted the people whose periods overlap. A count that the policy masks passed, printed SQL came without it, and it brought W3540 and S3710.
 
-**Still open.** A count that the policy masks passes, so up to ten people can be misjudged. SQL that is printed or copied comes without the count. Ids and deaths are not checked. A secret flag would let one person's rows decide between an answer and an error, which self-service forbids.
+**Fix.** The option is gone. The preset declares a primary key for each table of records, which uploads check within a hospital. Across hospitals the SQL assumes nothing.
+Ties are broken by the id, the end, the visit, the concept and the tested columns, as far as a later stage reads them. A criterion of death reads each person's earliest report.
+That is a `GROUP BY`, since self-service would count a filter for the first row as dropping the few second reports.
 
-**Tests.** `periods_that_are_said_to_be_disjoint_are_counted_first`, `the_console_checks_periods_that_are_said_to_be_disjoint`, and `known_issue_periods_that_are_said_to_be_disjoint_are_not_checked`.
+**Cost.** @COST@
+
+**Tests.** `records_that_share_an_id_and_a_day_are_told_apart`, `a_person_dies_once_however_many_hospitals_report_it` and `the_preset_has_a_key_for_each_table_that_a_definition_reads` in `judge/tests/omop.rs`, and `a_hospital_may_not_repeat_an_id_and_another_hospital_may`.

@@ -9,3 +9,5 @@
 **Fix.** The check groups by whether a period overlaps, so a large group is always shown.
 
 **Test.** `periods_that_are_said_to_be_disjoint_are_counted_first`.
+
+The option `--disjoint-periods` has since been removed, with its check and that check's tests ([W2418](W2418-omop-assumptions-are-not-checked.md)).
