@@ -17,7 +17,7 @@ use crate::constants::StandIn;
 use crate::filters::{Counted, fails};
 use crate::joins::can_repeat;
 use crate::support::Set;
-use crate::{Guard, coalesce};
+use crate::{Dropped, Guard, coalesce};
 
 /// What a row must have to add something to a cell.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +32,14 @@ enum Load {
 
 /// The loads of some rows, each with the condition under which it gets into the value that is made of them.
 type Flows = BTreeSet<(Load, Scalar)>;
+
+/// What the steps above a join do with the rows of one side.
+#[derive(Clone, Copy)]
+struct Later {
+    /// A row's value gets further only by what it has matched.
+    tests_match: bool,
+    counts_rows: bool,
+}
 
 impl Load {
     fn column(self) -> Option<ColumnId> {
@@ -69,12 +77,19 @@ impl Guard<'_> {
     pub(crate) fn lost_below(&mut self, rows: &Rel, cell: &Aggregate) -> Set {
         let flows = self.flows_into(cell, true, &rows.not_null(self.schema));
         let mut counted = Vec::new();
-        self.follow_loads(rows, flows.into_iter().map(|(load, _)| load).collect(), &mut counted);
+        self.follow_loads(rows, flows.iter().map(|it| it.0).collect(), &tested_by(&flows), &mut counted);
         self.patients_in_each(counted)
     }
 
-    /// Adds what `node` and the nodes below it lose of the `loads` of its rows.
-    fn follow_loads(&mut self, node: &Rel, loads: BTreeSet<Load>, counted: &mut Vec<Counted>) {
+    /// Adds what `node` and the nodes below it lose of the `loads` of its rows. The `tested` columns decide whether
+    /// those get further.
+    fn follow_loads(
+        &mut self,
+        node: &Rel,
+        loads: BTreeSet<Load>,
+        tested: &ColumnSet,
+        counted: &mut Vec<Counted>,
+    ) {
         if loads.is_empty() {
             return;
         }
@@ -86,11 +101,19 @@ impl Guard<'_> {
             let lacks = self.lacks(*load, &not_null);
             // `filters` counts all the rows that a filter drops.
             if lacks != Scalar::FALSE || !matches!(node, Rel::Filter { .. }) {
-                let keeps = simplify(Scalar::any([lacks, passes.clone()]));
-                counted.extend((keeps != Scalar::TRUE).then(|| (self.losing(node.clone(), &keeps), false)));
+                let keeps = simplify(Scalar::any([lacks.clone(), passes.clone()]));
+                let lost = self.wholly_lost_in_filter(node, &lacks).map(|rows| (rows, true));
+                counted.extend(
+                    lost.or_else(|| {
+                        (keeps != Scalar::TRUE).then(|| (self.losing(node.clone(), &keeps), false))
+                    }),
+                );
             }
         }
         let needs = |load| flows.iter().any(|it| it.0 == load);
+        let matched = inputs.first().map(|left| &node.columns() - &left.columns());
+        let tests_match = matched.is_some_and(|it| !it.is_disjoint(tested));
+        let tested = &(tested | &tested_by(&flows)) | &makers_of(tested, node);
         for (side, input) in inputs.into_iter().enumerate() {
             let columns = input.columns();
             let own =
@@ -108,13 +131,32 @@ impl Guard<'_> {
                 _ => needs(Load::Row),
             };
             own.extend(rows_count.then_some(Load::Row));
+            let later = Later { tests_match: tests_match && side == 0, counts_rows: needs(Load::Row) };
             for lacks in
                 BTreeSet::from_iter(own.iter().map(|&it| (it == Load::Row, self.lacks(it, &not_null))))
             {
-                counted.extend(self.lost_in_join(node, side, lacks));
+                counted.extend(self.lost_in_join(node, side, lacks, later));
             }
-            self.follow_loads(input, own, counted);
+            self.follow_loads(input, own, &tested, counted);
         }
+    }
+
+    /// The patients who lose all their values to a filter above a window of pairs, if [`Dropped::AtLeast`] is how it is counted.
+    fn wholly_lost_in_filter(&mut self, node: &Rel, lacks: &Scalar) -> Option<Rel> {
+        let Rel::Filter { input, .. } = node else { return None };
+        let Rel::Window { partition, .. } = &**input else { return None };
+        if self.dropped == Dropped::Exactly || !self.has_pairs(input) {
+            return None;
+        }
+        let patient = *partition.iter().find(|id| self.known.patients.contains(id))?;
+        let [all, kept] = [&**input, node]
+            .map(|rows| rows.clone().filter(simplify(!lacks.clone())).aggregate(vec![patient], Vec::new()));
+        let (kept, names) = self.copy(&kept);
+        Some(all.join(
+            JoinKind::Anti,
+            kept,
+            Scalar::from(patient).compare(Comparison::Eq, names[&patient].into()),
+        ))
     }
 
     /// The loads of a node's inputs that make a `load` of its own rows.
@@ -170,11 +212,8 @@ impl Guard<'_> {
             let Some(id) = value.columns().pop_first() else { continue };
             let kind = if is_amount { Load::Amount(id) } else { Load::Known(id) };
             for (load, passes) in self.flows_in(value, kind, not_null) {
-                // The patients behind a cell, and those outside it, are counted anyway.
-                if load.column().is_none_or(|id| !total.distinct || !self.known.patients.contains(&id)) {
-                    let passes = Scalar::all(terms.iter().cloned().chain([passes]));
-                    flows.insert((load, if load == Load::Row { Scalar::TRUE } else { simplify(passes) }));
-                }
+                let passes = Scalar::all(terms.iter().cloned().chain([passes]));
+                flows.insert((load, if load == Load::Row { Scalar::TRUE } else { simplify(passes) }));
             }
         }
         flows
@@ -196,8 +235,8 @@ impl Guard<'_> {
         let is_number = value.ty().is_number();
         // Each operand, and the condition under which it bears on the value.
         let operands: Vec<(&Scalar, Scalar)> = match value {
-            // A flag is a condition on its row, and no value of it.
-            _ if self.is_flag(value) => Vec::new(),
+            // A flag is a condition on its row, and an identifier only names it.
+            _ if self.is_flag(value) || self.identifier_in(value).is_some() => Vec::new(),
             Scalar::Column(id) => return [(*id, Scalar::TRUE)].into(),
             Scalar::Case { branches, otherwise } => {
                 let is_chosen = |at: usize| {
@@ -250,9 +289,16 @@ impl Guard<'_> {
 
     /// If `node` is a join, the rows of one `side` that it leaves out, and those that lose a pair. A row that `lacks` the load
     /// is among neither.
-    fn lost_in_join(&mut self, node: &Rel, side: usize, (is_row, lacks): (bool, Scalar)) -> Vec<Counted> {
+    fn lost_in_join(
+        &mut self,
+        node: &Rel,
+        side: usize,
+        (is_row, lacks): (bool, Scalar),
+        later: Later,
+    ) -> Vec<Counted> {
         let Rel::Join { kind, left, right, on } = node else { return Vec::new() };
         let (ours, theirs) = if side == 0 { (&**left, &**right) } else { (&**right, &**left) };
+        let tests = later.tests_match && !is_row;
         // Whether a row needs a match, and whether it is there once for each.
         let (needs_match, is_repeated) = match (kind, side) {
             // `filters` counts what these lose of all their rows.
@@ -263,12 +309,12 @@ impl Guard<'_> {
                 (true, true)
             }
             (JoinKind::Semi, _) => (true, false),
-            (JoinKind::Full | JoinKind::Left, _) => (false, !is_row || side == 1),
+            (JoinKind::Full | JoinKind::Left, _) => (tests, side == 1 || !is_row && later.counts_rows),
             (JoinKind::Anti, _) => {
                 let excluded = ours.clone().filter(!lacks).join(JoinKind::Semi, theirs.clone(), on.clone());
                 return vec![(excluded, false)];
             }
-            (JoinKind::Mark(_) | JoinKind::Single | JoinKind::Group(_), _) => (false, false),
+            (JoinKind::Mark(_) | JoinKind::Single | JoinKind::Group(_), _) => (tests, false),
         };
         let is_repeated = is_repeated && can_repeat(theirs, &self.link_and_others(on, right).0);
         // A list has no patients to count.
@@ -278,7 +324,7 @@ impl Guard<'_> {
         let (link, others) = self.link_and_others(on, right);
         let loaded = ours.clone().filter(simplify(!lacks));
         let mut counted = Vec::new();
-        if needs_match && link != Scalar::TRUE && (side == 0 || *kind == JoinKind::Inner) {
+        if link != Scalar::TRUE && matches!(kind, JoinKind::Inner | JoinKind::Semi) {
             counted.push((loaded.clone().join(JoinKind::Anti, theirs.clone(), link.clone()), false));
         }
         if others.is_empty() {
@@ -298,6 +344,24 @@ impl Guard<'_> {
             counted.push((self.keys_of(&loaded, on).join(JoinKind::Semi, theirs.clone(), failing), false));
         }
         counted
+    }
+}
+
+/// The columns that decide whether the values of some `flows` get through.
+fn tested_by(flows: &Flows) -> ColumnSet {
+    flows.iter().filter(|(load, _)| *load != Load::Row).flat_map(|(_, passes)| passes.columns()).collect()
+}
+
+/// The columns of which `node` makes any of these `columns`.
+fn makers_of(columns: &ColumnSet, node: &Rel) -> ColumnSet {
+    match node {
+        Rel::Project { columns: made, .. } => made
+            .iter()
+            .filter(|(id, _)| columns.contains(id))
+            .flat_map(|(_, value)| value.columns())
+            .collect(),
+        _ if node.columns_made().iter().any(|id| columns.contains(id)) => node.columns_read(),
+        _ => ColumnSet::new(),
     }
 }
 

@@ -220,7 +220,7 @@ fn a_hospital_may_not_repeat_an_id_and_another_hospital_may() {
     };
     upload(1, "first").unwrap();
     let error = format!("{:?}", upload(1, "again").unwrap_err());
-    assert!(error.contains("observation_period_id"), "{error}");
+    assert!(error.contains("PRIMARY KEY"), "{error}");
     upload(2, "first").unwrap();
     let definition = r#"{"PrimaryCriteria": {"CriteriaList": [{"ObservationPeriod": {}}]}}"#;
     fs::write(network.folder().join("observed.json"), definition).unwrap();

@@ -61,6 +61,9 @@ const STEPS: &[&str] = &[
     "SELECT patient_id AS who, (SELECT SUM(x) FROM {r} WHERE who = patient_id AND {if:zip3}) AS x, 1 AS day FROM patients",
     "SELECT patient_id AS who, (SELECT MAX(x) FROM {r} WHERE who = patient_id AND {if:days_supply}) AS x, 1 AS day FROM medications",
     "SELECT patient_id AS who, (SELECT COUNT(x) FROM {r} WHERE who = patient_id AND {if:zip3}) AS x, 1 AS day FROM patients",
+    "SELECT who, CASE WHEN zip3 > 0 THEN x END AS x, day FROM {r} LEFT JOIN patients ON who = patient_id AND {if:zip3}",
+    "SELECT who, CASE WHEN EXISTS (SELECT 1 FROM patients WHERE who = patient_id AND {if:zip3}) THEN x END AS x, day FROM {r}",
+    "SELECT * FROM {r} WHERE (SELECT COUNT(*) FROM medications WHERE who = patient_id AND {if:days_supply}) > 1",
 ];
 
 /// Each drops the visits of the 15th. Most also drop rows of many patients which add nothing, or which are not there.
@@ -151,7 +154,12 @@ fn nor_any_that_a_join_loses() {
 /// See journal/bugs/S3861.
 #[test]
 fn nor_any_that_a_subquery_or_a_total_loses() {
-    assert_few_are_hidden(&STEPS[12..], &[]);
+    assert_few_are_hidden(&STEPS[12..22], &[]);
+}
+
+#[test]
+fn nor_do_rows_that_never_had_a_match_hide_a_few_that_lose_theirs() {
+    assert_few_are_hidden(&STEPS[22..], &[]);
 }
 
 #[test]

@@ -18,7 +18,12 @@ struct Source {
     is_unique: bool,
     /// The rows that each further condition drops.
     dropped: &'static [&'static str],
+    /// The rows whose `x` each join or further condition loses. `{x}` says that a row has one.
+    lost: &'static [&'static str],
 }
+
+const WITHOUT_PATIENT: &str =
+    "{encounters} WHERE {x} AND patient_id NOT IN (SELECT patient_id FROM {patients})";
 
 const SOURCES: &[Source] = &[
     Source {
@@ -26,12 +31,14 @@ const SOURCES: &[Source] = &[
         tables: &["patients"],
         is_unique: false,
         dropped: &[],
+        lost: &[],
     },
     Source {
         rows: "SELECT patient_id, patient_id, hospital_id, dx_group % 4, length_of_stay, enc_type = 'IP' FROM {encounters}",
         tables: &["encounters"],
         is_unique: false,
         dropped: &[],
+        lost: &[],
     },
     Source {
         rows: "SELECT patient_id, patient_id, birth_year % 2, dx_group % 4, length_of_stay, sex = 'M'
@@ -39,6 +46,7 @@ const SOURCES: &[Source] = &[
         tables: &["patients", "encounters"],
         is_unique: false,
         dropped: &[],
+        lost: &[WITHOUT_PATIENT],
     },
     Source {
         rows: "SELECT patient_id, patient_id, MIN(hospital_id), MAX(dx_group) % 4, MAX(length_of_stay), COUNT(*) > 2
@@ -46,6 +54,7 @@ const SOURCES: &[Source] = &[
         tables: &["encounters"],
         is_unique: true,
         dropped: &[],
+        lost: &[],
     },
     Source {
         rows: "SELECT patient_id, patient_id, COUNT(*) FILTER (WHERE charge > {n}) % 2, MAX(dx_group) % 4, MAX(length_of_stay), COUNT(*) > 2
@@ -53,6 +62,7 @@ const SOURCES: &[Source] = &[
         tables: &["encounters"],
         is_unique: true,
         dropped: &["{encounters} WHERE charge <= {n}"],
+        lost: &[],
     },
     Source {
         rows: "SELECT patient_id, patient_id, COUNT(CASE WHEN charge > {n} THEN length_of_stay END) OVER (PARTITION BY patient_id) % 2,
@@ -60,6 +70,7 @@ const SOURCES: &[Source] = &[
         tables: &["encounters"],
         is_unique: false,
         dropped: &["{encounters} WHERE charge <= {n}", "{encounters} WHERE charge <= {n} OR length_of_stay IS NULL"],
+        lost: &[],
     },
     Source {
         rows: "SELECT patient_id, patient_id, birth_year % 2, dx_group % 4, length_of_stay, sex = 'M'
@@ -67,6 +78,10 @@ const SOURCES: &[Source] = &[
         tables: &["patients", "encounters"],
         is_unique: false,
         dropped: &["{patients} JOIN {encounters} USING (patient_id) WHERE charge >= birth_year - 1910 + 10 * {n}"],
+        lost: &[
+            WITHOUT_PATIENT,
+            "{patients} JOIN {encounters} USING (patient_id) WHERE {x} AND charge >= birth_year - 1910 + 10 * {n}",
+        ],
     },
     Source {
         rows: "SELECT patient_id, patient_id, hospital_id, dx_group % 4, length_of_stay, enc_type = 'IP' FROM
@@ -75,6 +90,8 @@ const SOURCES: &[Source] = &[
         tables: &["encounters"],
         is_unique: false,
         dropped: &["{encounters} GROUP BY patient_id, enc_type HAVING COUNT(*) > {n}"],
+        lost: &["(SELECT *, ROW_NUMBER() OVER (PARTITION BY patient_id, enc_type ORDER BY encounter_id) AS n FROM {encounters}) AS t
+             WHERE {x} AND n > {n}"],
     },
     Source {
         rows: "SELECT patient_id, patient_id, encounters.hospital_id, dx_group % 4, length_of_stay, enc_type = 'IP'
@@ -90,6 +107,13 @@ const SOURCES: &[Source] = &[
             "{patients} JOIN {medications} USING (patient_id) JOIN {encounters} USING (patient_id)
              WHERE drug_id + 2 >= dx_group + {n}",
         ],
+        lost: &[
+            "{encounters} WHERE {x} AND patient_id NOT IN (SELECT patient_id FROM {patients} JOIN {medications} USING (patient_id))",
+            "{patients} JOIN {medications} USING (patient_id) JOIN {encounters} USING (patient_id)
+             WHERE {x} GROUP BY patient_id HAVING MIN(drug_id) + 2 >= MIN(dx_group) + {n}",
+            "{patients} JOIN {medications} USING (patient_id) JOIN {encounters} USING (patient_id)
+             WHERE {x} AND drug_id + 2 >= dx_group + {n}",
+        ],
     },
     Source {
         rows: "SELECT patient_id, patient_id, hospital_id, dx_group % 4, length_of_stay, enc_type = 'IP' FROM
@@ -98,6 +122,11 @@ const SOURCES: &[Source] = &[
         tables: &["encounters", "medications"],
         is_unique: true,
         dropped: &["{encounters} JOIN {medications} USING (patient_id) GROUP BY patient_id HAVING COUNT(*) > 1"],
+        lost: &[
+            "{encounters} WHERE {x} AND patient_id NOT IN (SELECT patient_id FROM {medications})",
+            "(SELECT encounters.*, ROW_NUMBER() OVER (PARTITION BY patient_id ORDER BY encounters.encounter_id) AS n
+             FROM {encounters} JOIN {medications} USING (patient_id)) AS t WHERE {x} AND n > 1",
+        ],
     },
     Source {
         rows: "SELECT patient_id, patient_id, birth_year % 2, dx_group % 4, length_of_stay, enc_type = 'IP'
@@ -115,6 +144,17 @@ const SOURCES: &[Source] = &[
             "{patients} JOIN {encounters} USING (patient_id, hospital_id) JOIN {medications} USING (patient_id)
              WHERE (encounters.hospital_id, encounters.encounter_id) <> (medications.hospital_id, medications.encounter_id)",
         ],
+        lost: &[
+            WITHOUT_PATIENT,
+            "{patients} JOIN {encounters} USING (patient_id) WHERE {x} AND patients.hospital_id <> encounters.hospital_id",
+            "{patients} JOIN {encounters} USING (patient_id, hospital_id)
+             WHERE {x} AND patient_id NOT IN (SELECT patient_id FROM {medications})",
+            "{patients} JOIN {encounters} USING (patient_id, hospital_id) JOIN {medications} USING (patient_id)
+             WHERE {x} GROUP BY patient_id, encounters.encounter_id
+             HAVING BOOL_AND((encounters.hospital_id, encounters.encounter_id) <> (medications.hospital_id, medications.encounter_id))",
+            "{patients} JOIN {encounters} USING (patient_id, hospital_id) JOIN {medications} USING (patient_id)
+             WHERE {x} AND (encounters.hospital_id, encounters.encounter_id) <> (medications.hospital_id, medications.encounter_id)",
+        ],
     },
     // Only a study allows this one.
     Source {
@@ -123,6 +163,7 @@ const SOURCES: &[Source] = &[
         tables: &["encounters", "medications"],
         is_unique: false,
         dropped: &[],
+        lost: &[],
     },
 ];
 
@@ -271,9 +312,13 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
     let mut ask = |sql: &str| postgres.run(sql).unwrap().unwrap().rows;
     let source = &SOURCES[choices.below(SOURCES.len() - usize::from(is_self_service))];
     let bound = one_of(choices, &["1", "2", "3", "4"]);
-    let mut texts =
-        Vec::from_iter([source.rows].iter().chain(source.dropped).map(|it| it.replace("{n}", bound)));
-    let mut filter_drops_few = false;
+    let (table_of_x, has_x) = match source.tables.contains(&"encounters") {
+        true => ("encounters", "length_of_stay IS NOT NULL"),
+        false => ("patients", "zip3 IS NOT NULL"),
+    };
+    let texts = [&source.rows].into_iter().chain(source.dropped).chain(source.lost);
+    let mut texts = Vec::from_iter(texts.map(|it| it.replace("{n}", bound).replace("{x}", has_x)));
+    let (mut filter_drops_few, mut few_lose_x) = (false, false);
     for table in source.tables {
         let filter = one_of(choices, filters(table));
         let filtered = format!("(SELECT * FROM {table} WHERE {filter}) AS {table}");
@@ -281,8 +326,14 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
         filter_drops_few |= is_few(
             ask(&format!("SELECT DISTINCT patient_id FROM {table} WHERE ({filter}) IS NOT TRUE")).len(),
         );
+        let losing =
+            format!("SELECT DISTINCT patient_id FROM {table} WHERE {has_x} AND ({filter}) IS NOT TRUE");
+        few_lose_x |= *table == table_of_x && is_few(ask(&losing).len());
     }
     let text = texts.remove(0);
+    let lost = texts.split_off(source.dropped.len());
+    few_lose_x |=
+        lost.iter().any(|rows| is_few(ask(&format!("SELECT DISTINCT patient_id FROM {rows}")).len()));
     filter_drops_few |=
         texts.iter().any(|rows| is_few(ask(&format!("SELECT DISTINCT patient_id FROM {rows}")).len()));
     let in_all_tables =
@@ -321,9 +372,11 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
             } else {
                 dropped < LEAST || is_few(own - passing)
             };
+            let lose_x = Patients::of(rows.iter().filter(|row| row.has_x && needs_flag && !row.flag)).count();
             let has_few_beside = is_self_service
                 && (few_are_outside
                     || needs_flag && few_are_dropped
+                    || needs_x && (few_lose_x || is_few(lose_x))
                     || cell.contains("PERCENTILE") && patients.count() < 2 * LEAST);
             let is_small =
                 has_few_beside || is_few(patients.count()) || is_self_service && patients.count() == 0;
