@@ -301,7 +301,7 @@ impl Guard<'_> {
         let tests = later.tests_match && !is_row;
         // Whether a row needs a match, and whether it is there once for each.
         let (needs_match, is_repeated) = match (kind, side) {
-            // `filters` counts what these lose of all their rows.
+            // `filters` counts the rows that their conditions drop, and `complements` the patients of both tables.
             (JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, _) if lacks == Scalar::FALSE => {
                 (false, false)
             }
