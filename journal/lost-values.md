@@ -1,0 +1,50 @@
+# Lost values: one rule for what a condition takes from a cell
+
+## The problem
+
+Self-service shows a cell only if no condition below it drops just a few patients. The policy found those conditions by a list of constructs, and each entry had its own bug: S2507, S3790, S3791, S3841, and then S3860, S3861, S3951, S3952 and S4011.
+
+The last five have two causes. The list lacked outer joins and the joins of subqueries. And every count could be padded with rows that had nothing to lose: stored NULLs, zeros, and the unmatched rows of an outer join.
+The second cause is wider than any report. `SUM(charge) WHERE charge > 0 AND NOT victim` was shown beside `SUM(charge)`, with no join at all.
+
+## The invariant
+
+Follow each number or date that a cell is computed from back to its table. At each step on that way, the patients who lose such a value to the step's condition are none, or at least 11.
+
+`policy/src/lost_values.rs` carries *loads* down the tree: a row, a column that is not NULL, or a number that is not zero. It matches on every kind of node and join. A step that has a condition counts only the rows with the load.
+If no step loses the values of just a few, then neither do all steps together, since a union of sets that are empty or large is empty or large.
+
+**The check** is `judge/tests/policy/lost_values.rs`. It stacks random steps, puts a condition into one, and has PostgreSQL work out each patient's share of the cell with and without it. A cell that is shown must differ for nobody, or for 11.
+That judge knows nothing of the policy's counts. On 2fc72f49 it found a leak in 75 of 240 random queries. It also found one in the first version of this rule, since a lone `COUNT(x)` is normalised to a filter.
+`oracle.rs` checks the other direction, that nothing more is masked than the rule says.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| One count from end to end: the patients with a stored value that does not reach the cell. It would replace `filters.rs` and `conditions.rs`. | Not built. Any filter that drops many would hide every other step, which today's tests forbid, so the policy would get wider. |
+| Count what every outer join and subquery drops. | Not built. Most date windows only make flags, and would all pay. Following the values picks the joins that matter. |
+| Refuse a condition on both sides of an outer join. | Not built. It refuses time to an event and the cost in a window, and leaves the padding. |
+| Follow the values. | Chosen. |
+
+So the older counts stay. They count rows, also below keys and filters, where no value flows. Deleting them would show cells that are masked today.
+
+## Cost
+
+`costs --self-service` on all 1,428 queries of `workload/`, in gates a stored row at full size. These are counted, and not timed.
+
+@TABLE@
+
+The saving is a change of its own. The courses along a list (`lists.rs`) were sorted by ranks and sums of 29 to 61 bits, though a list of four values needs 3 and 10. It changes no mask.
+
+## What failed
+
+- The first version refused two queries. A filter for the first of some pairs cannot be negated without listing them, so under `Dropped::AtLeast` it counts the patients who lose all their values. And an identifier in `COUNT(DISTINCT ...)` is no value.
+- A filter narrows its column's bounds for the whole query, so `charge >= 1` would have made the zeros below it invisible. `Bounds::can_be_zero` answers for the column as it was made.
+
+## What stays
+
+- A condition is counted as a whole and over all groups, so a term that takes many patients' values hides one beside it. That is the subtraction of two large cells.
+- For a column that can be neither NULL nor zero, inner joins are left to the older counts. Those pass over the patients whom the other table lacks altogether, and whom no query can choose.
+- Flags and identifiers are no values. A count of patients over an outer join can differ by one with a condition, which tells that one such patient exists.
+- `next_visit_after_seizure` now sorts, to find the visits that no other has as its next.
