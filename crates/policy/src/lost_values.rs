@@ -164,9 +164,7 @@ impl Guard<'_> {
         let flows = match node {
             Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } => Some(Flows::new()),
             Rel::Filter { predicate, .. } => {
-                // A lone `COUNT(x)` has become a count of the rows that pass `x IS NOT NULL`.
-                let known = predicate.conjuncts().iter().filter_map(known_by);
-                let numbers = known.filter(|it| load == Load::Row && it.ty().is_number());
+                let numbers = numbers_known_by(predicate).filter(|_| load == Load::Row);
                 let counted = numbers.flat_map(|it| self.sources(it, not_null).into_keys()).map(Load::Known);
                 Some(counted.chain([load]).map(|it| (it, predicate.clone())).collect())
             }
@@ -293,11 +291,20 @@ impl Guard<'_> {
     ) -> Vec<Counted> {
         let Rel::Join { kind, left, right, on } = node else { return Vec::new() };
         let (ours, theirs) = if side == 0 { (&**left, &**right) } else { (&**right, &**left) };
+        // Rows that a filter below has picked for their numbers stand for those numbers.
+        let are_numbers = is_row
+            && ours.fold(&|node, inputs| {
+                inputs.contains(&true)
+                    || matches!(node, Rel::Filter { predicate, .. } if numbers_known_by(predicate).any(|it| self.identifier_in(it).is_none()))
+            });
+        let is_row = is_row && !are_numbers;
         let tests = later.tests_match && !is_row;
         // Whether a row needs a match, and whether it is there once for each.
         let (needs_match, is_repeated) = match (kind, side) {
             // `filters` counts the rows that their conditions drop, and `complements` the patients of both tables.
-            (JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, _) if lacks == Scalar::FALSE => {
+            (JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, _)
+                if lacks == Scalar::FALSE && !are_numbers =>
+            {
                 (false, false)
             }
             (JoinKind::Inner, _) | (JoinKind::Left | JoinKind::Single | JoinKind::Group(_), 1) => {
@@ -366,6 +373,11 @@ fn known_by(term: &Scalar) -> Option<&Scalar> {
         Scalar::Not(it) if let Scalar::IsNull(value) = &**it => Some(value),
         _ => None,
     }
+}
+
+/// The numbers that a `predicate` wants known. A lone `COUNT(x)` has become a count of the rows that pass `x IS NOT NULL`.
+fn numbers_known_by(predicate: &Scalar) -> impl Iterator<Item = &Scalar> {
+    predicate.conjuncts().iter().filter_map(known_by).filter(|it| it.ty().is_number())
 }
 
 /// Whether a `total` changes with how often each of its rows is there.
