@@ -33,13 +33,19 @@ So the older counts stay. They count rows, also below keys and filters, where no
 
 `costs --self-service` on all 1,428 queries of `workload/`, in gates a stored row at full size. These are counted, and not timed.
 
-@TABLE@
+| | refused | weighted mean | weighted 95th percentile | geometric mean |
+| --- | --- | --- | --- | --- |
+| 2fc72f49 | 114 | 476 | 1,744 | 158.8 |
+| the first version, on the 1,312 queries that it planned | 116 | 407 | 1,744 | 160.1 |
+
+In that version the rule added 4.7 to the weighted mean, and narrower courses took off 71.
 
 The saving is a change of its own. The courses along a list (`lists.rs`) were sorted by ranks and sums of 29 to 61 bits, though a list of four values needs 3 and 10. It changes no mask.
 
 ## What failed
 
 - The first version refused two queries. A filter for the first of some pairs cannot be negated without listing them, so under `Dropped::AtLeast` it counts the patients who lose all their values. And an identifier in `COUNT(DISTINCT ...)` is no value.
+- A cell's own expression was first counted in each group. That masked so much that a generated test had too few cells to show, and a filter gives the same answer with the weaker count.
 - A filter narrows its column's bounds for the whole query, so `charge >= 1` would have made the zeros below it invisible. `Bounds::can_be_zero` answers for the column as it was made.
 
 ## What stays
