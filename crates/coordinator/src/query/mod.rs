@@ -26,13 +26,14 @@ use trefoil_plan::ResultLayout;
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Proof, Question};
 use trefoil_protocol::job::JobId;
-use trefoil_protocol::query::{Admission, Ask, Confirmation, Offer, Progress, Refusal, Reply, Request};
+use trefoil_protocol::query::{Ask, Confirmation, Progress, Refusal, Request};
 use trefoil_protocol::retention::Ticket;
+use trefoil_replies::{Admission, Offer, Reply};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Position};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{
-    Channel, Links, Network, PARTIES, Policy, PublicKey, Receiver, Sender, Signature, WireError,
+    Channel, Links, Network, PARTIES, Policy, PublicKey, Receiver, Sender, Signature, WireError, stretched,
 };
 
 pub use self::compile::Compile;
@@ -474,7 +475,7 @@ impl Query {
                 lingered = if all_parties_are_there() { lingered + LONG_LINGER } else { Duration::ZERO };
             }
         }
-        tokio::time::sleep(LINGER).await;
+        tokio::time::sleep(stretched(LINGER)).await;
     }
 
     /// Returns when the query has been over for so long that its client must give up the memory of its result.
