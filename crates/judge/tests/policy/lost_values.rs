@@ -148,13 +148,23 @@ fn rows_that_add_nothing_hide_no_few_values_that_a_filter_or_an_expression_loses
 /// See journal/bugs/S4011.
 #[test]
 fn nor_any_that_a_join_loses() {
-    assert_few_are_hidden(&STEPS[4..12], &[]);
+    assert_few_are_hidden(&STEPS[4..10], &[]);
+}
+
+#[test]
+fn nor_any_that_an_outer_join_of_events_loses() {
+    assert_few_are_hidden(&STEPS[10..12], &[]);
 }
 
 /// See journal/bugs/S3861.
 #[test]
 fn nor_any_that_a_subquery_or_a_total_loses() {
-    assert_few_are_hidden(&STEPS[12..22], &[]);
+    assert_few_are_hidden(&STEPS[12..20], &[]);
+}
+
+#[test]
+fn nor_any_that_a_subquery_of_each_event_or_a_count_loses() {
+    assert_few_are_hidden(&STEPS[20..22], &[]);
 }
 
 #[test]
