@@ -350,6 +350,7 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
         rows.entry((number(&it[2]), number(&it[3]))).or_default().push(row);
         summed.entry((number(&it[2]), SUBTOTAL)).or_default().push(row);
     }
+    let lose_x = Patients::of(rows.values().flatten().filter(|row| row.has_x && !row.flag)).count();
     let in_any_group = Patients::of(rows.values().flatten()).count();
     // Self-service takes no percentile of pairs of events.
     let cells = CELLS.len() - usize::from(is_self_service && source.tables.contains(&"medications"));
@@ -372,11 +373,10 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
             } else {
                 dropped < LEAST || is_few(own - passing)
             };
-            let lose_x = Patients::of(rows.iter().filter(|row| row.has_x && needs_flag && !row.flag)).count();
             let has_few_beside = is_self_service
                 && (few_are_outside
                     || needs_flag && few_are_dropped
-                    || needs_x && (few_lose_x || is_few(lose_x))
+                    || needs_x && (few_lose_x || needs_flag && is_few(lose_x))
                     || cell.contains("PERCENTILE") && patients.count() < 2 * LEAST);
             let is_small =
                 has_few_beside || is_few(patients.count()) || is_self_service && patients.count() == 0;

@@ -481,10 +481,12 @@ fn a_stored_null_masks_no_plain_sum_but_takes_no_other_value_with_it() {
     network.answers(&[
         "SELECT SUM(zip3), AVG(zip3), ROUND(STDDEV(zip3), 3), SUM(100 * zip3), ROUND(AVG(zip3 / 7.0), 3), AVG(zip3::float) FROM patients",
         "SELECT SUM(COALESCE(zip3, 230)), AVG(2020 - birth_year), SUM(birth_year - 1900), SUM(zip3 + 1) FROM patients",
-        "SELECT sex, AVG(zip3) FROM patients JOIN encounters USING (patient_id) WHERE dx_group = 3 AND sex = 'F' GROUP BY 1",
+        "SELECT race, AVG(zip3) FROM patients JOIN encounters USING (patient_id) WHERE dx_group = 3 GROUP BY 1",
         "SELECT AVG(EXTRACT(YEAR FROM admit_date) - birth_year - 120) FROM patients JOIN encounters USING (patient_id)",
         "SELECT AVG(z) FROM (SELECT MAX(zip3) AS z FROM patients GROUP BY patient_id) AS t",
     ]);
+    // Only nine of the eleven men have an amount, and the sum of all less that of the women would be theirs.
+    network.hides(&["SELECT SUM(zip3) FROM patients WHERE sex = 'F'"]);
     network.shows(&[("SELECT COUNT(*), COUNT(zip3), SUM(birth_year + zip3 - zip3) FROM patients", "40 ? ?")]);
 }
 
