@@ -11,7 +11,6 @@ use crate::clustering::{Boundaries, Clustering, Spacing, Unclustered};
 use crate::compact::sums_before_in_chunks;
 use crate::counting_sort::placed;
 use crate::histogram::ones_in_runs;
-use crate::secondary_index::{Copied, IndexRuns, PlaneCursor};
 use crate::word::bits_for;
 
 /// The wires that an index is made of, in their first order.
@@ -35,6 +34,37 @@ pub struct ClusteredIndex {
     copies: Vec<Copied>,
     /// The new place of each marker and each row.
     ranks: Vec<Wire>,
+}
+
+/// A stored wire that is also stored in the new order.
+#[derive(Clone, Debug)]
+pub(crate) struct Copied {
+    pub original: Wire,
+    pub moved: Wire,
+    /// How many of its bits are set in each run.
+    pub ones: Vec<Wire>,
+}
+
+/// The rows of an index, in runs that each have one key.
+#[derive(Clone, Copy)]
+pub struct IndexRuns<'a> {
+    pub(crate) shape: Shape,
+    pub(crate) run: usize,
+    pub(crate) copies: &'a [Copied],
+    /// For each run its key, or any function of that.
+    pub key: &'a [Wire],
+}
+
+impl<'a> IndexRuns<'a> {
+    /// The same runs, told apart by another `key`.
+    pub fn by(self, key: &'a [Wire]) -> IndexRuns<'a> {
+        IndexRuns { key, ..self }
+    }
+
+    /// For a stored copy, how many of its bits are set in each run.
+    pub(crate) fn ones_of(self, moved: Wire) -> Option<&'a [Wire]> {
+        self.copies.iter().find(|copy| copy.moved == moved).map(|copy| &copy.ones[..])
+    }
 }
 
 impl Originals {
@@ -148,5 +178,36 @@ impl ClusteredIndex {
         let mut pieces = Vec::from_iter(of_rows.chain(&mut self.ranks).map(|wire| (wire, spacing.shape.len)));
         pieces.extend(of_runs.map(|wire| (wire, spacing.runs().len)).chain([(has_one_key, 1)]));
         pieces
+    }
+}
+
+/// Wires end to end, to be cut up in other lengths.
+struct PlaneCursor {
+    chunks: usize,
+    /// The last comes first.
+    pieces: Vec<(Wire, usize)>,
+    /// How much of the next piece is gone.
+    taken: usize,
+}
+
+impl PlaneCursor {
+    fn new(chunks: usize, mut pieces: Vec<(Wire, usize)>) -> PlaneCursor {
+        pieces.reverse();
+        PlaneCursor { chunks, pieces, taken: 0 }
+    }
+
+    fn take(&mut self, c: &mut Circuit, mut len: usize) -> Wire {
+        let mut parts = Vec::new();
+        while len > 0 {
+            let &(wire, whole) = self.pieces.last().expect("an index fits in its planes");
+            let part = len.min(whole - self.taken);
+            parts.push((c.slice(wire, self.taken, part), part));
+            (len, self.taken) = (len - part, self.taken + part);
+            if self.taken == whole {
+                self.pieces.pop();
+                self.taken = 0;
+            }
+        }
+        c.concat(self.chunks, &parts)
     }
 }

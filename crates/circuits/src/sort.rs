@@ -52,20 +52,6 @@ pub struct Rows {
     pub payload: Vec<Wire>,
 }
 
-/// A stable sort of a timeline that a merge has done, as a query reads it.
-#[derive(Clone, Debug)]
-pub struct StoredOrder {
-    pub shape: Shape,
-    /// The wires of the timeline that it is by. The first column counts most.
-    pub columns: Vec<Vec<Wire>>,
-    /// In the timeline, set where a key begins.
-    pub first_of_key: Wire,
-    /// In the timeline, each row's place in the order. They are the rows' numbers in some order, whatever the data.
-    pub ranks: Vec<Wire>,
-    /// In the order, for each column and then for the timeline's key: set where it or an earlier one changes.
-    pub firsts: Vec<Wire>,
-}
-
 /// The rows in ascending order of their keys, in the same shape. Equal keys come in no stated order.
 ///
 /// The network takes about `n/4 * log2(n)^2` comparators, of two gates for each key bit and one for each wire.

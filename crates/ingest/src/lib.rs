@@ -6,7 +6,7 @@
 //! 3. They see that no [key repeats](KeyCheck), run [`merge_graph`] on the batches that passed and the old timeline,
 //!    and store the result.
 //!    Whatever was encoded under an earlier version of the schema is converted on the way.
-//!    If the batches are many, [`part_graph`] first makes them fewer. Stored orders and sets take one more job, [`finishing_graph`].
+//!    If the batches are many, [`part_graph`] first makes them fewer. Structures take one more job, [`finishing_graph`].
 //!
 //! All these graphs depend only on schemas and on padded row counts. [`Timeline`] is what they should
 //! arrive at, made in the clear, for tests.
@@ -14,27 +14,20 @@
 mod batch;
 mod calendar;
 mod check;
-mod clustered_indexes;
 mod convert;
 mod corrections;
 mod counts;
-mod derived;
 mod merge;
-mod order;
 mod packed;
 mod padding;
-mod projection;
 mod reference;
 mod room;
 mod saved;
-mod secondary_indexes;
-mod set;
 mod stored;
 mod tally;
 
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
 pub use check::check_graph;
-pub use clustered_indexes::clustered_indexes;
 pub use convert::Source;
 pub use corrections::{
     Corrections, KeyCheck, Stamp, UniqueKeys, batch_schema, can_correct_timelines, erasure_graph,
@@ -45,12 +38,9 @@ pub use merge::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph, merge_graph,
     next_part, part_graph,
 };
-pub use order::{shared_codes, stored_orders};
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
-pub use projection::Projection;
-pub use reference::{Timeline, derived_plane, order_planes, set_planes, with_derived};
+pub use reference::{Timeline, derived_plane, structure_planes, with_derived};
 pub use room::{Room, room_for_merge};
 pub use saved::timeline_of;
-pub use set::SetPlanes;
 pub use tally::TableTally;

@@ -1,6 +1,6 @@
 //! The jobs that make a new timeline from the old one and some checked batches.
 //!
-//! Stored orders and sets take most of a merge's time. Merged rows that waited for them between stages would take three
+//! Structures take most of a merge's time. Merged rows that waited for them between stages would take three
 //! times the room of stored ones. So one job stores the rows alone, and a second reads them and derives the rest.
 
 use std::collections::BTreeMap;
@@ -10,13 +10,12 @@ use trefoil_circuits::sort::{Rows, sort};
 use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
-use trefoil_schema::{Counts, Extent, Layout, Schema, Sizes, Table, TableGroup};
+use trefoil_schema::{Counts, Extent, Layout, Schema, Sizes, Structure, Table, TableGroup};
+use trefoil_structures::{finish_timeline, with_derived_planes};
 
 use crate::convert::{Run, Source};
 use crate::corrections::{Corrections, Purge};
-use crate::derived::derive;
 use crate::stored::{Stored, sort_planes};
-use crate::{clustered_indexes, order, projection, secondary_indexes, set};
 
 /// The most batches that one job merges. Its plan names every plane of each.
 pub const BATCHES_PER_JOB: usize = 128;
@@ -33,9 +32,9 @@ pub struct Merge {
     pub graph: Graph,
     /// The sizes of the new snapshot.
     pub sizes: Sizes,
-    /// Where each of its datasets comes from: those of the table groups, and then those of the stored sets.
+    /// Where each of its datasets comes from: those of the table groups, and then those of the structures.
     pub origins: Vec<Origin>,
-    /// The table groups of which it stores only the rows, and no set. If there are any, [`finishing_graph`] must follow.
+    /// The table groups of which it stores only the rows, and no structure. If there are any, [`finishing_graph`] must follow.
     pub unfinished: Vec<usize>,
 }
 
@@ -55,7 +54,7 @@ impl Merge {
 /// Where a dataset of a new snapshot comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
-    /// Nothing is stored: it has no rows, or is a set that is yet to be made.
+    /// Nothing is stored: it has no rows, or is of a structure that is yet to be made.
     Empty,
     /// It is the old snapshot's dataset with this number, which gains no row and needs no change.
     Unchanged(usize),
@@ -99,7 +98,7 @@ pub fn corrected_graph(
         sizes = sizes.without_derived_structures();
     }
     let (mut c, mut outputs, mut origins) = (Circuit::new(), Vec::new(), Vec::new());
-    let (mut sets, mut unfinished) = (Vec::new(), Vec::new());
+    let (mut of_structures, mut unfinished) = (vec![Origin::Empty; sizes.extents().count()], Vec::new());
     // A shuffle's seeds come from the salts of a timeline or a part that the job reads.
     if batches.is_empty() || !corrections.lists.is_empty() || !corrections.leaving.is_empty() {
         c.shuffles = Shuffles::WhereCheaper;
@@ -113,12 +112,7 @@ pub fn corrected_graph(
             let was = old.sizes.table_groups[earlier];
             let is_same = (was.rows, was.block) == (extent.rows, extent.block)
                 && old.schema.table_groups[earlier].layout == *layout
-                && old
-                    .sizes
-                    .orders_of(earlier)
-                    .map(|it| &it.columns)
-                    .eq(sizes.orders_of(number).map(|it| &it.columns))
-                && old.sizes.sets_of(earlier).map(|it| it.1).eq(sizes.sets_of(number).map(|it| it.1))
+                && has_same_structures((old.sizes, earlier), (&sizes, number))
                 && layout.tables.iter().all(|it| {
                     old.schema.tables[it.table].partitioning == schema.tables[it.table].partitioning
                 });
@@ -127,9 +121,12 @@ pub fn corrected_graph(
         if extent.rows == 0 {
             origins.push(Origin::Empty);
         } else if let Some((old, earlier)) = unchanged {
-            sizes.take_over(layout, number, old.sizes, earlier);
+            sizes.table_groups[number] = old.sizes.table_groups[earlier];
             origins.push(Origin::Unchanged(earlier));
-            sets.extend(old.sizes.sets_of(earlier).map(|(dataset, _)| Origin::Unchanged(dataset)));
+            for (new, kept) in structure_datasets(&sizes, number).zip(structure_datasets(old.sizes, earlier))
+            {
+                of_structures[new] = Origin::Unchanged(kept);
+            }
         } else {
             let (mut runs, mut first_dataset) = (Vec::new(), 0);
             for (place, source) in sources().enumerate() {
@@ -148,18 +145,30 @@ pub fn corrected_graph(
                 Some(_) => merged(&mut c, layout, &runs, extent),
                 None => appended(&mut c, layout, &runs, shape),
             };
-            let is_unfinished = takes_two_jobs(schema, &sizes, number);
+            let is_unfinished = takes_two_jobs(&sizes, number);
             if old.is_none() || is_unfinished {
                 planes.truncate(layout.batch_planes);
             } else {
-                planes = Finished::new(&mut c, schema, &sizes, number, planes).timeline;
+                planes = with_derived_planes(&mut c, layout, shape, &planes);
             }
             unfinished.extend(is_unfinished.then_some(number));
-            sets.extend(sizes.sets_of(number).map(|_| Origin::Empty));
             outputs.push((shape, planes));
         }
     }
-    Merge { graph: compile(c, &outputs), sizes, origins: [origins, sets].concat(), unfinished }
+    origins.extend(of_structures.split_off(origins.len()));
+    Merge { graph: compile(c, &outputs), sizes, origins, unfinished }
+}
+
+/// Whether a timeline of one snapshot has the structures of a timeline of another. Each is named by its table group.
+fn has_same_structures((old, earlier): (&Sizes, usize), (new, number): (&Sizes, usize)) -> bool {
+    let is_like = |(old, new): (&Structure, &Structure)| old.is_like(new);
+    old.structures_of(earlier).count() == new.structures_of(number).count()
+        && old.structures_of(earlier).zip(new.structures_of(number)).all(is_like)
+}
+
+/// The numbers of the datasets of a timeline's structures.
+fn structure_datasets(sizes: &Sizes, table_group: usize) -> impl Iterator<Item = usize> {
+    sizes.structures_of(table_group).flat_map(|structure| structure.datasets(sizes)).map(|(number, _)| number)
 }
 
 fn compile(c: Circuit, outputs: &[(Shape, Vec<Wire>)]) -> Graph {
@@ -186,9 +195,8 @@ pub(crate) fn sizes_after(
 }
 
 /// Whether a table group's rows are stored before anything is derived from them.
-pub(crate) fn takes_two_jobs(schema: &Schema, sizes: &Sizes, table_group: usize) -> bool {
-    sizes.orders_of(table_group).count() + sizes.sets_of(table_group).count() > 0
-        || clustered_indexes::plane_count(schema, sizes, table_group) > 0
+pub(crate) fn takes_two_jobs(sizes: &Sizes, table_group: usize) -> bool {
+    sizes.structures_of(table_group).next().is_some()
 }
 
 /// Derives all else from the rows that a merge with these `sizes` has stored of its `unfinished` table groups. It takes
@@ -198,11 +206,8 @@ pub fn finishing_graph(schema: &Schema, sizes: &Sizes, unfinished: &[usize]) -> 
     c.shuffles = Shuffles::WhereCheaper;
     for &number in unfinished {
         let layout = &schema.table_groups[number].layout;
-        let Stored { shape, planes, .. } = Stored::new(&mut c, number, layout, sizes.table_groups[number]);
-        let rows = word::resize(&planes, layout.planes);
-        let Finished { timeline, sets } = Finished::new(&mut c, schema, sizes, number, rows);
-        outputs.insert(number, (shape, timeline));
-        outputs.extend(sizes.sets_of(number).map(|(dataset, _)| dataset).zip(sets));
+        let rows = Stored::new(&mut c, number, layout, sizes.table_groups[number]).planes;
+        outputs.extend(finish_timeline(&mut c, schema, sizes, number, &rows));
     }
     let origin = |dataset| {
         outputs.keys().position(|&made| made == dataset).map_or(Origin::Unchanged(dataset), Origin::Output)
@@ -210,44 +215,6 @@ pub fn finishing_graph(schema: &Schema, sizes: &Sizes, unfinished: &[usize]) -> 
     let origins = (0..sizes.extents().count()).map(origin).collect();
     let graph = compile(c, &Vec::from_iter(outputs.into_values()));
     Merge { graph, sizes: sizes.clone(), origins, unfinished: Vec::new() }
-}
-
-/// All planes of a table group's new datasets.
-struct Finished {
-    timeline: Vec<Wire>,
-    sets: Vec<(Shape, Vec<Wire>)>,
-}
-
-impl Finished {
-    /// From the timeline's `planes`, of which those that are derived are still zero.
-    fn new(
-        c: &mut Circuit,
-        schema: &Schema,
-        sizes: &Sizes,
-        table_group: usize,
-        mut planes: Vec<Wire>,
-    ) -> Self {
-        let (layout, extent) = (&schema.table_groups[table_group].layout, sizes.table_groups[table_group]);
-        let shape = Shape::new(extent.chunks, extent.len);
-        if layout.key.is_none() {
-            let sets = set::derive_first(c, schema, sizes, table_group, shape, &mut planes);
-            return Finished { timeline: planes, sets };
-        }
-        let is_padding = !c.xor_all(&Vec::from_iter(layout.tables.iter().map(|table| planes[table.tag])));
-        let (mut sets, mut orders) = (Vec::new(), Vec::new());
-        let packed_planes = |c: &mut Circuit, planes: &mut [Wire]| {
-            sets = set::derive_first(c, schema, sizes, table_group, shape, planes);
-            orders = order::derive_first(c, layout, shape, sizes.orders_of(table_group), planes);
-            projection::packed_planes(c, schema, sizes, table_group, planes)
-        };
-        let mut timeline = derive(c, layout, shape, is_padding, planes, packed_planes);
-        if sizes.indexed.contains(&table_group) {
-            secondary_indexes::derive(c, layout, shape, &mut timeline);
-        }
-        timeline.extend(clustered_indexes::derive(c, schema, sizes, table_group, &timeline));
-        timeline.splice(layout.planes..layout.planes, orders);
-        Finished { timeline, sets }
-    }
 }
 
 /// The runs, end to end.

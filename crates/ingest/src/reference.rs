@@ -1,17 +1,17 @@
 //! The timeline that uploads and merges should arrive at, made in the clear.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trefoil_bits::Plane;
+use trefoil_bits::{Plane, bits_for};
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{
-    Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, OrderLayout, ProjectionLayout, Schema,
-    SecondaryIndexLayout, Sizes, StoredSet,
+    Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, Order, Schema, Selection, SizedSet, Sizes,
+    Structure,
 };
 
-use crate::{BatchBuilder, Violation, counts, projection, secondary_indexes};
+use crate::{BatchBuilder, Violation, counts};
 
 /// All stored planes of a snapshot, in the clear: what tests run circuits on, and judge merges by.
 pub struct Timeline {
@@ -22,8 +22,8 @@ pub struct Timeline {
 
 impl Timeline {
     /// The timeline of these rows of each table, from any hospitals. Each table adds `padding`
-    /// padding rows, and `chunk_len` is a power of two. Every table that can have a projection has one, and every index its order.
-    /// Every declared set is stored, or else those of the smaller tables. Each year's count of each partition is exact.
+    /// padding rows, and `chunk_len` is a power of two. It has every structure that can be built at these sizes.
+    /// Each year's count of each partition is exact.
     pub fn from_rows(
         schema: &Schema,
         tables: &[Vec<Vec<Datum>>],
@@ -44,33 +44,30 @@ impl Timeline {
                 |plane: usize| Plane::concat(&chunks.iter().map(|chunk| &chunk[plane]).collect::<Vec<_>>());
             let planes = (0..layout.batch_planes).map(joined);
             if layout.key.is_some() {
-                return with_derived(layout, planes.collect(), chunk_len);
+                return with_derived(layout, planes.collect());
             }
             planes.map(|plane| with_gap(&plane, batch.rows[layout.tables[0].table] / 2, padding)).collect()
         };
         let layouts = schema.table_groups.iter().map(|table_group| &table_group.layout);
         let table_groups = layouts.zip(&batch.planes).map(table_group).collect();
-        let copyable = schema
-            .table_groups
-            .iter()
-            .flat_map(|table_group| table_group.layout.copyable(&batch.sizes.table_rows));
-        let projections = copyable.map(|table| ProjectionLayout::new(schema, table)).collect();
-        let mut orders = schema.orders();
-        orders.retain(|order| batch.sizes.table_groups[order.table_group].chunks > 0);
-        let mut timeline =
-            Timeline { table_groups, sizes: Sizes { projections, orders, ..batch.sizes.clone() } };
-        (0..schema.table_groups.len()).for_each(|table_group| timeline.add_copies(schema, table_group));
-        timeline.sizes.sets = timeline.sizes.possible_sets(schema, 1);
-        for stored in &timeline.sizes.sets {
-            let planes = set_planes(schema, stored, &timeline.table_groups[stored.rows.table_group]);
-            timeline.table_groups.push(planes);
+        let mut timeline = Timeline { table_groups, sizes: batch.sizes.clone().with_every_structure(schema) };
+        timeline.table_groups.resize(timeline.sizes.extents().count(), Vec::new());
+        for structure in &timeline.sizes.structures {
+            let rows = &timeline.table_groups[structure.table_group()];
+            for (dataset, planes) in structure_planes(schema, &timeline.sizes, structure, rows) {
+                timeline.table_groups[dataset] = planes;
+            }
         }
         Ok(timeline)
     }
 
     /// The same rows as a kept snapshot of an earlier release may have them: in blocks of this length, or of a chunk's
-    /// if that is less. Some days end in a whole block of spare rows, as they did after uploads.
+    /// if that is less. Some days end in a whole block of spare rows, as they did after uploads. Such a snapshot has no structures.
     pub fn in_blocks(mut self, schema: &Schema, block: usize) -> Timeline {
+        if block > 1 {
+            self.sizes.structures.clear();
+            self.table_groups.truncate(schema.table_groups.len());
+        }
         for (number, group) in schema.table_groups.iter().enumerate() {
             let (layout, old) = (&group.layout, self.sizes.table_groups[number]);
             let block = block.min(old.len);
@@ -89,51 +86,10 @@ impl Timeline {
                 })
             };
             let planes = (0..layout.batch_planes).map(moved).collect();
-            self.table_groups[number] = with_spare_rows(layout, planes, len, origins.len());
+            self.table_groups[number] = with_spare_rows(layout, planes, origins.len());
             self.sizes.table_groups[number] = extent;
-            self.add_copies(schema, number);
         }
         self
-    }
-
-    /// Fills in the indexes, for which a merge wants longer chunks. These must have at least 2^14 rows.
-    pub fn add_indexes(&mut self, schema: &Schema) {
-        let layout = |number: usize| &schema.table_groups[number].layout;
-        self.sizes.indexed =
-            (0..schema.table_groups.len()).filter(|&it| !layout(it).partitions.is_empty()).collect();
-        for number in self.sizes.indexed.clone() {
-            let planes = &mut self.table_groups[number];
-            planes.truncate(layout(number).planes);
-            secondary_indexes::derive_plain(
-                layout(number),
-                Some(self.sizes.table_groups[number].len),
-                planes,
-            );
-            self.add_copies(schema, number);
-        }
-    }
-
-    /// Adds the orders, the projections and the clustered indexes. The last two are the circuits' own affair, so they are made by the merge's code.
-    fn add_copies(&mut self, schema: &Schema, table_group: usize) {
-        let (extent, own) = (self.sizes.table_groups[table_group], self.table_groups[table_group].len());
-        let (mut c, shape) = (Circuit::new(), Shape::new(extent.chunks, extent.len));
-        let mut wires: Vec<_> = (0..own).map(|plane| c.stored(table_group, plane, shape)).collect();
-        let mut packed = projection::packed_planes(&mut c, schema, &self.sizes, table_group, &mut wires);
-        packed.extend(crate::clustered_indexes::derive(&mut c, schema, &self.sizes, table_group, &wires));
-        for order in self.sizes.orders_of(table_group) {
-            let planes = order_planes(
-                &schema.table_groups[table_group].layout,
-                extent,
-                order,
-                &self.table_groups[table_group],
-            );
-            self.table_groups[table_group].extend(planes);
-        }
-        if !packed.is_empty() {
-            let graph = c.finish(&[(shape, packed)]);
-            let packed = evaluate(&graph, |table_group, plane, chunk| self.plane(table_group, plane, chunk));
-            self.table_groups[table_group].extend(packed.concat());
-        }
     }
 
     /// The number of planes in a dataset.
@@ -165,11 +121,43 @@ fn exact_counts(schema: &Schema, builder: &BatchBuilder<'_>, padding: usize) -> 
     schema.tables.iter().enumerate().filter(|(_, table)| table.is_partitioned()).map(declared).collect()
 }
 
-/// The planes that a merge should store for a set of this `timeline`.
-pub fn set_planes(schema: &Schema, stored: &StoredSet, timeline: &[Plane]) -> Vec<Plane> {
-    let (layout, extent) = (&schema.table_groups[stored.rows.table_group].layout, stored.rows.extent);
+/// The planes that a merge should store for a structure of this `timeline`, by the numbers of its datasets.
+///
+/// Switches and clustered indexes have no simpler definition than their circuits, so those are evaluated.
+pub fn structure_planes(
+    schema: &Schema,
+    sizes: &Sizes,
+    structure: &Structure,
+    timeline: &[Plane],
+) -> BTreeMap<usize, Vec<Plane>> {
+    let (layout, extent) =
+        (&schema.table_groups[structure.table_group()].layout, sizes.table_groups[structure.table_group()]);
+    let defined = match (&structure.rows, &structure.order) {
+        (Selection::Set(rows), Order::Timeline) => {
+            Some(set_planes(schema, rows, &structure.planes, timeline))
+        }
+        (Selection::All { .. }, Order::Sorted { columns }) => Some(order_planes(layout, columns, timeline)),
+        _ => None,
+    };
+    let mut datasets = BTreeMap::from_iter(defined.map(|planes| (structure.dataset, planes)));
+    if datasets.len() < structure.datasets(sizes).len() {
+        let (mut c, shape) = (Circuit::new(), Shape::new(extent.chunks, extent.len));
+        let wires =
+            Vec::from_iter((0..layout.planes).map(|plane| c.stored(structure.table_group(), plane, shape)));
+        let mut built = trefoil_structures::build_one(&mut c, schema, sizes, structure, &wires);
+        built.retain(|number, (_, wires)| !datasets.contains_key(number) && !wires.is_empty());
+        let graph = c.finish(&Vec::from_iter(built.values().cloned()));
+        let read = |_, plane: usize, chunk| timeline[plane].slice(chunk * extent.len, extent.len);
+        datasets.extend(built.into_keys().zip(evaluate(&graph, read)));
+    }
+    datasets
+}
+
+/// These `planes` of the timeline that a set's rows alone would have.
+fn set_planes(schema: &Schema, rows: &SizedSet, planes: &[usize], timeline: &[Plane]) -> Vec<Plane> {
+    let (layout, extent) = (&schema.table_groups[rows.table_group].layout, rows.extent);
     let mut kept = Vec::new();
-    for (&number, cells) in &stored.rows.set.0 {
+    for (&number, cells) in &rows.set.0 {
         let (table, tag) = (&schema.tables[number], &timeline[layout.member(number).tag]);
         let (listed, places) = (table.partition_values(), (0..tag.len()).filter(|&row| tag.get(row)));
         let rows = places.zip(crate::rows_in(schema, number, timeline));
@@ -180,12 +168,12 @@ pub fn set_planes(schema: &Schema, stored: &StoredSet, timeline: &[Plane]) -> Ve
     let moved = |plane: &Plane| {
         Plane::from_fn(extent.chunks * extent.len, |row| kept.get(row).is_some_and(|&row| plane.get(row)))
     };
-    let planes = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect(), 1);
-    stored.planes.iter().map(|&plane| planes[plane].clone()).collect()
+    let all = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect());
+    planes.iter().map(|&plane| all[plane].clone()).collect()
 }
 
-/// The planes that a merge should store for `order`.
-pub fn order_planes(layout: &Layout, extent: Extent, order: &OrderLayout, planes: &[Plane]) -> Vec<Plane> {
+/// The ranks and the flags of the order by these `columns`.
+fn order_planes(layout: &Layout, columns: &[Range<usize>], planes: &[Plane]) -> Vec<Plane> {
     let (rows, first_of_key) =
         (planes[0].len(), &planes[layout.first_of_key.expect("the timeline has a key")]);
     let bits =
@@ -193,7 +181,7 @@ pub fn order_planes(layout: &Layout, extent: Extent, order: &OrderLayout, planes
     let mut key = 0;
     let mut sorted = Vec::from_iter((0..rows).map(|row| {
         key += usize::from(first_of_key.get(row));
-        (Vec::from_iter(order.columns.iter().map(|column| bits(column, row))), key, row)
+        (Vec::from_iter(columns.iter().map(|column| bits(column, row))), key, row)
     }));
     sorted.sort();
     let mut ranks = vec![0; rows];
@@ -207,10 +195,7 @@ pub fn order_planes(layout: &Layout, extent: Extent, order: &OrderLayout, planes
         };
         Plane::from_fn(rows, |rank| rank == 0 || seen(rank) != seen(rank - 1))
     };
-    (0..OrderLayout::rank_planes(extent))
-        .map(rank_plane)
-        .chain((1..=order.columns.len() + 1).map(firsts))
-        .collect()
+    (0..bits_for(rows as u128 - 1)).map(rank_plane).chain((1..=columns.len() + 1).map(firsts)).collect()
 }
 
 /// A table with no index is its batches end to end, so it has padding in the middle too.
@@ -242,13 +227,13 @@ fn tagged_rows(layout: &Layout, planes: &[Plane]) -> usize {
 }
 
 /// The planes from hospitals, and then those that a merge should derive from them.
-pub fn with_derived(layout: &Layout, planes: Vec<Plane>, chunk_len: usize) -> Vec<Plane> {
+pub fn with_derived(layout: &Layout, planes: Vec<Plane>) -> Vec<Plane> {
     let rows = tagged_rows(layout, &planes);
-    with_spare_rows(layout, planes, chunk_len, rows)
+    with_spare_rows(layout, planes, rows)
 }
 
 /// The same, where padding begins only after so many `rows`.
-fn with_spare_rows(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize, rows: usize) -> Vec<Plane> {
+fn with_spare_rows(layout: &Layout, mut planes: Vec<Plane>, rows: usize) -> Vec<Plane> {
     let first_of = |fields: &[&Option<Field>]| {
         let compared: Vec<usize> = fields.iter().copied().flatten().flat_map(Field::sort_planes).collect();
         Plane::from_fn(planes[0].len(), |row| {
@@ -262,7 +247,7 @@ fn with_spare_rows(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize, ro
         (layout.first_of_key, first_of(&[&layout.key])),
         (layout.first_of_order, first_of(&[&layout.key, &layout.order])),
     ];
-    planes.resize(layout.planes, Plane::zeros(0));
+    planes.resize(layout.planes, Plane::zeros(planes[0].len()));
     for (number, plane) in derived {
         if let Some(number) = number {
             planes[number] = plane;
@@ -272,11 +257,6 @@ fn with_spare_rows(layout: &Layout, mut planes: Vec<Plane>, chunk_len: usize, ro
         planes[plane] = derived_plane(layout, &planes, derived_columns)
             .expect("a family with help has a key and an order");
     }
-    secondary_indexes::derive_plain(
-        layout,
-        SecondaryIndexLayout::is_kept(chunk_len).then_some(chunk_len),
-        &mut planes,
-    );
     planes
 }
 

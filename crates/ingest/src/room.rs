@@ -1,14 +1,18 @@
 //! The room that a merge takes in a party's store, from the sizes alone. Compiling its graph would take seconds.
 
-use trefoil_schema::{Extent, OrderLayout, Schema};
+use std::ops::Range;
+
+use trefoil_bits::bits_for;
+use trefoil_gates::Circuit;
+use trefoil_schema::{Extent, Schema};
 
 use crate::merge::{sizes_after, takes_two_jobs};
-use crate::{Corrections, Source, clustered_indexes, order, projection};
+use crate::{Corrections, Source};
 
 /// Lower bounds, in bytes at any party.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Room {
-    /// The new timelines and stored sets.
+    /// The new timelines and their structures.
     pub snapshot_bytes: u64,
     /// The rows that the first of two jobs stores for the second.
     pub rows_bytes: u64,
@@ -30,12 +34,15 @@ pub fn room_for_merge(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) 
     let added = sizes_after(schema, None, batches, &Corrections::default());
     for number in (0..schema.table_groups.len()).filter(|&number| added.table_groups[number].rows > 0) {
         let (layout, extent) = (&schema.table_groups[number].layout, sizes.table_groups[number]);
-        let further = order::plane_count(&sizes, number)
-            + projection::plane_count(schema, &sizes, number)
-            + clustered_indexes::plane_count(schema, &sizes, number);
-        let sets = sizes.sets_of(number).map(|(_, set)| stored_bytes(set.rows.extent, set.planes.len()));
-        room.snapshot_bytes += stored_bytes(extent, layout.planes + further) + sets.sum::<u64>();
-        if takes_two_jobs(schema, &sizes, number) {
+        room.snapshot_bytes += stored_bytes(extent, layout.planes);
+        for structure in sizes.structures_of(number) {
+            let planes =
+                trefoil_structures::open(&mut Circuit::new(), schema, &sizes, structure).plane_counts();
+            let datasets = structure.datasets(&sizes).into_iter().zip(planes);
+            room.snapshot_bytes +=
+                datasets.map(|((_, extent), planes)| stored_bytes(extent, planes)).sum::<u64>();
+        }
+        if takes_two_jobs(&sizes, number) {
             room.rows_bytes += stored_bytes(extent, layout.batch_planes);
         }
         room.sort_bytes =
@@ -50,9 +57,9 @@ fn stored_bytes(extent: Extent, planes: usize) -> u64 {
 }
 
 /// Two stages of a shuffle, each with both shares of the columns, of a row's number and of its key's.
-fn sort_bytes(extent: Extent, order: &OrderLayout) -> u64 {
-    let columns: usize = order.columns.iter().map(ExactSizeIterator::len).sum();
-    (4 * (columns + 2 * OrderLayout::rank_planes(extent)) * extent.rows / 8) as u64
+fn sort_bytes(extent: Extent, columns: &[Range<usize>]) -> u64 {
+    let columns: usize = columns.iter().map(ExactSizeIterator::len).sum();
+    (4 * (columns + 2 * bits_for((extent.chunks * extent.len - 1) as u128)) * extent.rows / 8) as u64
 }
 
 #[cfg(test)]

@@ -3,8 +3,8 @@
 use trefoil_circuits::sort::{Rows, sort};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::Layout;
+use trefoil_structures::with_derived_planes;
 
-use crate::derived::derive;
 use crate::stored::Stored;
 
 /// All planes of the timeline of one table, from those that a batch would have. Its padding must come last if it `is_sorted`.
@@ -16,13 +16,12 @@ pub fn timeline_of(
     is_sorted: bool,
 ) -> Vec<Wire> {
     let rows = Stored { layout, shape, planes };
-    let mut planes = match is_sorted || layout.key.is_none() {
+    let planes = match is_sorted || layout.key.is_none() {
         true => rows.planes,
         false => {
             let key = rows.sort_key(c);
             sort(c, &Rows { shape, key, payload: rows.planes }).payload
         }
     };
-    planes.resize(layout.planes, Wire::ZERO);
-    derive(c, layout, shape, !planes[layout.tables[0].tag], planes, |_, _| Vec::new())
+    with_derived_planes(c, layout, shape, &planes)
 }

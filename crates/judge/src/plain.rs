@@ -10,7 +10,7 @@ use trefoil_plan::{
     Disclosure, Options, Purpose, Query, Sets, Shuffles, SortOptions, TableId, TableLayout, TableOptions,
     missing_table,
 };
-use trefoil_schema::{Datum, Extent, Schema};
+use trefoil_schema::{Datum, Extent, Schema, Sizes};
 
 use crate::{Data, Rows};
 
@@ -50,9 +50,12 @@ impl Plain {
     pub fn new(schema: &Schema, data: &Data) -> Result<Plain> {
         let timeline = Timeline::from_rows(schema, &data.tables, data.padding, data.chunk_len);
         let timeline = timeline.map_err(|violation| anyhow!("{violation:?}"))?;
-        // One data set in four has spare rows, as a kept snapshot of an earlier release may.
+        // One data set in four with short chunks has spare rows and no structures, as a kept snapshot of an earlier release may.
         let rows: usize = data.tables.iter().map(Vec::len).sum();
-        let timeline = timeline.in_blocks(schema, if rows / 2 % 4 == 3 { 2 << (rows / 8 % 3) } else { 1 });
+        let timeline = timeline.in_blocks(
+            schema,
+            if rows / 2 % 4 == 3 && data.chunk_len < 1 << 14 { 2 << (rows / 8 % 3) } else { 1 },
+        );
         // Small tables would otherwise be joined by comparing all pairs, and never meet the rules for large ones.
         let few_pairs = if data.padding == 0 { SortOptions::default().few_pairs } else { 0 };
         let sort = SortOptions {
@@ -73,9 +76,9 @@ impl Plain {
         Ok(Plain { schema: schema.clone(), timeline, options })
     }
 
-    /// Stores the indexes that otherwise only large timelines have.
-    pub fn add_indexes(&mut self) {
-        self.timeline.add_indexes(&self.schema);
+    /// The sizes of the snapshot, with the structures that it has.
+    pub fn sizes(&self) -> &Sizes {
+        &self.timeline.sizes
     }
 
     /// The same, under a disclosure policy with this least cell, if there is one.

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use trefoil_ingest::Timeline;
 use trefoil_judge::{Choices, Class, Data, Method, Oracle, SCHEMA, Verdict, query};
 use trefoil_plan::{Options, Purpose, Query, Sets, Shuffles, compile};
-use trefoil_schema::{Datum, Schema, Sizes};
+use trefoil_schema::{Datum, Order, Schema, Sizes};
 
 fn queries(file: &str) -> impl Iterator<Item = &str> {
     file.split_terminator(";\n").map(str::trim)
@@ -69,9 +69,9 @@ fn patients_are_counted_by_their_number_of_rows_however_large() {
     assert!(matches!(oracle.judge(sql).unwrap(), Verdict::Right { .. }));
 }
 
-/// Only chunks of nearly the full length have stored partitions.
+/// Chunks of nearly the full length give a clustered index its real runs.
 #[test]
-fn sums_in_a_stored_order_are_right() {
+fn sums_by_group_in_long_chunks_are_right() {
     let mut oracle = Oracle::open().unwrap();
     oracle.load(&Data { chunk_len: 1 << 19, ..Data::hostile(&oracle.schema, 5, 200) }).unwrap();
     for sql in queries(include_str!("scans/partitioned.sql")) {
@@ -90,7 +90,8 @@ fn groups_in_a_clustered_index_are_right() {
         let visits = Vec::from_iter(visits.map(|row| [&[Datum::Integer(9001)], &row[1..]].concat()));
         data.tables[1].extend(visits);
         oracle.load(&data).unwrap();
-        oracle.plain.add_indexes();
+        let structures = oracle.plain.sizes().structures.iter();
+        assert_eq!(structures.filter(|it| matches!(it.order, Order::Clustered { .. })).count(), 2);
         oracle.plain.options.sets = Sets::Never;
         for number in 0..20 {
             let sql =

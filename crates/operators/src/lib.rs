@@ -23,7 +23,7 @@ mod value;
 
 pub use aggregate::{
     Fold, Grouping, KeyCount, KeyCounts, Part, Partial, aggregate_listed_groups,
-    gates_to_count_keys_in_index, offer_clustered_indexes, stored_indexes, weighted_percentiles,
+    gates_to_count_keys_in_index, weighted_percentiles,
 };
 pub use expression::{Steps, error_of_constant, membership_test, restrictions, share_tables};
 pub use faults::Faults;

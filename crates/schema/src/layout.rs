@@ -11,10 +11,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use trefoil_bits::bits_for;
 
-use crate::{
-    Column, DerivedColumn, Encoding, SchemaError, SecondaryIndexLayout, Table, Type, calendar,
-    derived_columns, secondary_index,
-};
+use crate::legacy::SecondaryIndexLayout;
+use crate::{Column, DerivedColumn, Encoding, SchemaError, Table, Type, calendar, derived_columns};
 
 /// Dates that can span more years than this get no year planes: checking them would cost too much.
 const MAX_STORED_YEARS: i32 = 256;
@@ -46,11 +44,11 @@ pub struct Layout {
     pub first_of_key: Option<usize>,
     /// Likewise for the pair (key, order): the first row of a day. Present if `order` is.
     pub first_of_order: Option<usize>,
-    /// Further orders of each chunk, for sums by group.
+    /// Without effect, but part of the digest of a record that an earlier release made.
     pub partitions: Vec<SecondaryIndexLayout>,
     /// What the last planes of a timeline hold.
     pub derived_columns: Vec<DerivedColumn>,
-    /// The number of planes in a timeline. Its dataset has more if it has stored orders or projections.
+    /// The number of planes in a timeline. The dataset of an earlier release may have more, which nothing reads.
     pub planes: usize,
 }
 
@@ -211,7 +209,6 @@ fn lay_out_with(
         wanted.then(|| planes - 1)
     };
     let (first_of_key, first_of_order) = (derived(key.is_some()), derived(order.is_some()));
-    let partitions = secondary_index::for_table_group(tables, &layouts, &mut planes);
     let derived_columns = derived_columns::for_table_group(tables, &layouts, order.as_ref());
     planes += derived_columns.len();
     Ok(Layout {
@@ -222,7 +219,7 @@ fn lay_out_with(
         batch_planes,
         first_of_key,
         first_of_order,
-        partitions,
+        partitions: Vec::new(),
         derived_columns,
         planes,
     })

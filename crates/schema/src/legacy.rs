@@ -1,10 +1,18 @@
-//! What earlier releases signed about *blocks*, in which spare rows made each key begin at a multiple of a few rows.
+//! What earlier releases signed about their own stored structures, and about *blocks*, in which spare rows made each key
+//! begin at a multiple of a few rows.
 //!
 //! Nothing acts on these any more. They are kept since digests and signatures cover them. See `crates/wire/README.md`.
 
-use serde::{Deserialize, Serialize};
+mod secondary_index;
 
-use crate::{Counts, Extent, OrderLayout, ProjectionLayout, Sizes, StoredSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize, Serializer};
+
+use crate::numbered::Numbered;
+use crate::{Counts, DerivedColumn, Extent, Set, Sizes};
+pub use secondary_index::SecondaryIndexLayout;
 
 /// The room that a network file declared for one timeline's blocks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +31,7 @@ pub struct Capacity {
 
 /// How a snapshot stood to the declared capacities.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Packing {
+enum Packing {
     /// Nothing was left to pack. Every merge now writes this.
     #[default]
     Complete,
@@ -33,8 +41,51 @@ pub enum Packing {
     Lapsed,
 }
 
-/// [`Sizes`] as it is encoded. Without stored orders, counts and sets it has the bytes that earlier releases signed.
-#[derive(Serialize, Deserialize)]
+/// The structures that a manifest of stored formats 1 to 3 lists. Queries pass over them.
+///
+/// The sets are datasets of the snapshot, and the others are planes of its timelines. So whatever keeps, repairs or
+/// deletes a snapshot's datasets covers them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Unread {
+    projections: Vec<ProjectionLayout>,
+    indexed: Vec<usize>,
+    packing: Packing,
+    orders: Vec<OrderLayout>,
+    sets: Vec<StoredSet>,
+}
+
+impl Unread {
+    /// The sizes of the datasets that follow the timelines.
+    pub(crate) fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.sets.iter().map(|set| set.extent)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct ProjectionLayout {
+    table: usize,
+    planes: Vec<usize>,
+    derived_columns: Vec<(DerivedColumn, usize)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct OrderLayout {
+    table_group: usize,
+    columns: Vec<Range<usize>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct StoredSet {
+    table_group: usize,
+    set: Set,
+    table_rows: BTreeMap<usize, usize>,
+    extent: Extent,
+    planes: Vec<usize>,
+}
+
+/// [`Sizes`] as it is encoded. It keeps the earliest form that can say all of it, so a batch, and a snapshot without
+/// structures, have the bytes that earlier releases read and signed.
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct EncodedSizes {
     table_groups: Vec<Extent>,
     table_rows: Vec<usize>,
@@ -44,19 +95,32 @@ pub(crate) struct EncodedSizes {
 }
 
 /// No snapshot has had both blocks and any of the others.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 enum PackingOrOrders {
+    #[default]
     Complete,
     Due,
     Lapsed,
     Orders(Vec<OrderLayout>),
     Sets(Vec<OrderLayout>, Vec<Counts>, Vec<StoredSet>),
+    /// All of the sizes, with numbered fields. The lists before it are empty.
+    Numbered(#[serde(serialize_with = "write_numbered")] Numbered<Sizes>),
+}
+
+fn write_numbered<S: Serializer>(
+    Numbered(sizes): &Numbered<Sizes>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    Numbered(sizes).serialize(serializer)
 }
 
 impl From<Sizes> for EncodedSizes {
-    fn from(
-        Sizes { table_groups, table_rows, projections, indexed, packing, orders, counts, sets }: Sizes,
-    ) -> Self {
+    fn from(sizes: Sizes) -> Self {
+        if !sizes.structures.is_empty() {
+            return Self { packing: PackingOrOrders::Numbered(Numbered(sizes)), ..Self::default() };
+        }
+        let Sizes { table_groups, table_rows, counts, structures: _, unread } = sizes;
+        let Unread { projections, indexed, packing, orders, sets } = unread;
         let packing = match packing {
             _ if !counts.is_empty() || !sets.is_empty() => PackingOrOrders::Sets(orders, counts, sets),
             _ if !orders.is_empty() => PackingOrOrders::Orders(orders),
@@ -69,14 +133,17 @@ impl From<Sizes> for EncodedSizes {
 }
 
 impl From<EncodedSizes> for Sizes {
-    fn from(EncodedSizes { table_groups, table_rows, projections, indexed, packing }: EncodedSizes) -> Self {
-        let common = Self { table_groups, table_rows, projections, indexed, ..Self::default() };
-        match packing {
-            PackingOrOrders::Complete => common,
-            PackingOrOrders::Due => Self { packing: Packing::Due, ..common },
-            PackingOrOrders::Lapsed => Self { packing: Packing::Lapsed, ..common },
-            PackingOrOrders::Orders(orders) => Self { orders, ..common },
-            PackingOrOrders::Sets(orders, counts, sets) => Self { orders, counts, sets, ..common },
-        }
+    fn from(encoded: EncodedSizes) -> Self {
+        let EncodedSizes { table_groups, table_rows, projections, indexed, packing } = encoded;
+        let common = Unread { projections, indexed, ..Unread::default() };
+        let (counts, unread) = match packing {
+            PackingOrOrders::Complete => (Vec::new(), common),
+            PackingOrOrders::Due => (Vec::new(), Unread { packing: Packing::Due, ..common }),
+            PackingOrOrders::Lapsed => (Vec::new(), Unread { packing: Packing::Lapsed, ..common }),
+            PackingOrOrders::Orders(orders) => (Vec::new(), Unread { orders, ..common }),
+            PackingOrOrders::Sets(orders, counts, sets) => (counts, Unread { orders, sets, ..common }),
+            PackingOrOrders::Numbered(Numbered(sizes)) => return sizes,
+        };
+        Self { table_groups, table_rows, counts, structures: Vec::new(), unread }
     }
 }

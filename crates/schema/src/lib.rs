@@ -3,7 +3,7 @@
 //! Everything here is public knowledge. A [`Schema`] is read from a DDL file. Each [`Column`] has
 //! a [`Domain`], the values that it may hold, and an [`Encoding`], which turns a value into the
 //! fewest bits that keep its order. Tables are stored in [`TableGroup`] groups, whose [`Layout`] says
-//! which plane holds which bit. [`Sizes`] are the padded row counts of one snapshot.
+//! which plane holds which bit. [`Sizes`] are the padded row counts of one snapshot, and its [`Structure`]s.
 //!
 //! A network's schema changes. Each [`SchemaVersion`] is recorded with its layouts, and stored data is read by
 //! that record alone.
@@ -23,16 +23,15 @@ mod foreign_keys;
 mod layout;
 mod legacy;
 mod lists;
-mod order;
+pub mod numbered;
 mod partition;
 mod privacy;
-mod projection;
 mod reference;
 mod rule;
 mod saved;
-mod secondary_index;
 mod set;
 mod sizes;
+mod structure;
 mod unique_key;
 mod version;
 pub mod vocabulary;
@@ -41,6 +40,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use structure::sorted;
+
 pub use change::Change;
 pub use column::{Column, Domain, Encoding};
 pub use counts::{Counts, Grid};
@@ -48,18 +49,16 @@ pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
-pub use legacy::{Capacity, Packing};
+pub use legacy::Capacity;
 pub use lists::{List, WITHDRAWN_PATIENTS};
-pub use order::OrderLayout;
 pub use partition::{Cells, Partitioning, Years};
 pub use privacy::{Privacy, TablePrivacy};
-pub use projection::ProjectionLayout;
 pub use reference::Reference;
 pub use rule::Rule;
 pub use saved::{Fraction, SavedColumn, SavedTable};
-pub use secondary_index::SecondaryIndexLayout;
-pub use set::{Set, SizedSet, StoredSet};
+pub use set::{Set, SizedSet};
 pub use sizes::{Extent, Sizes};
+pub use structure::{Order, STRUCTURES_FORMAT, Selection, Structure};
 pub use unique_key::UniqueKey;
 pub use version::{Definition, SchemaRecord, SchemaVersion};
 pub use vocabulary::{Vocabulary, VocabularyId};
@@ -85,6 +84,8 @@ pub struct Schema {
     /// The sets that merges are to store. A planner goes by the manifest, so it is not sent them.
     #[serde(skip)]
     sets: Vec<set::Wanted>,
+    /// False under a stored format that has no structures. See [`SchemaVersion::in_format`].
+    stores_structures: bool,
 }
 
 /// One table of the schema.
@@ -129,17 +130,25 @@ impl Schema {
         let ddl::Tables { secret: mut tables, references, vocabulary, unheeded, misread, sets } =
             ddl::tables(ddl, hospitals)?;
         let table_groups = layout::table_groups(&mut tables)?;
-        let mut schema =
-            Schema { tables, table_groups, references, vocabulary, unheeded, misread, sets: Vec::new() };
+        let mut schema = Schema {
+            tables,
+            table_groups,
+            references,
+            vocabulary,
+            unheeded,
+            misread,
+            sets: Vec::new(),
+            stores_structures: true,
+        };
         partition::check(&schema).map_err(SchemaError::new)?;
         match set::declared(&schema, &sets) {
             Ok(sets) => schema.sets = sets,
             Err(why) => schema.unheeded.push(why),
         }
-        if schema.all_orders().len() > order::MAX_ORDERS {
+        if sorted::asked_for(&schema).len() > sorted::MAX_ORDERS {
             schema
                 .unheeded
-                .push(format!("the indexes ask for more than {} further orders", order::MAX_ORDERS));
+                .push(format!("the indexes ask for more than {} further orders", sorted::MAX_ORDERS));
         }
         Ok(schema)
     }

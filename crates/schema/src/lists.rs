@@ -195,7 +195,16 @@ impl Schema {
 
     fn of_nothing() -> Schema {
         let (tables, table_groups, references, unheeded, misread, sets) = Default::default();
-        Schema { tables, table_groups, references, vocabulary: None, unheeded, misread, sets }
+        Schema {
+            tables,
+            table_groups,
+            references,
+            vocabulary: None,
+            unheeded,
+            misread,
+            sets,
+            stores_structures: false,
+        }
     }
 
     /// A list has its tag in plane 0, and then the value of each column.

@@ -66,15 +66,19 @@ impl Schema {
                 ..blank.clone()
             });
         }
-        let mut table_groups = layout::table_groups(&mut tables).expect("no two share a timeline");
-        for layout in table_groups.iter_mut().map(|group| &mut group.layout) {
-            let flags = [layout.first_of_key, layout.first_of_order].into_iter().flatten().count();
-            layout.partitions.clear();
-            layout.planes = layout.batch_planes + flags + layout.derived_columns.len();
-        }
+        let table_groups = layout::table_groups(&mut tables).expect("no two share a timeline");
         let (references, vocabulary, unheeded, misread, sets) = Default::default();
-        let schema = Schema { tables, table_groups, references, vocabulary, unheeded, misread, sets };
-        let sizes = Sizes::new(&schema, rows).without_derived_structures();
+        let schema = Schema {
+            tables,
+            table_groups,
+            references,
+            vocabulary,
+            unheeded,
+            misread,
+            sets,
+            stores_structures: false,
+        };
+        let sizes = Sizes::new(&schema, rows);
         (schema, sizes)
     }
 }

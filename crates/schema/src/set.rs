@@ -1,6 +1,6 @@
 //! *Sets*: some of a timeline's rows, in its order. A set is a timeline too, and a query that reads no other rows can run on it.
 //!
-//! A merge keeps some as *stored sets*, each a further dataset. A comment on any index says which:
+//! A merge keeps some as *stored sets*, each a [`Structure`]. A comment on any index says which:
 //!
 //! ```sql
 //! COMMENT ON INDEX by_patient IS 'trefoil: store patients, encounters (charge) WHERE enc_type = ''IP''; store medications';
@@ -16,7 +16,11 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::{IsOptional, Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
-use crate::{Cells, DerivedColumn, Domain, Extent, Field, Schema, Sizes, Years, check, ddl, privacy};
+use crate::structure::Choice;
+use crate::{
+    Cells, DerivedColumn, Domain, Extent, Field, Order, Schema, Selection, Sizes, Structure, Years, check,
+    ddl, privacy,
+};
 
 /// The word that declares a set.
 const WORD: &str = "store";
@@ -51,14 +55,6 @@ pub struct SizedSet {
     pub extent: Extent,
 }
 
-/// What the dataset of a stored set holds.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct StoredSet {
-    pub rows: SizedSet,
-    /// The number that each of its planes has in the timeline, in order. The tags of other tables would be zero.
-    pub planes: Vec<usize>,
-}
-
 impl Set {
     /// Whether it has every row of `other`.
     pub fn covers(&self, other: &Set) -> bool {
@@ -72,11 +68,31 @@ impl Set {
     }
 }
 
-impl StoredSet {
-    /// Whether it has all these planes of the timeline.
-    pub fn has_planes(&self, planes: impl IntoIterator<Item = usize>) -> bool {
-        planes.into_iter().all(|plane| self.planes.binary_search(&plane).is_ok())
-    }
+/// The declared sets, or else sets of the smallest tables. Within a table group the larger come first, so that others
+/// can be cut from them.
+pub(crate) fn chosen(
+    schema: &Schema,
+    sizes: &Sizes,
+    choice: Choice,
+    projections: &[Structure],
+) -> Vec<Structure> {
+    let ratio = if choice == Choice::Every { 1 } else { CHOSEN_RATIO };
+    let groups = (0..schema.table_groups.len()).filter(|_| schema.sets.is_empty());
+    let smallest = groups.flat_map(|table_group| sizes.smallest_tables(schema, table_group, ratio));
+    let sized = |wanted: Wanted| Some((wanted.planes(schema), sizes.of_set(schema, wanted.set)?));
+    let mut sets = Vec::from_iter(schema.sets.iter().cloned().chain(smallest).filter_map(sized));
+    sets.sort_by_key(|(_, rows)| (rows.table_group, Reverse(rows.extent.rows)));
+    let is_worthwhile = |rows: &SizedSet| {
+        let is_projected = |&table: &usize| projections.iter().any(|it| it.projected_table() == Some(table));
+        // Projections already do most of what such a set would: it saves 1% of the gates (journal/sets.md).
+        let is_needless = schema.sets.is_empty() && rows.set.0.keys().all(is_projected);
+        !is_needless
+            && sizes.table_groups[rows.table_group].rows >= LEAST_ROWS.max(LEAST_RATIO * rows.extent.rows)
+    };
+    sets.retain(|(_, rows)| choice == Choice::Every || is_worthwhile(rows));
+    sets.into_iter()
+        .map(|(planes, rows)| Structure::new(Selection::Set(rows), Order::Timeline, planes))
+        .collect()
 }
 
 impl Sizes {
@@ -99,44 +115,11 @@ impl Sizes {
             self.table_rows[member.table] = set.table_rows.get(&member.table).copied().unwrap_or(0);
         }
         self.table_groups[own] = set.extent;
-        self.projections.retain(|projection| schema.tables[projection.table].table_group != own);
-        self.indexed.retain(|&table_group| table_group != own);
-        self.orders.retain(|order| order.table_group != own);
-        self.sets.clear();
+        self.structures.retain(|structure| structure.table_group() != own);
         self
     }
 
-    /// The stored sets of one timeline, each with the number of its dataset.
-    pub fn sets_of(&self, table_group: usize) -> impl Iterator<Item = (usize, &StoredSet)> {
-        (self.table_groups.len()..).zip(&self.sets).filter(move |(_, it)| it.rows.table_group == table_group)
-    }
-
-    /// The sets that are worth storing. Within a table group the larger come first, so that others can be cut from them.
-    pub(crate) fn worthwhile_sets(&self, schema: &Schema) -> Vec<StoredSet> {
-        let mut sets = self.possible_sets(schema, CHOSEN_RATIO);
-        sets.retain(|StoredSet { rows, .. }| {
-            let is_projected = |table: &usize| self.projections.iter().any(|it| it.table == *table);
-            // Projections already do most of what such a set would: it saves 1% of the gates (journal/sets.md).
-            let is_needless = schema.sets.is_empty() && rows.set.0.keys().all(is_projected);
-            !is_needless
-                && self.table_groups[rows.table_group].rows >= LEAST_ROWS.max(LEAST_RATIO * rows.extent.rows)
-        });
-        sets
-    }
-
-    /// The declared sets, whatever their sizes. If there is none, sets of the smallest tables, of which each has at most
-    /// one in so many of the rows of the one before.
-    pub fn possible_sets(&self, schema: &Schema, ratio: usize) -> Vec<StoredSet> {
-        let groups = (0..schema.table_groups.len()).filter(|_| schema.sets.is_empty());
-        let chosen = groups.flat_map(|table_group| self.smallest_tables(schema, table_group, ratio));
-        let stored = |wanted: Wanted| {
-            Some(StoredSet { planes: wanted.planes(schema), rows: self.of_set(schema, wanted.set)? })
-        };
-        let mut sets = Vec::from_iter(schema.sets.iter().cloned().chain(chosen).filter_map(stored));
-        sets.sort_by_key(|it| (it.rows.table_group, Reverse(it.rows.extent.rows)));
-        sets
-    }
-
+    /// Each has at most one in so many of the rows of the one before.
     fn smallest_tables(&self, schema: &Schema, table_group: usize, ratio: usize) -> Vec<Wanted> {
         let mut tables =
             Vec::from_iter(schema.table_groups[table_group].layout.tables.iter().map(|it| it.table));

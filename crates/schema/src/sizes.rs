@@ -1,15 +1,16 @@
 //! The public sizes of a snapshot or of a batch.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::legacy::EncodedSizes;
-use crate::{
-    Counts, Layout, OrderLayout, Packing, ProjectionLayout, Schema, SecondaryIndexLayout, StoredSet, order,
-    projection,
-};
+use crate::legacy::{EncodedSizes, Unread};
+use crate::numbered::each;
+use crate::structure::Choice;
+use crate::{Counts, Layout, Schema, Structure, numbered};
 
-/// How much is stored, and which derived structures. A merge chooses all of it from the batches' padded row counts,
-/// and records it in the manifest, where readers find it.
+/// How much is stored, and which structures. A merge chooses all of it from the batches' padded row counts, and records
+/// it in the manifest, where readers find it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "EncodedSizes", into = "EncodedSizes")]
 pub struct Sizes {
@@ -17,19 +18,15 @@ pub struct Sizes {
     pub table_groups: Vec<Extent>,
     /// For each table, a bound on its real rows: the sum of the batches' padded counts.
     pub table_rows: Vec<usize>,
-    /// The projections that are stored, in the order of their planes.
-    pub projections: Vec<ProjectionLayout>,
-    /// The table groups whose secondary indexes are filled in.
-    pub indexed: Vec<usize>,
-    /// Without effect, but part of the snapshot's digest.
-    pub packing: Packing,
-    /// The stored orders, in the order of their planes.
-    pub orders: Vec<OrderLayout>,
     /// What batches have declared of their partitions. If a table has any, they are about all its rows.
     pub counts: Vec<Counts>,
-    /// The stored sets. Their datasets follow those of the table groups.
-    pub sets: Vec<StoredSet>,
+    /// Their datasets follow those of the table groups.
+    pub structures: Vec<Structure>,
+    /// Without effect, but part of the digest of a snapshot that an earlier release made.
+    pub unread: Unread,
 }
+
+numbered!(Sizes { 1: table_groups, 2: table_rows, 3: counts, 4: unread, 5: structures as each });
 
 /// The size of one table group's dataset. With no rows it has no chunks, and nothing is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,33 +65,19 @@ impl Sizes {
             assert!(len.is_power_of_two(), "a chunk of {len} rows");
             Extent { rows, chunks: rows.div_ceil(len), len, block: 1 }
         };
-        let table_groups: Vec<Extent> = schema.table_groups.iter().map(extent).collect();
-        let is_indexed = |&number: &usize| {
-            SecondaryIndexLayout::is_kept(table_groups[number].len)
-                && !schema.table_groups[number].layout.partitions.is_empty()
-        };
-        let indexed = (0..table_groups.len()).filter(is_indexed).collect();
-        let projections = projection::worthwhile(schema, &table_groups, &table_rows);
-        let mut orders = schema.orders();
-        orders.retain(|it| table_groups[it.table_group].rows >= order::LEAST_ROWS);
-        Sizes { table_groups, table_rows, projections, indexed, orders, ..Sizes::default() }
-            .with_counts(schema, Vec::new())
+        let table_groups = schema.table_groups.iter().map(extent).collect();
+        Sizes { table_groups, table_rows, ..Sizes::default() }.with_counts(schema, Vec::new())
     }
 
-    /// The same with these counts, and with the sets that are worth storing by them.
-    pub fn with_counts(mut self, schema: &Schema, counts: Vec<Counts>) -> Sizes {
-        self.counts = counts;
-        Sizes { sets: self.worthwhile_sets(schema), ..self }
+    /// The same with these counts, and with the structures that are worth storing by them.
+    pub fn with_counts(self, schema: &Schema, counts: Vec<Counts>) -> Sizes {
+        Sizes { counts, ..self }.with_structures(schema, Choice::Worthwhile)
     }
 
-    /// The size of each dataset.
+    /// The size of each dataset, in the manifest's order.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.table_groups.iter().copied().chain(self.sets.iter().map(|set| set.rows.extent))
-    }
-
-    /// The stored orders of one timeline.
-    pub fn orders_of(&self, table_group: usize) -> impl Iterator<Item = &OrderLayout> {
-        self.orders.iter().filter(move |order| order.table_group == table_group)
+        let of_structures = BTreeMap::from_iter(self.structures.iter().flat_map(|it| it.datasets(self)));
+        self.table_groups.iter().copied().chain(self.unread.extents()).chain(of_structures.into_values())
     }
 
     /// Whether an earlier release has left spare rows in some timeline.
@@ -109,19 +92,7 @@ impl Sizes {
 
     /// The same for a batch, which holds only rows.
     pub fn without_derived_structures(self) -> Sizes {
-        Sizes { projections: Vec::new(), indexed: Vec::new(), orders: Vec::new(), sets: Vec::new(), ..self }
-    }
-
-    /// Says of table group `number` what `old` says of its group `earlier`, whose dataset it keeps. Both have `layout`.
-    pub fn take_over(&mut self, layout: &Layout, number: usize, old: &Sizes, earlier: usize) {
-        let is_own = |it: &ProjectionLayout| layout.tables.iter().any(|member| member.table == it.table);
-        self.table_groups[number] = old.table_groups[earlier];
-        self.projections.retain(|projection| !is_own(projection));
-        self.projections.extend(old.projections.iter().filter(|projection| is_own(projection)).cloned());
-        self.indexed.retain(|&other| other != number);
-        if old.indexed.contains(&earlier) {
-            self.indexed.push(number);
-        }
+        Sizes { structures: Vec::new(), ..self }
     }
 }
 

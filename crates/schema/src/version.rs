@@ -5,7 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Capacity, Change, Domain, Encoding, Schema, SchemaError, Table, TableGroup, Type, change, layout,
+    Capacity, Change, Domain, Encoding, STRUCTURES_FORMAT, Schema, SchemaError, Table, TableGroup, Type,
+    change, layout,
 };
 
 /// A schema as the network file states it.
@@ -158,18 +159,9 @@ impl SchemaVersion {
         Ok(SchemaVersion { number: self.number, definition: self.definition.clone(), schema: schema.into() })
     }
 
-    /// The earliest stored format that has all of its layouts. See `crates/wire/README.md`.
-    pub fn format(&self) -> u32 {
-        if self.clone().in_format(1) == *self { 1 } else { 2 }
-    }
-
-    /// The same version, without the derived structures that only later stored formats have.
+    /// The same version, for a network that has this stored format. Before [`STRUCTURES_FORMAT`] merges store no structure.
     pub fn in_format(mut self, format: u32) -> SchemaVersion {
-        if format < 2 {
-            for TableGroup { layout, .. } in &mut Arc::make_mut(&mut self.schema).table_groups {
-                layout.partitions.retain(|index| !index.is_clustered());
-            }
-        }
+        Arc::make_mut(&mut self.schema).stores_structures = format >= STRUCTURES_FORMAT;
         self
     }
 

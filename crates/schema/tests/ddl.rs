@@ -104,7 +104,7 @@ fn only_small_tables_of_long_timelines_have_narrow_copies() {
     let schema = Schema::parse(TIDEWATER, 18).unwrap();
     let copied = |thousands: [usize; 3]| {
         let sizes = Sizes::new(&schema, thousands.map(|rows| 1000 * rows).to_vec());
-        sizes.projections.iter().map(|projection| projection.table).collect::<Vec<_>>()
+        sizes.structures.iter().filter_map(|structure| structure.projected_table()).collect::<Vec<_>>()
     };
     assert_eq!(copied([6000, 60_000, 9000]), [0, 2]);
     assert_eq!(copied([6000, 60_000, 60_000]), [0]);

@@ -7,7 +7,7 @@ const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
 fn stored(ddl: &str, rows: &[usize]) -> Vec<String> {
     let schema = Schema::parse(ddl, 18).unwrap();
     schema.check_declarations().unwrap();
-    Sizes::new(&schema, rows.to_vec()).sets.iter().map(|it| it.rows.set.describe(&schema)).collect()
+    Sizes::new(&schema, rows.to_vec()).sets_of(0).map(|(_, rows)| rows.set.describe(&schema)).collect()
 }
 
 #[test]

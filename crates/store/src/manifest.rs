@@ -18,15 +18,15 @@ pub struct Manifest {
     /// The record of the tables, of each column's encoding, and of the planes that hold the columns and what is
     /// derived from them.
     pub schema: SchemaId,
-    /// The padded rows, the chunks, and the derived structures that are stored at these sizes.
+    /// The padded rows, the chunks, and the structures that are stored at these sizes.
     pub sizes: Sizes,
-    /// The shares of each table group.
+    /// The shares of each table group, and then those of the structures.
     pub datasets: Vec<Dataset>,
 }
 
 impl Manifest {
-    /// Stands for all that a manifest does not spell out: what each kind of encoding and of derived structure
-    /// means, and how the switches of a projection or a secondary index lie in their planes.
+    /// Stands for all that a manifest does not spell out: what each kind of encoding and of derived column
+    /// means, and how each kind of structure lies in its datasets.
     pub const FORMAT: u32 = 1;
 
     /// The manifest of data that this release writes.
@@ -81,7 +81,7 @@ pub struct RecordedSchema {
     pub version: SchemaVersion,
     /// The encoding of its [`SchemaRecord`], and then those of `stated_format` and of any trims, which a client may skip.
     pub record: Bytes,
-    /// The stored format that was in force when it was recorded. Formats 1 and 2 do not state it.
+    /// The stored format that was in force when it was recorded. Format 1 does not state it, and format 2 need not.
     stated_format: Option<u32>,
 }
 
@@ -112,7 +112,7 @@ impl RecordedSchema {
 
     /// Records a version for a network that has this stored format.
     pub fn in_format(version: SchemaVersion, format: u32) -> Self {
-        let stated_format = (format >= 3).then_some(format);
+        let (version, stated_format) = (version.in_format(format), (format > 1).then_some(format));
         let mut described = version.record();
         let mut record = encode(&described);
         record.extend(stated_format.iter().flat_map(encode));
@@ -137,7 +137,9 @@ impl RecordedSchema {
             postcard::take_from_bytes::<SchemaRecord>(&record).or(Err(RecordError::UnknownFormat(id)))?;
         let (_, trims) = decode::<(u32, Vec<u32>)>(rest).unwrap_or_default();
         version.trims().zip(trims).for_each(|(count, stored)| *count = stored);
-        Ok(Self { id, version: version.into_version()?, stated_format: decode(rest), record })
+        let stated_format = decode(rest);
+        let version = version.into_version()?.in_format(stated_format.unwrap_or(1));
+        Ok(Self { id, version, stated_format, record })
     }
 
     /// Reads a record whose name is not known. `None` if the bytes are no record.

@@ -5,3 +5,4 @@ mod commit_model;
 mod conformance;
 mod custody_model;
 mod log_copies;
+mod structures;

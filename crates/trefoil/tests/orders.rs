@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use trefoil_schema::Sizes;
+use trefoil_schema::{Order, Sizes};
 use trefoil_store::{Entry, decode};
 
 use crate::support::{Ended, Network};
@@ -107,6 +107,10 @@ fn a_timeline_with_every_stored_structure_is_read_before_and_after_a_night() {
             "n\n498\n"
         );
     }
-    let Sizes { indexed, projections, orders, sets, .. } = newest_sizes(&network);
-    assert_eq!([indexed.len(), projections.len(), orders.len(), sets.len()], [1; 4]);
+    let sizes = newest_sizes(&network);
+    let clustered = sizes.structures.iter().filter(|it| matches!(it.order, Order::Clustered { .. })).count();
+    assert_eq!(
+        [clustered, sizes.has_projection(0).into(), sizes.orders_of(0).count(), sizes.sets_of(0).count()],
+        [1; 4]
+    );
 }

@@ -9,8 +9,8 @@ use super::{
     Counts, MAX_COUNTED_BITS, Spectrum, Total, counted_planes, polynomial_steps, with_invalid_class,
 };
 use crate::add::{add_all, add_rippled};
+use crate::clustered_index::IndexRuns;
 use crate::reduce::PACKED_LEN;
-use crate::secondary_index::IndexRuns;
 use crate::word::{self, bits_for};
 
 /// Like [`sums_by_class`](super::sums_by_class), for wires in the order of `partition`. In the valid
@@ -244,7 +244,7 @@ mod tests {
     use trefoil_gates::plain::Bench;
 
     use super::*;
-    use crate::secondary_index::SecondaryIndex;
+    use crate::clustered_index::Originals;
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
@@ -273,11 +273,13 @@ mod tests {
             let value = input(4, &|number| row(number).3);
 
             let c = &mut bench.circuit;
-            let planes = SecondaryIndex::new(c, shape, &key_wires, &value[..2]).store(c, 40);
-            let partition = SecondaryIndex::load(c, shape, &key_wires, &value[..2], &planes);
+            let originals = Originals { shape, key: key_wires, copied: value[..2].to_vec(), key_starts: Wire::ZERO };
+            let planes = originals.derive(c);
+            let partition = originals.load(c, &planes);
             let number = [value[0], value[2], c.and(value[1], !value[3]), !value[1]];
-            let (valid, code) = (partition.moved_by_switches(c, valid), partition.moved(c, &code));
-            let numbers = [vec![Wire::ONE], partition.moved(c, &number)];
+            let moved = partition.moved(c, &[&[valid], &code[..], &number].concat());
+            let [code, number] = [&code[..], &number].map(|wires| Vec::from_iter(wires.iter().map(|wire| moved[wire])));
+            let (valid, numbers) = (c.and(partition.is_row, moved[&valid]), [vec![Wire::ONE], number]);
             let totals = sums_by_part_and_class(c, (partition.runs(), parts), valid, (&code, classes), &numbers);
 
             let mut expected = vec![vec![0; classes << key_bits]; 2];

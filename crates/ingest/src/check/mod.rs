@@ -13,8 +13,8 @@ use trefoil_circuits::reduce::{any_row, count_rows};
 use trefoil_circuits::word::{all, any};
 use trefoil_gates::{Circuit, Graph, Shape, Wire};
 use trefoil_schema::{Field, Schema, Sizes, TableLayout};
+use trefoil_structures::is_in;
 
-use crate::set::is_in;
 use crate::stored::Stored;
 
 /// The check of a batch that `hospital` sent, whose datasets are numbered by table group.

@@ -2,11 +2,12 @@
 
 use trefoil_circuits::add::{add, add_all};
 use trefoil_circuits::compare::equal;
+use trefoil_circuits::steps::{choose, step_function};
 use trefoil_circuits::word::{any, bits_for, constant, one_hot};
 use trefoil_gates::{Circuit, Wire};
 use trefoil_schema::{Column, Encoding, Field};
 
-use crate::calendar::{choose, step_function, year_of};
+use crate::calendar::year_of;
 use crate::stored::Stored;
 
 /// The one bit that is set in a space.

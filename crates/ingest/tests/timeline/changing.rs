@@ -128,6 +128,10 @@ fn a_change_that_moves_no_bit_rewrites_nothing() {
         TIDEWATER.replace("AND 530", "AND 1000").replace("'TH')", "'TH', 'UN')") + "CREATE TABLE t (a INT);";
     let next = first.next(&Definition { ddl, hospitals: 30, capacities: Vec::new() }).unwrap();
     let merge = merge_graph(&next.schema, Source { schema: &first.schema, sizes: &sizes }, &[]);
-    assert_eq!(merge.origins, [Origin::Unchanged(0), Origin::Empty]);
-    assert_eq!((merge.sizes.projections, merge.sizes.indexed), (sizes.projections, sizes.indexed));
+    // The new table's dataset comes before those of the structures.
+    let mut origins = Vec::from_iter((0..sizes.extents().count()).map(Origin::Unchanged));
+    origins.insert(1, Origin::Empty);
+    assert_eq!(merge.origins, origins);
+    assert_eq!((merge.sizes.structures.len(), sizes.structures.len()), (7, 7));
+    assert!(merge.sizes.structures.iter().zip(&sizes.structures).all(|(new, old)| new.is_like(old)));
 }

@@ -4,10 +4,10 @@ use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_ingest::{
-    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Batch, BatchBuilder, Merge, Origin, Projection, Source, Timeline,
-    derived_plane, merge_graph, next_part, order_planes, part_graph, set_planes, with_derived,
+    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Batch, BatchBuilder, Merge, Origin, Source, Timeline,
+    derived_plane, merge_graph, next_part, part_graph, structure_planes,
 };
-use trefoil_schema::{Extent, ProjectionLayout, Schema, Sizes};
+use trefoil_schema::{Extent, Schema, Sizes, Structure};
 
 use crate::decode::{self, Row};
 use crate::{HOSPITALS, Tables, random_batch, schemas};
@@ -113,52 +113,40 @@ impl Snapshot {
         let mut expected = tables.clone();
         expected.iter_mut().chain(&mut found).for_each(|rows| rows.sort());
         assert!(found == expected, "the rows differ");
-        for table_group in 0..schema.table_groups.len() {
-            let (layout, planes) =
-                (&schema.table_groups[table_group].layout, &self.table_groups[table_group]);
-            let expected = self
-                .sizes
-                .orders_of(table_group)
-                .flat_map(|order| order_planes(layout, self.sizes.table_groups[table_group], order, planes));
+        for structure in &self.sizes.structures {
+            let timeline = &self.table_groups[structure.table_group()];
+            let expected = structure_planes(schema, &self.sizes, structure, timeline);
             assert!(
-                expected.zip(layout.planes..).all(|(expected, plane)| planes[plane] == expected),
-                "an order differs"
+                expected.iter().all(|(&dataset, planes)| self.table_groups[dataset] == *planes),
+                "{structure:?}"
             );
-            Projection::all(schema, &self.sizes, table_group)
-                .iter()
-                .for_each(|copy| self.assert_is_copy(schema, copy));
-            for (dataset, stored) in self.sizes.sets_of(table_group) {
-                assert!(self.table_groups[dataset] == set_planes(schema, stored, planes), "a set differs");
+            let counts =
+                trefoil_structures::open(&mut Circuit::new(), schema, &self.sizes, structure).plane_counts();
+            let stored =
+                structure.datasets(&self.sizes).into_iter().map(|(it, _)| self.table_groups[it].len());
+            assert!(stored.eq(counts), "{structure:?}");
+            if let Some(table) = structure.projected_table() {
+                self.assert_switches_lead_there(structure, table);
             }
         }
     }
 
-    /// The copy has its table's rows, with the flags that a timeline of them alone would have, and its
-    /// switches lead there.
-    fn assert_is_copy(&self, schema: &Schema, copy: &Projection) {
-        let table_group = schema.tables[copy.table].table_group;
-        let (layout, timeline, extent) = (
-            &schema.table_groups[table_group].layout,
-            &self.table_groups[table_group],
-            self.sizes.table_groups[table_group],
+    /// A plane that takes the way to a projection arrives as its copy, and comes back in that table's rows alone.
+    fn assert_switches_lead_there(&self, structure: &Structure, table: usize) {
+        let (group, mut c) = (structure.table_group(), Circuit::new());
+        let (layout, extent) = (&self.schema.table_groups[group].layout, self.sizes.table_groups[group]);
+        let (stored, wide) = (
+            trefoil_structures::open(&mut c, &self.schema, &self.sizes, structure),
+            Shape::new(extent.chunks, extent.len),
         );
-        let tag = layout.member(copy.table).tag;
-        let own: Vec<usize> = (0..extent.rows).filter(|&row| timeline[tag].get(row)).collect();
-        let rows = |plane: &Plane| {
-            Plane::from_fn(copy.shape.rows(), |row| own.get(row).is_some_and(|&row| plane.get(row)))
-        };
-        let expected = with_derived(layout, timeline[..layout.batch_planes].iter().map(rows).collect(), 1);
-
-        let mut c = Circuit::new();
-        let stored = (0..layout.planes).filter_map(|plane| Some((plane, copy.plane(&mut c, plane)?)));
-        let (mut planes, mut wires): (Vec<_>, Vec<_>) = stored.unzip();
-        let column = *ProjectionLayout::new(schema, copy.table).planes.last().unwrap();
-        let whole = c.stored(table_group, column, Shape::new(extent.chunks, extent.len));
-        planes.push(column);
-        wires.extend(copy.narrow(&mut c, &[whole]));
-        let read = |_, plane: usize, chunk| timeline[plane].slice(chunk * extent.len, extent.len);
-        for (plane, found) in planes.into_iter().zip(&evaluate(&c.finish(&[(copy.shape, wires)]), read)[0]) {
-            assert!(*found == expected[plane], "plane {plane} of the copy of table {}", copy.table);
+        let plane = *structure.planes.iter().rfind(|&&plane| plane < layout.batch_planes).unwrap();
+        let [whole, tag] = [plane, layout.member(table).tag].map(|plane| c.stored(group, plane, wide));
+        let (way, copy, own) =
+            (stored.way(&mut c).unwrap(), stored.copy(&mut c, plane).unwrap(), c.and(tag, whole));
+        let (there, back) = (way.forward(&mut c, &[whole])[0], way.back(&mut c, &[copy])[0]);
+        let graph = c.finish(&[(stored.shape(), vec![there, copy]), (wide, vec![back, own])]);
+        for pair in evaluate(&graph, |dataset, plane, chunk| self.chunk(dataset, plane, chunk)) {
+            assert!(pair[0] == pair[1], "the switches of table {table}");
         }
     }
 }
@@ -262,7 +250,7 @@ fn a_night_merges_into_a_timeline_of_many_tasks() {
         all.iter_mut().zip(tables).for_each(|(all, rows)| all.extend(rows));
         snapshot.merge(&[batch]);
     }
-    assert!(snapshot.sizes.projections.iter().map(|projection| projection.table).eq([0, 1]));
+    assert!(snapshot.sizes.structures.iter().filter_map(Structure::projected_table).eq([0, 1]));
     snapshot.assert_holds(&all);
 }
 
@@ -279,12 +267,12 @@ fn each_merge_stores_the_orders_that_the_indexes_ask_for() {
         let (tables, batch) = random_batch(&mut rng, &schema, 1, &counts);
         all.iter_mut().zip(tables).for_each(|(all, rows)| all.extend(rows));
         snapshot.merge(&[batch]);
-        assert_eq!(snapshot.sizes.orders.len(), orders);
+        assert_eq!(snapshot.sizes.orders_of(0).count(), orders);
         snapshot.assert_holds(&all);
     }
     let with_another = format!("{TABLES} CREATE INDEX ON visits (is_urgent, day);");
     snapshot.merge_under(&Schema::parse(&with_another, HOSPITALS).unwrap(), &[]);
-    assert_eq!(snapshot.sizes.orders.len(), 2);
+    assert_eq!(snapshot.sizes.orders_of(0).count(), 2);
     snapshot.assert_holds(&all);
 }
 

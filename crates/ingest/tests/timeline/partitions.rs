@@ -162,10 +162,10 @@ fn each_merge_stores_the_declared_sets() {
     {
         snapshot.merge(&[batch(&schema, visits)]);
         all[1].extend(rows(visits));
-        assert_eq!(snapshot.sizes.sets.len(), 2);
+        assert_eq!(snapshot.sizes.sets_of(0).count(), 2);
         snapshot.assert_holds(&all);
     }
     snapshot.merge_under(&Schema::parse(TABLES, 1).unwrap(), &[]);
-    assert_eq!(snapshot.sizes.sets, []);
+    assert_eq!(snapshot.sizes.sets_of(0).count(), 0);
     snapshot.assert_holds(&all);
 }

@@ -140,19 +140,12 @@ impl Costs {
         let batch = batch.without_derived_structures();
         let batches: Vec<Source> = (0..HOSPITALS).map(|_| Source { schema, sizes: &batch }).collect();
         println!("The tables have {:?} rows.", sizes.table_rows);
-        for set in &sizes.sets {
-            println!(
-                "A set of {} has {} rows of {} planes.",
-                set.rows.set.describe(schema),
-                set.rows.extent.rows,
-                set.planes.len()
-            );
+        for (stored, rows) in sizes.sets_of(0) {
+            let (set, planes) = (rows.set.describe(schema), stored.planes.len());
+            println!("A set of {set} has {} rows of {planes} planes.", rows.extent.rows);
         }
-        println!(
-            "There are {} stored orders and {} projections.",
-            sizes.orders.len(),
-            sizes.projections.len()
-        );
+        let projections = sizes.structures.iter().filter_map(|it| it.projected_table()).count();
+        println!("There are {} stored orders and {projections} projections.", sizes.orders_of(0).count());
         let graphs = merge_graph(schema, Source { schema, sizes }, &batches).into_graphs(schema);
         let gates: u64 = graphs.iter().map(|graph| graph.cost().gates).sum();
         let (planes, gigabytes) = (schema.table_groups[0].layout.planes, gates / 8_000_000_000);

@@ -1,22 +1,15 @@
 //! Groups whose keys have few possibilities. Every possible group gets a row, so nothing is sorted.
 
-use std::collections::BTreeSet;
-
-use trefoil_circuits::histogram::{Total, gates_per_row, sums_by_class};
+use trefoil_circuits::histogram::{Total, sums_by_class};
 use trefoil_circuits::maximum::maxima_by_class;
-use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
 
 use super::digit::Digit;
 use super::method::Work;
-use super::partitioned;
 use super::{Fold, Part, Partial};
 use crate::Value;
-
-/// What it takes to move a plane into a secondary index, for each bit of its key.
-const GATES_TO_MOVE_A_BIT: usize = 10;
 
 /// The group of each row, as a number. Groups are in the order of their keys, NULL last.
 #[derive(Clone, Debug)]
@@ -93,24 +86,6 @@ impl Grouping {
         Work::summing(planes).gates(c, shape, groups)
     }
 
-    /// About what [`Grouping::fold`] takes for each row to sum so many `planes`, which are made of `wires`.
-    pub(super) fn gates_to_sum(
-        &self,
-        planes: usize,
-        wires: &BTreeSet<Wire>,
-        indexes: &[SecondaryIndex],
-    ) -> usize {
-        let in_index = |index: &SecondaryIndex| {
-            let has_key = self.digits.iter().any(|digit| digit.code.starts_with(index.key()));
-            let moved =
-                wires.iter().filter(|&&wire| wire.as_constant().is_none() && !index.has_copy(wire)).count();
-            let moving = GATES_TO_MOVE_A_BIT * index.key().len() * (1 + moved);
-            has_key
-                .then(|| moving + gates_per_row(self.size.div_ceil(1 << index.key().len()), planes) * 5 / 4)
-        };
-        indexes.iter().filter_map(in_index).fold(gates_per_row(self.size, planes), usize::min)
-    }
-
     /// Folds the valid rows of `shape` into a row for each group. Also says which groups have a row.
     pub fn fold(
         &self,
@@ -118,24 +93,9 @@ impl Grouping {
         shape: Shape,
         valid: Wire,
         partials: &[Partial],
-        partitions: &[SecondaryIndex],
     ) -> (Wire, Vec<Partial>) {
         let sums = |c: &mut Circuit, numbers: &[Vec<Wire>]| {
-            let in_index = |c: &mut Circuit, numbers: &[Vec<Wire>]| {
-                partitions.iter().find_map(|it| partitioned::sums(c, it, valid, &self.digits, numbers))
-            };
-            let in_place = |c: &mut Circuit, numbers: &[_]| {
-                sums_by_class(c, shape, valid, &self.code, self.size, numbers)
-            };
-            in_index(c, numbers).unwrap_or_else(|| {
-                // A flag can cost more to move than to count where it lies.
-                let (amounts, flags): (Vec<_>, Vec<_>) = numbers.iter().cloned().partition(|it| it.len() > 1);
-                let Some(amounts) = amounts.first().and_then(|_| in_index(c, &amounts)) else {
-                    return in_place(c, numbers);
-                };
-                let mut totals = [in_place(c, &flags), amounts].map(Vec::into_iter);
-                numbers.iter().filter_map(|it| totals[usize::from(it.len() > 1)].next()).collect()
-            })
+            sums_by_class(c, shape, valid, &self.code, self.size, numbers)
         };
         fold_by(c, partials, sums, |c, when, number| {
             let valid = c.and(valid, when);

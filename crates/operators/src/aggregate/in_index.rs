@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trefoil_circuits::clustered_index::{ClusteredIndex, Originals};
+use trefoil_circuits::clustered_index::ClusteredIndex;
 use trefoil_circuits::clustering::Spacing;
 use trefoil_circuits::histogram::{Total, gates_per_row, sums_by_part_and_class};
 use trefoil_circuits::maximum::maxima_by_class;
@@ -14,6 +14,7 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Route, Wire};
+use trefoil_structures::{Clustered, attached};
 
 use super::Grouping;
 use super::digit::{Digit, picked, picking};
@@ -28,15 +29,6 @@ const GATES_TO_TELL_KEYS: usize = 9;
 /// These bound the plan's size: the planes times the classes that are counted, and the classes that each have a circuit.
 const MAX_COUNTERS: usize = 2048;
 const MAX_CLASSES: usize = 32;
-
-/// The indexes that a circuit can read, each with its planes.
-#[derive(Default)]
-struct Offered(Arc<[(Originals, Vec<Wire>)]>);
-
-/// Lets the circuit's aggregates use these indexes.
-pub fn offer_clustered_indexes(c: &mut Circuit, indexes: Vec<(Originals, Vec<Wire>)>) {
-    c.notes::<Offered>().0 = indexes.into();
-}
 
 /// About what it takes for each row to count, by `keys`, the timeline's keys that have a `counted` row. `None` unless an
 /// index can.
@@ -76,8 +68,9 @@ impl Fit {
         key_starts: Wire,
         wires: &[Wire],
     ) -> Vec<Fit> {
-        let offered = c.notes::<Offered>().0.clone();
-        let fit = |(index, (originals, _)): (usize, &(Originals, _))| {
+        let indexes = attached::<Clustered>(c);
+        let fit = |(index, stored): (usize, &Arc<Clustered>)| {
+            let originals = &stored.originals;
             let digits = grouping.digits.iter().filter(|digit| digit.values > 1);
             let (outer, inner): (Vec<_>, Vec<_>) =
                 digits.partition(|it| c.are_functions_of(&it.code, &originals.key));
@@ -102,7 +95,7 @@ impl Fit {
                 gates_to_move,
             })
         };
-        offered.iter().enumerate().filter_map(fit).collect()
+        indexes.iter().enumerate().filter_map(fit).collect()
     }
 
     /// To count the rows and sum so many `planes`, if each class is split so many `ways` further.
@@ -152,8 +145,7 @@ pub(super) struct InIndex {
 impl InIndex {
     /// Brings `wires` into that order, all in one move.
     pub fn new(c: &mut Circuit, grouping: &Grouping, fit: Fit, wires: &[Wire]) -> InIndex {
-        let (originals, planes) = &c.notes::<Offered>().0.clone()[fit.index];
-        let index = originals.load(c, planes);
+        let index = attached::<Clustered>(c)[fit.index].load(c);
         let codes = grouping.digits.iter().flat_map(|digit| &digit.code);
         let moved = index.moved(c, &Vec::from_iter(codes.chain(wires).copied()));
         let digit = |digit: &Digit| {

@@ -5,7 +5,6 @@
 use std::collections::BTreeSet;
 
 use trefoil_circuits::histogram::gates_per_row;
-use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Shape, Wire};
@@ -39,8 +38,6 @@ pub(super) struct Work {
     /// The planes that are added up, and those whose greatest value is wanted.
     summed: usize,
     compared: usize,
-    /// The bits that are added up, and the flags that they are masked with.
-    summed_wires: BTreeSet<Wire>,
     key_counts: usize,
     /// For each sample, its width and the number of ranks that are looked for in it.
     samples: Vec<(usize, usize)>,
@@ -61,7 +58,6 @@ impl Work {
         Work {
             summed: summed.len(),
             compared: compared.len(),
-            summed_wires: summed.into_iter().flat_map(<[Wire; 2]>::from).collect(),
             key_counts,
             samples: samples.into_iter().map(|(bits, _, searches)| (bits.len(), searches)).collect(),
         }
@@ -72,21 +68,13 @@ impl Work {
     }
 
     /// The cheapest method, unless a sort of the table is cheaper still.
-    pub fn method(
-        &self,
-        c: &Circuit,
-        shape: Shape,
-        grouping: &Grouping,
-        indexes: &[SecondaryIndex],
-        fits: &[Fit],
-    ) -> Option<Method> {
+    pub fn method(&self, c: &Circuit, shape: Shape, grouping: &Grouping, fits: &[Fit]) -> Option<Method> {
         let groups = grouping.size();
         if groups == 1 {
             return Some(Method::SideBySide);
         }
-        let sums = |planes: usize| grouping.gates_to_sum(planes, &self.summed_wires, indexes);
         let ways = [
-            (self.side_by_side(c, shape, groups, &sums), Method::SideBySide),
+            (self.side_by_side(c, shape, groups), Method::SideBySide),
             (self.clustered(c, shape, groups), Method::Clustered),
         ];
         let in_indexes = fits.iter().map(|&fit| (self.in_index(c, fit), Method::InIndex(fit)));
@@ -97,20 +85,14 @@ impl Work {
 
     /// The least cost of any method, where nothing is known of the groups but their number.
     pub fn gates(&self, c: &Circuit, shape: Shape, groups: usize) -> usize {
-        let side_by_side = self.side_by_side(c, shape, groups, &|planes| gates_per_row(groups, planes));
+        let side_by_side = self.side_by_side(c, shape, groups);
         side_by_side
             .into_iter()
             .chain(self.clustered(c, shape, groups))
             .fold(self.sorting(c, shape, groups), usize::min)
     }
 
-    fn side_by_side(
-        &self,
-        c: &Circuit,
-        shape: Shape,
-        groups: usize,
-        sums: &dyn Fn(usize) -> usize,
-    ) -> Option<usize> {
+    fn side_by_side(&self, c: &Circuit, shape: Shape, groups: usize) -> Option<usize> {
         if groups * (1 + self.summed + self.compared + self.ranked()) > MAX_COUNTERS {
             return None;
         }
@@ -122,7 +104,7 @@ impl Work {
         };
         let maxima = (4 + groups * 3 / 2) * self.compared;
         Some(
-            sums(self.summed + self.key_counts)
+            gates_per_row(groups, self.summed + self.key_counts)
                 + telling_keys
                 + maxima
                 + self.searching(c, shape, Counting::SideBySide(groups))?,

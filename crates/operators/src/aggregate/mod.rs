@@ -8,14 +8,12 @@ mod grouping;
 mod in_index;
 mod method;
 mod partial;
-mod partitioned;
 mod percentile;
 mod weighted;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::secondary_index::SecondaryIndex;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Type};
@@ -24,11 +22,10 @@ use crate::clustered::{Clustered, Unclustered};
 use crate::segments::Segments;
 use crate::{Faults, Number, Table, Value};
 pub use grouping::Grouping;
+pub use in_index::gates_to_count_keys_in_index;
 use in_index::{Fit, InIndex};
-pub use in_index::{gates_to_count_keys_in_index, offer_clustered_indexes};
 use method::{Method, Work};
 pub use partial::{Fold, Part, Partial};
-pub use partitioned::stored_indexes;
 use percentile::{Groups, Sample};
 pub use weighted::weighted_percentiles;
 
@@ -50,15 +47,12 @@ pub struct KeyCount {
 
 /// The aggregates of each group, and a column for each of the `key_counts`. `None` if the keys have so many
 /// possibilities that sorting the table is better. With no keys, that is so only for a `DISTINCT` aggregate of a wide value.
-///
-/// The `indexes` are other orders of rows of the table's shape, which may make it cheaper.
 pub fn aggregate_listed_groups(
     c: &mut Circuit,
     faults: &mut Faults,
     table: &Table,
     keys: &[ColumnId],
     aggregates: &[(ColumnId, Aggregate)],
-    indexes: &[SecondaryIndex],
     key_counts: Option<KeyCounts<'_>>,
 ) -> Option<Table> {
     let KeyCounts { starts: key_starts, counts } =
@@ -69,7 +63,7 @@ pub fn aggregate_listed_groups(
     let measures: Vec<Measure> =
         aggregates.iter().map(|(_, aggregate)| Measure::new(c, faults, table, aggregate)).collect();
     let (shape, valid) = (table.shape, table.valid);
-    let rows = Rows { keys: &key_values, shape, valid, indexes, key_starts, counted_keys: &counted_keys };
+    let rows = Rows { keys: &key_values, shape, valid, key_starts, counted_keys: &counted_keys };
     let (present, values) = rows.aggregate(c, &measures)?;
     let ids = keys
         .iter()
@@ -159,7 +153,6 @@ struct Rows<'a> {
     keys: &'a [Value],
     shape: Shape,
     valid: Wire,
-    indexes: &'a [SecondaryIndex],
     key_starts: Wire,
     /// For each count of keys, the flag of the rows that it counts.
     counted_keys: &'a [Wire],
@@ -184,7 +177,7 @@ impl Rows<'_> {
         let wires = [self.payload(&partials, &ranked), vec![self.valid]].concat();
         let fits = Fit::all(c, &grouping, self.keys, self.key_starts, &wires);
         let work = Work::new(&partials, &ranked, self.counted_keys.len());
-        let folded = match work.method(c, self.shape, &grouping, self.indexes, &fits)? {
+        let folded = match work.method(c, self.shape, &grouping, &fits)? {
             Method::InIndex(fit) => {
                 let groups = InIndex::new(c, &grouping, fit, &wires);
                 self.in_index(c, &groups, partials, ranked)
@@ -237,7 +230,7 @@ impl Rows<'_> {
                 firsts,
             ));
         }
-        let (present, partials) = grouping.fold(c, self.shape, valid, &partials, self.indexes);
+        let (present, partials) = grouping.fold(c, self.shape, valid, &partials);
         Folded::new(
             present,
             partials,
@@ -360,17 +353,10 @@ impl Rows<'_> {
         let mut keys = grouping.keys(c);
         let once = Aggregate { distinct: false, ..measure.aggregate.clone() };
         let measure = Measure { aggregate: &once, argument: keys.pop()?, when: Wire::ONE };
-        Rows {
-            keys: &keys,
-            shape: grouping.shape(),
-            valid,
-            indexes: &[],
-            key_starts: Wire::ZERO,
-            counted_keys: &[],
-        }
-        .aggregate(c, &[measure])?
-        .1
-        .pop()
+        Rows { keys: &keys, shape: grouping.shape(), valid, key_starts: Wire::ZERO, counted_keys: &[] }
+            .aggregate(c, &[measure])?
+            .1
+            .pop()
     }
 }
 

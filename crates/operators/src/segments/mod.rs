@@ -30,7 +30,6 @@ pub use heads::Heads;
 pub(crate) use lanes::Lanes;
 pub use pairs::Listed;
 pub use regroup::{Boundaries, Gathered, Regrouped};
-pub use stored_order::offer_stored_orders;
 pub use values::{Reach, aggregate, one_row, total_to};
 pub use windows::Partitions;
 

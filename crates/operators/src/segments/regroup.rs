@@ -195,7 +195,7 @@ impl Regrouped {
         stored: Option<Box<Stored>>,
         passes: Vec<Placement>,
     ) -> Regrouped {
-        let moved = forward(c, stored.iter().map(|stored| &stored.order.placement).chain(&passes), wires);
+        let moved = gathered(c, stored.as_deref(), &passes, wires);
         Regrouped {
             shape,
             moved: wires.iter().copied().zip(moved).collect(),
@@ -248,8 +248,8 @@ impl Regrouped {
         match &self.way {
             Way::Sorted(origins) => unsort(c, self.shape, origins, wires),
             Way::Placed { stored, passes } => {
-                let moves = stored.iter().map(|stored| &stored.order.placement).chain(passes);
-                moves.rfold(wires.to_vec(), |wires, placement| placement.back(c, &wires))
+                let wires = passes.iter().rfold(wires.to_vec(), |wires, pass| pass.back(c, &wires));
+                stored.iter().fold(wires, |wires, stored| stored.order.way.back(c, &wires))
             }
         }
     }
@@ -289,7 +289,7 @@ impl Gathered {
     /// Wires of the timeline, in the gathered rows.
     pub fn forward(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         let Way::Placed { stored, passes } = &self.rows.way else { unreachable!("no sort gathers rows") };
-        forward(c, stored.iter().map(|stored| &stored.order.placement).chain(passes), wires)
+        gathered(c, stored.as_deref(), passes, wires)
     }
 
     /// In the timeline, so many low `bits` of each row's place among the gathered. The stored ranks spare that a move.
@@ -309,6 +309,12 @@ impl Gathered {
     }
 }
 
-fn forward<'p>(c: &mut Circuit, moves: impl IntoIterator<Item = &'p Placement>, wires: &[Wire]) -> Vec<Wire> {
-    moves.into_iter().fold(wires.to_vec(), |wires, placement| placement.forward(c, &wires))
+/// Wires of the timeline, after the move into a `stored` order, if there is one, and then the `passes`.
+fn gathered(c: &mut Circuit, stored: Option<&Stored>, passes: &[Placement], wires: &[Wire]) -> Vec<Wire> {
+    let wires = stored.map_or_else(|| wires.to_vec(), |stored| stored.order.way.forward(c, wires));
+    forward(c, passes, &wires)
+}
+
+fn forward(c: &mut Circuit, passes: &[Placement], wires: &[Wire]) -> Vec<Wire> {
+    passes.iter().fold(wires.to_vec(), |wires, pass| pass.forward(c, &wires))
 }

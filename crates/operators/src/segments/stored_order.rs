@@ -1,30 +1,18 @@
 //! Finding a stored order that brings equal values together.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use trefoil_circuits::scan::Direction;
-use trefoil_circuits::sort::{Placement, StoredOrder, placement};
 use trefoil_circuits::{compare, word};
 use trefoil_gates::{Circuit, Wire};
+use trefoil_structures::{Sorted, Stored, Way, attached, bound_of_code};
 
 use super::Segments;
 use super::regroup::MAX_FLAGGED_BITS;
 
-/// The orders that a circuit can use.
-#[derive(Default)]
-struct Offered {
-    orders: Vec<StoredOrder>,
-    codes: BTreeMap<Vec<Wire>, usize>,
-}
-
-/// Lets the circuit's operators use these orders. Each of the `codes` is below its bound in every row but the padding.
-pub fn offer_stored_orders(c: &mut Circuit, orders: Vec<StoredOrder>, codes: BTreeMap<Vec<Wire>, usize>) {
-    *c.notes() = Offered { orders, codes };
-}
-
 /// The way into a stored order and back, and the runs there.
 pub(super) struct InOrder {
-    pub placement: Placement,
+    pub way: Way,
     /// In the timeline, each row's place in the order.
     pub ranks: Vec<Wire>,
     /// The rows that agree in the columns that are used.
@@ -38,7 +26,8 @@ impl InOrder {
     /// that is used whole `is_stable`.
     pub fn find(c: &mut Circuit, bits: &[Wire], is_stable: bool) -> Option<(InOrder, Vec<Wire>)> {
         let wanted = BTreeSet::from_iter(bits.iter().copied().filter(|bit| bit.as_constant().is_none()));
-        let prefixes = c.notes::<Offered>().orders.iter().flat_map(|order| {
+        let orders = attached::<Sorted>(c);
+        let prefixes = orders.iter().flat_map(|order| {
             let columns = order.columns.len();
             (if is_stable { columns } else { 1 }..=columns).map(move |depth| (order, depth))
         });
@@ -47,17 +36,17 @@ impl InOrder {
             served.is_subset(&wanted).then(|| (order, depth, Vec::from_iter(&wanted - &served)))
         });
         let (order, depth, lacking) = serving.min_by_key(|(_, _, lacking)| lacking.len())?;
-        let StoredOrder { shape, columns, first_of_key, ranks, firsts } = order.clone();
+        let (shape, Sorted { columns, first_of_key, ranks, firsts, .. }) = (order.shape(), &**order);
         let keys = (depth == columns.len())
-            .then(|| [first_of_key, firsts[depth]].map(|it| Segments::new(shape, it)));
+            .then(|| [*first_of_key, firsts[depth]].map(|it| Segments::new(shape, it)));
         let runs = Segments::new(shape, firsts[depth - 1]);
-        Some((InOrder { placement: placement(c, shape, &ranks)?, ranks, runs, keys }, lacking))
+        Some((InOrder { way: order.way(c)?, ranks: ranks.clone(), runs, keys }, lacking))
     }
 
     /// The bits that it is `lacking`, in the order, and a number that they are below in every row.
     pub fn kinds(&self, c: &mut Circuit, lacking: &[Wire]) -> (Vec<Wire>, usize) {
-        let code = self.placement.forward(c, lacking);
-        let Some(&count) = c.notes::<Offered>().codes.get(lacking) else {
+        let code = self.way.forward(c, lacking);
+        let Some(count) = bound_of_code(c, lacking) else {
             return (code, 2_usize.saturating_pow(lacking.len() as u32));
         };
         let is_below = compare::less_than_constant(c, &code, count as u128);
@@ -71,7 +60,7 @@ impl InOrder {
             Some([keys, runs]) if keys.first == segments.first => runs,
             _ => {
                 let numbers = segments.numbers(c);
-                let numbers = self.placement.forward(c, &numbers);
+                let numbers = self.way.forward(c, &numbers);
                 self.runs.split_by(c, &numbers)
             }
         }
@@ -90,12 +79,12 @@ impl Segments {
     ) -> Option<Wire> {
         let (order, lacking) =
             InOrder::find(c, key, true).filter(|(_, lacking)| lacking.len() <= MAX_FLAGGED_BITS)?;
-        let (valid, (kind, kinds)) = (order.placement.forward(c, &[valid])[0], order.kinds(c, &lacking));
+        let (valid, (kind, kinds)) = (order.way.forward(c, &[valid])[0], order.kinds(c, &lacking));
         let runs = order.runs_within(c, self);
         let firsts = match kinds {
             1 => runs.first_with(c, direction, valid),
             _ => runs.first_of_few_kinds(c, direction, valid, &kind, kinds),
         };
-        Some(order.placement.back(c, &[firsts])[0])
+        Some(order.way.back(c, &[firsts])[0])
     }
 }

@@ -50,18 +50,18 @@ pub fn is_foreign(o: &Optimizer<'_, '_>, column: ColumnId) -> bool {
 
 /// Whether a table's projection has the rows that a column is made from. Its conditions may still be imported.
 fn is_native(o: &Optimizer<'_, '_>, column: ColumnId, table: usize) -> bool {
-    let (form, schema, projection) = (&*o.form, o.memo.scratch.schema, o.memo.emitted.projection(table));
+    let (form, schema, projection) =
+        (&*o.form, o.memo.scratch.schema, &o.memo.emitted.projections[&table].structure);
     let is_here = |row: Row| form.is_of(row, table) || row == Row::HEAD;
     match *form.definition(column) {
         Definition::Key | Definition::Token | Definition::OfKey(_) | Definition::OfAnyKey { .. } => false,
         Definition::Global(_) => true,
         Definition::Date(row) => form.is_of(row, table) && schema.tables[table].order_column.is_some(),
         Definition::Stored { table: of, column, .. } => {
-            of == table
-                && schema.table_layout(of).columns[column].planes().all(|plane| projection.has_plane(plane))
+            of == table && projection.has_planes(schema.table_layout(of).columns[column].planes())
         }
         Definition::Tag { table: of, .. } => of == table,
-        Definition::Flag(row, plane) => is_here(row) && projection.has_plane(plane),
+        Definition::Flag(row, plane) => is_here(row) && projection.has_planes([plane]),
         Definition::Moved { from, .. } => is_here(from),
         Definition::Fold(ref fold) => fold.select.rows.iter().all(|&row| form.is_of(row, table)),
         // Only the timeline has stored orders.
@@ -177,7 +177,7 @@ pub fn here_or_exported(o: &mut Optimizer<'_, '_>, column: ColumnId, row: Row) -
     let is_of_keys = o.path == AccessPath::Timeline
         && matches!(o.form.definition(column), Definition::AcrossKeys(window) if window.row == Row::HEAD);
     let may_gain = |table| may_gain || is_of_keys && o.memo.emitted.whole().leads_its_keys(table);
-    let tables = o.memo.emitted.projections.iter().map(|projection| projection.table);
+    let tables = o.memo.emitted.projections.keys().copied();
     let tables = tables.filter(|&table| may_gain(table) && is_native(o, column, table)).map(Some);
     o.cheapest([None].into_iter().chain(tables).collect(), |o, table| {
         let Some(table) = table else { return o.native_column(column, row) };
@@ -191,7 +191,7 @@ fn with_exports(o: &mut Optimizer<'_, '_>, row: Row, mut terms: Vec<Scalar>) -> 
     if !terms.iter().any(|term| reads_expensive(o.form, term)) {
         return Ok(terms);
     }
-    for table in Vec::from_iter(o.memo.emitted.projections.iter().map(|projection| projection.table)) {
+    for table in Vec::from_iter(o.memo.emitted.projections.keys().copied()) {
         let is_at_own_rows = o.form.is_of(row, table);
         let is_own = |term: &Scalar| {
             let is_wanted =

@@ -2,15 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::sync::Arc;
 
 use trefoil_circuits::scan::Direction;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_ingest::Projection;
 use trefoil_operators::dated::{self, Interval, TagRange, Timeline};
 use trefoil_operators::segments::{Op, Segments};
 use trefoil_operators::{Faults, Table, Value};
-use trefoil_schema::{Column, Domain, Encoding};
+use trefoil_schema::{Column, Domain, Encoding, Structure};
 use trefoil_sql::{Scalar, Type};
+use trefoil_structures::{Stored, Way};
 
 use super::pairs::Choice;
 use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs, SMALL_KEY_ROWS};
@@ -28,10 +29,17 @@ impl Plan {
     }
 }
 
+/// A structure on which scans can run, and which has a way to the timeline.
+pub struct Projection {
+    pub structure: Structure,
+    stored: Arc<dyn Stored>,
+}
+
 /// What one circuit has of a plan so far.
 pub struct Emitted {
     pub table_group: usize,
-    pub projections: Vec<Rc<Projection>>,
+    /// By the number of the table whose rows they have.
+    pub projections: BTreeMap<usize, Projection>,
     pub parameters: Vec<Value>,
     /// The size of the circuit beyond which an operator gives up.
     pub max_operations: usize,
@@ -52,7 +60,12 @@ impl Emitted {
     pub fn new(lowering: &mut Lowering<'_>, table_group: usize) -> Option<Emitted> {
         let Lowering { circuit, schema, sizes, .. } = lowering;
         let layout = &schema.table_groups[table_group].layout;
-        let projections = Projection::all(schema, sizes, table_group).into_iter().map(Rc::new).collect();
+        let projection = |structure: &Structure| {
+            let table = structure.projected_table()?;
+            let stored = trefoil_structures::open(circuit, schema, sizes, structure);
+            Some((table, Projection { structure: structure.clone(), stored }))
+        };
+        let projections = sizes.structures_of(table_group).filter_map(projection).collect();
         let whole = Timeline::stored(circuit, table_group, layout, sizes.table_groups[table_group])?;
         let timelines = BTreeMap::from([(AccessPath::Timeline, Rc::new(whole))]);
         let (parameters, values, flagged_keys) = Default::default();
@@ -80,20 +93,17 @@ impl Emitted {
         &self.timelines[&AccessPath::Timeline]
     }
 
-    /// The projection of a table that has one.
-    pub fn projection(&self, table: usize) -> &Rc<Projection> {
-        self.projections
-            .iter()
-            .find(|projection| projection.table == table)
-            .expect("the table has a projection")
+    /// The structure that is an access path other than the timeline.
+    fn stored_at(&self, path: AccessPath) -> &dyn Stored {
+        match path {
+            AccessPath::Timeline => unreachable!("the timeline is no structure"),
+            AccessPath::Projection(table) => &*self.projections[&table].stored,
+        }
     }
 
-    /// The projection that is an access path other than the timeline.
-    pub fn projection_at(&self, path: AccessPath) -> &Rc<Projection> {
-        match path {
-            AccessPath::Timeline => unreachable!("the timeline is no projection"),
-            AccessPath::Projection(table) => self.projection(table),
-        }
+    /// The way from the timeline to another access path.
+    fn way_to(&self, c: &mut Circuit, path: AccessPath) -> Way {
+        self.stored_at(path).way(c).expect("an access path has a way to the timeline")
     }
 }
 
@@ -235,9 +245,9 @@ impl Emitter<'_, '_> {
     pub fn timeline(&mut self, path: AccessPath) -> Rc<Timeline> {
         if !self.emitted.timelines.contains_key(&path) {
             let layout = &self.lowering.schema.table_groups[self.emitted.table_group].layout;
-            let projection = self.emitted.projection_at(path);
-            let plane = |c: &mut Circuit, plane| projection.plane(c, plane);
-            let timeline = Timeline::new(&mut self.lowering.circuit, layout, projection.shape, plane);
+            let stored = self.emitted.stored_at(path);
+            let plane = |c: &mut Circuit, plane| stored.copy(c, plane);
+            let timeline = Timeline::new(&mut self.lowering.circuit, layout, stored.shape(), plane);
             self.emitted.timelines.insert(path, Rc::new(timeline.expect("a timeline has a key")));
         }
         self.emitted.timelines[&path].clone()
@@ -335,11 +345,9 @@ impl Emitter<'_, '_> {
         match path {
             _ if self.lowering.sizes.table_groups[table_group].chunks == 0 => Wire::ZERO,
             AccessPath::Timeline => c.stored(table_group, plane, self.emitted.whole().keys.shape),
-            AccessPath::Projection(_) => self
-                .emitted
-                .projection_at(path)
-                .plane(c, plane)
-                .expect("what a projection lacks is moved there"),
+            AccessPath::Projection(_) => {
+                self.emitted.stored_at(path).copy(c, plane).expect("what a projection lacks is moved there")
+            }
         }
     }
 
@@ -347,25 +355,25 @@ impl Emitter<'_, '_> {
         let value = self.value(input)?;
         let is_secret = |wire: &Wire| wire.as_constant().is_none();
         let secret: Vec<Wire> = value.wires().into_iter().filter(is_secret).collect();
-        let mut moved =
-            self.emitted.projection_at(path).narrow(&mut self.lowering.circuit, &secret).into_iter();
+        let c = &mut self.lowering.circuit;
+        let mut moved = self.emitted.way_to(c, path).forward(c, &secret).into_iter();
         Ok(value
             .map_wires(|wire| if is_secret(&wire) { moved.next().expect("each was moved") } else { wire }))
     }
 
     /// A value of a projection, in its rows of the timeline.
     pub(super) fn widened(&mut self, path: AccessPath, value: &Value) -> Value {
-        let (projection, c) = (self.emitted.projection_at(path), &mut self.lowering.circuit);
-        value.map_wires(|wire| if wire.as_constant().is_some() { wire } else { projection.widen(c, wire) })
+        let c = &mut self.lowering.circuit;
+        let way = self.emitted.way_to(c, path);
+        value.map_wires(|wire| if wire.as_constant().is_some() { wire } else { way.back(c, &[wire])[0] })
     }
 
     fn move_from_projection(&mut self, flag: NodeId, targets: Option<TagRange>) -> Planned<Value> {
         let (path, flag) = (self.nodes[flag].path, self.flag(flag)?);
         let (c, timeline) = (&mut self.lowering.circuit, self.emitted.whole());
-        let projection = self.emitted.projection_at(path);
-        let mut flag = projection.widen(c, flag);
-        if let Some(target) = targets {
-            let source = timeline.tags_of(projection.table);
+        let mut flag = self.emitted.way_to(c, path).back(c, &[flag])[0];
+        if let (Some(target), AccessPath::Projection(table)) = (targets, path) {
+            let source = timeline.tags_of(table);
             let window = dated::Window { source, target, days: Interval::ALL };
             flag = timeline.any(c, window, flag, true);
         }

@@ -9,41 +9,46 @@ use trefoil_schema::{DerivedColumn, Field, Layout};
 
 use crate::calendar::month_and_day;
 
-/// Fills in the derived planes of merged rows, and returns them with those that `packed_planes` adds.
-pub(crate) fn derive(
-    c: &mut Circuit,
-    layout: &Layout,
-    shape: Shape,
-    is_padding: Wire,
-    mut planes: Vec<Wire>,
-    packed_planes: impl FnOnce(&mut Circuit, &mut [Wire]) -> Vec<Wire>,
-) -> Vec<Wire> {
+/// All planes of a timeline that has no structures, from those of its `rows` in order.
+pub fn with_derived_planes(c: &mut Circuit, layout: &Layout, shape: Shape, rows: &[Wire]) -> Vec<Wire> {
+    let planes = with_flags(c, layout, shape, rows);
+    completed(c, layout, shape, planes)
+}
+
+/// The planes of `rows`, and where each key and day begins. The other derived planes are zero.
+pub(crate) fn with_flags(c: &mut Circuit, layout: &Layout, shape: Shape, rows: &[Wire]) -> Vec<Wire> {
+    let mut planes = word::resize(&rows[..layout.batch_planes], layout.planes);
     let mut rows = Rows { c, layout, shape, planes: &mut planes };
-    let is_row_zero = rows.c.rows_below(shape, 1);
+    let (is_row_zero, is_padding) = (rows.c.rows_below(shape, 1), rows.is_padding());
     let is_first = rows.c.or(is_row_zero, is_padding);
     rows.cut(is_first, &layout.key, layout.first_of_key);
     rows.cut_keys_into_days();
-    let packed = packed_planes(rows.c, rows.planes);
+    planes
+}
+
+/// Fills in the derived planes that are still zero.
+pub(crate) fn completed(c: &mut Circuit, layout: &Layout, shape: Shape, planes: Vec<Wire>) -> Vec<Wire> {
+    let mut made = planes.clone();
+    let mut rows = Rows { c, layout, shape, planes: &mut made };
     // What is made in an early stage has to be kept for the last, and at full size that is gigabytes.
     // So scans start only with the stage that has the flags, and thermometers wait for all else.
     let (steps, others): (Vec<_>, Vec<_>) = layout
         .derived_planes()
         .filter(|&(_, plane)| rows.planes[plane] == Wire::ZERO)
         .partition(|(derived_columns, _)| derived_columns.step().is_some());
-    let merged = rows.planes[..layout.batch_planes].to_vec();
+    let is_padding = rows.is_padding();
     let mut latest = rows.c.shift_rows(shape, is_padding, 1);
     for group in [others, steps] {
-        for (plane, &wire) in merged.iter().enumerate() {
+        for (plane, &wire) in planes[..layout.batch_planes].iter().enumerate() {
             rows.planes[plane] = rows.c.after(wire, latest);
         }
         group.into_iter().for_each(|(derived_columns, plane)| rows.derive(derived_columns, plane));
-        let made = rows.planes.iter().chain(&packed).copied();
-        latest = made.max_by_key(|&wire| rows.c.depth(wire)).unwrap_or(latest);
+        latest = rows.planes.iter().copied().max_by_key(|&wire| rows.c.depth(wire)).unwrap_or(latest);
     }
-    [planes, packed].concat()
+    made
 }
 
-/// The planes of a timeline or of a projection, as far as they have been made.
+/// The planes of a timeline or of a set, as far as they have been made.
 pub(crate) struct Rows<'a> {
     pub c: &'a mut Circuit,
     pub layout: &'a Layout,
@@ -59,10 +64,15 @@ impl Rows<'_> {
         }
     }
 
-    /// Makes a plane of help.
+    fn is_padding(&mut self) -> Wire {
+        !self.c.xor_all(&Vec::from_iter(self.layout.tables.iter().map(|member| self.planes[member.tag])))
+    }
+
+    /// Makes a derived plane.
     pub fn derive(&mut self, derived_columns: DerivedColumn, plane: usize) {
-        self.planes[plane] =
-            self.derived_columns(derived_columns).expect("a family with help has a key and an order");
+        self.planes[plane] = self
+            .derived_columns(derived_columns)
+            .expect("a timeline with derived columns has a key and an order");
     }
 
     /// Sets the plane `flag` where `is_first` is, and wherever `field` changes.

@@ -8,17 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use trefoil_circuits::compaction_network::compact_in_strips;
 use trefoil_circuits::compare::{equal_constant, in_range};
 use trefoil_circuits::scan::{Direction, any_so_far};
-use trefoil_circuits::sort::{compact, compact_in_turns};
+use trefoil_circuits::sort::compact;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{
-    Cells, Datum, DerivedColumn, Encoding, Field, Schema, Set, SizedSet, Sizes, StoredSet, Years,
-};
+use trefoil_schema::{Cells, Datum, DerivedColumn, Encoding, Field, Schema, SizedSet, Sizes, Years};
 
 use crate::derived::Rows;
-
-/// A merge shuffles at most so many planes at once, which is about as many as the sort for a stored order does.
-const PLANES_A_TURN: usize = 96;
+use crate::shape_of;
 
 /// Some planes of a timeline or of a set, by the numbers that they have in the timeline.
 #[derive(Clone, Debug)]
@@ -30,10 +26,9 @@ pub struct SetPlanes {
 impl SetPlanes {
     /// The planes of a snapshot's dataset, which is a timeline or a stored set.
     pub fn stored(c: &mut Circuit, schema: &Schema, sizes: &Sizes, dataset: usize) -> SetPlanes {
-        let set = dataset.checked_sub(sizes.table_groups.len()).map(|number| &sizes.sets[number]);
-        let extent = set.map_or_else(|| sizes.table_groups[dataset], |set| set.rows.extent);
-        let layout = &schema.table_groups[set.map_or(dataset, |set| set.rows.table_group)].layout;
-        let shape = Shape::new(extent.chunks, extent.len);
+        let set = sizes.structures.iter().find(|structure| structure.dataset == dataset);
+        let layout = &schema.table_groups[set.map_or(dataset, |set| set.table_group())].layout;
+        let shape = shape_of(set.map_or_else(|| sizes.table_groups[dataset], |set| set.datasets(sizes)[0].1));
         let numbers = set.map_or_else(|| (0..layout.planes).collect(), |set| set.planes.clone());
         let stored =
             numbers.into_iter().enumerate().map(|(place, plane)| (plane, c.stored(dataset, place, shape)));
@@ -56,18 +51,21 @@ impl SetPlanes {
         })
     }
 
-    /// The same for a merge, which has not derived anything yet, and has more time than room.
-    fn cut_to_store(&self, c: &mut Circuit, schema: &Schema, to: &StoredSet) -> Option<SetPlanes> {
-        let recipe = Recipe::new(schema, &to.rows, &to.planes.iter().copied().collect(), Derived::Anew);
-        self.cut_by(c, schema, &to.rows, recipe, |c, keep, wires, shape| {
-            // The first turn has only the places. Whatever went with them would be kept for as long as they are.
-            let even = wires.len().div_ceil(wires.len().div_ceil(PLANES_A_TURN));
-            let turns = Vec::from_iter([&[][..]].into_iter().chain(wires.chunks(even)));
-            compact_in_turns(c, self.shape, keep, &turns, shape).wires
-        })
+    /// The same for a merge, which has not derived anything yet, and chooses how to `compact` the rows.
+    pub(crate) fn cut_to_store(
+        &self,
+        c: &mut Circuit,
+        schema: &Schema,
+        to: &SizedSet,
+        wanted: &[usize],
+        compact: impl FnOnce(&mut Circuit, Wire, &[Wire], Shape) -> Vec<Wire>,
+    ) -> Option<SetPlanes> {
+        let recipe = Recipe::new(schema, to, &wanted.iter().copied().collect(), Derived::Anew);
+        self.cut_by(c, schema, to, recipe, compact)
     }
 
-    fn after(&self, c: &mut Circuit, other: Wire) -> SetPlanes {
+    /// The same planes, which wait until `other` is made.
+    pub(crate) fn after(&self, c: &mut Circuit, other: Wire) -> SetPlanes {
         let start = c.end_of(other, self.shape);
         let planes = self.planes.iter().map(|(&plane, &wire)| (plane, c.after(wire, start))).collect();
         SetPlanes { shape: self.shape, planes }
@@ -81,8 +79,7 @@ impl SetPlanes {
         Recipe { wanted, moved, derived }: Recipe,
         compact: impl FnOnce(&mut Circuit, Wire, &[Wire], Shape) -> Vec<Wire>,
     ) -> Option<SetPlanes> {
-        let (layout, shape) =
-            (&schema.table_groups[to.table_group].layout, Shape::new(to.extent.chunks, to.extent.len));
+        let (layout, shape) = (&schema.table_groups[to.table_group].layout, shape_of(to.extent));
         let kept = to
             .set
             .0
@@ -170,37 +167,15 @@ impl Recipe {
         for absent in layout.tables.iter().filter(|member| !set.0.contains_key(&member.table)) {
             moved.remove(&absent.tag);
         }
+        if !may_move && set.0.keys().all(|&table| schema.tables[table].order_column.is_none()) {
+            layout.order.iter().flat_map(Field::planes).for_each(|plane| _ = moved.remove(&plane));
+        }
         Recipe { wanted: wanted.clone(), moved, derived }
     }
 }
 
-/// The datasets of the stored sets of a `timeline`, whose planes then wait for them. They take turns, and each is cut
-/// from the smallest before it that has all it needs.
-pub(crate) fn derive_first(
-    c: &mut Circuit,
-    schema: &Schema,
-    sizes: &Sizes,
-    table_group: usize,
-    shape: Shape,
-    timeline: &mut [Wire],
-) -> Vec<(Shape, Vec<Wire>)> {
-    let whole = SetPlanes { shape, planes: timeline.iter().copied().enumerate().collect() };
-    let (mut made, mut latest) = (Vec::<(&Set, SetPlanes)>::new(), Wire::ZERO);
-    for (_, stored) in sizes.sets_of(table_group) {
-        let larger = made.iter().rev().filter(|(set, _)| set.covers(&stored.rows.set)).map(|it| &it.1);
-        let set =
-            larger.chain([&whole]).find_map(|from| from.after(c, latest).cut_to_store(c, schema, stored));
-        let set = set.expect("the timeline has every plane");
-        let moved = set.planes.range(..schema.table_groups[table_group].layout.batch_planes);
-        latest = moved.map(|(_, &wire)| wire).next_back().unwrap_or(latest);
-        made.push((&stored.rows.set, set));
-    }
-    timeline.copy_from_slice(&Vec::from_iter(whole.after(c, latest).planes.into_values()));
-    made.into_iter().map(|(_, set)| (set.shape, set.planes.into_values().collect())).collect()
-}
-
 /// Set in the rows of `table` that lie in these cells. It reads the planes of the partitions only as far as they matter.
-pub(crate) fn is_in(
+pub fn is_in(
     c: &mut Circuit,
     schema: &Schema,
     table: usize,
