@@ -69,7 +69,7 @@ impl<'a> Drafter<'a> {
             return Ok(first);
         }
         let (cost, is_forced) = (first.cost(), self.options.prefers_sorts);
-        let least = if self.sizes.orders.is_empty() { LEAST_GATES_TO_SORT } else { LEAST_GATES_IN_AN_ORDER };
+        let least = if self.sizes.has_orders() { LEAST_GATES_IN_AN_ORDER } else { LEAST_GATES_TO_SORT };
         if (is_forced || cost > least * self.sizes.table_rows.iter().sum::<usize>() as u64)
             && let Ok(Ok(second)) = budget::within(budget::left() / 4, || self.draft(true))
             && (is_forced || second.cost() < cost)

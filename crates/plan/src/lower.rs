@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use trefoil_gates::{Circuit, Tally, Wire};
-use trefoil_operators::segments::offer_stored_orders;
 use trefoil_operators::{Faults, Table, share_tables};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnId, ColumnIds, ColumnSet, Rel, SharedRel};
@@ -83,12 +82,8 @@ impl<'a> Lowering<'a> {
         let orders =
             if options.scans { Orders::stored(&mut circuit, schema, sizes) } else { Orders::default() };
         if options.scans {
-            let stored = trefoil_ingest::stored_orders(&mut circuit, schema, sizes);
-            let codes = trefoil_ingest::shared_codes(&mut circuit, schema, sizes);
-            offer_stored_orders(&mut circuit, stored, codes);
+            trefoil_structures::attach(&mut circuit, schema, sizes);
         }
-        let indexes = trefoil_ingest::clustered_indexes(&mut circuit, schema, sizes);
-        trefoil_operators::offer_clustered_indexes(&mut circuit, indexes);
         Lowering {
             circuit,
             faults,

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use trefoil_budget as budget;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_ingest::SetPlanes;
 use trefoil_schema::{Schema, SizedSet, Sizes};
+use trefoil_structures::SetPlanes;
 
 use crate::draft::{Draft, Drafter};
 use crate::reads::{Reads, reads};
@@ -93,10 +93,11 @@ fn rows_of(sizes: &Sizes, dataset: usize) -> usize {
 
 fn smallest_stored(sizes: &Sizes, table_group: usize, reads: &Reads) -> Option<Source> {
     let sets = sizes.sets_of(table_group);
-    let covering =
-        sets.filter(|(_, it)| it.rows.set.covers(&reads.set) && it.has_planes(reads.planes.iter().copied()));
-    let (dataset, stored) = covering.min_by_key(|(_, it)| it.rows.extent.rows)?;
-    Some(Source { rows: stored.rows.clone(), dataset, is_cut: false })
+    let covering = sets.filter(|(stored, rows)| {
+        rows.set.covers(&reads.set) && stored.has_planes(reads.planes.iter().copied())
+    });
+    let (stored, rows) = covering.min_by_key(|(_, rows)| rows.extent.rows)?;
+    Some(Source { rows: rows.clone(), dataset: stored.dataset, is_cut: false })
 }
 
 /// Just the rows that the query reads, if they are fewer than those that they would be cut from.
@@ -113,8 +114,7 @@ fn working(schema: &Schema, sizes: &Sizes, reads: &Reads, stored: &[Source]) -> 
 /// Whether a whole timeline has something that its stored set lacks, and that could make up for its length: projections of
 /// the tables that the query reads, or an order for the sorts of a `draft` of this `cost`.
 fn has_help(sizes: &Sizes, table_group: usize, reads: &Reads, draft: &Draft<'_>, cost: u64) -> bool {
-    let projected =
-        reads.set.0.keys().filter(|&&table| sizes.projections.iter().any(|it| it.table == table)).count();
+    let projected = reads.set.0.keys().filter(|&&table| sizes.has_projection(table)).count();
     let has_order =
         sizes.orders_of(table_group).next().is_some() && !draft.lowering.circuit.sorted_rows().is_empty();
     let is_dear = cost > LEAST_GATES_TO_MOVE * rows_of(sizes, table_group) as u64;
@@ -161,7 +161,7 @@ impl Source {
     /// What stands for each plane of the timeline that `outputs` depend on.
     fn planes(&self, c: &mut Circuit, drafter: &Drafter<'_>, outputs: &[Wire]) -> Option<SetPlanes> {
         let wanted = c.planes_read(outputs, self.rows.table_group);
-        let stored = SetPlanes::stored(c, drafter.schema, drafter.sizes, self.dataset);
+        let stored = SetPlanes::stored(c, drafter.schema, drafter.whole, self.dataset);
         match self.is_cut {
             true => stored.cut(c, drafter.schema, &self.rows, &wanted),
             false => wanted.iter().all(|plane| stored.planes.contains_key(plane)).then_some(stored),

@@ -1,12 +1,13 @@
 //! What `explain` says of sorts, and whole physical plans.
 
 use trefoil_plan::{Options, Purpose, Query, Sort, compile};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_schema::{Order, Schema, Sizes};
 
 fn plan(sql: &str) -> Query {
     let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18).unwrap();
     // Stored orders would spare some of these sorts.
-    let sizes = Sizes { orders: Vec::new(), ..Sizes::new(&schema, vec![60_000, 600_000, 90_000]) };
+    let mut sizes = Sizes::new(&schema, vec![60_000, 600_000, 90_000]);
+    sizes.structures.retain(|structure| !matches!(structure.order, Order::Sorted { .. }));
     compile(&schema, &sizes, sql, &Options { prints_plans: true, ..Options::default() }).unwrap()
 }
 

@@ -1,7 +1,7 @@
 //! Making the next snapshot: what each party checks, computes and signs for itself.
 //!
 //! A merge of many batches takes several jobs, one after another, so that no plan grows with the years. So does one with
-//! stored orders or sets. All but the last store *parts* in the merge's folder. What no snapshot lists goes when that is swept.
+//! structures. All but the last store *parts* in the merge's folder. What no snapshot lists goes when that is swept.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -179,15 +179,14 @@ impl Commit {
         head_since: Instant,
         called_off: &CalledOff,
     ) -> Option<MergeCommand> {
-        let (parent, stored_schema, targets) = loop {
+        let (parent, stored_schema, next_version, targets) = loop {
             let (position, Pinned { manifest, .. }) = (self.ledger.head(), self.ledger.newest_known());
             match self.ledger.targets_after(&manifest).await {
-                Ok(targets) => break (position, manifest.schema, targets),
+                Ok(targets) => break (position, manifest.schema, targets.wanted(&manifest.sizes), targets),
                 Err(failure) => tracing::error!(%failure, "nothing can be merged"),
             }
             sleep(POLL).await;
         };
-        let next_version = targets.next_version().map(|schema| schema.id);
         let gathered = async {
             if next_version.is_some() {
                 // Time for the parties to say that they agree, or a stream of uploads could put the change off for ever.

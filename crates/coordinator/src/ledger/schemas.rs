@@ -16,7 +16,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_protocol::schema::{self, Description, SchemaChange};
-use trefoil_schema::{Definition, SchemaError, SchemaVersion};
+use trefoil_schema::{Definition, SchemaError, SchemaVersion, Sizes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{BatchName, Files, Manifest, RecordedSchema, SchemaId, StoreError};
 
@@ -68,7 +68,7 @@ impl Targets {
     fn new(current: Arc<RecordedSchema>, wanted: &Definition, finalized: u32) -> Result<Self, SchemaError> {
         // A network that began in a later format has no earlier release to go back to.
         let (version, format) = (&current.version, finalized.max(current.format()));
-        let recorded = |it: SchemaVersion| Arc::new(RecordedSchema::in_format(it.in_format(format), format));
+        let recorded = |it: SchemaVersion| Arc::new(RecordedSchema::in_format(it, format));
         let checked = |next: SchemaVersion| match next.check_before_format_3(version) {
             Err(why) if format < STANDING_LISTS_FORMAT => Err(why),
             _ => Ok(recorded(next)),
@@ -90,6 +90,19 @@ impl Targets {
     /// The next version, if the network file asks for one that the data can follow.
     pub(super) fn next_version(&self) -> Option<&Arc<RecordedSchema>> {
         self.changed.as_ref()?.as_ref().ok()
+    }
+
+    /// The schema that a snapshot of these `sizes` is brought to by a merge of its own: the next version, or else the same
+    /// one in a stored format that has the structures which the snapshot lacks.
+    pub(super) fn wanted(&self, sizes: &Sizes) -> Option<SchemaId> {
+        let lacks_structures = || {
+            let schema = &self.unchanged.version.schema;
+            let rebuilt =
+                Sizes::new(schema, sizes.table_rows.clone()).with_counts(schema, sizes.counts.clone());
+            sizes.structures.is_empty() && !rebuilt.structures.is_empty()
+        };
+        let same = (self.unchanged.id != self.current && lacks_structures()).then_some(&self.unchanged);
+        self.next_version().or(same).map(|schema| schema.id)
     }
 
     /// The one with this name. The proposer can choose between them, and can name no other.
@@ -274,8 +287,7 @@ impl Ledger {
         }
         targets.lists = lists.into_keys().collect();
         if is_empty && matches!(targets.changed, Some(Err(_))) {
-            let first =
-                RecordedSchema::in_format(first.version.clone().in_format(targets.format), targets.format);
+            let first = RecordedSchema::in_format(first.version.clone(), targets.format);
             (targets.changed, targets.starts_over) = (Some(Ok(first.into())), true);
         }
         if let Some(Err(error)) = &targets.changed {
@@ -309,10 +321,10 @@ impl Ledger {
         Ok(None)
     }
 
-    /// The next version that this party's network file asks for. The proposer waits until all three name the same.
+    /// The schema that this party [wants](Targets::wanted) next. The proposer waits until all three name the same.
     pub(super) async fn wanted_schema(self: &Arc<Self>) -> Result<Option<SchemaId>, Failure> {
         let manifest = self.pin_newest().await?.manifest;
-        Ok(self.targets_after(&manifest).await?.next_version().map(|schema| schema.id))
+        Ok(self.targets_after(&manifest).await?.wanted(&manifest.sizes))
     }
 
     /// How the network file's schema stands to the one named `current`.
@@ -409,10 +421,10 @@ mod tests {
         let wanted = Definition { hospitals: 19, ..definition.clone() };
         let first = SchemaVersion::first(definition).unwrap();
         for (stored, finalized, written) in [(1, 1, 1), (1, 2, 2), (2, 1, 2)] {
-            let current = Arc::new(RecordedSchema::new(first.clone().in_format(stored)));
+            let current = Arc::new(RecordedSchema::in_format(first.clone(), stored));
             let targets = Targets::new(current.clone(), &wanted, finalized).unwrap();
             assert_eq!(targets.unchanged.id == current.id, stored == written);
-            assert_eq!(targets.next_version().unwrap().version.format(), written);
+            assert_eq!(targets.next_version().unwrap().format(), written);
             assert_eq!(targets.format, written);
         }
     }

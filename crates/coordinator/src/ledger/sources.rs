@@ -190,7 +190,7 @@ impl Job {
         )
     }
 
-    /// All datasets of the old snapshot. The merge reads none of its stored sets, but may leave them as they are.
+    /// All datasets of the old snapshot. The merge reads none of its structures, but may leave them as they are.
     pub(super) fn old_datasets(&self) -> Vec<Dataset> {
         self.old.iter().flat_map(|old| old.manifest.datasets.clone()).collect()
     }

@@ -5,11 +5,11 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use trefoil_circuits::compare::{equal, in_range};
+use trefoil_circuits::steps::choose;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_schema::{Column, Encoding, List, Schema, Table, WITHDRAWN_PATIENTS};
 
-use crate::calendar::choose;
 use crate::convert::value::{recode, renumber, resized, spelled, trimmed};
 
 /// A column by which rows are matched.

@@ -5,7 +5,7 @@ use trefoil_circuits::word::{bits_for, resize};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::segments::{self, Segments};
 use trefoil_operators::{
-    Fold, Grouping, KeyCounts, Ordered, Part, Partial, Table, Value, aggregate_listed_groups, stored_indexes,
+    Fold, Grouping, KeyCounts, Ordered, Part, Partial, Table, Value, aggregate_listed_groups,
 };
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Comparison, JoinKind, Scalar, SortKey, Type};
 
@@ -155,10 +155,8 @@ impl General<'_> {
         key_counts: Option<KeyCounts<'_>>,
     ) -> Option<Table> {
         let is_allowed = self.options.counts_small_groups || keys.is_empty();
-        let partitions = stored_indexes(self.c, self.schema, self.sizes, table.shape);
-        is_allowed.then(|| {
-            aggregate_listed_groups(self.c, self.faults, table, keys, aggregates, &partitions, key_counts)
-        })?
+        is_allowed
+            .then(|| aggregate_listed_groups(self.c, self.faults, table, keys, aggregates, key_counts))?
     }
 
     /// The same aggregates, each of a new column of `table` and with no filter. So only that column

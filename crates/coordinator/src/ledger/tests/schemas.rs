@@ -3,7 +3,7 @@
 use trefoil_client::query::run;
 use trefoil_protocol::schema::{SchemaChange, definition_of};
 use trefoil_protocol::status::Status;
-use trefoil_schema::{Datum, SchemaVersion};
+use trefoil_schema::{Datum, Order, SchemaVersion, Selection, Structure};
 use trefoil_store::{Files, RecordedSchema, SchemaId, catalog};
 use trefoil_wire::{Party, Role};
 
@@ -118,12 +118,14 @@ async fn a_batch_is_taken_only_with_the_manifest_that_the_party_would_give_it() 
     cluster.upload(1, "first", &[10]).await.unwrap();
     cluster.network.schema = wider();
     let (batch, unknown) = (cluster.newest(0).await.change.added[0].clone(), second_version(&cluster));
+    let (rows, order) = (Selection::All { table_group: 0 }, Order::Sorted { columns: vec![1..2, 2..3] });
+    let order = Structure { rows, order, ..Structure::default() };
     type Forgery<'a> = &'a dyn Fn(&mut Manifest);
     let forgeries: [(Forgery, &str); 4] = [
         (&|manifest| manifest.schema = unknown, "not in force"),
         (&|manifest| manifest.format += 1, "format 2"),
         (&|manifest| manifest.sizes.table_groups[0].rows = 1, "do not fit"),
-        (&|manifest| manifest.sizes.indexed = vec![0], "do not fit"),
+        (&|manifest| manifest.sizes.structures = vec![order.clone()], "do not fit"),
     ];
     let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
     let party = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 1, Service::Storage);

@@ -9,7 +9,7 @@ use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::{Acknowledgment, list_batches_against, withdraw};
 use trefoil_client::{audit, query};
 use trefoil_node::dev::DevNetwork;
-use trefoil_schema::{Datum, Packing};
+use trefoil_schema::Datum;
 use trefoil_store::{Entry, Manifest, catalog, decode, encode};
 use trefoil_wire::{PARTIES, Policy, RECORD_VERSION, Role};
 
@@ -170,7 +170,7 @@ async fn a_network_in_blocks_merges_anew_by_itself_and_loses_nothing() {
     // With this capacity, a withdrawal used to be followed by the opening of a bit, and by packing.
     withdraw(&cluster.hospitals[&2], "night").await.unwrap();
     let sizes = cluster.newest(0).await.manifest.sizes;
-    assert_eq!((sizes.packing, sizes.has_spare_rows()), (Packing::Complete, false));
+    assert_eq!((sizes.has_spare_rows(), sizes.unread), (false, Default::default()));
     assert_patients(&cluster, None, 40).await;
     assert_patients(&cluster, Some(KEPT), 40).await;
 }

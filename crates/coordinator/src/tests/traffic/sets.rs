@@ -84,7 +84,7 @@ async fn ask(network: &Tapped, (settings, kind): (&str, &str)) -> Result<Datum, 
 }
 
 async fn assert_right(network: &Tapped, batches: &[Rows]) -> Vec<Transcript> {
-    assert_eq!(network.cluster.newest(0).await.manifest.sizes.sets.len(), 1);
+    assert_eq!(network.cluster.newest(0).await.manifest.sizes.sets_of(0).count(), 1);
     let mut transcripts = Vec::new();
     for query in QUERIES {
         let (answer, transcript) = watched(network, Fault::None, ask(network, query)).await;

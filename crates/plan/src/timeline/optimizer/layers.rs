@@ -120,7 +120,7 @@ impl Optimizer<'_, '_> {
             Row::HEAD => layer.filter.iter().any(|term| projections::requires(self.form, term, table)),
             row => self.form.is_of(row, table),
         };
-        let tables = self.memo.emitted.projections.iter().map(|projection| projection.table);
+        let tables = self.memo.emitted.projections.keys().copied();
         tables.filter(holds_all).map(AccessPath::Projection).collect()
     }
 

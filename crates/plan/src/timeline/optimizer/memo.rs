@@ -108,7 +108,7 @@ impl<'a> Memo<'a> {
             .orders_of(self.table_group())
             .flat_map(|it| layout.tables.iter().map(move |member| (it, member)))
         {
-            let column = member.columns.iter().position(|field| order.columns == [field.value.clone()]);
+            let column = member.columns.iter().position(|field| order == [field.value.clone()]);
             ordered.extend(column.map(|column| (member.table, column)));
         }
         Storage {

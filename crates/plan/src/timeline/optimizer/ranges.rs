@@ -86,7 +86,7 @@ impl<'l> Range<'l> {
     /// The lookup, if the rows on one side have a projection, and those on the other are compared by their dates.
     pub fn in_projection(o: &mut Optimizer<'_, '_>, lookup: &'l Lookup) -> Option<Range<'l>> {
         let [of_sources, of_targets] = [lookup.source, lookup.target].map(|row| {
-            let mut tables = o.memo.emitted.projections.iter().map(|projection| projection.table);
+            let mut tables = o.memo.emitted.projections.keys().copied();
             tables.find(|&table| o.path == AccessPath::Timeline && o.form.is_of(row, table))
         });
         of_sources.or(of_targets)?;

@@ -66,8 +66,7 @@ fn by_counting(c: &mut Circuit, function: &WindowFunction, inputs: &Inputs) -> O
     let filter = if call.filter == Scalar::TRUE { Scalar::TRUE } else { column(&inputs.arguments[1]).into() };
     let call = Aggregate { argument: column(&inputs.arguments[0]).into(), filter, ..call.clone() };
     let (total, table) = (ids.fresh(call.ty()), Table { shape: inputs.shape, valid: inputs.rows, columns });
-    let groups =
-        aggregate_listed_groups(c, &mut Faults::default(), &table, &keys, &[(total, call)], &[], None)?;
+    let groups = aggregate_listed_groups(c, &mut Faults::default(), &table, &keys, &[(total, call)], None)?;
     let total = &groups.columns[&total];
     Some(GroupLookup::new(c, &grouping, inputs.shape, inputs.rows, total.wires().len()).value(c, total))
 }

@@ -79,13 +79,8 @@ impl Translator<'_, '_> {
         let (table_group, planes) =
             (schema.tables[table].table_group, &schema.table_layout(table).columns[column].value);
         // A table that has a projection costs less there.
-        sizes.indexed.contains(&table_group)
-            && sizes.projections.iter().all(|projection| projection.table != table)
-            && schema.table_groups[table_group]
-                .layout
-                .partitions
-                .iter()
-                .any(|it| it.is_clustered() && it.key == *planes)
+        let order = trefoil_schema::Order::Clustered { key: planes.clone() };
+        !sizes.has_projection(table) && sizes.structures_of(table_group).any(|it| it.order == order)
     }
 
     /// Whether the groups are many, and one row of each combination tells its group.
