@@ -91,7 +91,7 @@ fn groups_in_a_clustered_index_are_right() {
         data.tables[1].extend(visits);
         oracle.load(&data).unwrap();
         let structures = oracle.plain.sizes().structures.iter();
-        assert_eq!(structures.filter(|it| matches!(it.order, Order::Clustered { .. })).count(), 2);
+        assert_eq!(structures.filter(|it| matches!(it.order, Order::Clustered { .. })).count(), 3);
         oracle.plain.options.sets = Sets::Never;
         for number in 0..20 {
             let sql =

@@ -10,7 +10,7 @@ fn columns_are_as_narrow_as_their_domains() {
     let widths: Vec<usize> = schema.tables[1].columns.iter().map(|column| column.encoding.bits()).collect();
     assert_eq!(widths, [64, 5, 40, 15, 10, 3, 10, 56, 20, 30]);
     let [table_group] = &schema.table_groups[..] else { panic!("one family") };
-    assert_eq!((table_group.layout.batch_planes, table_group.layout.planes), (266, 501));
+    assert_eq!((table_group.layout.batch_planes, table_group.layout.planes), (266, 424));
     assert_eq!(schema.table_layout(1).columns[3], schema.table_layout(2).columns[3]);
 }
 

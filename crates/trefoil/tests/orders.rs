@@ -111,6 +111,6 @@ fn a_timeline_with_every_stored_structure_is_read_before_and_after_a_night() {
     let clustered = sizes.structures.iter().filter(|it| matches!(it.order, Order::Clustered { .. })).count();
     assert_eq!(
         [clustered, sizes.has_projection(0).into(), sizes.orders_of(0).count(), sizes.sets_of(0).count()],
-        [1; 4]
+        [2, 1, 1, 1]
     );
 }

@@ -22,7 +22,8 @@ use crate::Value;
 use crate::clustered::Clusters;
 
 /// What it takes to shuffle and open the ranks, with the processor's time to move the rows, and to move each wire.
-const GATES_TO_OPEN_RANKS: usize = 150;
+/// Both are for a row of the index, which has an eighth more than the timeline.
+const GATES_TO_OPEN_RANKS: usize = 130;
 const GATES_TO_MOVE_A_WIRE: usize = 3;
 /// To find the first row of each of the timeline's keys in one class.
 const GATES_TO_TELL_KEYS: usize = 9;
@@ -56,6 +57,8 @@ pub(super) struct Fit {
     is_by_key: bool,
     /// Whether the index has the rows of each part and key of the timeline together.
     keeps_keys_together: bool,
+    /// How many of the wires are copies. The index has stored the ones in each of their runs.
+    copies: usize,
     pub gates_to_move: usize,
 }
 
@@ -92,6 +95,7 @@ impl Fit {
                 classes: inner.iter().map(|digit| digit.values).product(),
                 is_by_key: matches!(outer[..], [only] if only.code == originals.key),
                 keeps_keys_together: key_starts == originals.key_starts && keys.iter().any(is_key),
+                copies: wires.iter().filter(|wire| originals.copied.contains(wire)).count(),
                 gates_to_move,
             })
         };
@@ -107,7 +111,7 @@ impl Fit {
     fn by_masks(self, classes: usize, planes: usize) -> Option<usize> {
         let (counters, run) = ((classes + 1) * (planes + 1), self.spacing.run);
         let of_runs = counters * (2 * self.parts + 1) * (bits_for(run as u128) + 1) / run;
-        (counters <= MAX_COUNTERS).then(|| gates_per_row(classes, planes) + of_runs)
+        (counters <= MAX_COUNTERS).then(|| gates_per_row(classes, planes) - planes.min(self.copies) + of_runs)
     }
 
     fn by_scans(self, classes: usize, planes: usize) -> Option<usize> {

@@ -1,6 +1,7 @@
-//! Which *clustered indexes* a timeline has: by the hospital, and by the widest code of its widest dated table.
+//! Which *clustered indexes* a timeline has. All are by columns of its widest dated table.
 //!
-//! They have copies of the date and of the narrow columns, so that most queries by those groups move nothing.
+//! Those by the hospital and by the widest code have copies of the date and of the narrow columns, so that most queries
+//! by those groups move nothing. The one by a category has only the amounts, since all else is cheap by so few groups.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
@@ -8,6 +9,8 @@ use std::ops::{Range, RangeInclusive};
 use super::{Choice, Order, Selection, Structure};
 use crate::{Column, Encoding, Field, HOSPITAL_COLUMN, Schema, Sizes, Table, TableLayout, Type};
 
+/// The width of a category.
+const CATEGORY_BITS: Range<usize> = 3..4;
 /// Narrower codes are counted cheaply as they lie. Wider ones have too many values to be counted.
 const CODE_BITS: Range<usize> = 8..14;
 /// A wider whole number is taken for an identifier.
@@ -55,9 +58,10 @@ fn keys_and_planes(tables: &[Table], members: &[TableLayout]) -> Vec<(Range<usiz
             .filter(is_payload)
             .map(|number| (&table.columns[number], &member.columns[number]))
     };
-    let wide_codes =
-        columns().filter(|(column, field)| is_code(column) && CODE_BITS.contains(&field.value.len()));
-    let widest_code = wide_codes.map(|(_, field)| field.value.clone()).max_by_key(Range::len);
+    let widest_code = |bits: Range<usize>| {
+        let codes = columns().filter(|(column, field)| is_code(column) && bits.contains(&field.value.len()));
+        codes.map(|(_, field)| field.value.clone()).max_by_key(Range::len)
+    };
     let mut amounts = Vec::new();
     for (_, field) in columns().filter(|(column, _)| is_amount(column)) {
         if amounts.len() + field.sort_planes().count() <= MAX_COPIED {
@@ -71,18 +75,22 @@ fn keys_and_planes(tables: &[Table], members: &[TableLayout]) -> Vec<(Range<usiz
             codes.extend(field.value.clone());
         }
     }
-    let mut narrow = BTreeSet::from_iter(members.iter().map(|member| member.tag).chain(codes).chain(amounts));
+    let summed = BTreeSet::from_iter(members.iter().map(|member| member.tag).chain(amounts.iter().copied()));
+    let mut narrow = BTreeSet::from_iter(summed.iter().copied().chain(codes));
     narrow.extend(table.order_column.iter().flat_map(|&date| member.columns[date].planes()));
     narrow.extend(columns().filter_map(|(_, field)| field.null).take(MAX_COPIED_NULLS));
     let hospital =
         columns().find(|(column, _)| column.name == HOSPITAL_COLUMN).map(|(_, field)| field.value.clone());
-    let mut keys = Vec::from_iter(hospital.into_iter().chain(widest_code));
-    keys.dedup();
-    let with_planes = |key: Range<usize>| {
-        let planes = narrow.iter().copied().filter(|plane| !key.contains(plane)).collect();
-        (key, planes)
-    };
-    keys.into_iter().filter(|key| CLUSTERED_BITS.contains(&key.len())).map(with_planes).collect()
+    let category = widest_code(CATEGORY_BITS).filter(|_| !amounts.is_empty());
+    let mut indexes: Vec<(Range<usize>, Vec<usize>)> = Vec::new();
+    for (key, planes) in [(hospital, &narrow), (widest_code(CODE_BITS), &narrow), (category, &summed)] {
+        let is_new = |key: &Range<usize>| indexes.iter().all(|(other, _)| other != key);
+        if let Some(key) = key.filter(|key| CLUSTERED_BITS.contains(&key.len()) && is_new(key)) {
+            indexes
+                .push((key.clone(), planes.iter().copied().filter(|plane| !key.contains(plane)).collect()));
+        }
+    }
+    indexes
 }
 
 /// Whether rows are likely to be grouped by the column.
