@@ -1,4 +1,4 @@
-//! The forms that batches and changes had before stored format 4, and the marks that tell [numbered fields](crate::numbered)
+//! The forms that batches and changes had before stored format 4, and the marks that tell [numbered fields](mod@trefoil_schema::numbered)
 //! from those.
 //!
 //! An entry of the log is hashed and signed as it is encoded, so a change of an earlier format keeps its form, and so do its
@@ -9,8 +9,8 @@ use std::fmt;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use trefoil_schema::numbered::{Numbered, next};
 
-use crate::numbered::{Numbered, next};
 use crate::{Batch, BatchKind, BatchName, Change};
 
 /// Hospitals are numbered from 1.

@@ -20,7 +20,6 @@ mod log_copy;
 mod manifest;
 mod mirrored;
 mod needs;
-mod numbered;
 mod object;
 mod owner;
 mod refresh;

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
+use trefoil_schema::numbered;
 
-use crate::numbered::numbered;
 use crate::{BatchName, Digest, Position};
 
 /// Describes a refresh. Its batch of rows and its opt-out list carry the same, and go into the log together.

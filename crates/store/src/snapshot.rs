@@ -3,8 +3,9 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use trefoil_schema::numbered;
+use trefoil_schema::numbered::{each, optional};
 
-use crate::numbered::{each, numbered, optional};
 use crate::{Dataset, Digest, Folder, Manifest, Refresh};
 
 /// A place in the log.

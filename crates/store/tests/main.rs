@@ -5,4 +5,5 @@ mod commit_model;
 mod conformance;
 mod custody_model;
 mod log_copies;
+mod numbered;
 mod structures;
