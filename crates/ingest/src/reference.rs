@@ -50,24 +50,32 @@ impl Timeline {
         };
         let layouts = schema.table_groups.iter().map(|table_group| &table_group.layout);
         let table_groups = layouts.zip(&batch.planes).map(table_group).collect();
-        let mut timeline = Timeline { table_groups, sizes: batch.sizes.clone().with_every_structure(schema) };
-        timeline.table_groups.resize(timeline.sizes.extents().count(), Vec::new());
-        for structure in &timeline.sizes.structures {
-            let rows = &timeline.table_groups[structure.table_group()];
-            for (dataset, planes) in structure_planes(schema, &timeline.sizes, structure, rows) {
-                timeline.table_groups[dataset] = planes;
+        Ok(Timeline { table_groups, sizes: batch.sizes.clone() }.with_every_structure(schema))
+    }
+
+    /// The same rows with no structure, as queries read a snapshot from before stored format 4.
+    pub fn without_structures(mut self) -> Timeline {
+        self.table_groups.truncate(self.sizes.table_groups.len());
+        Timeline { sizes: self.sizes.without_derived_structures(), ..self }
+    }
+
+    fn with_every_structure(self, schema: &Schema) -> Timeline {
+        let Timeline { sizes, mut table_groups } = self.without_structures();
+        let sizes = sizes.with_every_structure(schema);
+        table_groups.resize(sizes.extents().count(), Vec::new());
+        for structure in &sizes.structures {
+            for (dataset, planes) in
+                structure_planes(schema, &sizes, structure, &table_groups[structure.table_group()])
+            {
+                table_groups[dataset] = planes;
             }
         }
-        Ok(timeline)
+        Timeline { sizes, table_groups }
     }
 
     /// The same rows as a kept snapshot of an earlier release may have them: in blocks of this length, or of a chunk's
-    /// if that is less. Some days end in a whole block of spare rows, as they did after uploads. Such a snapshot has no structures.
+    /// if that is less. Some days end in a whole block of spare rows, as they did after uploads.
     pub fn in_blocks(mut self, schema: &Schema, block: usize) -> Timeline {
-        if block > 1 {
-            self.sizes.structures.clear();
-            self.table_groups.truncate(schema.table_groups.len());
-        }
         for (number, group) in schema.table_groups.iter().enumerate() {
             let (layout, old) = (&group.layout, self.sizes.table_groups[number]);
             let block = block.min(old.len);
@@ -89,7 +97,7 @@ impl Timeline {
             self.table_groups[number] = with_spare_rows(layout, planes, origins.len());
             self.sizes.table_groups[number] = extent;
         }
-        self
+        if self.sizes.has_spare_rows() { self.with_every_structure(schema) } else { self }
     }
 
     /// The number of planes in a dataset.

@@ -50,12 +50,12 @@ impl Plain {
     pub fn new(schema: &Schema, data: &Data) -> Result<Plain> {
         let timeline = Timeline::from_rows(schema, &data.tables, data.padding, data.chunk_len);
         let timeline = timeline.map_err(|violation| anyhow!("{violation:?}"))?;
-        // One data set in four with short chunks has spare rows and no structures, as a kept snapshot of an earlier release may.
+        // One data set in four has spare rows, as a kept snapshot of an earlier release may.
         let rows: usize = data.tables.iter().map(Vec::len).sum();
-        let timeline = timeline.in_blocks(
-            schema,
-            if rows / 2 % 4 == 3 && data.chunk_len < 1 << 14 { 2 << (rows / 8 % 3) } else { 1 },
-        );
+        let timeline = timeline.in_blocks(schema, if rows / 2 % 4 == 3 { 2 << (rows / 8 % 3) } else { 1 });
+        // Half of those with short chunks have no structures, which is how queries read such a snapshot.
+        let is_bare = rows / 2 % 8 == 3 && data.chunk_len < 1 << 14;
+        let timeline = if is_bare { timeline.without_structures() } else { timeline };
         // Small tables would otherwise be joined by comparing all pairs, and never meet the rules for large ones.
         let few_pairs = if data.padding == 0 { SortOptions::default().few_pairs } else { 0 };
         let sort = SortOptions {

@@ -9,8 +9,7 @@ use crate::support::aged::{await_status, shell, start_all};
 use crate::support::site::{Site, stop};
 use crate::support::{Ended, eventually};
 use serde_json::Value;
-use trefoil_schema::SchemaRecord;
-use trefoil_store::decode;
+use trefoil_store::RecordedSchema;
 use trefoil_wire::Release;
 
 const POLICY: &str = "--steward sam.application --day-bits 1000 --query-bits 1000";
@@ -63,16 +62,14 @@ fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     site.expect("query --profile cy --file cohort.sql", 0, "1640.00");
 }
 
-/// Its schema has a code, by which format 2 has a clustered index. Each layout has a record of its own.
+/// Each stored format has a record of the schema of its own.
 #[test]
 fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_finalized() {
     let mut site = opens_whole("9cad2026");
     let formats = |site: &Site| {
         let records = site.folder.path().join("store-0/schemas").read_dir().unwrap();
         let records = records.map(|it| std::fs::read(it.unwrap().path().join("content")).unwrap());
-        BTreeSet::from_iter(
-            records.map(|it| decode::<SchemaRecord>(&it).unwrap().into_version().unwrap().format()),
-        )
+        BTreeSet::from_iter(records.map(|it| RecordedSchema::read_unnamed(it.into()).unwrap().format()))
     };
     assert_eq!(formats(&site), [1].into());
     site.ok("upgrade activate 0.1.0-e28-s1 --offline votes --config coordinator-0");
@@ -86,7 +83,7 @@ fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_fina
     // It must succeed at the first try.
     Ended::of(&mut site.command("upload --profile 2 --work-dir work-2 --batch late visits=late.csv"))
         .succeeds();
-    assert_eq!(formats(&site), [1, 2].into());
+    assert_eq!(formats(&site), [1, Release::own().stored].into());
     site.expect(&format!("{WARDS} running"), 0, "a,40,1600.00\nicu,39,1638.00\n");
 }
 

@@ -8,7 +8,7 @@ use crate::support::Ended;
 use crate::support::aged::{await_status, shell, start_all};
 use crate::support::site::{Site, stop};
 
-fn started() -> Site {
+pub fn started() -> Site {
     let mut site = unpack("2fc72f49-rich");
     site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
     site.ok("upgrade install");
@@ -19,7 +19,7 @@ fn started() -> Site {
 }
 
 #[track_caller]
-fn answers_alike(site: &Site) {
+pub fn answers_alike(site: &Site) {
     let answer =
         |question| Ended::of(site.command("query --profile ada --format csv").arg(question)).succeeds();
     assert_eq!(String::from_iter(site.read("questions").lines().map(answer)), site.read("answers.said"));

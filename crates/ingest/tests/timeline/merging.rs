@@ -64,6 +64,7 @@ impl Snapshot {
 
     fn reference(schema: &Schema, tables: &Tables, block: usize) -> Snapshot {
         let timeline = Timeline::from_rows(schema, tables, 3, 1 << 10).unwrap().in_blocks(schema, block);
+        let timeline = if block > 1 { timeline.without_structures() } else { timeline };
         let table_group = |table_group: usize| {
             let planes = 0..timeline.planes(table_group);
             let chunk =

@@ -1,0 +1,57 @@
+//! The structures of a network that 2fc72f49 began, before and after `finalize`.
+
+use std::collections::BTreeSet;
+
+use trefoil_store::{Entry, Manifest, decode};
+
+use crate::releases::finalize;
+use crate::rich_release::{answers_alike, started};
+use crate::support::aged::shell;
+use crate::support::eventually;
+use crate::support::site::Site;
+
+fn newest(site: &Site) -> Manifest {
+    let files = site.folder.path().join("store-0/log").read_dir().unwrap().flatten();
+    let entries = files.filter_map(|file| decode::<Entry>(&std::fs::read(file.path()).ok()?));
+    entries.max_by_key(|entry| entry.snapshot.parent.number).unwrap().snapshot.manifest
+}
+
+/// The files of a snapshot's objects at party 0.
+fn files_of(manifest: &Manifest) -> BTreeSet<String> {
+    manifest.datasets.iter().flat_map(|it| it.objects_of_party(0)).map(|(_, id)| format!("store-0/{id}")).collect()
+}
+
+#[test]
+fn a_night_before_finalize_stores_no_structure() {
+    let site = started();
+    site.write("night.csv", "person,day,ward,code,cost\n4,2024-01-14,icu,1,7\n");
+    site.ok("upload --profile 1 --work-dir work-1 --batch night visits=night.csv");
+    let Manifest { sizes, datasets, .. } = newest(&site);
+    assert_eq!((sizes.structures, sizes.unread), Default::default());
+    assert_eq!(datasets.len(), sizes.table_groups.len());
+    answers_alike(&site);
+}
+
+#[test]
+fn finalize_alone_brings_structures_which_are_repaired_and_erased_like_any_timeline() {
+    let site = started();
+    assert_ne!(newest(&site).sizes.unread, Default::default());
+    finalize(&site);
+    eventually(|| !newest(&site).sizes.structures.is_empty());
+    answers_alike(&site);
+
+    let manifest = newest(&site);
+    let exists = |file: &String| site.folder.path().join(file).exists();
+    let datasets = manifest.sizes.structures.iter().flat_map(|it| it.datasets(&manifest.sizes));
+    for (number, _) in datasets {
+        let (_, object) = manifest.datasets[number].objects_of_party(0).next().unwrap();
+        shell(&site, &format!("rm store-0/{object}"));
+    }
+    answers_alike(&site);
+    eventually(|| files_of(&manifest).iter().all(exists));
+
+    site.write("leaving.csv", "person\n5\n");
+    site.ok("withdraw --profile 1 --work-dir work-1 --name leaving --patients leaving.csv --wait");
+    assert!(!files_of(&manifest).iter().any(exists));
+    assert_eq!(newest(&site).sizes.structures.len(), manifest.sizes.structures.len());
+}
