@@ -176,7 +176,8 @@ impl Schema {
 
     fn with(&self, lists: impl IntoIterator<Item = List>) -> Schema {
         let (tables, table_groups) = (self.tables.clone(), self.table_groups.clone());
-        let mut schema = Schema { tables, table_groups, ..Schema::of_nothing() };
+        let mut schema =
+            Schema { tables, table_groups, token_check: self.token_check, ..Schema::of_nothing() };
         for list in lists {
             let (columns, List { name, targets, .. }) = (list.columns(self), list);
             schema.add_list(name, columns);
@@ -200,6 +201,7 @@ impl Schema {
             table_groups,
             references,
             vocabulary: None,
+            token_check: None,
             unheeded,
             misread,
             sets,

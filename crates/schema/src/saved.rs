@@ -73,6 +73,7 @@ impl Schema {
             table_groups,
             references,
             vocabulary,
+            token_check: None,
             unheeded,
             misread,
             sets,

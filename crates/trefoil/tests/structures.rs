@@ -18,7 +18,12 @@ fn newest(site: &Site) -> Manifest {
 
 /// The files of a snapshot's objects at party 0.
 fn files_of(manifest: &Manifest) -> BTreeSet<String> {
-    manifest.datasets.iter().flat_map(|it| it.objects_of_party(0)).map(|(_, id)| format!("store-0/{id}")).collect()
+    manifest
+        .datasets
+        .iter()
+        .flat_map(|it| it.objects_of_party(0))
+        .map(|(_, id)| format!("store-0/{id}"))
+        .collect()
 }
 
 #[test]
@@ -50,7 +55,7 @@ fn finalize_alone_brings_structures_which_are_repaired_and_erased_like_any_timel
     answers_alike(&site);
     eventually(|| files_of(&manifest).iter().all(exists));
 
-    site.write("leaving.csv", "person\n5\n");
+    site.write("leaving.csv", "person\n7\n");
     site.ok("withdraw --profile 1 --work-dir work-1 --name leaving --patients leaving.csv --wait");
     assert!(!files_of(&manifest).iter().any(exists));
     assert_eq!(newest(&site).sizes.structures.len(), manifest.sizes.structures.len());
