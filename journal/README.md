@@ -39,6 +39,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [planning-time](planning-time.md): fewer operations for wide numbers and for many alike scans.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [clustered-indexes](clustered-indexes.md): stored copies in the order of the hospital and of the widest code.
+- [one-structure](one-structure.md): orders, sets, projections and indexes as one kind of structure, and where the next ones plug in.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [saved-cohorts](saved-cohorts.md): a saved table's shares are a cache of its SQL, as the policy has left it.
