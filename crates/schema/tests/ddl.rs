@@ -10,7 +10,7 @@ fn columns_are_as_narrow_as_their_domains() {
     let widths: Vec<usize> = schema.tables[1].columns.iter().map(|column| column.encoding.bits()).collect();
     assert_eq!(widths, [64, 5, 40, 15, 10, 3, 10, 56, 20, 30]);
     let [table_group] = &schema.table_groups[..] else { panic!("one family") };
-    assert_eq!((table_group.layout.batch_planes, table_group.layout.planes), (266, 501));
+    assert_eq!((table_group.layout.batch_planes, table_group.layout.planes), (266, 424));
     assert_eq!(schema.table_layout(1).columns[3], schema.table_layout(2).columns[3]);
 }
 
@@ -104,7 +104,7 @@ fn only_small_tables_of_long_timelines_have_narrow_copies() {
     let schema = Schema::parse(TIDEWATER, 18).unwrap();
     let copied = |thousands: [usize; 3]| {
         let sizes = Sizes::new(&schema, thousands.map(|rows| 1000 * rows).to_vec());
-        sizes.projections.iter().map(|projection| projection.table).collect::<Vec<_>>()
+        sizes.structures.iter().filter_map(|structure| structure.projected_table()).collect::<Vec<_>>()
     };
     assert_eq!(copied([6000, 60_000, 9000]), [0, 2]);
     assert_eq!(copied([6000, 60_000, 60_000]), [0]);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trefoil_circuits::clustered_index::{ClusteredIndex, Originals};
+use trefoil_circuits::clustered_index::ClusteredIndex;
 use trefoil_circuits::clustering::Spacing;
 use trefoil_circuits::histogram::{Total, gates_per_row, sums_by_part_and_class};
 use trefoil_circuits::maximum::maxima_by_class;
@@ -14,6 +14,7 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Route, Wire};
+use trefoil_structures::{Clustered, attached};
 
 use super::Grouping;
 use super::digit::{Digit, picked, picking};
@@ -21,22 +22,14 @@ use crate::Value;
 use crate::clustered::Clusters;
 
 /// What it takes to shuffle and open the ranks, with the processor's time to move the rows, and to move each wire.
-const GATES_TO_OPEN_RANKS: usize = 150;
+/// Both are for a row of the index, which has an eighth more than the timeline.
+const GATES_TO_OPEN_RANKS: usize = 130;
 const GATES_TO_MOVE_A_WIRE: usize = 3;
 /// To find the first row of each of the timeline's keys in one class.
 const GATES_TO_TELL_KEYS: usize = 9;
 /// These bound the plan's size: the planes times the classes that are counted, and the classes that each have a circuit.
 const MAX_COUNTERS: usize = 2048;
 const MAX_CLASSES: usize = 32;
-
-/// The indexes that a circuit can read, each with its planes.
-#[derive(Default)]
-struct Offered(Arc<[(Originals, Vec<Wire>)]>);
-
-/// Lets the circuit's aggregates use these indexes.
-pub fn offer_clustered_indexes(c: &mut Circuit, indexes: Vec<(Originals, Vec<Wire>)>) {
-    c.notes::<Offered>().0 = indexes.into();
-}
 
 /// About what it takes for each row to count, by `keys`, the timeline's keys that have a `counted` row. `None` unless an
 /// index can.
@@ -64,6 +57,8 @@ pub(super) struct Fit {
     is_by_key: bool,
     /// Whether the index has the rows of each part and key of the timeline together.
     keeps_keys_together: bool,
+    /// How many of the wires are copies. The index has stored the ones in each of their runs.
+    copies: usize,
     pub gates_to_move: usize,
 }
 
@@ -76,8 +71,9 @@ impl Fit {
         key_starts: Wire,
         wires: &[Wire],
     ) -> Vec<Fit> {
-        let offered = c.notes::<Offered>().0.clone();
-        let fit = |(index, (originals, _)): (usize, &(Originals, _))| {
+        let indexes = attached::<Clustered>(c);
+        let fit = |(index, stored): (usize, &Arc<Clustered>)| {
+            let originals = &stored.originals;
             let digits = grouping.digits.iter().filter(|digit| digit.values > 1);
             let (outer, inner): (Vec<_>, Vec<_>) =
                 digits.partition(|it| c.are_functions_of(&it.code, &originals.key));
@@ -99,10 +95,11 @@ impl Fit {
                 classes: inner.iter().map(|digit| digit.values).product(),
                 is_by_key: matches!(outer[..], [only] if only.code == originals.key),
                 keeps_keys_together: key_starts == originals.key_starts && keys.iter().any(is_key),
+                copies: wires.iter().filter(|wire| originals.copied.contains(wire)).count(),
                 gates_to_move,
             })
         };
-        offered.iter().enumerate().filter_map(fit).collect()
+        indexes.iter().enumerate().filter_map(fit).collect()
     }
 
     /// To count the rows and sum so many `planes`, if each class is split so many `ways` further.
@@ -114,7 +111,7 @@ impl Fit {
     fn by_masks(self, classes: usize, planes: usize) -> Option<usize> {
         let (counters, run) = ((classes + 1) * (planes + 1), self.spacing.run);
         let of_runs = counters * (2 * self.parts + 1) * (bits_for(run as u128) + 1) / run;
-        (counters <= MAX_COUNTERS).then(|| gates_per_row(classes, planes) + of_runs)
+        (counters <= MAX_COUNTERS).then(|| gates_per_row(classes, planes) - planes.min(self.copies) + of_runs)
     }
 
     fn by_scans(self, classes: usize, planes: usize) -> Option<usize> {
@@ -152,8 +149,7 @@ pub(super) struct InIndex {
 impl InIndex {
     /// Brings `wires` into that order, all in one move.
     pub fn new(c: &mut Circuit, grouping: &Grouping, fit: Fit, wires: &[Wire]) -> InIndex {
-        let (originals, planes) = &c.notes::<Offered>().0.clone()[fit.index];
-        let index = originals.load(c, planes);
+        let index = attached::<Clustered>(c)[fit.index].load(c);
         let codes = grouping.digits.iter().flat_map(|digit| &digit.code);
         let moved = index.moved(c, &Vec::from_iter(codes.chain(wires).copied()));
         let digit = |digit: &Digit| {
