@@ -12,7 +12,7 @@ use trefoil_node::Duty;
 use trefoil_wire::Party;
 
 use crate::cluster::{CLIENTS, Disks, Kind, Node, Shape};
-use crate::session::{Session, upload_arguments};
+use crate::session::{Ended, Session, upload_arguments};
 use crate::system::{self, Link, Process};
 
 const SMALL: Shape = Shape { hospitals: 1, coordinators: 1, workers: 1, delay: Duration::from_millis(5) };
@@ -26,8 +26,10 @@ const OUTAGE: Duration = Duration::from_secs(150);
 pub enum Scenario {
     /// While a party is away, short calls fail promptly, and a detached query waits
     ShortCallsInOutage,
-    /// A long query waits for a party that is away, and goes on from its checkpoints, but does not wait for ever
+    /// A long query waits for a party that is away, and goes on from its checkpoints
     LongQueryInOutage,
+    /// It does not wait for ever
+    LongQueryInEndlessOutage,
     /// Everybody is killed when only two parties have stored a detached query's result
     ResultStoredByTwo,
     /// Queries meet commits, and each is charged once
@@ -47,6 +49,7 @@ impl Scenario {
         match self {
             Self::ShortCallsInOutage => short_calls_in_outage(folder),
             Self::LongQueryInOutage => long_query_in_outage(folder),
+            Self::LongQueryInEndlessOutage => long_query_in_endless_outage(folder),
             Self::ResultStoredByTwo => result_stored_by_two(folder),
             Self::ChargedOnce => charged_once(folder),
             Self::AuditUnderSlowClocks => audit_under_slow_clocks(folder),
@@ -96,7 +99,11 @@ fn short_calls_in_outage(folder: &Path) -> Result<()> {
     session.upload(1, 2, 16)?.succeeds().map(drop)
 }
 
-fn long_query_in_outage(folder: &Path) -> Result<()> {
+/// How a query ended, and its statistics.
+type Sorted = (Ended, Value);
+
+/// Runs a long query twice: undisturbed, and with `party` away for as long as `outage` takes.
+fn calm_and_interrupted(folder: &Path, party: Party, outage: impl FnOnce()) -> Result<[Sorted; 2]> {
     let session = distant(folder)?;
     let sort = move || -> Result<_> {
         let ended = session.run("researcher", &["query", "--stats=stats.json", &chain_of_sorts(12)])?;
@@ -105,24 +112,27 @@ fn long_query_in_outage(folder: &Path) -> Result<()> {
     let (calm, calm_stats) = sort()?;
     let calm = calm.succeeds()?;
     ensure!(calm_stats["rounds"].as_u64() > Some(1000), "the sort is too short to have checkpoints");
-    let interrupted = |party, outage: &dyn Fn()| {
-        let asking = thread::spawn(sort);
-        sleep(calm.taken * 2 / 3);
-        kill_party(session, party);
-        outage();
-        session.cluster.repair();
-        asking.join().expect("a panic ends the run")
-    };
+    let asking = thread::spawn(sort);
+    sleep(calm.taken * 2 / 3);
+    kill_party(session, party);
+    outage();
+    session.cluster.repair();
+    Ok([(calm, calm_stats), asking.join().expect("a panic ends the run")?])
+}
 
-    let (waited, stats) = interrupted(0, &|| sleep(OUTAGE))?;
+fn long_query_in_outage(folder: &Path) -> Result<()> {
+    let [(calm, calm_stats), (waited, stats)] = calm_and_interrupted(folder, 0, || sleep(OUTAGE))?;
     println!("The sort takes {:.1?}, and {:.1?} with an outage of {OUTAGE:?}.", calm.taken, waited.taken);
     ensure!(
         waited.stdout == calm.stdout && stats["bytes_sent"] == calm_stats["bytes_sent"],
         "it gave {waited:?}"
     );
     ensure!(waited.taken < OUTAGE + calm.taken * 3 / 2, "it began again");
+    Ok(())
+}
 
-    let (given_up, _) = interrupted(2, &|| {
+fn long_query_in_endless_outage(folder: &Path) -> Result<()> {
+    let [(calm, _), (given_up, _)] = calm_and_interrupted(folder, 2, || {
         sleep(Duration::from_secs(20));
         system::suspend_for(Duration::from_secs(15 * 60));
         sleep(Duration::from_secs(20));
