@@ -28,7 +28,7 @@ In it the tests of nodes held their places for 9,700 s in all, and the longest o
 | remedy | what it gains by itself |
 | --- | --- |
 | two groups of tests at once, in 48 places, with those that compute at `nice 10` | the first two phases overlap. It was not timed alone |
-| the demo and the outside check start when the release is built | their three and a half minutes leave the end of the run |
+| the demo and the outside check start when the release is built | their three minutes or so leave the end of the run |
 | the densest test of faults in the simulator | over 100 s with an idle machine become 86 s of one processor |
 | mimalloc in the judge | the C library had 15 to 26% of the samples in five of its long tests, mostly for allocation. The gain was not timed |
 | the policy's longest series on several threads | no processor time. The seeds and assertions are the same |
@@ -59,7 +59,7 @@ A program that picks a port below 32,000 by itself still does not see these link
 also stretch every pause and period, and so every test. The scheduler's lateness and the suspicion of a worker are left alone: they start a second attempt, and fail nothing.
 Only tests that cause no fault get the setting, by their names in `.config/nextest.toml`. A test that kills or cuts keeps the real deadlines, since they are part of what it checks. Such a test can still be tripped by load.
 
-**Harm.** `harm` runs a closure while all nodes stand still. Processes get SIGSTOP. Nodes inside a test's process have each thread of their runtime held by a task. It replaces four loops that repeated the
+**Harm.** `harm` runs a closure while all nodes stand still. Processes get SIGSTOP. Nodes inside a test's process have each thread of their runtime held by a task. It replaces the loops that repeated the
 harm until it stuck. A test that first stops the nodes needs nothing more.
 
 **Waits.** `Status::settled_snapshot` gives a number only if all three parties report the same one, with no change or job under way. Tests that mean "the change has landed" wait for that.
