@@ -8,6 +8,7 @@ import csv
 import io
 import re
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -22,6 +23,21 @@ def restore(network: Any, event: dict[str, Any], party: int, words: list[Any]) -
     network.replace(event, party, "store", "empty", lambda: upkeep.operate(network.recorder, party, "restore", words), spares=False)
 
 
+def back_up_whole(recorder: Any) -> bool:
+    """Backs up all three stopped parties, and says whether a restore from these backups would lose nothing.
+
+    It would if the kill came within a commit, so that one party alone has the newest snapshot. The manual then has all
+    three go back with `--up-to`, which only `go_back` can judge.
+    """
+    ends = [upkeep.back_up(recorder, party) for party in PARTIES]
+    heads = sorted(snapshots_in(end for end in ends if upkeep.is_written(end)))
+    return len(heads) == 3 and heads[1] == heads[2]
+
+
+def snapshots_in(backups: Iterable[Any]) -> list[int]:
+    return [int(number) for end in backups for number in re.findall(r"has snapshot (\d+)", end["out"])]
+
+
 def restore_several(network: Any, first: int) -> None:
     """Everybody is killed just after an acknowledgment. Two or three parties are backed up as they lie, lose all, and are restored."""
     recorder = network.recorder
@@ -34,7 +50,7 @@ def restore_several(network: Any, first: int) -> None:
         with network.fault(f"restored together at party {' and '.join(map(str, parties))}") as event:
             with network.down(network.nodes):
                 began = time.time()
-                has_backups = all(upkeep.is_written(upkeep.back_up(recorder, party)) for party in parties)
+                has_backups = back_up_whole(recorder)
                 for party in parties * has_backups:
                     restore(network, event, party, ["--from", upkeep.location(recorder, party)])
                 event["outage"] = [began, time.time()]
@@ -53,7 +69,7 @@ def take_old_backups(network: Any) -> list[int]:
 
     network.await_whole()
     with ThreadPoolExecutor() as pool:
-        return [int(number) for end in pool.map(take, PARTIES) for number in re.findall(r"has snapshot (\d+)", end["out"])]
+        return snapshots_in(pool.map(take, PARTIES))
 
 
 def go_back(network: Any, snapshots: list[int]) -> None:
