@@ -29,7 +29,7 @@ fn a_party_whose_store_is_emptied_while_it_runs_is_ready_only_with_its_shares() 
 
     // Without party 2, the rebuild cannot end before it is seen.
     site.nodes.get_mut("coordinator-2").map(stop);
-    fs::rename(&store, site.folder.path().join("dead-disk")).unwrap();
+    site.harm(|| fs::rename(&store, site.folder.path().join("dead-disk")).unwrap());
     eventually(|| {
         let status = site.command("status --profile ada").output().unwrap();
         String::from_utf8_lossy(&status.stdout).contains("no other party's disks may be replaced")

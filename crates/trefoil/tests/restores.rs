@@ -89,7 +89,7 @@ fn stores_that_are_lost_in_turn_lose_nothing_and_all_at_once_stop_the_network() 
             || shell(&site, &format!("cd store-{party}; find uploads log log-pages owner -type f | sort"));
         eventually(|| path(&site, &format!("store-{party}/log-pages/0/content")).exists());
         let before = files();
-        shell(&site, &format!("mkdir lost-{party}; mv store-{party}/* lost-{party}"));
+        site.harm(|| shell(&site, &format!("mkdir lost-{party}; mv store-{party}/* lost-{party}")));
         upload(&site, &format!("after-{party}"));
         eventually(|| before.lines().all(|file| path(&site, &format!("store-{party}/{file}")).exists()));
         assert_batches(&site, 5 + party);

@@ -204,7 +204,10 @@ fn a_result_that_is_lost_after_a_switch_comes_back() {
     let answer = fetch();
     site.switch_to(&site.new);
     assert_eq!(site.count(), 1);
-    fs::rename(site.network.path().join("party-1/store/results"), site.network.path().join("lost")).unwrap();
+    site.network.harm(|| {
+        fs::rename(site.network.path().join("party-1/store/results"), site.network.path().join("lost"))
+            .unwrap()
+    });
     assert_eq!(fetch(), answer);
 }
 

@@ -18,11 +18,13 @@ fn file_of(cluster: &Cluster, party: usize, id: &ObjectId) -> std::path::PathBuf
 
 /// Flips the last bit of an object at both its holders.
 fn spoil(cluster: &Cluster, id: &ObjectId) {
-    for file in holders_of(id.share).map(|party| file_of(cluster, party, id)) {
-        let mut bytes = fs::read(&file).unwrap();
-        *bytes.last_mut().unwrap() ^= 1;
-        fs::write(file, bytes).unwrap();
-    }
+    cluster.harm(|| {
+        for file in holders_of(id.share).map(|party| file_of(cluster, party, id)) {
+            let mut bytes = fs::read(&file).unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            fs::write(file, bytes).unwrap();
+        }
+    });
 }
 
 async fn upload_raw(cluster: &Cluster, hospital: u32, person: u64) -> Batch {
@@ -76,7 +78,7 @@ async fn hospitals_bring_a_network_back_one_by_one_from_backups_of_different_age
     for hospital in [1, 2] {
         cluster.upload(hospital, "night", &[hospital.into()]).await.unwrap();
     }
-    eventually(async || cluster.newest(2).await.change.added.is_empty()).await;
+    cluster.await_settled(|it| it.change.added.is_empty()).await;
     cluster.assert_holds(&[1, 2]).await;
 }
 
@@ -175,12 +177,14 @@ async fn a_waiting_object_whose_planes_are_damaged_at_both_holders_is_sent_again
     }
     // The share that is written out. Its header stays sound.
     let largest = files(1).into_iter().max_by_key(|file| file.metadata().unwrap().len()).unwrap();
-    for file in (0..PARTIES).flat_map(files).filter(|file| file.file_name() == largest.file_name()) {
-        let mut bytes = fs::read(&file).unwrap();
-        let half = bytes.len() - 16;
-        bytes[half..].iter_mut().for_each(|byte| *byte ^= 0xff);
-        fs::write(file, bytes).unwrap();
-    }
+    cluster.harm(|| {
+        for file in (0..PARTIES).flat_map(files).filter(|file| file.file_name() == largest.file_name()) {
+            let mut bytes = fs::read(&file).unwrap();
+            let half = bytes.len() - 16;
+            bytes[half..].iter_mut().for_each(|byte| *byte ^= 0xff);
+            fs::write(file, bytes).unwrap();
+        }
+    });
     cluster.start_node(2, "worker");
     cluster.upload(1, "night", &[1]).await.unwrap();
     cluster.assert_holds(&[1]).await;
@@ -193,11 +197,13 @@ async fn the_scrub_repairs_what_cannot_be_read_and_goes_on_past_what_it_cannot_r
     let timeline = cluster.newest(0).await.manifest.datasets[0].object(0, 1);
     // The scrub comes to the timeline first, and the other holder of that share is away.
     cluster.kill_party(0);
-    for id in [timeline, raw] {
-        // Opening a socket fails, as reading a bad sector does.
-        let socket = cluster.path(1, "socket");
-        UnixListener::bind(&socket).and_then(|_| fs::rename(&socket, file_of(&cluster, 1, &id))).unwrap();
-    }
+    cluster.harm(|| {
+        for id in [timeline, raw] {
+            // Opening a socket fails, as reading a bad sector does.
+            let socket = cluster.path(1, "socket");
+            UnixListener::bind(&socket).and_then(|_| fs::rename(&socket, file_of(&cluster, 1, &id))).unwrap();
+        }
+    });
     eventually(async || cluster.shares(1).get(&raw).await.is_ok()).await;
     cluster.start_party(0);
     eventually(async || cluster.shares(1).get(&timeline).await.is_ok()).await;

@@ -265,9 +265,9 @@ async fn with_a_lost_list() -> Cluster {
 
 async fn lose(cluster: &Cluster, name: &BatchName) {
     let folder = cluster.ledger(0).log.history().batch(name).unwrap().0.folder();
+    let folder = format!("store/{folder}");
+    cluster.lose(&[0, 1, 2].map(|party| (party, &*folder)));
     eventually(async || {
-        (0..PARTIES)
-            .for_each(|party| _ = fs::remove_dir_all(cluster.path(party, &format!("store/{folder}"))));
         _ = list_batches(&cluster.hospitals[&name.hospital]).await;
         (0..PARTIES).all(|party| cluster.ledger(party).repair.lost_batches().contains(name))
     })
