@@ -128,8 +128,12 @@ pub fn await_status(site: &Site, code: Option<i32>, words: &str) {
 #[track_caller]
 pub fn await_settled(site: &Site, at_least: usize) {
     let endpoint = Endpoint::client(&Profile::load(&site.folder.path().join("eve")).unwrap()).unwrap();
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    eventually(|| runtime.block_on(Status::settled_snapshot(&endpoint)) >= Some(at_least as u64));
+    // On a thread of its own, since the test may be asynchronous itself.
+    let wait = move || {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        eventually(|| runtime.block_on(Status::settled_snapshot(&endpoint)) >= Some(at_least as u64));
+    };
+    std::thread::spawn(wait).join().expect("the parties never settled");
 }
 
 /// The network takes one more batch, and has so many then. Nobody sees anything wrong.
