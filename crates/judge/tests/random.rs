@@ -25,6 +25,10 @@ fn check_under(min_cell: Option<u32>, class: Class, count: u64, scale: usize) {
 #[test]
 fn random_cohort_queries_are_answered_as_postgresql_answers_them() {
     check(Class::Cohort, 1920, 1);
+}
+
+#[test]
+fn random_cohort_queries_are_answered_so_on_larger_tables() {
     check(Class::Cohort, 160, 30);
 }
 
