@@ -6,4 +6,4 @@
 
 **What to try.** A stored move takes about 7 ([one-structure](../one-structure.md)).
 
-**Test.** `scans::the_workload_keeps_to_its_gates_and_rounds` has a limit of 148 for that query.
+**Test.** `scans::the_workload_keeps_to_its_gates_and_rounds` had a limit of 148 for that query, and now has 176. Lower it again with the fix.
