@@ -10,3 +10,5 @@
 An earlier release's receipt gets its record at the first command after the upgrade. If the parties have lost it before then, no copy exists.
 
 **Test.** `a_repeated_list_stands_just_if_it_did_at_first` in `trefoil/tests/lost_changes.rs`, whose image now lacks the record.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

@@ -8,4 +8,4 @@
 
 **Fix.** A batch that the log already has is compared with nothing, and takes no turn.
 
-**Test.** `a_batch_that_is_in_is_sent_again_while_another_upload_has_the_work_folder` in `trefoil/tests/lost_changes.rs`.
+**Test.** `a_batch_that_is_in_is_sent_again_while_another_upload_has_the_work_folder` in `trefoil/tests/repeats.rs`.

@@ -9,3 +9,5 @@
 **Fix.** They may come in any order. `batches` names first those of batches that only add, and otherwise that of the later batch.
 
 **Test.** `withdrawals_of_one_merge_come_in_any_order_and_a_deletion_s_is_named_last` in `client/src/upload/losses.rs`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

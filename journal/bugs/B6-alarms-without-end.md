@@ -10,3 +10,5 @@ receipts of one side.
 
 **Test.** `batches_that_are_uploaded_again_end_the_hospitals_alarm` and `a_backup_that_is_copied_over_a_newer_store_is_a_fork_that_operators_decide`
 in `trefoil/tests/restores.rs`; `receipts_for_both_sides_decide_nothing` in `store/src/fork.rs`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

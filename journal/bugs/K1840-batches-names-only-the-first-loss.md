@@ -7,3 +7,5 @@
 - **Cause.** `Hospital::list` in `client/src/upload/mod.rs` returns at the first saved receipt that a party does not uphold.
 - **Fix.** It names them all, in the order in which to repeat them, and says which are withdrawals.
 - **Test.** `a_hospital_is_told_of_all_that_a_restore_has_undone`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

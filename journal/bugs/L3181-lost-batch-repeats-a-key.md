@@ -10,3 +10,5 @@
 If an earlier change is given up, or a new batch has gone in, a repeated key may be a new one, and is still refused.
 
 **Test.** `a_batch_that_was_acknowledged_with_a_repeated_key_comes_again_as_it_was` in `trefoil/tests/lost_changes.rs`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

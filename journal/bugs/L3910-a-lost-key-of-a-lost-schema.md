@@ -1,6 +1,6 @@
 # L3910. A lost correction cannot go by a key whose schema is lost too
 
-**Open.** It is what remains of L3892.
+It is what remained of L3892.
 
 **Found by** a model, while it fixed L3892.
 
@@ -10,4 +10,6 @@
 
 **Tried.** The client converts the values itself, but a list of the old key's columns has no form under the new key. A fix needs the parties to take a schema that their log never had, which changes the protocol.
 
-**Test.** `receipts::known_issue_a_lost_update_cannot_go_by_a_key_whose_schema_is_lost_too`.
+**Fix.** [The replay is gone](../after-a-restore.md). A refresh needs no old key.
+
+**Test.** `a_lost_update_is_made_good_although_the_schema_of_its_key_is_lost_too` in `trefoil/tests/after_a_restore.rs`.

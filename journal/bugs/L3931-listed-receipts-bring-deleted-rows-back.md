@@ -1,4 +1,6 @@
-# L3931 (open). Advice from listed receipts brings deleted rows back
+# L3931. Advice from listed receipts brings deleted rows back
 
 - **Found by** a model's test of 2fc72f49. Only this summary of the report has survived.
 - **Cause.** The same cause as S3930.
+- **Fix.** [The replay is gone](../after-a-restore.md). A listing saves no receipt, and the refresh has only the present rows.
+- **Test.** `no_deleted_row_comes_back_when_one_of_two_lost_replacements_has_left_no_receipt` in `trefoil/tests/after_a_restore.rs`.

@@ -10,3 +10,5 @@
 [The store's README](../../crates/store/README.md#backups) has the argument. Stewards keep no receipts, so withdrawn studies still rest on the operator's word.
 
 **Test.** `reopen_waits_until_each_hospital_has_found_its_receipts_upheld` in `trefoil/tests/backup.rs`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

@@ -9,3 +9,5 @@
 **Fix.** Its repeat is refused until the operators have finalized again.
 
 **Test.** `a_repeated_list_stands_just_if_it_did_at_first` in `trefoil/tests/lost_changes.rs`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

@@ -9,3 +9,5 @@
 **Fix.** If all the batches that it succeeds are given up, it is repeated at the first one's place (`turn_of`). The check for later batches compares these turns too: it refuses the repeat once the deletion is in, and lets the deletion follow the repeat.
 
 **Test.** `the_replacement_of_batches_that_are_given_up_is_repeated_in_their_turn` in `client/src/upload/losses.rs`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

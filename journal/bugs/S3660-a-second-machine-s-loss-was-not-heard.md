@@ -5,3 +5,5 @@
 - **Cause.** S2112's fix told the parties only of success.
 - **Fix.** A listing that finds a loss takes the confirmation back. No machine can know of receipts that it lacks, so the manual says to gather them first.
 - **Test.** `a_loss_that_a_second_machine_finds_takes_the_hospital_s_confirmation_back`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

@@ -6,9 +6,8 @@
 
 **Cause.** Only a change's own command saved its receipt.
 
-**Fix.** A listing saves each acknowledgment whose loss no file would show, with its effect and schema. The file has the usual form, and a name that ends in `.listed.json`. So copying it to another machine overwrites nothing, and a command's own file counts in its place.
-A machine with no receipts saves none while a party waits for `reopen`, or its next listing would confirm what it cannot know.
+**First fix.** A listing saved each acknowledgment that had no file. That caused S4001, L4005 and W4006, and left a gap: a change that no command and no listing had seen was lost unnoticed.
 
-**Limit.** A change that no command and no listing has seen acknowledged still has no receipt.
+**Fix.** [The replay is gone](../after-a-restore.md). A person states the last change, counting interrupted commands, or the hospital refreshes.
 
-**Test.** `receipts::a_listing_saves_the_receipts_that_no_command_has_saved`.
+**Test.** `a_lost_list_that_has_left_no_receipt_is_made_good_by_a_refresh_with_opt_outs` in `trefoil/tests/after_a_restore.rs`.

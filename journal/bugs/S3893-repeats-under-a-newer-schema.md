@@ -11,3 +11,5 @@ After `CHAR` to `VARCHAR`, a padded list of patients exited 0 and matched nobody
 The parties take no schema that was itself lost. The client then drops the padding of former `CHAR` columns, as their conversion did (`without_padding_of`). It knows the batch by either form. That cannot bring back an old key: see L3910.
 
 **Tests.** `receipts::a_lost_list_names_the_same_patients_after_a_change_of_their_type` and `receipts::a_lost_update_goes_by_the_key_that_it_had`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

@@ -9,3 +9,5 @@
 **Fix.** Each change does, and is refused unless it is the next that is missing. `batches --give-up` accepts a loss.
 
 **Test.** `lost_changes_come_again_in_their_order_and_before_any_other` in `trefoil/tests/lost_changes.rs`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

@@ -11,3 +11,5 @@
 **Not changed.** The values that `backup` prints for `--up-to` count a replaced batch as held.
 
 **Tests.** `receipts::a_batch_without_shares_gives_its_turn_to_its_lost_replacement`, and `the_replacement_of_a_batch_that_is_withdrawn_since_does_not_follow_a_later_deletion` in `client/src/upload/losses.rs`.
+
+[The replay of lost changes has since been replaced](../after-a-restore.md), and its tests by those in `trefoil/tests/after_a_restore.rs`.

@@ -75,11 +75,11 @@ def check(judge: Any) -> None:
                 judge.require(175, call["code"] != 0, call, "it was answered before the last restored party was reopened")
     for call in judge.of("reopen", "old backup"):
         if call.get("is_too_early"):
-            judge.require(175, call.get("code") != 0, call, "a party was reopened before any hospital had looked for losses")
+            judge.require(175, call.get("code") != 0, call, "a party was reopened before any hospital had stated its last change")
         else:
             judge.require(175, call.get("code") != 2, call, f"{call['kind']} was refused: {call.get('err')}")
     for call in judge.of("confirm"):
-        judge.require(175, call.get("code") in (0, 3) or call.get("code") == 4 and call["may_miss"], call, f"after a restore: {call.get('err')}")
+        judge.require(175, call.get("code") in (0, 3), call, f"after a restore: {call.get('err')}")
     for number in (it["back_to"] for it in judge.faults if "back_to" in it):
         listed = {(it["hospital"], name): fate for it in judge.done("late listing") for name, fate in it["out"].items()}
         for call in (it for it in judge.of("late batches") if it.get("code") != 3):

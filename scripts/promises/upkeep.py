@@ -47,13 +47,15 @@ def take_backups(recorder: Any) -> None:
 
 
 def reopen(network: Any, event: dict[str, Any], parties: list[int]) -> None:
-    """The hospitals look for losses, and then one party after another reopens. No query may be answered until the last has.
+    """The hospitals state their last changes, and then one party after another reopens. No query may be answered until the last has.
 
-    Nothing is sent again, so that the losses can be judged. The operators go on without those hospitals, and those that never took part.
+    The operators go on without the hospitals that never took part. A party that was restored alone takes the other operators' word.
     """
     recorder, began = network.recorder, time.time()
-    absent = recorder.unconfirmed_hospitals(may_miss="back_to" in event)
-    options = [*ACCEPT, "--without-hospitals", ",".join(map(str, absent))]
+    options = [*ACCEPT, "--others-kept-their-disks"]
+    if len(parties) > 1:
+        absent = recorder.confirm_hospitals(may_miss="back_to" in event)
+        options = [*ACCEPT, "--without-hospitals", ",".join(map(str, absent))]
     for party in parties:
         time.sleep(CLOSED_S / len(parties))
         recorder.late_census()

@@ -14,8 +14,6 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{RecordError, RecordedSchema, SchemaId};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc, stretched};
 
-use crate::notes::Notes;
-
 /// How long the parties may be out of reach, or differ. It covers a restart.
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// For those who can make do with the profile's schema.
@@ -28,7 +26,6 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// Asks the three parties about the schema. What two of them say is believed, since one of the two is honest.
 pub struct SchemaClient {
     parties: [rpc::Client<Request, Result<Reply, Failure>>; PARTIES],
-    saved: Option<Notes>,
 }
 
 impl SchemaClient {
@@ -36,19 +33,6 @@ impl SchemaClient {
     pub fn new(endpoint: &Endpoint) -> Self {
         Self {
             parties: std::array::from_fn(|party| rpc::Client::coordinator(endpoint, party, Service::Schema)),
-            saved: None,
-        }
-    }
-
-    /// It then saves each record that it gets, and looks there first. The parties may lose one that a receipt names.
-    pub(crate) fn saving_in(self, notes: Option<&Notes>) -> Self {
-        Self { saved: notes.cloned(), ..self }
-    }
-
-    /// Saves the record with this name, unless that is done. A party that lacks it is not waited for.
-    pub(crate) async fn save(&self, id: SchemaId) {
-        if self.saved.as_ref().is_some_and(|notes| notes.names(&file_of(id)).is_ok_and(|it| it.is_empty())) {
-            _ = self.try_record(id, &[0, 1, 2]).await;
         }
     }
 
@@ -95,13 +79,6 @@ impl SchemaClient {
 
     /// The record is checked against its digest, so any party will do.
     async fn try_record(&self, id: SchemaId, parties: &[Party]) -> Result<RecordedSchema, Failure> {
-        let saved =
-            self.saved.as_ref().and_then(|notes| hex::decode(notes.read::<String>(&file_of(id)).ok()?).ok());
-        if let Some(record) = saved
-            && let Ok(schema) = read(id, record.into()).await
-        {
-            return Ok(schema);
-        }
         let mut reasons = Vec::new();
         for &party in parties {
             let record = match self.call(party, Request::Record(id), RECORD_TIMEOUT).await {
@@ -112,14 +89,7 @@ impl SchemaClient {
                 }
             };
             match read(id, record).await {
-                Ok(schema) => {
-                    if let Some(notes) = &self.saved {
-                        // A folder that takes no writes stops no change.
-                        _ = notes
-                            .change(&file_of(id), |file: &mut String| *file = hex::encode(&schema.record));
-                    }
-                    return Ok(schema);
-                }
+                Ok(schema) => return Ok(schema),
                 Err(error @ RecordError::WrongDigest(_)) => reasons.push(format!("party {party}: {error}")),
                 Err(error) => return Err(Failure::Refused(error.to_string())),
             }
@@ -131,10 +101,6 @@ impl SchemaClient {
         let reply = self.parties[party].call(&request, timeout).await.map_err(Failure::from).flatten();
         reply.map_err(|failure| failure.at(party))
     }
-}
-
-fn file_of(id: SchemaId) -> String {
-    format!("schema-{}.json", id.digest)
 }
 
 async fn read(id: SchemaId, record: Bytes) -> Result<RecordedSchema, RecordError> {

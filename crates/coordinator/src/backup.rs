@@ -11,18 +11,19 @@ use trefoil_node::Config;
 use trefoil_records::LeaseStatus;
 use trefoil_store::backup::{self, BackupError, Cells, Disks, PeerBackup, Scope, Taken};
 use trefoil_store::catalog::{Catalog, Term};
-use trefoil_store::{History, LogCopy, Owner, Shares, StoreError, StoredLog, decode, encode};
+use trefoil_store::{Digest, History, LogCopy, Owner, Shares, StoreError, StoredLog, decode, encode};
 use trefoil_wire::{Party, Release, stretched};
 
 use crate::audit::{DAY_S, now_s};
 pub use crate::continuity::Gap;
-use crate::continuity::{self, Record};
+use crate::continuity::{self, Decision, Record, Situation};
 use crate::ledger::parties::ask_for_backup;
+use crate::ledger::recovery::hospitals_to_hear;
 use crate::records::Records;
 use crate::upgrades::Votes;
 
 /// A result may be discarded after the backup, and can be computed again. Work that was under way has lost its shares.
-const LEFT_OUT: [&str; 10] = [
+const LEFT_OUT: [&str; 9] = [
     "ticket/",
     "detached/",
     "resumable",
@@ -31,8 +32,7 @@ const LEFT_OUT: [&str; 10] = [
     "signed/folders",
     "roster",
     continuity::KEY,
-    continuity::ACCEPTED_KEY,
-    continuity::UPHELD_PREFIX,
+    continuity::DECISION_KEY,
 ];
 const SEIZE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -58,6 +58,18 @@ pub struct Restored {
     pub restorable: Vec<RangeInclusive<u64>>,
     /// What the party has yet to learn.
     pub gap: Gap,
+}
+
+/// Where a party stands after a restore.
+pub struct Standing {
+    /// There is none if it was not restored, or has caught up.
+    pub gap: Option<Gap>,
+    /// The hospitals that have yet to confirm their last change, or to take other steps.
+    pub silent: BTreeSet<u32>,
+    /// Those of them that are known to have lost changes.
+    pub with_losses: BTreeSet<u32>,
+    restores: BTreeSet<Digest>,
+    head: u64,
 }
 
 /// What an operator allows one run of a backup.
@@ -175,27 +187,41 @@ impl Operator<'_> {
         Ok(report)
     }
 
-    /// Returns the party's gap, if it has one. The party will answer queries again if `accepts` says so of it, and of
-    /// the hospitals that have not said since that their receipts are upheld.
-    pub async fn reopen(
-        &self,
-        accepts: impl FnOnce(Gap, Vec<u32>) -> bool,
-    ) -> Result<Option<Gap>, BackupError> {
-        let Some(record) = self.continuity().await? else { return Ok(None) };
-        let Some(gap) = record.open_gap() else { return Ok(None) };
-        if accepts(gap, record.silent(&*self.catalog, &self.hospitals().await?).await?) {
-            record.accept_gaps(&*self.catalog).await?;
-        }
-        Ok(Some(gap))
+    /// Says what stands between this party and answering queries.
+    pub async fn standing(&self) -> Result<Standing, BackupError> {
+        let record = self.continuity().await?;
+        let restores = record.as_ref().map(Record::open_restores).unwrap_or_default();
+        let Disks { keys, store, catalog, .. } = self.disks();
+        let records = continuity::read_hospitals(catalog, store).await?;
+        let history = StoredLog { catalog, copy: &LogCopy::open(store)? }.history(&keys).await?;
+        let leased = self.kept_snapshots(&history).await?;
+        let hospitals = hospitals_to_hear(&history, &self.config.network.hospitals);
+        let with_dues = |restores: &BTreeSet<Digest>| {
+            let has_dues = |&hospital: &u32| {
+                let now = Situation::new(&history, hospital, restores.clone(), &leased);
+                !records.get(&hospital).cloned().unwrap_or_default().dues(&now).is_empty()
+            };
+            hospitals.iter().copied().filter(has_dues).collect()
+        };
+        Ok(Standing {
+            gap: record.and_then(|it| it.open_gap()),
+            silent: with_dues(&restores),
+            with_losses: with_dues(&BTreeSet::new()),
+            head: history.head().number,
+            restores,
+        })
     }
 
-    /// The members, and those that have left but have batches in the log. They may have withdrawn those before they left.
-    async fn hospitals(&self) -> Result<Vec<u32>, StoreError> {
-        let Disks { keys, store, catalog, .. } = self.disks();
-        let history = StoredLog { catalog, copy: &LogCopy::open(store)? }.history(&keys).await?;
-        let mut hospitals = BTreeSet::from_iter(history.live_batches().map(|batch| batch.name.hospital));
-        hospitals.extend(&self.config.network.hospitals);
-        Ok(Vec::from_iter(hospitals))
+    /// Has the coordinator close the gap that `standing` shows, once the rows of the hospitals `without` are left out.
+    /// A party without a gap only agrees to leave them out.
+    pub async fn reopen(
+        &self,
+        standing: Standing,
+        without: &[u32],
+        trusts_others: bool,
+    ) -> Result<(), BackupError> {
+        let (Standing { restores, head, .. }, without) = (standing, without.iter().copied().collect());
+        Ok(Decision { restores, without, trusts_others, head, time_s: now_s() }.write(&*self.catalog).await?)
     }
 
     async fn continuity(&self) -> Result<Option<Record>, StoreError> {

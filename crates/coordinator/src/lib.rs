@@ -277,7 +277,7 @@ impl Coordinator {
             self.queries.vocabularies.keep_sound(),
             self.ledger.records().keep_comparing(),
             self.upgrades.keep_taking(),
-            self.ledger.continuity().keep_tracking(self.ledger.records(), &self.storage.repair, is_caught_up),
+            self.ledger.continuity().keep_tracking(&self.ledger, &self.storage.repair, is_caught_up),
             self.queries.record_resumable(&self.term),
             monitor.keep_noting(|| self.condition()),
             self.keep_testing(monitor),

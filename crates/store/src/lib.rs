@@ -23,6 +23,7 @@ mod needs;
 mod numbered;
 mod object;
 mod owner;
+pub mod recovery;
 mod refresh;
 mod reserve;
 mod s3;

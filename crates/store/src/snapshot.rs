@@ -95,8 +95,6 @@ pub enum BatchKind {
     },
 }
 
-const MAY_REPEAT_KEYS: Digest = Digest(*b"trefoil: a batch may repeat keys");
-
 impl Batch {
     /// A batch of rows that replaces none, and has no MACs of its tables.
     pub fn new(name: BatchName, content: Digest, nonce: Digest, manifest: Manifest) -> Self {
@@ -106,18 +104,6 @@ impl Batch {
     /// The batch that it [replaces](Batch::replaces).
     pub fn replaced(&self) -> Option<BatchName> {
         Some(BatchName { hospital: self.name.hospital, name: self.replaces.clone()? })
-    }
-
-    /// Whether it repeats a lost batch that was acknowledged under other rules for keys, and so must not be refused for them.
-    pub fn may_repeat_keys(&self) -> bool {
-        self.table_macs.contains(&MAY_REPEAT_KEYS)
-    }
-
-    /// Marks it so. The mark takes the place of a spare MAC, so that every stored format can hold it.
-    pub fn let_repeat_keys(&mut self) {
-        if let [.., spare, _] = &mut self.table_macs[..] {
-            *spare = MAY_REPEAT_KEYS;
-        }
     }
 
     /// The same for every try that would have the same effect.

@@ -9,16 +9,13 @@ use serde::{Deserialize, Serialize};
 use trefoil_wire::message::verbatim;
 use trefoil_wire::{PrivateKey, Signature, SigningKeys, WireError};
 
+use crate::recovery::{Due, Loss, StatedChange};
 use crate::{Batch, BatchName, Digest, Fate, Folder, LogError, ObjectId, SchemaId, StoreError, encode};
 
 /// The most bytes of an object in one message.
 pub const PART_BYTES: usize = 4 << 20;
 /// The most objects that one connection may have partly sent.
 pub const OBJECTS_IN_FLIGHT: usize = 2;
-/// The most receipts in a [`Request::Effects`].
-pub const EFFECTS_PER_REQUEST: usize = 100;
-/// The most names in a [`Request::Upheld`].
-pub const MAX_RESTORES: usize = 1000;
 /// The longest name of a batch.
 const NAME_BYTES: usize = 200;
 
@@ -40,15 +37,9 @@ pub enum Request {
     /// "I am preparing a batch", so that a merge about to begin can wait for it.
     #[n(0)]
     Announce,
-    /// Asks for a batch to be added, and how that stands.
-    #[n(1)]
-    Submit(#[n(0)] Batch),
     /// Sends a piece of an object that [`Reply::Missing`] asked for.
     #[n(2)]
     Put(#[n(0)] Part),
-    /// Asks for the batch of this name to be taken out and erased, and how that stands.
-    #[n(3)]
-    Withdraw(#[n(0)] String),
     /// Asks for receipts for the hospital's batches whose names come after this one.
     #[n(4)]
     List(#[n(0)] Option<String>),
@@ -75,27 +66,33 @@ pub enum Request {
     /// Asks what the hospital's next [`Stamp`] is made from.
     #[n(9)]
     Places,
-    /// As [`Request::Submit`], at this place among the hospital's changes.
+    /// Asks for a batch to be added at this place among the hospital's changes, and how that stands.
     #[n(10)]
     SubmitAt(#[n(0)] Batch, #[n(1)] Stamp),
-    /// As [`Request::Withdraw`], at this place among the hospital's changes.
+    /// Asks for the batch of this name to be taken out and erased at this place, and how that stands.
     #[n(11)]
     WithdrawAt(#[n(0)] String, #[n(1)] Stamp),
     /// As [`Request::List`], but no share is read, and nothing is signed.
     #[n(12)]
     Logged(#[n(0)] Option<String>),
-    /// Asks for the [`Effect`] of the batch in each of these receipts.
+    /// Only client 29 sends this, and does without an answer.
     #[n(16)]
     Effects(#[n(0)] Vec<Receipt>),
-    /// Asks for the names of the restores after which the party has yet to be reopened.
+    /// Only client 29 sends this. It asks for the names of the restores after which the party has yet to be reopened.
     #[n(20)]
     Restores,
-    /// Says that the log upholds the hospital's receipts, as it has seen since it was given these names.
+    /// Only client 29 sends this, with no names if it has found a loss. It confirms nothing, and is refused.
     #[n(21)]
     Upheld(#[n(0)] BTreeSet<Digest>),
     /// Fails unless the party's store erases what it deletes.
     #[n(37)]
     CheckErasing,
+    /// Says what this machine's receipts show the log to have lost, which may be nothing, and asks which steps are due.
+    #[n(40)]
+    Report(#[n(0)] Vec<Loss>),
+    /// Passes a person's statement on. It is refused unless that is the hospital's last change in the log.
+    #[n(41)]
+    Confirm(#[n(0)] StatedChange),
     /// Asks for the hospital's [last change](crate::History::last_change_by).
     #[n(50)]
     LastChange,
@@ -243,12 +240,12 @@ pub enum Reply {
     /// The answer to [`Request::Logged`].
     #[n(11)]
     Logged(#[n(0)] Vec<Receipt>),
-    /// The answer to [`Request::Effects`], with none where the log lacks the receipt's snapshot.
-    #[n(16)]
-    Effects(#[n(0)] Vec<Option<Effect>>),
     /// The answer to [`Request::Restores`].
     #[n(20)]
     Restores(#[n(0)] BTreeSet<Digest>),
+    /// The answer to [`Request::Report`].
+    #[n(40)]
+    Dues(#[n(0)] BTreeSet<Due>),
     /// The answer to [`Request::LastChange`].
     #[n(50)]
     LastChange(#[n(0)] crate::Position),

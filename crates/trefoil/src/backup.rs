@@ -5,7 +5,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use indicatif::DecimalBytes;
-use trefoil_coordinator::backup::{Allowances, Gap, Operator, Restored};
+use trefoil_coordinator::backup::{Allowances, Gap, Operator, Restored, Standing};
 use trefoil_node::Config;
 use trefoil_store::backup::{BackupError, Taken};
 use trefoil_store::{StoreError, catalog};
@@ -51,9 +51,12 @@ pub struct Reopen {
     /// Stewards have withdrawn again all that they had withdrawn since the backup
     #[arg(long)]
     accept_loss: bool,
-    /// Do not wait for these hospitals: patients whom they have withdrawn since the backup may be back in the answers
+    /// Go on without these hospitals: their rows leave all answers until they refresh. All three operators must name them
     #[arg(long, requires = "accept_loss", value_name = "NUMBERS", value_delimiter = ',')]
     without_hospitals: Vec<u32>,
+    /// Ask no hospital: both other operators say that their parties have only restarted, and have not gone back
+    #[arg(long, requires = "accept_loss", conflicts_with = "without_hospitals")]
+    others_kept_their_disks: bool,
     /// Do not wait until a day after the restore: researchers get back what they had spent since the backup
     #[arg(long, requires = "accept_loss")]
     forgive_budgets: bool,
@@ -138,32 +141,46 @@ fn check_owner(location: &str, account: u32) -> Result<(), Failure> {
 
 pub async fn reopen(given: Reopen) -> Result<(), Failure> {
     let config = files::read_toml(&given.config)?;
-    let mut objection = None;
-    let accepts = |gap, silent| {
-        objection = objection_to(gap, silent, &given);
-        objection.is_none()
+    let operator = operator(&config).await?;
+    let standing = operator.standing().await?;
+    let left_out = match &*numbers(&given.without_hospitals) {
+        "" => String::new(),
+        numbers => format!(
+            " Once all three operators have named them, the rows of hospitals {numbers} are left out, unless they have \
+             answered. Those rows come back only with a refresh."
+        ),
     };
-    match (operator(&config).await?.reopen(accepts).await?, objection) {
-        (None, _) => {
-            println!("This party waits for no decision: it has not been restored, or has caught up.")
-        }
-        (Some(_), None) => {
-            println!("This party answers queries again, as soon as it has the newest timelines.")
-        }
-        (Some(_), Some(objection)) => return Err(Failure::bad_input(objection)),
+    let said = match standing.gap {
+        Some(gap) => match objection_to(gap, &standing, &given) {
+            Some(objection) => return Err(Failure::bad_input(objection)),
+            None if given.others_kept_their_disks => {
+                "This party answers queries again, as soon as both others show that they have their old disks."
+            }
+            None => "This party answers queries again, as soon as it has the newest timelines.",
+        },
+        None => "This party waits for no decision: it has not been restored, or has caught up.",
+    };
+    if given.accept_loss {
+        operator.reopen(standing, &given.without_hospitals, given.others_kept_their_disks).await?;
     }
+    println!("{said}{left_out}");
     Ok(())
 }
 
-fn objection_to(gap: Gap, mut silent: Vec<u32>, given: &Reopen) -> Option<String> {
-    silent.retain(|hospital| !given.without_hospitals.contains(hospital));
-    if !given.accept_loss || !silent.is_empty() {
-        let hospitals = match &*Vec::from_iter(silent.iter().map(u32::to_string)).join(",") {
+fn numbers<'a>(hospitals: impl IntoIterator<Item = &'a u32>) -> String {
+    Vec::from_iter(hospitals.into_iter().map(u32::to_string)).join(",")
+}
+
+fn objection_to(gap: Gap, standing: &Standing, given: &Reopen) -> Option<String> {
+    let awaited = if given.others_kept_their_disks { &standing.with_losses } else { &standing.silent };
+    let awaited = numbers(awaited.iter().filter(|hospital| !given.without_hospitals.contains(hospital)));
+    if !given.accept_loss || !awaited.is_empty() {
+        let hospitals = match &*awaited {
             "" => "No hospital is awaited".into(),
             numbers => format!(
-                "These hospitals have yet to confirm that nothing is missing: {numbers}. With all nodes running, have each \
-                 upgrade its program, run `trefoil batches` on every machine that has receipts, and send again what that \
-                 names. Name those that cannot, or have never joined, in --without-hospitals"
+                "These hospitals have yet to answer: {numbers}. With all nodes running, have each upgrade its program, run \
+                 `trefoil batches` on each of its machines, and do what that says. All three operators name those that \
+                 cannot, or have never joined, in --without-hospitals, which leaves their rows out"
             ),
         };
         return Some(format!(

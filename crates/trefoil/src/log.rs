@@ -71,9 +71,17 @@ pub async fn run(command: Command) -> Result<(), Failure> {
             );
         }
         Some(Remedy::DropStrays(strays)) => {
-            resolve::drop_strays(&config, own, &strays).await?;
+            resolve::drop_strays(&config, own, &strays, false).await?;
             println!(
                 "This party has dropped {} snapshots that its log lacks. Start its coordinator again.",
+                strays.len()
+            );
+        }
+        Some(Remedy::AcceptLoss(strays)) => {
+            resolve::drop_strays(&config, own, &strays, true).await?;
+            println!(
+                "This party has dropped {} snapshots that no log has. Start its coordinator again. No query is answered \
+                 before `trefoil reopen`.",
                 strays.len()
             );
         }
@@ -108,6 +116,8 @@ enum Remedy {
     /// Drops the log's entries from this number on.
     GiveWay(u64),
     DropStrays(Vec<Position>),
+    /// Drops strays that may have been acknowledged.
+    AcceptLoss(Vec<Position>),
 }
 
 impl Found {
@@ -135,7 +145,7 @@ impl Found {
             Verdict::BothAcknowledged { number } => (
                 format!(
                     "two different snapshots {number} were acknowledged. Agree with the other operators on one side, \
-                     resolve with the receipts of that side alone, and have the other side's batches uploaded again"
+                     resolve with the receipts of that side alone, and have the other side's hospitals refresh"
                 ),
                 None,
             ),
@@ -180,10 +190,10 @@ impl Found {
             }
             let problem = format!(
                 "this party has held snapshot {}, and no party's log has it. Restore a newer store at any party, or \
-                 the newest settings; failing that, resolve with --accept-loss, and have the batches uploaded again",
+                 the newest settings; failing that, resolve with --accept-loss, and have each hospital run `trefoil batches`",
                 last.number
             );
-            return Some((problem, may_lose.then_some(Remedy::DropStrays(lost))));
+            return Some((problem, may_lose.then_some(Remedy::AcceptLoss(lost))));
         }
         let is_logged = |receipt: &Receipt| logged.contains(&receipt.fate.latest());
         let is_upheld = |old: &&Receipt| self.receipts.iter().any(|now| is_logged(now) && now.upholds(old));

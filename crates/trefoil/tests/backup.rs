@@ -11,11 +11,9 @@ use std::thread;
 use std::time::Duration;
 
 use crate::records::{COUNT, MOST, approve, ask, detach, guarded, run, spend_a_budget};
-use crate::support::{Ended, HEADER, Network, eventually, trefoil};
+use crate::support::{Ended, HEADER, Network, eventually, first_of, trefoil};
 
-/// For tests in which the hospitals act later, or not at all.
-pub const REOPEN: &str = "reopen --accept-loss --forgive-budgets --without-hospitals 1,2,3";
-const REOPEN_AFTER_HOSPITALS: &str = "reopen --accept-loss --forgive-budgets";
+pub const REOPEN: &str = "reopen --accept-loss --forgive-budgets";
 
 fn command(network: &Network, party: usize, line: &str) -> Command {
     let mut command = trefoil();
@@ -54,11 +52,50 @@ fn start(network: &Network) {
 }
 
 /// Starts the nodes, and waits until this many parties ask for their operators.
-fn start_closed(network: &Network, parties: usize) {
+pub fn start_closed(network: &Network, parties: usize) {
     let mut up = network.dev("up").stderr(Stdio::null()).spawn().unwrap();
     eventually(|| run(network, "auditor", "status", &[]).stdout.matches("trefoil reopen").count() == parties);
     up.kill().and_then(|()| up.wait()).unwrap();
 }
+
+/// The options of `trefoil confirm` for a hospital that has lost nothing, and whose `batches --json` has `listed` this.
+pub fn last_change_in(listed: &str) -> String {
+    let listed: Vec<trefoil_client::upload::Acknowledgment> = serde_json::from_str(listed).unwrap();
+    match listed.iter().map(|it| &it.receipt).max_by_key(|it| it.fate.latest()) {
+        Some(last) if last.fate.withdrawn.is_some() => format!("--last-withdrawn {}", last.name.name),
+        Some(last) => format!("--last-sent {}", last.name.name),
+        None => "--nothing-sent".into(),
+    }
+}
+
+/// Each hospital states the last change that the log has of it.
+pub fn confirm_all(network: &Network) {
+    let has_profile = |it: &String| network.path().join(format!("profiles/{it}.toml")).exists();
+    for hospital in (1..).map(|number| format!("hospital-{number}")).take_while(has_profile) {
+        let list = || run(network, &hospital, "batches --json", &[]);
+        let listed = first_of(|| Some(list().stdout).filter(|it| !it.is_empty()));
+        run(network, &hospital, &format!("confirm {}", last_change_in(&listed)), &[]).succeeds();
+    }
+}
+
+/// Starts the nodes after the restore of these `parties`, by which no hospital has lost anything.
+pub fn reopen(network: &Network, parties: &[usize]) {
+    start_closed(network, parties.len());
+    confirm_all(network);
+    parties.iter().for_each(|&party| _ = operate(network, party, REOPEN).succeeds());
+    start(network);
+}
+
+/// Hospital 1 sends these visits as its present state.
+fn refresh(network: &Network, name: &str, rows: &str, opt_outs: &str) {
+    network.write("present.csv", &format!("{HEADER}{rows}"));
+    network.write("opt-outs.csv", &format!("person\n{opt_outs}"));
+    let words = ["--batch", name, "--refresh", "--opt-outs", "opt-outs.csv", "visits=present.csv"];
+    run(network, "hospital-1", "upload", &words).succeeds();
+}
+
+/// What hospital 1 has in [`Network::loaded`].
+const FIRST: &str = "1,1,2021-03-01,a,10.50\n2,1,2021-03-02,\"b,c\",\n";
 
 /// A party notes the others' lineages within ten seconds, and each change of them rewrites this cell.
 pub fn await_lineages(network: &Network) {
@@ -117,48 +154,21 @@ fn three_wiped_parties_come_back_from_backups_taken_under_load() {
     for party in 0..3 {
         operate(&network, party, &format!("restore --from backup-{party} --up-to {}", snapshots[1]))
             .succeeds();
-        operate(&network, party, REOPEN).succeeds();
     }
-    start(&network);
+    // So that the backups' own rows can be counted, hospital 1 hides its receipts at first.
+    shell(&network, "mv profiles/hospital-1.notes hidden");
+    reopen(&network, &[0, 1, 2]);
     // Two snapshots have four rows, and each later one has one more.
     assert_count(&network, snapshots[1] as usize + 2);
     assert_eq!(ask(&network, "query", &["--snapshot", "2", COUNT]).succeeds(), "n\n4\n");
+    shell(&network, "mv hidden profiles/hospital-1.notes");
     assert_eq!(run(&network, "hospital-1", "batches", &[]).code, Some(4));
-    (0..nights).for_each(|night| _ = send(night));
+    refresh(&network, "present", &format!("{FIRST}{}", "9,1,2022-01-01,a,1\n".repeat(nights)), "");
     run(&network, "hospital-1", "batches", &[]).succeeds();
     run(&network, "auditor", "remerge", &[]).succeeds();
     assert_count(&network, 4 + nights);
     eventually(|| run(&network, "auditor", "audit", &[]).code != Some(3));
     assert!(run(&network, "auditor", "audit", &[]).succeeds().matches(COUNT).count() > 3);
-}
-
-#[test]
-fn reopen_waits_until_each_hospital_has_found_its_receipts_upheld() {
-    let network = Network::loaded(&[]);
-    (0..3).for_each(|party| _ = back_up(&network, party));
-    network.write("list.csv", "person\n2\n");
-    let withdraw = || run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--name", "gone"]);
-    let awaits = |numbers: &str| {
-        let words = format!("nothing is missing: {numbers}.");
-        (0..3).for_each(|party| operate(&network, party, REOPEN_AFTER_HOSPITALS).fails(2, &[&words]));
-    };
-    withdraw().succeeds();
-    // What they have said after the first restore does not count after the second.
-    for _ in 0..2 {
-        wipe(&network, &[0, 1, 2]);
-        (0..3).for_each(|party| _ = restore(&network, party).succeeds());
-        start_closed(&network, 3);
-        assert_eq!(run(&network, "hospital-1", "batches", &[]).code, Some(4));
-        shell(&network, "cp profiles/hospital-2.toml profiles/no-receipts.toml");
-        run(&network, "no-receipts", "batches", &[]).succeeds();
-        awaits("1,2");
-        run(&network, "hospital-2", "batches", &[]).succeeds();
-        awaits("1");
-        withdraw().succeeds();
-    }
-    (0..3).for_each(|party| _ = operate(&network, party, REOPEN_AFTER_HOSPITALS).succeeds());
-    start(&network);
-    assert_count(&network, 3);
 }
 
 /// See journal/bugs/L3641.
@@ -201,24 +211,6 @@ fn a_ticket_s_snapshot_that_nobody_can_make_whole_keeps_no_party_from_being_read
 }
 
 #[test]
-fn a_loss_that_a_second_machine_finds_takes_the_hospital_s_confirmation_back() {
-    let network = Network::loaded(&[]);
-    (0..3).for_each(|party| _ = back_up(&network, party));
-    shell(&network, "cp profiles/hospital-1.toml profiles/office.toml");
-    network.write("list.csv", "person\n2\n");
-    let withdraw = || run(&network, "office", "withdraw", &["--patients", "list.csv", "--name", "gone"]);
-    withdraw().succeeds();
-    wipe(&network, &[0, 1, 2]);
-    (0..3).for_each(|party| _ = restore(&network, party).succeeds());
-    start_closed(&network, 3);
-    ["hospital-1", "hospital-2"].into_iter().for_each(|it| _ = run(&network, it, "batches", &[]).succeeds());
-    assert_eq!(run(&network, "office", "batches", &[]).code, Some(4));
-    (0..3).for_each(|party| operate(&network, party, REOPEN_AFTER_HOSPITALS).fails(2, &["is missing: 1."]));
-    withdraw().succeeds();
-    (0..3).for_each(|party| _ = operate(&network, party, REOPEN_AFTER_HOSPITALS).succeeds());
-}
-
-#[test]
 fn nothing_comes_back_unasked_when_all_three_go_back() {
     let network = guarded();
     let ticket = detach(&network, &["--detach", COUNT]);
@@ -226,11 +218,9 @@ fn nothing_comes_back_unasked_when_all_three_go_back() {
     await_lineages(&network);
     (0..3).for_each(|party| _ = back_up(&network, party));
     network.write("list.csv", "person\n7\n");
-    let withdraw = || {
-        run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--name", "gone"]).succeeds();
-        run(&network, "steward", "steward withdraw", &["ended"]).succeeds();
-    };
-    withdraw();
+    run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--name", "gone"]).succeeds();
+    let end_study = || run(&network, "steward", "steward withdraw", &["ended"]).succeeds();
+    end_study();
     run(&network, "researcher", "discard", &[&ticket]).succeeds();
     spend_a_budget(&network);
     run(&network, "researcher", "approvals remove", &["small"]).succeeds();
@@ -242,7 +232,9 @@ fn nothing_comes_back_unasked_when_all_three_go_back() {
     start_closed(&network, 3);
     ask(&network, "query", &[COUNT]).fails(3, &["trefoil reopen"]);
     assert_eq!(run(&network, "hospital-1", "batches", &[]).code, Some(4));
-    withdraw();
+    let rows = String::from_iter((1..=30).map(|person| format!("{person},1,2021-03-01,a,{person}\n")));
+    refresh(&network, "present", &rows, "7\n");
+    end_study();
     run(&network, "hospital-1", "batches", &[]).succeeds();
 
     operate(&network, 0, "reopen").fails(2, &["would be back", "--accept-loss"]);
@@ -300,6 +292,8 @@ fn a_party_with_empty_disks_is_no_witness_and_a_batch_that_two_have_lost_is_sent
     start_closed(&network, 1);
     ask(&network, "query", &[COUNT]).fails(3, &["trefoil reopen"]);
 
+    let confirm = |hospital, name| run(&network, hospital, "confirm", &["--last-sent", name]).succeeds();
+    _ = [confirm("hospital-1", "second"), confirm("hospital-2", "first")];
     operate(&network, 0, REOPEN).succeeds();
     for words in ["\"second\"", "once no batch is lost"] {
         eventually(|| run(&network, "auditor", "status", &[]).stdout.contains(words));

@@ -505,16 +505,14 @@ fn all_disks_are_old_until_two_parties_restore_newer_backups() {
 }
 
 #[test]
-fn all_disks_are_old_and_the_batches_are_uploaded_again() {
+fn all_disks_are_old_and_the_hospital_refreshes() {
     let (mut site, _) = aged();
     offline(&mut site, &format!("mkdir older; cp -a {DISKS} older"));
     _ = ["one", "two"].map(|batch| upload(&site, batch));
     offline(&mut site, &format!("rm -r {DISKS}; mv older/* ."));
     assert_batches(&site, NIGHTS);
-    for batch in ["two", "one"] {
-        site.expect("batches --profile 1", 4, "no longer has snapshot");
-        upload(&site, batch);
-    }
+    site.expect("batches --profile 1", 4, "no longer has snapshot");
+    crate::restores::refresh(&site, NIGHTS + 2);
     assert_recovered(&site, NIGHTS + 3);
 }
 
@@ -652,9 +650,10 @@ fn snapshots_are_lost_for_good() {
     offline(&mut site, &format!("rm -r catalog-? store-?/log/*0{}-*", NIGHTS + 1));
     await_status(&site, Some(3), &format!("its log ends at snapshot {NIGHTS}"));
     resolve(&mut site, &NODES[..3], "--accept-loss");
-    assert_batches(&site, NIGHTS);
+    await_status(&site, Some(3), "trefoil reopen");
     site.expect("batches --profile 1", 4, "no longer has snapshot");
-    _ = ["two", "one"].map(|batch| upload(&site, batch));
+    crate::restores::refresh(&site, NIGHTS + 2);
+    crate::restores::reopen(&site);
     assert_recovered(&site, NIGHTS + 3);
 }
 

@@ -1,5 +1,6 @@
 //! The program, used as its users do. They are one binary, which is linked once.
 
+mod after_a_restore;
 mod alter;
 mod backup;
 mod breakages;
@@ -18,7 +19,6 @@ mod links;
 mod list_reach;
 mod lists;
 mod log;
-mod lost_changes;
 mod models;
 mod network_file;
 mod obstacles;
@@ -31,7 +31,6 @@ mod procedures;
 mod random_schemas;
 mod real_network;
 mod rebuilds;
-mod receipts;
 mod records;
 mod refreshes;
 mod releases;

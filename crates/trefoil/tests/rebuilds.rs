@@ -67,7 +67,7 @@ fn reopen_awaits_a_hospital_that_has_left_if_its_batches_are_back() {
     let mut site = founded(None);
     site.enrol("hospital", "2", [1; 3]);
     site.ok("upload --profile 2 --work-dir work-2 --batch theirs visits=visits.csv");
-    site.ok("backup --config coordinator-0 --to backup");
+    (0..3).for_each(|p| _ = site.ok(&format!("backup --config coordinator-{p} --to backup-{p}")));
     site.ok("withdraw --profile 2 --batch theirs");
     site.nodes.values_mut().for_each(stop);
     site.ok("network draft --schema schema.sql --hospitals 1 --min-cell 0 --replaces network --out network \
@@ -75,15 +75,22 @@ fn reopen_awaits_a_hospital_that_has_left_if_its_batches_are_back() {
     (0..3).for_each(|party| site.sign(&format!("keys-{party}"), "network"));
 
     shell(&site, &format!("mkdir dead-disks; mv {DISKS} dead-disks"));
-    site.ok(&format!(
-        "party coordinator --keys keys-0 --network network --store store-0 --catalog catalog-0 --revoked revoked-0 \
-         --name a --listen 127.0.0.1:{} --out coordinator-0",
-        site.ports[0]
-    ));
-    site.ok("restore --config coordinator-0 --from backup");
-    let reopen = "reopen --config coordinator-0 --accept-loss --forgive-budgets --without-hospitals";
-    site.expect(&format!("{reopen} 1"), 2, "nothing is missing: 2.");
-    site.expect(&format!("{reopen} 1,2"), 0, "answers queries again");
+    for p in 0..3 {
+        site.ok(&format!(
+            "party coordinator --keys keys-{p} --network network --store store-{p} --catalog catalog-{p} \
+             --revoked revoked-{p} --name a --listen 127.0.0.1:{} --out coordinator-{p}",
+            site.ports[p]
+        ));
+        site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"));
+        ["coordinator", "worker"].into_iter().for_each(|role| _ = site.start(p, role));
+    }
+    site.ok("confirm --profile 1 --last-sent one");
+    for p in 0..3 {
+        let reopen = format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets");
+        site.expect(&reopen, 2, "answer: 2.");
+        site.expect(&format!("{reopen} --without-hospitals 2"), 0, "answers queries again");
+    }
+    assert_eq!(site.ok(&format!("{COUNT} ada")).lines().nth(1), Some("3"));
 }
 
 /// See journal/bugs/L3894.

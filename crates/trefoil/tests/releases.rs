@@ -48,10 +48,9 @@ fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     shell(&site, "rm -r store-? catalog-?");
     (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
     start_all(&mut site);
+    (1..=2).for_each(|hospital| crate::restores::confirm(&site, hospital));
     (0..3).for_each(|p| {
-        drop(site.ok(&format!(
-            "reopen --config coordinator-{p} --accept-loss --forgive-budgets --without-hospitals 1,2"
-        )))
+        _ = site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets"))
     });
     await_status(&site, Some(0), "");
     has_its_audit_log(&site);
@@ -275,26 +274,6 @@ fn a_list_for_a_batch_of_6f922d06_needs_the_key_whose_check_value_is_signed() {
 fn known_issue_a_file_whose_times_6f922d06_misread_is_not_known_as_stale() {
     let stale = "upload --batch stale --token-key token.key --time-zone America/Vancouver visits=first.csv";
     assert_eq!(after(&with_a_batch_of_6f922d06(true), stale).1, 1, "the visit counts twice");
-}
-
-#[test]
-fn a_lost_batch_that_is_refused_for_a_key_is_told_the_way_out() {
-    let mut site = unpack("6f922d06-padded");
-    start_all(&mut site);
-    await_status(&site, Some(0), "");
-    site.write("x.csv", "person,hospital_id,id\nx,1,zz\n");
-    site.write("y.csv", "person,hospital_id,id\ny,1,zz\n");
-    site.write("free.csv", "id\nzz\n");
-    let upload = |rest| format!("upload --profile 1 --work-dir work-1 --batch {rest}");
-    site.ok(&upload("x visits=x.csv"));
-    offline(&mut site, "mkdir old; cp -a store-? catalog-? old");
-    site.ok(&upload("free --delete visits=free.csv"));
-    site.ok(&upload("y visits=y.csv"));
-    offline(&mut site, "rm -r store-? catalog-?; cp -a old/* .");
-    site.ok("batches --profile 1 --give-up free");
-    assert!(site.expect(&upload("y visits=y.csv"), 2, "PRIMARY").contains("--give-up"));
-    site.ok("batches --profile 1 --give-up y");
-    site.ok(&upload("y --update visits=y.csv"));
 }
 
 /// See journal/bugs/L3665.

@@ -448,3 +448,11 @@ fn a_stale_update_takes_no_other_row_of_a_shared_key() {
     send("monday", "person,id,n 1,5,2").succeeds();
     send("tuesday", "person,id,n 1,6,3").fails(2, &["looks stale"]);
 }
+
+#[test]
+fn a_batch_that_is_in_is_sent_again_while_another_upload_has_the_work_folder() {
+    let site = crate::restores::founded(None);
+    let folder = std::fs::File::open(site.folder.path().join("work")).unwrap();
+    folder.lock().unwrap();
+    site.ok("upload --profile 1 --work-dir work --batch one visits=visits.csv");
+}

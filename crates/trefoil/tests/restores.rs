@@ -42,6 +42,29 @@ fn upload(site: &Site, batch: &str) -> String {
     receipt
 }
 
+/// Hospital 1 sends the rows of so many batches as its present state.
+pub fn refresh(site: &Site, batches: usize) {
+    let visits = site.read("visits.csv");
+    let (header, rows) = visits.split_once('\n').unwrap();
+    site.write("present.csv", &format!("{header}\n{}", rows.repeat(batches)));
+    site.write("opt-outs.csv", "person\n");
+    site.ok("upload --profile 1 --work-dir work --batch present --refresh --opt-outs opt-outs.csv visits=present.csv");
+}
+
+/// A hospital that has lost nothing states its last change.
+pub fn confirm(site: &Site, hospital: u32) {
+    let list = || Ended::of(&mut site.command(&format!("batches --json --profile {hospital}")));
+    let listed = crate::support::first_of(|| Some(list()).filter(|it| it.code != Some(3))).succeeds();
+    site.ok(&format!("confirm --profile {hospital} {}", crate::backup::last_change_in(&listed)));
+}
+
+/// Hospital 1 has answered, and hospital 2 has never joined.
+pub fn reopen(site: &Site) {
+    for name in &NODES[..3] {
+        site.ok(&format!("reopen --config {name} --accept-loss --forgive-budgets --without-hospitals 2"));
+    }
+}
+
 fn path(site: &Site, name: &str) -> PathBuf {
     site.folder.path().join(name)
 }
@@ -107,19 +130,18 @@ fn stores_that_are_lost_in_turn_lose_nothing_and_all_at_once_stop_the_network() 
 #[test]
 fn snapshots_that_are_lost_for_good_stop_the_network_until_operators_accept_that() {
     let mut site = founded(None);
-    let receipts = [upload(&site, "two"), upload(&site, "three")].join(" ");
+    _ = [upload(&site, "two"), upload(&site, "three")];
     offline(&mut site, "rm -r catalog-? store-?/log/00000000000000000002-*");
     await_stop(&site, 3, "its log ends at snapshot 1, but it has held snapshot 3");
     site.expect("log resolve --config coordinator-0", 4, "--accept-loss");
     resolve_everywhere(&mut site, "--accept-loss");
-    assert_batches(&site, 1);
+    await_stop(&site, 3, "trefoil reopen");
     site.expect("batches --profile 1", 4, "no longer has snapshot");
 
-    shell(&site, &format!("mkdir old; cp {receipts} old"));
-    ["three", "two"].iter().for_each(|batch| _ = upload(&site, batch));
+    refresh(&site, 3);
+    reopen(&site);
     assert_batches(&site, 3);
     site.ok("batches --profile 1");
-    site.ok(&format!("log compare --config coordinator-0 old/two.receipt old/three.receipt {receipts}"));
 }
 
 #[test]
@@ -133,19 +155,20 @@ fn a_party_with_empty_disks_waits_for_one_that_is_below_its_word() {
 }
 
 #[test]
-fn batches_that_are_uploaded_again_end_the_hospitals_alarm() {
+fn a_loss_without_a_restore_stops_the_hospital_s_batches_from_any_machine_until_it_has_refreshed() {
     let mut site = founded(None);
     offline(&mut site, &format!("mkdir old; cp -a {DISKS} old"));
     upload(&site, "two");
     offline(&mut site, &format!("rm -r {DISKS}; mv old/* ."));
-    site.expect("upload --profile 1 --work-dir work --batch three visits=visits.csv", 2, "lost changes");
-    // From a machine without the receipts.
+    let third = "upload --profile 1 --work-dir work --batch three visits=visits.csv";
+    site.expect(third, 2, "no longer has snapshot 2");
     shell(&site, "mv 1.notes aside");
+    site.expect(third, 2, "lost changes");
+    refresh(&site, 2);
     upload(&site, "three");
     shell(&site, "mv aside/* 1.notes");
-    site.expect("batches --profile 1", 4, "no longer has snapshot 2");
-    upload(&site, "two");
     site.ok("batches --profile 1");
+    assert_batches(&site, 3);
 }
 
 #[test]
@@ -160,8 +183,9 @@ fn a_backup_that_is_copied_over_a_newer_store_is_a_fork_that_operators_decide() 
     site.expect(&format!("log resolve --config coordinator-0 {restored} {night}"), 4, "on one side");
     resolve_everywhere(&mut site, &restored);
     eventually(|| site.run("status --profile ada").0 == 0);
-    // The parties may still have it waiting, and merge it unasked. It counts once either way.
-    upload(&site, "night");
+    // The parties may still have the other side's batch waiting, and merge it unasked. It counts once either way.
+    eventually(|| site.run("status --json --profile ada").1.matches("\"uploads\": 0").count() == 3);
+    refresh(&site, 3);
     assert_batches(&site, 3);
 }
 
@@ -171,7 +195,7 @@ fn a_rival_in_one_store_is_dropped_beside_a_coordinator_of_another_name() {
     offline(&mut site, &format!("mkdir old rival; cp -a {DISKS} old"));
     upload(&site, "rival");
     offline(&mut site, &format!("mv {DISKS} rival; mv old/* ."));
-    site.ok("batches --profile 1 --give-up rival");
+    shell(&site, "rm -r 1.notes");
     let receipt = upload(&site, "two");
     site.write("standby", &site.read("coordinator-1").replace("name = \"a\"", "name = \"b\""));
     offline(&mut site, "cp -a rival/store-1/log store-1");

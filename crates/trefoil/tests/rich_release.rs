@@ -58,7 +58,9 @@ fn its_backups_come_back_whole() {
     shell(&site, "rm -r store-? catalog-?");
     (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
     start_all(&mut site);
-    (1..=2).for_each(|it| drop(site.ok(&format!("batches --profile {it}"))));
+    for hospital in 1..=2 {
+        crate::restores::confirm(&site, hospital);
+    }
     (0..3).for_each(|p| {
         drop(site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets")))
     });

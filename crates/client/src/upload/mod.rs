@@ -1,6 +1,6 @@
 //! What a hospital does: upload a batch, list its batches, withdraw one.
 
-mod losses;
+mod legacy;
 mod macs;
 mod party;
 mod receipts;
@@ -25,9 +25,9 @@ use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use party::{Conversation, Offer, Outcome};
-use receipts::{Options, Saved};
+use receipts::{Details, Saved};
 use recheck::Recheck;
-pub use recovery::give_up;
+pub use recovery::{Advice, StatedChange, confirm};
 pub use refresh::{FullExport, Refreshed, refresh, superseded};
 use resume_token::ResumeToken;
 use serde::{Deserialize, Serialize};
@@ -40,6 +40,7 @@ use crate::schema::SchemaClient;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
+use trefoil_store::recovery::Step;
 pub use trefoil_store::upload::{Failure, Receipt, Wait};
 use trefoil_store::upload::{LostSharing, SignedReceipt, Stamp, Statement, check_name};
 use trefoil_store::{BatchKind, BatchName, Digest, RecordedSchema, SchemaId};
@@ -48,7 +49,6 @@ use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature, stretch
 /// How long the parties' lists may differ on a batch. They store a snapshot in turn.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
 const AGREEMENT_PAUSE: Duration = Duration::from_millis(100);
-const GIVE_UP_FIRST: &str = "To send these in its place, first run `trefoil batches --give-up` with its name";
 
 /// How far an upload has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,14 +149,10 @@ pub struct Done {
 }
 
 impl Done {
-    fn new(file: Saved, replaced: Option<String>, receipts: Option<&Notes>) -> Self {
-        let acknowledgment = file.acknowledgment.clone();
-        Self {
-            acknowledgment,
-            replaced,
-            is_outdated: false,
-            unsaved: receipts.and_then(|notes| file.save(notes).err()),
-        }
+    fn new(acknowledgment: Acknowledgment, details: Details, receipts: Option<&Notes>) -> Self {
+        let (replaced, file) = (details.replaced.clone(), Saved::new(acknowledgment.clone(), details));
+        let unsaved = receipts.and_then(|notes| file.save(notes).err());
+        Self { acknowledgment, replaced, is_outdated: false, unsaved }
     }
 }
 
@@ -174,8 +170,7 @@ pub async fn upload(
     done.map(|done| done.acknowledgment)
 }
 
-/// As [`upload`], and saves the receipt. While the parties lack what the `saved` receipts say, it refuses all but the
-/// next of those changes.
+/// As [`upload`], and saves the receipt. It first tells the parties of any `saved` receipt that their logs lack.
 pub async fn upload_after(
     profile: &Profile,
     saved: Option<&Notes>,
@@ -186,10 +181,11 @@ pub async fn upload_after(
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
     let uploaded = async {
-        let hospital = Hospital::with(profile, saved)?;
+        let hospital = Hospital::new(profile)?;
         let name = hospital.batch_name(name)?;
         let schema = hospital.schema_for(&name, &export).await?;
         let is_list = export.kind() == BatchKind::Patients;
+        hospital.admit(saved, &name.name, if is_list { Step::List } else { Step::Rows }).await?;
         let input = Input::new(profile, name.clone(), export, workspace, &schema);
         let done = send(&hospital, saved, input, duplicates, progress).await?;
         if is_list {
@@ -207,7 +203,6 @@ async fn send(
     duplicates: Duplicates,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
-    let input = hospital.as_first_sent(input, saved).await?;
     let (name, input) = (input.name.clone(), hospital.as_first_read(input).await?);
     let (mut shared, earlier) = hospital.prepare(&input, &progress).await?;
     if shared.batch.kind == BatchKind::Patients && shared.is_empty() {
@@ -217,33 +212,19 @@ async fn send(
     if duplicates == Duplicates::Refuse {
         shared = hospital.with_retyped_tallies(shared, &input, &earlier).await?;
     }
-    let (losses, options) = (hospital.losses(saved).await?, Options::of(&input.export));
-    if let Some(lost) = losses.first_of(&name.name).filter(|it| it.schema != input.schema_id) {
-        shared = hospital.with_first_values(shared, lost, &input).await?;
-    }
-    let (standing_lists, spares) = (earlier.standing_lists(), losses.must_not_stand(&name.name, &options));
-    shared.batch.spares_later_batches = spares && standing_lists.is_some();
-    if losses.missing().any(|it| it.name() == name.name && it.may_repeat_keys()) {
-        shared.batch.let_repeat_keys();
-    }
-    progress(Progress::StandingLists(standing_lists.filter(|_| !spares)));
+    progress(Progress::StandingLists(earlier.standing_lists()));
     let shared = Arc::new(shared);
     if token_key::is_unknown(&input, &earlier) {
         progress(Progress::UnknownTokenKey);
     }
     let admitted = async {
-        let admitted = losses.admit_batch(&name.name, &options, standing_lists.is_some());
-        let again = hospital.unless_in_the_way(admitted, options.replaces.as_deref()).await?;
-        if let Some(receipt) = again.and_then(|lost| lost.awaited_rows()) {
-            return hospital.check_same_rows(receipt, &shared, &input).await.map(|()| (again, None, None));
-        }
         check_new(&input, &shared, duplicates, &earlier)?;
         // Another batch may have come meanwhile. One that is in adds nothing, and blocked uploads may be waiting for it.
         let is_compared = duplicates == Duplicates::Refuse && !earlier.has(&name.name);
         let turn = if is_compared { Turn::take(&input.workspace.folder).await? } else { None };
         let recheck = Recheck::begin(hospital, &input, &shared).await?;
         check_new(&input, &shared, duplicates, &recheck.earlier)?;
-        Ok((again, turn, is_compared.then_some(recheck)))
+        Ok((turn, is_compared.then_some(recheck)))
     };
     let admitted = admitted.await;
     if matches!(admitted, Err(Failure::Refused(_))) {
@@ -251,22 +232,18 @@ async fn send(
     }
     let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
     let commands = Vec::from_iter(keys.map(|key| macs::command(key, &input, &shared.portions)));
-    let ((again, turn, recheck), stamp) = (admitted?, hospital.stamp(&commands).await?);
+    let ((turn, recheck), stamp) = (admitted?, hospital.stamp(&commands).await?);
 
     let outcomes = hospital.submit(&shared, Offer::At(stamp), turn, recheck, &progress).await;
     let effect = outcomes.as_deref().ok().and_then(verdict::effect);
-    let receipts = hospital.receipts_after(outcomes, &shared, &input, &progress).await;
-    let receipts = receipts.map_err(|failure| match failure {
-        Failure::Refused(why) if again.and_then(|lost| lost.awaited_rows()).is_some() => Failure::Refused(format!(
-            "{why}. This batch was lost: to send it in any other form, first run `trefoil batches --give-up` with its name"
-        )),
-        other => other,
-    });
-    let acknowledgment = hospital.acknowledgment_of(receipts?, shared, input).await?;
-    let replaced = effect.as_ref().map_or(&options.replaces, |it| &it.replaced).clone();
-    let done = Done::new(losses.file_for(acknowledgment, again, Some((effect, options))), replaced, saved);
-    hospital.report_if_last(again, saved).await;
-    Ok(Done { is_outdated: earlier.is_outdated(&name.name), ..done })
+    let receipts = hospital.receipts_after(outcomes, &shared, &input, &progress).await?;
+    let details = Details {
+        is_list: input.export.kind() == BatchKind::Patients,
+        replaced: effect.map_or_else(|| input.export.replaces.clone(), |it| it.replaced),
+        ended: Vec::new(),
+    };
+    let acknowledgment = hospital.acknowledgment_of(receipts, shared, input).await?;
+    Ok(Done { is_outdated: earlier.is_outdated(&name.name), ..Done::new(acknowledgment, details, saved) })
 }
 
 /// Refuses repeated keys, stale rows and forgotten tables, unless the batch is in. Then it adds nothing, and may have to be sent again.
@@ -292,13 +269,6 @@ fn cannot_compare(error: std::io::Error) -> Failure {
     Failure::Unavailable(format!("cannot compare the rows with those that are in: {error}"))
 }
 
-fn cannot_compare_with(lost: &Receipt, failure: &Failure) -> Failure {
-    Failure::Unavailable(format!(
-        "{} was lost, and these rows cannot be compared with it under its schema: {failure}. {GIVE_UP_FIRST}",
-        lost.name
-    ))
-}
-
 fn other_rows(name: &BatchName) -> Failure {
     Failure::Refused(format!(
         "{name} was uploaded before with other rows, or with a key that this profile lacks, and that batch is in. \
@@ -319,20 +289,19 @@ pub async fn withdraw_after(profile: &Profile, receipts: &Notes, name: &str) -> 
 async fn try_withdraw(profile: &Profile, saved: Option<&Notes>, name: &str) -> Result<Done, Failure> {
     let hospital = Hospital::new(profile)?;
     let name = hospital.batch_name(name)?;
-    let losses = hospital.losses(saved).await?;
-    let unreplaced = losses.replacement_of(&name.name).is_none().then_some(&*name.name);
-    let again = hospital.unless_in_the_way(losses.admit_withdrawal(&name.name), unreplaced).await?;
+    if hospital.admit(saved, &name.name, Step::Withdrawal).await?.ends_list(&name.name) {
+        // The restore may have undone its erasure too.
+        await_erasure(profile, &name.name).await?;
+    }
     let stamp = hospital.stamp(&[name.intent_to_withdraw()]).await?;
     let receipts = verdict::of(|party| hospital.parties[party].withdraw(&name.name, stamp)).await?;
     let acknowledgment = agree_on(&name, receipts)?;
-    match acknowledgment.receipt.fate.withdrawn {
-        Some(_) => {
-            let done = Done::new(losses.file_for(acknowledgment, again, None), None, saved);
-            hospital.report_if_last(again, saved).await;
-            Ok(done)
-        }
-        None => Err(Failure::Tampered(format!("the receipts do not say that {name} was withdrawn"))),
+    if acknowledgment.receipt.fate.withdrawn.is_none() {
+        return Err(Failure::Tampered(format!("the receipts do not say that {name} was withdrawn")));
     }
+    let schema = hospital.schemas.record(acknowledgment.receipt.schema).await?;
+    let is_list = receipts::is_list(&acknowledgment.receipt, &schema.version.schema);
+    Ok(Done::new(acknowledgment, Details { is_list, ..Details::default() }, saved))
 }
 
 /// Has the patients of an acknowledged list erased at once, and waits until all three parties say that they are.
@@ -357,8 +326,8 @@ pub struct Listing {
     pub acknowledged: Vec<Acknowledgment>,
     /// Those of which both holders have lost some share. Nobody has signed these receipts.
     pub lost: Vec<Receipt>,
-    /// Why a receipt that this machine lacks could not be saved.
-    pub unsaved: Option<String>,
+    /// What the hospital must do after a restore.
+    pub advice: Advice,
 }
 
 impl Listing {
@@ -382,25 +351,16 @@ pub async fn list_batches(profile: &Profile) -> Result<Vec<Acknowledgment>, Fail
     listing.check_none_is_lost().map(|()| listing.acknowledged)
 }
 
-/// As [`list_batches`], but it lists the lost ones too, and fails if a party has gone back on one of these `earlier`
-/// acknowledgments.
+/// As [`list_batches`], but it lists the lost ones too. It tells the parties of any of these `earlier` acknowledgments
+/// that the log lacks, and fails if one party alone has gone back on one.
 pub async fn list_batches_against(profile: &Profile, earlier: &[Acknowledgment]) -> Result<Listing, Failure> {
     let own = earlier.iter().filter(|it| Role::Hospital(it.receipt.name.hospital) == profile.role);
-    list_against(profile, |_| Ok(own.cloned().map(Saved::from).collect())).await
+    list_against(profile, |_| Ok(own.map(|it| Saved::new(it.clone(), Details::default())).collect())).await
 }
 
-/// As [`list_batches_against`] the saved `receipts`, to which it adds those that are lacking. Parties that wait to be
-/// reopened are told whether the receipts are upheld.
+/// As [`list_batches_against`] the saved `receipts`. It confirms nothing, and saves nothing.
 pub async fn list_batches_after(profile: &Profile, receipts: &Notes) -> Result<Listing, Failure> {
-    let listing = list_against(profile, |hospital| receipts::read(receipts, hospital)).await;
-    let hospital = Hospital::with(profile, Some(receipts))?;
-    if let Err(Failure::Tampered(_)) = listing {
-        hospital.retract_upheld().await;
-    }
-    let mut listing = listing?;
-    let files = hospital.unsaved(&listing.acknowledged, receipts).await?;
-    listing.unsaved = files.iter().find_map(|it| it.save_as_listed(receipts).err()).map(|it| it.to_string());
-    hospital.report_upheld(receipts).await.map(|()| listing)
+    list_against(profile, |hospital| receipts::read(receipts, hospital)).await
 }
 
 async fn list_against(
@@ -408,9 +368,10 @@ async fn list_against(
     saved: impl FnOnce(u32) -> Result<Vec<Saved>, Failure>,
 ) -> Result<Listing, Failure> {
     let hospital = Hospital::new(profile)?;
-    let (deadline, mut agreed) = (Instant::now() + stretched(AGREEMENT_TIMEOUT), BTreeMap::new());
     let earlier = saved(hospital.number)?;
-    let mut listed = hospital.list(&earlier, &profile.network).await?;
+    let advice = hospital.report(&earlier).await?;
+    let (deadline, mut agreed) = (Instant::now() + stretched(AGREEMENT_TIMEOUT), BTreeMap::new());
+    let mut listed = hospital.list(&earlier).await?;
     // Batches that come later need not be shown, so a stream of uploads holds nothing up.
     let mut open: Vec<BatchName> = listed.keys().cloned().collect();
     loop {
@@ -419,7 +380,7 @@ async fn list_against(
         }
         open.retain(|name| !agreed.contains_key(name));
         if open.is_empty() {
-            let mut listing = Listing::default();
+            let mut listing = Listing { advice, ..Listing::default() };
             for batch in agreed.into_values() {
                 match batch {
                     Agreed::Acknowledged(acknowledgment) => listing.acknowledged.push(acknowledgment),
@@ -434,7 +395,7 @@ async fn list_against(
             return Err(verdict::disagreement(&open, &listed));
         }
         sleep(AGREEMENT_PAUSE).await;
-        listed = hospital.list(&earlier, &profile.network).await?;
+        listed = hospital.list(&earlier).await?;
     }
 }
 
@@ -577,37 +538,6 @@ impl Hospital {
         Ok(verdict::stamp(&places.map_err(verdict::turned_away)?, commands))
     }
 
-    /// Fails unless these are the rows of the `lost` batch.
-    async fn check_same_rows(
-        &self,
-        lost: &Receipt,
-        rows: &Arc<SharedBatch>,
-        input: &Input,
-    ) -> Result<(), Failure> {
-        match self.is_repeat(lost, rows.clone(), input.clone()).await {
-            Ok(true) => Ok(()),
-            Ok(false) => Err(Failure::Refused(format!(
-                "{} was lost, and had other rows or options, or a key that this profile lacks. {GIVE_UP_FIRST}",
-                lost.name
-            ))),
-            Err(failure) => Err(cannot_compare_with(lost, &failure)),
-        }
-    }
-
-    /// For a `lost` batch that must come again under another schema than its own.
-    async fn with_first_values(
-        &self,
-        rows: SharedBatch,
-        lost: &Receipt,
-        input: &Input,
-    ) -> Result<SharedBatch, Failure> {
-        let first =
-            self.under_schema(lost.schema, input).await.map_err(|it| cannot_compare_with(lost, &it))?;
-        let input = input.clone();
-        let read = tokio::task::spawn_blocking(move || rows.without_padding_of(&first.schema, &input)).await;
-        read.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())).map_err(cannot_compare)
-    }
-
     async fn earlier(&self, input: &Input) -> Result<stale::Earlier, Failure> {
         self.ask_for_earlier(input).await.map_err(verdict::turned_away)
     }
@@ -620,10 +550,12 @@ impl Hospital {
         Ok(stale::Earlier { macs: macs.await?, at_stake: at_stake.await? })
     }
 
-    /// Fails if a party has gone back on an `earlier` acknowledgment.
-    async fn list(&self, earlier: &[Saved], network: &Network) -> Result<Listed, Failure> {
+    /// Fails if one party alone has gone back on an `earlier` acknowledgment.
+    async fn list(&self, earlier: &[Saved]) -> Result<Listed, Failure> {
         let lists = try_join_all(self.parties.iter().map(Conversation::list)).await?;
-        self.check_upheld(earlier, &lists, network).await?;
+        let logs =
+            Vec::from_iter(lists.iter().map(|list| list.iter().map(Statement::receipt).cloned().collect()));
+        recovery::check_none_stands_alone(earlier, &logs)?;
         let mut listed = Listed::new();
         for (party, receipts) in lists.into_iter().enumerate() {
             for statement in receipts {
@@ -690,10 +622,9 @@ impl Hospital {
 
     /// The schemas of the `wanted` batches, as two parties' logs have them.
     async fn schemas_of(&self, wanted: impl Fn(&Receipt) -> bool) -> Result<BTreeSet<SchemaId>, Failure> {
-        let logs = try_join_all(self.parties.iter().map(Conversation::logged)).await;
         let ids =
             |log: &Vec<Receipt>| BTreeSet::from_iter(log.iter().filter(|it| wanted(it)).map(|it| it.schema));
-        let said = Vec::from_iter(logs.map_err(verdict::turned_away)?.iter().map(ids));
+        let said = Vec::from_iter(self.logs().await?.iter().map(ids));
         Ok(said
             .iter()
             .flatten()

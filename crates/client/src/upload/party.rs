@@ -8,11 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
+use trefoil_store::recovery::{Due, Loss, StatedChange};
 use trefoil_store::upload::{
     AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Places, Receipt, Reply,
     Request, SignedReceipt, Stamp, Statement, TableMacs, Wait,
 };
-use trefoil_store::{Digest, Folder, ObjectId, Position, encode};
+use trefoil_store::{Folder, ObjectId, Position, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
 use super::recheck::Recheck;
@@ -89,30 +90,21 @@ impl Conversation {
         self.pages(request, read).await
     }
 
-    pub(super) async fn restores(&self) -> Result<BTreeSet<Digest>, Failure> {
+    /// Returns the steps that the party asks for, once it has kept these `losses`.
+    pub(super) async fn report(&self, losses: Vec<Loss>) -> Result<BTreeSet<Due>, Failure> {
+        let request = Request::Report(losses);
         let ask = || async {
-            match self.call(&Request::Restores, CALL_TIMEOUT).await? {
-                Reply::Restores(names) => Ok(Some(names)),
+            match self.call(&request, CALL_TIMEOUT).await? {
+                Reply::Dues(dues) => Ok(Some(dues)),
                 _ => Ok(Some(BTreeSet::new())),
             }
         };
         persist(ask).await
     }
 
-    pub(super) async fn say_upheld(&self, restores: BTreeSet<Digest>) -> Result<(), Failure> {
-        let request = Request::Upheld(restores);
+    pub(super) async fn confirm(&self, last: &StatedChange) -> Result<(), Failure> {
+        let request = Request::Confirm(last.clone());
         persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(|_| Some(())) }).await
-    }
-
-    pub(super) async fn effects(&self, receipts: Vec<Receipt>) -> Result<Vec<Option<Effect>>, Failure> {
-        let request = Request::Effects(receipts);
-        let ask = || async {
-            match self.call(&request, CALL_TIMEOUT).await? {
-                Reply::Effects(effects) => Ok(Some(effects)),
-                _ => Ok(Some(Vec::new())),
-            }
-        };
-        persist(ask).await
     }
 
     /// What the party's log says of each of the hospital's batches.
@@ -299,11 +291,10 @@ impl Conversation {
         let reply = self.client.call(request, timeout).await.map_err(|error| match request {
             Request::Announce
             | Request::Places
-            | Request::Restores
+            | Request::Report(_)
             | Request::LastChange
             | Request::Superseded(_)
             | Request::Logged(_)
-            | Request::Effects(_)
             | Request::List(_)
             | Request::TableMacs(_) => Failure::from(error),
             // Anybody on the link can refuse a connection, and an earlier one may have carried the change.

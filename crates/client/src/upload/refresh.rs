@@ -6,12 +6,13 @@ use std::sync::Arc;
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 use trefoil_schema::Schema;
+use trefoil_store::recovery::Step;
 use trefoil_store::upload::{Stamp, check_name};
-use trefoil_store::{Digest, OptOuts, Position, Refresh};
+use trefoil_store::{BatchKind, Digest, OptOuts, Position, Refresh};
 use trefoil_wire::Profile;
 
 use super::party::{Conversation, Offer};
-use super::receipts::Options;
+use super::receipts::Details;
 use super::resume_token::ResumeToken;
 use super::sharing::{Input, SharedBatch};
 use super::stale::{self, Earlier};
@@ -93,7 +94,13 @@ pub async fn refresh(
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Refreshed, Failure> {
     let refreshed = async {
-        let hospital = Hospital::with(profile, saved)?;
+        let hospital = Hospital::new(profile)?;
+        let step = if export.opt_outs.is_some() { Step::PresentState } else { Step::Rows };
+        let advice = hospital.admit(saved, name, step).await?;
+        for list in export.ends.iter().filter(|list| advice.ends_list(list)) {
+            // The restore may have undone its erasure too.
+            super::await_erasure(profile, list).await?;
+        }
         let after = hospital.last_change().await?;
         let schema = hospital.schema_for(&hospital.batch_name(name)?, &export.tables).await?;
         export.check_tables(&schema.version.schema)?;
@@ -104,7 +111,7 @@ pub async fn refresh(
             .chain(export.opt_outs.as_ref().map(|_| &list_name))
             .try_for_each(|it| check_name(it))?;
         let prepare = async |name: &str, export: &Export| {
-            let hospital = Hospital::with(profile, saved)?;
+            let hospital = Hospital::new(profile)?;
             let input = Input::new(profile, hospital.batch_name(name)?, export.clone(), workspace, &schema);
             let (shared, earlier) = hospital.prepare(&input, &progress).await?;
             Ok::<_, Failure>(Part { hospital, input, shared, earlier })
@@ -188,12 +195,12 @@ impl Part {
         progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Done, Failure> {
         let (hospital, input, shared) = (self.hospital, self.input, Arc::new(self.shared));
-        let (losses, options) = (hospital.losses(saved).await?, Options::of(&input.export));
+        let ended = shared.batch.refresh.iter().flat_map(|it| it.ends.clone()).collect();
+        let details = Details { is_list: shared.batch.kind == BatchKind::Patients, replaced: None, ended };
         let outcomes = hospital.submit(&shared, Offer::At(stamp), None, None, progress).await;
-        let effect = outcomes.as_deref().ok().and_then(verdict::effect);
         let receipts = hospital.receipts_after(outcomes, &shared, &input, progress).await?;
         let acknowledgment = hospital.acknowledgment_of(receipts, shared, input).await?;
-        Ok(Done::new(losses.file_for(acknowledgment, None, Some((effect, options))), None, saved))
+        Ok(Done::new(acknowledgment, details, saved))
     }
 }
 

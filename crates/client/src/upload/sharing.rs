@@ -38,8 +38,6 @@ pub(super) struct SharedBatch {
     spool: Spool,
     /// For telling a repeat. The files may be pipes, or have changed.
     plain: Chunks,
-    /// The rows as they were read, if they are sent without their padding.
-    padded: Option<Chunks>,
     /// Each with the number of its share.
     objects: HashMap<Commitment, (usize, Slot)>,
 }
@@ -167,7 +165,6 @@ impl SharedBatch {
             bad_keys: None,
             spool,
             plain,
-            padded: None,
             objects,
         })
     }
@@ -178,45 +175,7 @@ impl SharedBatch {
 
     /// Whether `content` is the MAC of these rows, which were read as `input`, under the schema of `earlier`.
     pub(super) fn has_content(&self, content: Digest, input: &Input, earlier: &Input) -> io::Result<bool> {
-        for rows in [&self.plain].into_iter().chain(&self.padded) {
-            if rows.has_content(content, input, earlier)? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// These rows as the parties would have converted them from the `first` schema: a text that was a `CHAR(n)` there, and
-    /// is none now, loses the spaces at its end.
-    pub(super) fn without_padding_of(self, first: &Schema, input: &Input) -> io::Result<Self> {
-        let was_padded = |table: &Table, column: &Column| {
-            let old = first.table(&table.name).and_then(|it| it.column(&column.name));
-            old.is_some_and(Column::may_have_padding) && !column.is_padded
-        };
-        if !input.schema.tables.iter().any(|table| table.columns.iter().any(|it| was_padded(table, it))) {
-            return Ok(self);
-        }
-        let trim = |table: &Table, row: &mut [Datum]| {
-            for (column, value) in table.columns.iter().zip(row) {
-                if let Datum::Text(text) = value
-                    && was_padded(table, column)
-                {
-                    text.truncate(text.trim_end_matches(' ').len());
-                }
-            }
-        };
-        let rows = self.plain.changed_runs_under(&input.schema, input, this_year(), trim)?;
-        let (runs, sizes, tallies) =
-            rows.ok_or_else(|| io::Error::other("without its padding, a row breaks the schema"))?;
-        let chunks = Chunks::merge(input, runs, sizes, &mut || ())?;
-        if chunks.contents == self.plain.contents {
-            return Ok(self);
-        }
-        self.resume_token.spend();
-        let resume_token =
-            ResumeToken::claim(&input.workspace.folder, &input.profile, &input.name, chunks.contents[0]);
-        let shared = Self::share(input, chunks, tallies, self.portions, resume_token, &mut || ())?;
-        Ok(Self { bad_keys: self.bad_keys, padded: Some(self.plain), ..shared })
+        self.plain.has_content(content, input, earlier)
     }
 
     /// Tallies each table of `schema` once more, if its columns had other types in the `earlier` one.
@@ -349,16 +308,6 @@ impl Chunks {
 
     /// These rows of `schema` as the schema of `earlier` encodes them, or `None` if it has no place for one.
     fn runs_under(&self, schema: &Schema, earlier: &Input, year: i32) -> io::Result<Option<Rows>> {
-        self.changed_runs_under(schema, earlier, year, |_, _| ())
-    }
-
-    fn changed_runs_under(
-        &self,
-        schema: &Schema,
-        earlier: &Input,
-        year: i32,
-        change: impl Fn(&Table, &mut [Datum]),
-    ) -> io::Result<Option<Rows>> {
         let mut runs = Runs::new(earlier.workspace.spool(), earlier.schema.table_groups.len());
         let mut builder = BatchBuilder::new(&earlier.schema, earlier.name.hospital);
         for (number, table) in schema.tables.iter().enumerate() {
@@ -366,8 +315,7 @@ impl Chunks {
             let place = earlier.schema.tables.iter().position(|old| old.name == table.name);
             for slot in slots {
                 let planes: Vec<_> = planes_in(&self.spool.get(slot)?, *size).collect();
-                for mut row in rows_in(schema, number, &planes) {
-                    change(table, &mut row);
+                for row in rows_in(schema, number, &planes) {
                     let Some(place) = place else { return Ok(None) };
                     let row = as_row_of(&earlier.schema.tables[place], table, row);
                     if row.is_none_or(|row| builder.push(place, &row).is_err()) {

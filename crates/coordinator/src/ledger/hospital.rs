@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
+use trefoil_store::recovery::{LOSSES_PER_REPORT, Loss, Lost, StatedChange};
 use trefoil_store::upload::{
     AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request,
     SPARE_MACS, SignedReceipt, Stamp, Statement, TableMacs, check_name,
@@ -110,7 +111,6 @@ impl UploadSession {
                 self.ledger.intake.announce(self.connection, self.transfer.lock().is_none());
                 Ok(Reply::Noted)
             }
-            Request::Submit(batch) => self.submit(PendingChange::Add(batch.into()), None).await,
             Request::SubmitAt(batch, stamp) => {
                 match self.submit(PendingChange::Add(batch.into()), Some(stamp)).await? {
                     Reply::Done(signed) => {
@@ -124,15 +124,16 @@ impl UploadSession {
                 self.submit(PendingChange::Resend { batch: batch.into(), lost }, None).await
             }
             Request::Put(part) => self.put(part).await.map(|()| Reply::Noted),
-            Request::Withdraw(name) => self.withdraw(name, None).await,
-            Request::WithdrawAt(name, stamp) => self.withdraw(name, Some(stamp)).await,
+            Request::WithdrawAt(name, stamp) => self.withdraw(name, stamp).await,
             Request::Places => Ok(Reply::Places(self.ledger.queue_of(self.hospital).places())),
             Request::Logged(after) => self.logged(after).await.map(Reply::Logged),
-            Request::Effects(receipts) => self.effects(&receipts).await.map(Reply::Effects),
+            Request::Effects(_) => Ok(Reply::Noted),
             Request::Restores => Ok(Reply::Restores(self.ledger.continuity().open_restores())),
             Request::Upheld(restores) => {
-                self.ledger.continuity().note_upheld(self.hospital, &restores).await.map(|()| Reply::Noted)
+                self.ledger.note_old_listing(self.hospital, restores.is_empty()).await.map(|()| Reply::Noted)
             }
+            Request::Report(losses) => self.ledger.note_losses(self.hospital, losses).await.map(Reply::Dues),
+            Request::Confirm(last) => self.ledger.confirm(self.hospital, &last).await.map(|()| Reply::Noted),
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
             Request::AtStake(replaced, own) => self.at_stake(replaced, own).await.map(Reply::AtStake),
@@ -152,15 +153,17 @@ impl UploadSession {
         }
         batch.replaces.iter().chain([&batch.name.name]).try_for_each(|name| check_name(name))?;
         ledger.await_caught_up().await?;
-        if batch.spares_later_batches && ledger.stored_format().await? < STANDING_LISTS_FORMAT {
-            return Err(Failure::Unavailable("it has yet to hear that the upgrade is finalized".into()));
+        if batch.spares_later_batches {
+            return Err(Failure::Refused(
+                "a lost list is no longer repeated; upgrade the trefoil program".into(),
+            ));
         }
         let schema = ledger.schema_of_batch(batch).await?;
         ledger.check_refresh(&pending).await?;
         let tables = schema.version.schema.tables.len();
         let has_lists = batch.manifest.sizes.table_rows.iter().skip(tables).any(|&rows| rows > 0);
         let corrects = has_lists || withdraws_list(&ledger.log.history(), &pending);
-        let would_stand = schema.format() >= STANDING_LISTS_FORMAT && !batch.spares_later_batches;
+        let would_stand = schema.format() >= STANDING_LISTS_FORMAT;
         let reach = match batch.kind {
             // The rows of a refresh keep the place of its list too.
             BatchKind::Patients if batch.refresh.is_some() => Reach::Unordered,
@@ -172,7 +175,9 @@ impl UploadSession {
         let rank = Rank::new(stamp, reach)?;
         let is_settled = pending.is_settled_in(&ledger.log.history());
         if !is_settled && ledger.intake.look_up(&pending.digest()).is_none() {
-            if matches!(pending, PendingChange::Resend { .. }) && !self.may_replace(batch).await? {
+            if !matches!(pending, PendingChange::Resend { .. }) {
+                ledger.admit_change(self.hospital, Some((batch, &schema))).await?;
+            } else if !self.may_replace(batch).await? {
                 return Ok(Reply::Noted);
             }
             check_erased(ledger, &pending).await?;
@@ -231,13 +236,6 @@ impl UploadSession {
                 Err(Failure::Unavailable(format!("the shares of {} are not known to be lost", new.name)))
             }
         }
-    }
-
-    async fn effects(&self, receipts: &[Receipt]) -> Result<Vec<Option<Effect>>, Failure> {
-        self.uploads.repair.await_restored().await?;
-        let history = self.ledger.log.history();
-        let is_known = |it: &&Receipt| it.name.hospital == self.hospital && history.contains(it.fate.added);
-        Ok(receipts.iter().map(|it| effect_of(&history, Some(it).filter(is_known)?)).collect())
     }
 
     /// Reads this party's shares of `datasets` afresh. Once that has ended, returns the folders with a lost one.
@@ -311,7 +309,7 @@ impl UploadSession {
         Ok(None)
     }
 
-    async fn withdraw(&self, name: String, stamp: Option<Stamp>) -> Result<Reply, Failure> {
+    async fn withdraw(&self, name: String, stamp: Stamp) -> Result<Reply, Failure> {
         let (ledger, name) = (&self.ledger, BatchName { hospital: self.hospital, name });
         ledger.await_caught_up().await?;
         let waits = ledger.intake.arrived().iter().any(|(it, _)| *it.name() == name);
@@ -325,9 +323,10 @@ impl UploadSession {
         }
         let pending = PendingChange::Withdraw(name);
         if !pending.is_settled_in(&ledger.log.history()) {
+            ledger.admit_change(self.hospital, None).await?;
             check_erased(ledger, &pending).await?;
             let ends_list = withdraws_list(&ledger.log.history(), &pending);
-            let rank = Rank::new(stamp, if ends_list { Reach::EndsList } else { Reach::Unordered })?;
+            let rank = Rank::new(Some(stamp), if ends_list { Reach::EndsList } else { Reach::Unordered })?;
             ledger.intake.enter_at(pending.clone(), Stage::Passed, rank)?;
             ledger.end_obstructed(&ledger.queue_of(self.hospital)).await?;
         }
@@ -539,7 +538,7 @@ fn store_refuses() -> Failure {
 /// times as large as it was on its way.
 fn check_size(request: &Request) -> Result<(), Failure> {
     let fits = match request {
-        Request::Submit(batch) | Request::SubmitAt(batch, _) | Request::Resend { batch, .. } => {
+        Request::SubmitAt(batch, _) | Request::Resend { batch, .. } => {
             let Manifest { sizes, datasets, .. } = &batch.manifest;
             datasets.len() == sizes.table_groups.len()
                 && batch.table_macs.len() <= 2 * sizes.table_rows.len() + SPARE_MACS
@@ -547,10 +546,16 @@ fn check_size(request: &Request) -> Result<(), Failure> {
                 && encode(batch).len() <= PART_BYTES
         }
         Request::Put(part) => part.bytes.len() <= PART_BYTES,
-        Request::Effects(receipts) => receipts.len() <= trefoil_store::upload::EFFECTS_PER_REQUEST,
-        Request::Upheld(restores) => restores.len() <= trefoil_store::upload::MAX_RESTORES,
-        Request::Withdraw(name)
-        | Request::WithdrawAt(name, _)
+        Request::Report(losses) => {
+            let is_named_well = |it: &Loss| match &it.change {
+                Lost::List(name) | Lost::Withdrawal(name) => check_name(name).is_ok(),
+                Lost::Batch => true,
+            };
+            losses.len() <= LOSSES_PER_REPORT && losses.iter().all(is_named_well)
+        }
+        Request::Upheld(restores) => restores.len() <= LOSSES_PER_REPORT,
+        Request::WithdrawAt(name, _)
+        | Request::Confirm(StatedChange::Sent(name) | StatedChange::Withdrew(name))
         | Request::Logged(Some(name))
         | Request::Superseded(Some(name))
         | Request::List(Some(name))
@@ -563,7 +568,9 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::Announce
         | Request::Places
+        | Request::Effects(_)
         | Request::Restores
+        | Request::Confirm(StatedChange::Nothing)
         | Request::CheckErasing
         | Request::LastChange
         | Request::Superseded(None)

@@ -33,6 +33,7 @@ pub(crate) mod parties;
 mod pins;
 mod progress;
 pub(crate) mod proposer;
+pub(crate) mod recovery;
 mod refresh;
 mod rematch;
 mod remerge;

@@ -94,7 +94,7 @@ impl Ledger {
             .ok_or_else(|| Failure::Refused(format!("{} is no part of its refresh", batch.name)))
     }
 
-    async fn check_can_refresh(self: &Arc<Self>) -> Result<(), Failure> {
+    pub(super) async fn check_can_refresh(self: &Arc<Self>) -> Result<(), Failure> {
         match self.stored_format().await? {
             Change::NUMBERED_FORMAT.. => Ok(()),
             format => Err(Failure::Refused(format!(

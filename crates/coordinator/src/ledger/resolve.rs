@@ -16,6 +16,8 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Service, rpc, stretched};
 use super::custody::Cut;
 use super::parties::{Request, decoded};
 use super::sync::Standing;
+use crate::audit::now_s;
+use crate::continuity::{Gap, Record};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const SEIZE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -89,24 +91,27 @@ async fn fetch(endpoint: &Endpoint, party: Party) -> Result<Vec<Position>, Failu
 
 /// Drops this party's entries from `number` on. That takes the term from its coordinator, which must be restarted.
 pub async fn give_way(config: &Config, own: &CoordinatorConfig, number: u64) -> Result<(), Failure> {
-    drop_entries(config, own, |found| found.log.iter().copied().filter(|it| it.number >= number).collect())
-        .await
+    let later = |found: &OwnLog| found.log.iter().copied().filter(|it| it.number >= number).collect();
+    drop_entries(config, own, later, false).await
 }
 
-/// The same for these strays.
+/// The same for these strays. If they `are_lost`, withdrawals may be among them, and the party must be reopened as after a
+/// restore.
 pub async fn drop_strays(
     config: &Config,
     own: &CoordinatorConfig,
     strays: &[Position],
+    are_lost: bool,
 ) -> Result<(), Failure> {
-    drop_entries(config, own, |found| found.strays.iter().copied().filter(|it| strays.contains(it)).collect())
-        .await
+    let chosen = |found: &OwnLog| found.strays.iter().copied().filter(|it| strays.contains(it)).collect();
+    drop_entries(config, own, chosen, are_lost).await
 }
 
 async fn drop_entries(
     config: &Config,
     own: &CoordinatorConfig,
     choose: impl FnOnce(&OwnLog) -> BTreeSet<Position>,
+    leaves_gap: bool,
 ) -> Result<(), Failure> {
     let (catalog, copy) = open(config, own).await?;
     let owner = owner(config)?;
@@ -123,10 +128,14 @@ async fn drop_entries(
         let Some(highest) = dropped.last().map(|position| position.number) else { return Ok(()) };
         let head = found.log.iter().filter(|position| !dropped.contains(position)).count() as u64;
         Cut { head, highest }.record(term.clone(), &config.store).await.map_err(in_full)?;
-        StoredLog { catalog: term.catalog(), copy: &copy }
-            .drop_entries(&term, &dropped)
-            .await
-            .map_err(in_full)
+        let stored = StoredLog { catalog: term.catalog(), copy: &copy };
+        if leaves_gap {
+            let history = stored.history(&config.network.signing_keys()).await.map_err(in_full)?;
+            let gap = Gap { from_s: history.snapshot(head).map_or(0, |it| it.time_s), until_s: now_s() };
+            // With a new lineage, no other party can close that gap.
+            Record::restore(None, gap, term.clone(), &config.store).await.map_err(in_full)?;
+        }
+        stored.drop_entries(&term, &dropped).await.map_err(in_full)
     };
     tokio::select! {
         dropped = dropping => dropped?,

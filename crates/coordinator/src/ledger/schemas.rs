@@ -113,6 +113,11 @@ impl Schemas {
         })
     }
 
+    /// What the operators have signed, which need not be in force.
+    pub(super) fn of_network_file(&self) -> &RecordedSchema {
+        &self.first
+    }
+
     /// The manifest of snapshot 0.
     pub(super) fn empty_manifest(&self) -> Manifest {
         Manifest::empty(&self.first)

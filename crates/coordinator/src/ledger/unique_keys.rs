@@ -28,7 +28,6 @@ struct KeySources {
     new: Vec<Input>,
     /// The place of each in its entry.
     places: Vec<usize>,
-    excused: BTreeSet<usize>,
     earlier: Vec<Input>,
     /// The hospitals whose rows are read from all their batches, and not from the timelines.
     whole: BTreeSet<u32>,
@@ -79,7 +78,6 @@ impl KeySources {
             schema: &target.version.schema,
             batches: self.new.iter().chain(&self.earlier).map(Input::stamped).collect(),
             new: self.new.len(),
-            excused: self.excused.clone(),
             whole: self.whole.clone(),
             timelines: self.timelines.as_ref().map(Input::source),
             guarded: self.undoing.guarded.clone(),
@@ -145,8 +143,7 @@ impl Ledger {
         let timelines =
             if whole == hospitals { None } else { Some(reader.read(parent.clone(), None).await?) };
         let seeds = parent.datasets.iter().find(|it| !anew && it.has_secret_salts()).cloned();
-        let excused = (0..places.len()).filter(|&it| change.added[places[it]].may_repeat_keys()).collect();
-        Ok(Some(KeySources { new, places, excused, earlier, whole, timelines, seeds, undoing }))
+        Ok(Some(KeySources { new, places, earlier, whole, timelines, seeds, undoing }))
     }
 }
 

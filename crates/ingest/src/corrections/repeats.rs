@@ -44,8 +44,6 @@ pub struct KeyCheck<'a> {
     pub batches: Vec<(Source<'a>, Stamp)>,
     /// How many are new.
     pub new: usize,
-    /// The numbers of the new ones that pass whatever their keys are, from 0.
-    pub excused: BTreeSet<usize>,
     /// The hospitals all of whose rows are in `batches`.
     pub whole: BTreeSet<u32>,
     /// The earlier rows of the other hospitals.
@@ -90,7 +88,6 @@ impl KeyCheck<'_> {
             let found = self.repeats(c, &pieces, (&tables, key), &stays);
             repeats = repeats.into_iter().zip(found).map(|(earlier, found)| c.or(earlier, found)).collect();
         }
-        self.excused.iter().for_each(|&batch| repeats[self.undoing().len() + batch] = Wire::ZERO);
         let mut has_failed = BTreeMap::new();
         for (repeats, hospital) in repeats.iter_mut().zip(hospitals) {
             let has_failed = has_failed.entry(hospital).or_insert(Wire::ZERO);

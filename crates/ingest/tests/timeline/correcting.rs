@@ -341,7 +341,6 @@ fn a_batch_fails_just_if_it_repeats_a_key_among_its_hospital_s_rows_that_stay() 
                 let raw = sent[..earlier].iter().filter(|it| whole.contains(&it.stamp.hospital));
                 let batches = Vec::from_iter(night.iter().copied().chain(raw));
                 let check = KeyCheck {
-                    excused: Default::default(),
                     schema,
                     batches: batches.iter().map(|it| it.stamped()).collect(),
                     new: night.len(),
@@ -370,15 +369,8 @@ fn size_of_check(length: usize, batches: usize, rows: usize) -> u64 {
         &Schema::parse(&format!("CREATE TABLE t (id VARCHAR({length}) PRIMARY KEY)"), HOSPITALS).unwrap();
     let batch = Source { schema, sizes: &batch_sizes(schema, &[padded(rows)]).unwrap() };
     let batches = (0..batches).rev().map(|turn| (batch, Stamp { hospital: 1, turn })).collect();
-    let check = KeyCheck {
-        schema,
-        batches,
-        new: 1,
-        excused: Default::default(),
-        whole: [1].into(),
-        timelines: None,
-        guarded: Default::default(),
-    };
+    let check =
+        KeyCheck { schema, batches, new: 1, whole: [1].into(), timelines: None, guarded: Default::default() };
     check.graph(trefoil_gates::rows::Shuffles::WhereCheaper).memory_bytes()
 }
 

@@ -1,5 +1,6 @@
-//! A hospital's commands: `upload`, `batches`, `withdraw`, `totals` and `token`.
+//! A hospital's commands: `upload`, `batches`, `confirm`, `withdraw`, `totals` and `token`.
 
+pub mod confirm;
 mod export;
 mod refresh;
 pub mod token;
@@ -14,7 +15,7 @@ use trefoil_schema::{Schema, Table, TablePrivacy};
 use trefoil_store::BatchKind;
 use trefoil_wire::{Profile, Role, random_bytes};
 
-use crate::failure::Failure;
+use crate::failure::{Exit, Failure};
 use crate::files::{Output, ProfileOption, schema_of};
 use crate::output::{grid, moment};
 use crate::progress::Line;
@@ -79,9 +80,6 @@ pub struct Batches {
     /// As JSON, with the parties' signatures
     #[arg(long)]
     json: bool,
-    /// Accept that the change to this batch, which the parties have lost, will not be made again. May be repeated
-    #[arg(long, value_name = "NAME", conflicts_with = "json")]
-    give_up: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -258,16 +256,7 @@ async fn check(profile: &Profile, exports: &[&Export], workspace: &Workspace) ->
 
 pub async fn batches(arguments: Batches) -> Result<(), Failure> {
     let (profile, receipts) = (arguments.profile.load()?, arguments.profile.notes());
-    if !arguments.give_up.is_empty() {
-        for name in &arguments.give_up {
-            confirm(&format!("You have given up {}", upload::give_up(&profile, &receipts, name).await?));
-        }
-        return Ok(());
-    }
     let listing = upload::list_batches_after(&profile, &receipts).await?;
-    if let Some(error) = &listing.unsaved {
-        warn(&format!("A receipt could not be saved: {error}"));
-    }
     let superseded = upload::superseded(&profile).await?;
     let batches = Vec::from_iter(listing.acknowledged.iter().map(|acknowledgment| Listed {
         acknowledgment,
@@ -279,7 +268,18 @@ pub async fn batches(arguments: Batches) -> Result<(), Failure> {
             .concat()
     });
     println!("{}", if arguments.json { json(&batches) } else { grid(headings, rows).to_string() });
-    Ok(listing.check_none_is_lost()?)
+    let lost_shares = listing.check_none_is_lost();
+    if listing.advice.has_losses() {
+        let lost_shares = lost_shares.err().map(|it| format!("{it}, unless a refresh takes its place. "));
+        return Err(Failure::new(
+            Exit::Tampered,
+            format!("{}{}", lost_shares.unwrap_or_default(), listing.advice),
+        ));
+    }
+    if !listing.advice.is_empty() {
+        warn(&listing.advice.to_string());
+    }
+    Ok(lost_shares?)
 }
 
 #[derive(serde::Serialize)]

@@ -50,9 +50,9 @@ fn a_saved_table_whose_record_is_restored_without_its_shares_is_made_again() {
     (0..3).for_each(|party| _ = back_up(&network, party));
     for parties in [&[1][..], &[0, 1, 2]] {
         wipe(&network, parties);
-        for &party in parties {
-            restore(&network, party).succeeds();
-            operate(&network, party, REOPEN).succeeds();
+        parties.iter().for_each(|&party| _ = restore(&network, party).succeeds());
+        if parties.len() > 1 {
+            reopen(&network, parties);
         }
         start(&network);
         assert_eq!(count(), "n\n3\n");
@@ -72,8 +72,7 @@ fn a_party_that_comes_back_from_an_image_of_its_disks_is_no_witness() {
     );
     start(&network);
     network.write("list.csv", "person\n1\n");
-    let withdraw = || run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--name", "gone"]);
-    withdraw().succeeds();
+    run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--name", "gone"]).succeeds();
     let without = ask(&network, "query", &[COUNT]).succeeds();
 
     wipe(&network, &[0, 1, 2]);
@@ -81,7 +80,10 @@ fn a_party_that_comes_back_from_an_image_of_its_disks_is_no_witness() {
     restore(&network, 0).succeeds();
     start_closed(&network, 1);
     ask(&network, "query", &[COUNT]).fails(3, &["image of its disks", "trefoil reopen"]);
-    withdraw().succeeds();
+    assert_eq!(run(&network, "hospital-1", "batches", &[]).code, Some(4));
+    operate(&network, 0, &format!("{REOPEN} --others-kept-their-disks")).fails(2, &["answer: 1."]);
+    refresh(&network, "present", FIRST, "1\n");
+    run(&network, "hospital-2", "confirm --last-sent first", &[]).succeeds();
     operate(&network, 0, REOPEN).succeeds();
     start(&network);
     assert_eq!(ask(&network, "query", &[COUNT]).succeeds(), without);
@@ -101,29 +103,33 @@ fn a_start_on_empty_disks_before_the_restore_costs_no_witness() {
     assert_count(&network, 4);
 }
 
-/// See journal/bugs/K1840.
 #[test]
-fn a_hospital_is_told_of_all_that_a_restore_has_undone() {
+fn an_operator_s_word_spares_the_hospitals_only_if_both_other_parties_have_their_disks() {
     let network = Network::loaded(&[]);
-    (0..3).for_each(|party| _ = back_up(&network, party));
-    network.write("list.csv", "person\n9\n");
-    let send = || {
-        network.upload(1, "second", "9,1,2022-01-01,a,1\n").succeeds();
-        run(&network, "hospital-1", "withdraw", &["--batch", "first"]).succeeds();
-        run(&network, "hospital-1", "withdraw", &["--patients", "list.csv", "--name", "gone"]).succeeds();
-    };
-    send();
-    wipe(&network, &[0, 1, 2]);
-    for party in 0..3 {
-        restore(&network, party).succeeds();
-        operate(&network, party, REOPEN).succeeds();
-    }
+    let on_trust =
+        |party| operate(&network, party, &format!("{REOPEN} --others-kept-their-disks")).succeeds();
+    await_lineages(&network);
+    (0..2).for_each(|party| _ = back_up(&network, party));
+    wipe(&network, &[0]);
+    network.kill(|node| node["party"] == 1);
+    restore(&network, 0).succeeds();
+    start_closed(&network, 1);
+    on_trust(0);
     start(&network);
-    let listed = run(&network, "hospital-1", "batches", &[]);
-    let places = ["patients \"second\"", "the withdrawal of \"first\"", "patients \"gone\""]
-        .map(|it| listed.stderr.find(it));
-    assert!(listed.code == Some(4) && places[0].is_some() && places.is_sorted(), "{}", listed.stderr);
-    println!("{}", listed.stderr);
-    send();
-    run(&network, "hospital-1", "batches", &[]).succeeds();
+    assert_count(&network, 4);
+
+    wipe(&network, &[0, 1]);
+    (0..2).for_each(|party| _ = restore(&network, party).succeeds());
+    start_closed(&network, 2);
+    (0..2).for_each(|party| _ = on_trust(party));
+    let status = || run(&network, "auditor", "status", &[]).stdout;
+    eventually(|| status().matches("`trefoil batches`: 1,2").count() == 2);
+
+    // The party that was not restored must agree too.
+    run(&network, "hospital-1", "confirm --last-sent first", &[]).succeeds();
+    (0..3).for_each(|party| {
+        _ = operate(&network, party, &format!("{REOPEN} --without-hospitals 2")).succeeds()
+    });
+    start(&network);
+    assert_count(&network, 2);
 }

@@ -59,6 +59,7 @@ fn each_loss_of_shares_is_accepted_once() {
 #[test]
 fn a_finished_restore_outlasts_a_late_mark_and_can_be_run_again_until_a_node_starts() {
     let network = Network::loaded(&[]);
+    await_lineages(&network);
     back_up(&network, 1);
     wipe(&network, &[1]);
     (0..2).for_each(|_| _ = restore(&network, 1).succeeds());
@@ -66,7 +67,6 @@ fn a_finished_restore_outlasts_a_late_mark_and_can_be_run_again_until_a_node_sta
         &network,
         "cd party-1/store/owner; for mark in restored-*; do cp $mark restoring-${mark#restored-}; done",
     );
-    operate(&network, 1, REOPEN).succeeds();
     start(&network);
     restore(&network, 1).fails(2, &["overwrites nothing"]);
 }

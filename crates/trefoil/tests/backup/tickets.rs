@@ -8,11 +8,8 @@ fn ticket_after_two_restores() -> (Network, String) {
     ask(&network, "fetch", &[&ticket]).succeeds();
     (0..2).for_each(|party| _ = back_up(&network, party));
     wipe(&network, &[0, 1]);
-    for party in 0..2 {
-        restore(&network, party).succeeds();
-        operate(&network, party, REOPEN).succeeds();
-    }
-    start(&network);
+    (0..2).for_each(|party| _ = restore(&network, party).succeeds());
+    reopen(&network, &[0, 1]);
     (network, ticket)
 }
 

@@ -1,9 +1,20 @@
 //! Parties that come back from backups of before a switch.
 
 use super::*;
-use crate::backup::{REOPEN, await_lineages, back_up, operate, restore, wipe};
+use crate::backup::{REOPEN, await_lineages, back_up, confirm_all, operate, restore, wipe};
 
 impl Upgrade {
+    /// Starts the nodes after the restore of these `parties`.
+    fn reopen(&self, parties: &[usize]) {
+        std::thread::scope(|threads| {
+            threads.spawn(|| self.up(&[]));
+            if parties.len() > 1 {
+                confirm_all(&self.network);
+                parties.iter().for_each(|&party| _ = operate(&self.network, party, REOPEN).succeeds());
+            }
+        });
+    }
+
     fn back_up_with_new_program(&self, party: usize) {
         let mut backup = Command::new(self.network.path().join(format!("{RELEASES}/{}/trefoil", self.new)));
         let line = format!("backup --to backup-{party} --config party-{party}/config/coordinator-0.toml");
@@ -27,13 +38,8 @@ fn no_restore_undoes_a_finalized_release_while_one_party_remembers_it() {
 
     for parties in [&[0][..], &[0, 1]] {
         wipe(network, parties);
-        for &party in parties {
-            restore(network, party).succeeds();
-            if parties.len() > 1 {
-                operate(network, party, REOPEN).succeeds();
-            }
-        }
-        site.up(&[]);
+        parties.iter().for_each(|&party| _ = restore(network, party).succeeds());
+        site.reopen(parties);
         assert!(site.all_run(new) && site.count() == 1);
         site.operate(0, &["activate", old]).fails(2, &["cannot read format 5"]);
     }
@@ -62,13 +68,10 @@ fn backups_that_name_a_release_which_was_rolled_back_and_deleted_can_be_restored
     assert_eq!(site.count(), 2);
 
     wipe(network, &[0, 1, 2]);
-    for party in 0..3 {
-        restore(network, party).succeeds();
-        operate(network, party, REOPEN).succeeds();
-    }
+    (0..3).for_each(|party| _ = restore(network, party).succeeds());
     operate(network, 0, "node --releases releases").fails(3, &[new, "not installed"]);
     let votes = network.path().join("votes");
     (0..3).for_each(|_| site.agree(&["activate", old, "--offline", votes.to_str().unwrap()]));
-    site.up(&[]);
+    site.reopen(&[0, 1, 2]);
     assert_eq!(site.count(), 2);
 }

@@ -350,7 +350,7 @@ impl Cluster {
             let config = self.keys.coordinator(party, 0, &self.path(party, "")).unwrap();
             let Duty::Coordinator(own) = &config.duty else { unreachable!() };
             let strays = resolve::read_own(&config, own).await.unwrap().strays;
-            resolve::drop_strays(&config, own, &strays).await.unwrap();
+            resolve::drop_strays(&config, own, &strays, false).await.unwrap();
         }
         (0..PARTIES).for_each(|party| self.start_party(party));
         self.await_first_coordinators();

@@ -200,16 +200,19 @@ fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Reques
     }
     let manifest = Manifest::new(cluster.first_schema, sizes, datasets);
     (
-        upload::Request::Submit(Batch {
-            name,
-            content: nonce,
-            nonce,
-            manifest,
-            table_macs: Vec::new(),
-            replaces: None,
-            kind: Default::default(),
-            ..Batch::default()
-        }),
+        upload::Request::SubmitAt(
+            Batch {
+                name,
+                content: nonce,
+                nonce,
+                manifest,
+                table_macs: Vec::new(),
+                replaces: None,
+                kind: Default::default(),
+                ..Batch::default()
+            },
+            Default::default(),
+        ),
         objects,
     )
 }
@@ -364,8 +367,10 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     };
-    let (parent, withdrawal) =
-        (cluster.newest(0).await.position(), upload::Request::Withdraw(name.name.clone()));
+    let (parent, withdrawal) = (
+        cluster.newest(0).await.position(),
+        upload::Request::WithdrawAt(name.name.clone(), Default::default()),
+    );
     let order = MergeCommand {
         anew: false,
         after: None,

@@ -64,7 +64,7 @@ async fn no_receipt_is_given_while_the_store_cannot_say_so() {
     let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
     let shelf = cluster.path(1, "store/log-vouched");
     cluster.harm(|| fs::remove_dir_all(&shelf).and_then(|()| fs::write(&shelf, "no folder")).unwrap());
-    for request in [upload::Request::Submit(batch), upload::Request::List(None)] {
+    for request in [upload::Request::SubmitAt(batch, Default::default()), upload::Request::List(None)] {
         let answer = answer_to(&cluster, request).await;
         assert!(matches!(answer, Err(Failure::Unavailable(_))), "{answer:?}");
     }
@@ -150,8 +150,11 @@ async fn a_hospital_s_swollen_request_is_not_kept_while_the_party_catches_up() {
     };
     let (_, object) = batch.manifest.datasets[0].objects_of_party(1).next().unwrap();
     let requests = [
-        upload::Request::Submit(swollen(|it| it.sizes.table_rows = vec![0; 1 << 20])),
-        upload::Request::Submit(swollen(|it| it.datasets = vec![Dataset::empty(); 1 << 12])),
+        upload::Request::SubmitAt(swollen(|it| it.sizes.table_rows = vec![0; 1 << 20]), Default::default()),
+        upload::Request::SubmitAt(
+            swollen(|it| it.datasets = vec![Dataset::empty(); 1 << 12]),
+            Default::default(),
+        ),
         upload::Request::Resend {
             batch: swollen(|it| it.datasets[0].chunks = vec![Default::default(); 1 << 17]),
             lost: batch.folder(),
@@ -267,7 +270,7 @@ async fn a_timeline_that_is_lost_after_it_was_read_gets_no_receipt_and_frees_no_
     eventually(async || ledger.repair.restore(&ledger.newest_known().manifest.datasets).await == Ok(false))
         .await;
     assert_fails(ledger.repair.poll_newest_held().await, "is lost");
-    assert_fails(answer_to(&cluster, upload::Request::Submit(batch)).await, "are lost");
+    assert_fails(answer_to(&cluster, upload::Request::SubmitAt(batch, Default::default())).await, "are lost");
 }
 
 #[tokio::test]
@@ -283,7 +286,9 @@ async fn a_withdrawal_that_waits_is_in_the_catalog() {
     let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
     cluster.upload(2, "second", &[2]).await.unwrap();
     cluster.kill_node(0, "worker");
-    answer_to(&cluster, upload::Request::Withdraw(batch.name.name.clone())).await.unwrap_err();
+    answer_to(&cluster, upload::Request::WithdrawAt(batch.name.name.clone(), Default::default()))
+        .await
+        .unwrap_err();
     let key = format!("passed/{}", PendingChange::Withdraw(batch.name).digest());
     assert!(cluster.ledger(1).parts.term.catalog().get(&key).await.unwrap().is_some());
 }
@@ -451,7 +456,7 @@ async fn a_new_call_is_not_failed_by_what_an_earlier_one_has_waited_for() {
     let (ledger, endpoint) = (cluster.ledger(1), Endpoint::client(&cluster.hospitals[&1]).unwrap());
     let is_told = async |client: &rpc::Client<upload::Request, Result<Reply, Failure>>| loop {
         ledger.parts.jobs.pretend_a_merge_is_given_up("no progress");
-        match client.call(&upload::Request::Withdraw("first".into()), LONG).await {
+        match client.call(&upload::Request::WithdrawAt("first".into(), Default::default()), LONG).await {
             Ok(Ok(_)) => return false,
             Ok(Err(failure)) if failure.to_string().contains("no progress") => return true,
             _ => {}
@@ -470,7 +475,7 @@ async fn a_call_whose_connections_keep_breaking_is_told_of_a_merge_that_is_stuck
     let is_told = async || loop {
         ledger.parts.jobs.pretend_a_merge_is_given_up("no progress");
         let client = rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 1, Service::Storage);
-        match client.call(&upload::Request::Withdraw("first".into()), LONG).await {
+        match client.call(&upload::Request::WithdrawAt("first".into(), Default::default()), LONG).await {
             Ok(Ok(_)) => return false,
             Ok(Err(failure)) if failure.to_string().contains("no progress") => return true,
             _ => {}

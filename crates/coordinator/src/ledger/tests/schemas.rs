@@ -130,7 +130,11 @@ async fn a_batch_is_taken_only_with_the_manifest_that_the_party_would_give_it() 
     for (forge, words) in forgeries {
         let mut batch = batch.clone();
         forge(&mut batch.manifest);
-        let refusal = party.call(&upload::Request::Submit(batch), LONG).await.unwrap().unwrap_err();
+        let refusal = party
+            .call(&upload::Request::SubmitAt(batch, Default::default()), LONG)
+            .await
+            .unwrap()
+            .unwrap_err();
         assert!(refusal.to_string().contains(words), "{refusal}");
     }
 }

@@ -201,7 +201,7 @@ async fn an_upload_that_a_list_has_overtaken_is_refused_once_the_list_is_withdra
 
 async fn is_refused_behind(overtake: impl AsyncFn(&Cluster)) {
     let cluster = cluster();
-    let (upload::Request::Submit(batch), _) = batch_of_ones(&cluster, 1, 1) else { unreachable!() };
+    let (upload::Request::SubmitAt(batch, _), _) = batch_of_ones(&cluster, 1, 1) else { unreachable!() };
     let sent = cluster.ledger(0).queue_of(1).places().last;
     cluster.upload(1, "first", &[1, 7]).await.unwrap();
     overtake(&cluster).await;

@@ -16,12 +16,14 @@ const CLIENTS_ROOTS: [(&str, &str); 4] =
 /// They belong to the engine. `client_samples` has the sizes of batches.
 const NOT_FOR_CLIENTS: [&str; 2] = ["Sizes", "Inventory"];
 /// What a party's catalog and store have, but for scratch.
-const STORED_ROOTS: [(&str, &str); 20] = [
+const STORED_ROOTS: [(&str, &str); 22] = [
     ("accounts", "Account"),
     ("alarms", "Alarm"),
     ("audit", "Record"),
     ("ballot", "Ballot"),
-    ("continuity", "Record"),
+    ("hospital_record", "HospitalRecord"),
+    ("lineage", "Record"),
+    ("reopening", "Decision"),
     ("custody", "Cut"),
     ("custody", "Signed"),
     ("election", "Claim"),

@@ -11,6 +11,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::runtime::Runtime;
 
 use super::*;
+use crate::after_a_restore::{REFRESH, steps_in, unwrapped};
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -19,6 +20,8 @@ enum Step {
     WithdrawBatch,
     WithdrawPatient,
     Erase,
+    /// A patient who has withdrawn consents again, and gets a new row.
+    Consent,
     Alter,
     Keep,
     SaveTable,
@@ -38,29 +41,77 @@ struct Story {
     tables: Vec<BTreeSet<u32>>,
     /// What each party's last backup has printed.
     printed: [String; 3],
-}
-
-/// Without the line breaks that a long error gets.
-fn unwrapped(error: &str) -> String {
-    Vec::from_iter(error.split_whitespace().filter(|word| *word != "│")).join(" ")
+    /// The patients whose lists are in force.
+    opt_outs: BTreeSet<u32>,
+    /// What each hospital's own records say of its last change, as options of `trefoil confirm`.
+    last_changes: BTreeMap<u32, String>,
+    /// If hospital 1 has a second machine, this picks the one for each command.
+    machines: Option<StdRng>,
 }
 
 impl Story {
-    fn act(&self, hospital: u32, command: &str) -> Ended {
-        let file = format!("{}.csv", command.split(' ').nth(2).unwrap_or_default());
-        let ended =
-            run(&self.scene.network, &format!("hospital-{hospital}"), &command.replace("FILE", &file), &[]);
-        eprintln!("hospital {hospital}: {command}: {:?} {}", ended.code, ended.stderr);
+    fn new(seed: u64, options: &[&str]) -> Self {
+        let network = Network::with_schema(&schema(0), &[&["--hospitals", "2"], options].concat());
+        let scene = Scene { network, newest: Content::default(), kept: Vec::new(), changes: 0 };
+        let (commands, loose, tables, printed, opt_outs, last_changes, machines) = Default::default();
+        let (random, runtime) = (StdRng::seed_from_u64(seed), Runtime::new().unwrap());
+        let mut story = Self {
+            scene,
+            random,
+            runtime,
+            commands,
+            loose,
+            tables,
+            printed,
+            opt_outs,
+            last_changes,
+            machines,
+        };
+        (1..=2).for_each(|hospital| _ = story.upload(hospital, "").succeeds());
+        story
+    }
+
+    fn machines_of(&self, hospital: u32) -> Vec<String> {
+        let office = (hospital == 1 && self.machines.is_some()).then(|| "office".into());
+        [format!("hospital-{hospital}")].into_iter().chain(office).collect()
+    }
+
+    /// A file is called as its batch is.
+    fn act_on(&self, machine: &str, command: &str) -> Ended {
+        let file = format!("{}.csv", command.split([' ', '=']).nth(2).unwrap_or_default());
+        let ended = run(&self.scene.network, machine, &command.replace("FILE", &file), &[]);
+        eprintln!("{machine}: {command}: {:?} {}", ended.code, ended.stderr);
         ended
     }
 
-    fn upload(&mut self, hospital: u32, options: &str) -> Ended {
-        let Scene { network, changes, .. } = &mut self.scene;
-        *changes += 1;
-        let (name, people) =
-            (format!("batch{changes}"), Vec::from_iter((0..5).map(|k| 10 * *changes + 2 * k + hospital)));
+    fn act(&mut self, hospital: u32, command: &str) -> Ended {
+        let machines = self.machines_of(hospital);
+        let chosen = self.machines.as_mut().map_or(0, |it| it.random_range(0..machines.len()));
+        let ended = self.act_on(&machines[chosen], command);
+        let stated = match Vec::from_iter(command.split([' ', '=']))[..] {
+            _ if ended.code != Some(0) => return ended,
+            ["withdraw", "--batch", name] => format!("--last-withdrawn {name}"),
+            ["upload" | "withdraw", _, name, ..] => format!("--last-sent {name}"),
+            _ => return ended,
+        };
+        self.last_changes.insert(hospital, stated);
+        ended
+    }
+
+    fn write_visits(&self, name: &str, hospital: u32, people: &[u32]) {
         let rows = String::from_iter(people.iter().map(|person| format!("{person},{hospital}\n")));
-        network.write(&format!("{name}.csv"), &format!("person,hospital_id\n{rows}"));
+        self.scene.network.write(&format!("{name}.csv"), &format!("person,hospital_id\n{rows}"));
+    }
+
+    fn upload(&mut self, hospital: u32, options: &str) -> Ended {
+        let people = Vec::from_iter((0..5).map(|k| 10 * (self.scene.changes + 1) + 2 * k + hospital));
+        self.upload_people(hospital, options, people)
+    }
+
+    fn upload_people(&mut self, hospital: u32, options: &str, people: Vec<u32>) -> Ended {
+        self.scene.changes += 1;
+        let name = format!("batch{}", self.scene.changes);
+        self.write_visits(&name, hospital, &people);
         let command = format!("upload --batch {name}{options} visits=FILE");
         let ended = self.act(hospital, &command);
         if ended.code == Some(0) {
@@ -72,12 +123,46 @@ impl Story {
     }
 
     fn withdraw_patient(&mut self, person: u32, options: &str) {
-        let name = format!("list{person}");
+        let name = format!("list{person}-{}", self.commands.len());
+        self.opt_outs.insert(person);
         self.scene.network.write(&format!("{name}.csv"), &format!("person\n{person}\n"));
         let command = format!("withdraw --name {name} --patients FILE");
         self.act(2 - person % 2, &format!("{command}{options}")).succeeds();
         self.commands.insert(name, command);
         self.scene.forget(person);
+    }
+
+    fn live_batches(&mut self, hospital: u32) -> Vec<String> {
+        let listed = self.act(hospital, "batches --json").succeeds();
+        let listed: Vec<trefoil_client::upload::Acknowledgment> = serde_json::from_str(&listed).unwrap();
+        listed
+            .into_iter()
+            .filter(|it| it.receipt.fate.withdrawn.is_none())
+            .map(|it| it.receipt.name.name)
+            .collect()
+    }
+
+    /// Takes the steps of the manual. A refresh's opt-out list names other patients too, who get a list of their own.
+    fn consent(&mut self, person: u32) {
+        let hospital = 2 - person % 2;
+        self.opt_outs.remove(&person);
+        for name in self.live_batches(hospital) {
+            let file = std::fs::read_to_string(self.scene.network.path().join(format!("{name}.csv")))
+                .unwrap_or_default();
+            let patients = Vec::from_iter(
+                file.strip_prefix("person\n").unwrap_or_default().lines().flat_map(str::parse::<u32>),
+            );
+            if patients.contains(&person) {
+                patients
+                    .iter()
+                    .filter(|&&it| it != person)
+                    .for_each(|&other| self.withdraw_patient(other, ""));
+                self.act(hospital, &format!("withdraw --name {name} --patients FILE --wait")).succeeds();
+                self.act(hospital, &format!("withdraw --batch {name}")).succeeds();
+            }
+        }
+        self.loose.iter_mut().for_each(|(_, _, people)| people.retain(|&it| it != person));
+        self.upload_people(hospital, "", vec![person]).succeeds();
     }
 
     fn take(&mut self, steps: &mut [Step]) {
@@ -98,6 +183,10 @@ impl Story {
                 }
                 Step::WithdrawPatient => self.withdraw_patient(person, ""),
                 Step::Erase => self.withdraw_patient(person, " --wait"),
+                Step::Consent => {
+                    let person = self.opt_outs.iter().copied().choose(&mut self.random);
+                    person.into_iter().for_each(|person| self.consent(person));
+                }
                 Step::Alter => self.scene.alter(),
                 Step::Keep => {
                     self.scene.keep();
@@ -214,24 +303,20 @@ impl Story {
         }
         start_closed(&self.scene.network, lost.len());
         if spared.is_none() {
+            eventually(|| {
+                !run(&self.scene.network, "auditor", "status", &[]).stdout.contains("another schema")
+            });
             let hospital = self.random.random_range(1..=2);
-            let is_behind = self.list(hospital).code == Some(4);
-            assert_eq!(self.upload(hospital, "").code, Some(if is_behind { 2 } else { 0 }));
+            assert_eq!(self.upload(hospital, "").code, Some(2));
         }
         self.follow_all_advice();
-        lost.iter()
-            .for_each(|&party| _ = operate(&self.scene.network, party, REOPEN_AFTER_HOSPITALS).succeeds());
+        lost.iter().for_each(|&party| _ = operate(&self.scene.network, party, REOPEN).succeeds());
         start(&self.scene.network);
         eventually(|| self.scene.read(&[]).version == self.scene.newest.version);
     }
 
-    fn list(&self, hospital: u32) -> Ended {
-        eventually(|| self.act(hospital, "batches").code != Some(3));
-        self.act(hospital, "batches")
-    }
-
     /// Each command is a merge or several, so the wait begins again with each that succeeds for the first time.
-    fn follow_all_advice(&self) {
+    fn follow_all_advice(&mut self) {
         let (mut done, mut is_over) = (BTreeSet::new(), false);
         while !is_over {
             let before = done.len();
@@ -242,28 +327,60 @@ impl Story {
         }
     }
 
-    /// Does what `batches` says, as far as the other hospital lets it. Returns whether there was nothing to do.
-    fn follow_advice(&self, hospital: u32, done: &mut BTreeSet<String>) -> bool {
-        let listed = self.act(hospital, "batches");
-        let said = unwrapped(&listed.stderr);
-        let commands = match (said.split_once("in this order:"), said.split_once("have lost shares of")) {
-            (Some((_, order)), _) => {
-                Vec::from_iter(order.split("trefoil ").skip(1).map(|it| it.split(" the ").next().unwrap()))
-            }
-            (_, Some((_, names))) => {
-                names.split('"').skip(1).step_by(2).map(|name| &*self.commands[name]).collect()
-            }
-            _ => Vec::new(),
+    /// The refresh that is printed, with the hospital's present rows and opt-outs. Its name is new once the last is in.
+    fn refresh_of(&self, hospital: u32) -> String {
+        let name = format!("present{}", self.commands.len());
+        let own = |people: &BTreeSet<u32>| {
+            Vec::from_iter(people.iter().copied().filter(|it| it % 2 == hospital % 2))
         };
-        for command in commands {
-            let ended = self.act(hospital, command);
-            if ended.code == Some(3) {
-                break;
-            }
-            ended.succeeds();
-            done.insert(command.to_owned());
+        let (name, network) = (format!("{name}-{hospital}"), &self.scene.network);
+        // The warehouse still has the rows of those who have opted out.
+        self.write_visits(&name, hospital, &own(&(&self.scene.newest.people | &self.opt_outs)));
+        self.write_visits("none", hospital, &[]);
+        let opt_outs = String::from_iter(own(&self.opt_outs).iter().map(|person| format!("{person}\n")));
+        network.write(&format!("{name}.opt-outs.csv"), &format!("person\n{opt_outs}"));
+        let later =
+            String::from_iter((0..self.scene.newest.version).map(|it| format!(" later_{it}=none.csv")));
+        let named = REFRESH
+            .replace("NAME", &name)
+            .replace("--opt-outs FILE", &format!("--opt-outs {name}.opt-outs.csv"));
+        named.replace("TABLE=FILE", &format!("visits=FILE{later}"))
+    }
+
+    /// Does what `batches` says on each machine, as far as the other hospital lets it. Returns whether there was nothing to do.
+    fn follow_advice(&mut self, hospital: u32, done: &mut BTreeSet<String>) -> bool {
+        let listed = Vec::from_iter(self.machines_of(hospital).iter().map(|it| self.act_on(it, "batches")));
+        let said = unwrapped(&listed[listed.len() - 1].stderr);
+        if listed.iter().any(|it| it.stdout.is_empty()) {
+            return false;
         }
-        listed.code == Some(0)
+        let mut commands = steps_in(&said);
+        if let Some((_, names)) = said.split_once("have lost shares of").filter(|_| commands.is_empty()) {
+            // Sending the same rows again is no new change.
+            let repeats = names.split('"').skip(1).step_by(2).map(|name| self.commands[name].clone());
+            for command in Vec::from_iter(repeats) {
+                match self.act_on(&self.machines_of(hospital)[0], &command) {
+                    Ended { code: Some(3), .. } => break,
+                    ended => _ = (ended.succeeds(), done.insert(command)),
+                }
+            }
+        } else if said.contains("trefoil confirm") {
+            commands.push(format!("confirm {}", self.last_changes[&hospital]));
+        }
+        for step in commands {
+            let command = if step == REFRESH { self.refresh_of(hospital) } else { step.clone() };
+            match self.act(hospital, &command) {
+                Ended { code: Some(3), .. } => break,
+                ended => _ = (ended.succeeds(), done.insert(format!("{hospital} {command}"))),
+            }
+            if step == REFRESH {
+                // The earlier batches no longer count, so nothing is left to replace.
+                self.loose.retain(|(_, owner, _)| *owner != hospital);
+                let name = command.split(' ').nth(2).unwrap().to_owned();
+                self.commands.insert(name, command);
+            }
+        }
+        listed.iter().all(|it| it.code == Some(0) && it.stderr.is_empty())
     }
 
     /// Each hospital erases one more patient, which rewrites all its batches. Only lists may outlast that anywhere.
@@ -276,8 +393,10 @@ impl Story {
                 objects.filter_map(|it| Some(it.strip_prefix("uploads/")?.split_once('/')?.0.to_owned())),
             )
         };
-        let (before, lists) =
-            (folders(self), self.commands.keys().filter(|name| name.starts_with("list")).count());
+        let is_list = |name: &String| name.starts_with("list") || name.ends_with(".opt-outs");
+        let lists =
+            [1, 2].map(|hospital| self.live_batches(hospital)).concat().into_iter().filter(is_list).count();
+        let before = folders(self);
         [1, 2].into_iter().for_each(|person| self.withdraw_patient(person, " --wait"));
         [" --accept-loss", ""].into_iter().for_each(|options| self.back_up_together(options));
         eventually(|| (&folders(self) & &before).len() <= lists);
@@ -293,12 +412,7 @@ impl Story {
 fn survive_a_disaster(seed: u64, options: &[&str]) {
     use Step::*;
     let seed = seed + std::env::var("TREFOIL_SEED").map_or(0, |it| 4 * it.parse::<u64>().unwrap());
-    let network = Network::with_schema(&schema(0), &[&["--hospitals", "2"], options].concat());
-    let scene = Scene { network, newest: Content::default(), kept: Vec::new(), changes: 0 };
-    let (commands, loose, tables, printed) = Default::default();
-    let (random, runtime) = (StdRng::seed_from_u64(seed), Runtime::new().unwrap());
-    let mut story = Story { scene, random, runtime, commands, loose, tables, printed };
-    (1..=2).for_each(|hospital| _ = story.upload(hospital, "").succeeds());
+    let mut story = Story::new(seed, options);
     story.take(&mut [Upload, Keep, SaveTable, Alter, Erase, WithdrawPatient, BackUp, BackUp, Check]);
     story.check();
     story.back_up_together("");
@@ -327,4 +441,36 @@ fn three_parties_lose_all_in_etcd_and_s3() {
 #[test]
 fn two_parties_lose_all_in_etcd_and_s3() {
     survive_a_disaster(3, &["--etcd-and-s3"]);
+}
+
+/// Hospital 1 sends from two machines. All three parties go back twice, the second time to backups from before or after the
+/// first recovery.
+fn survive_two_disasters(seed: u64) {
+    use Step::*;
+    let seed = seed + std::env::var("TREFOIL_SEED").map_or(0, |it| 4 * it.parse::<u64>().unwrap());
+    let mut story = Story::new(seed, &[]);
+    shell(&story.scene.network, "cp profiles/hospital-1.toml profiles/office.toml");
+    story.machines = Some(StdRng::seed_from_u64(seed));
+    story.take(&mut [Keep, WithdrawPatient, Upload]);
+    story.back_up_together("");
+    story.take(&mut [Erase, Erase, Replace, Alter]);
+    story.take(&mut [Consent, Consent, WithdrawBatch, Upload]);
+    story.suffer(None);
+    story.check();
+    if seed % 2 == 1 {
+        story.back_up_together(" --accept-loss");
+    }
+    story.take(&mut [Upload, Replace, WithdrawPatient, Consent]);
+    story.suffer(None);
+    story.check();
+}
+
+#[test]
+fn two_machines_lose_changes_twice_and_go_back_to_the_same_backups() {
+    survive_two_disasters(0);
+}
+
+#[test]
+fn two_machines_lose_changes_twice_and_go_back_to_newer_backups() {
+    survive_two_disasters(1);
 }
