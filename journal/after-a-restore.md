@@ -48,6 +48,8 @@ With four changes the search had not ended after six minutes on a loaded machine
 - **Naming all hospitals in `--without-hospitals`** was the advice for a party that had only restarted. That would now drop their rows, so it got an option of its own.
 - **`log resolve --accept-loss`** also loses withdrawals, and the parties used to answer at once. It now leaves a gap, as a restore does.
 
+`batches` now prints its list beside exit 4, since a hospital may need those names for its steps.
+
 ## Limits
 
 - A person can state the wrong change. If no machine has a later receipt, nothing notices.

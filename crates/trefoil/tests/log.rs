@@ -113,7 +113,8 @@ async fn restored_catalogs_lose_nothing(network: Network) {
             }
         }
         Ended::of(&mut network.dev("up")).succeeds();
-        Ended::of(&mut network.client("batches", "hospital-1")).fails(4, &["no longer has snapshot"]);
+        let listed = Ended::of(&mut network.client("batches", "hospital-1"));
+        assert!(listed.code == Some(4) && listed.stderr.contains("no longer has snapshot 3"), "{listed:?}");
     }
 }
 
