@@ -22,6 +22,7 @@ mod mirrored;
 mod needs;
 mod object;
 mod owner;
+pub mod recovery;
 mod refresh;
 mod reserve;
 mod s3;
