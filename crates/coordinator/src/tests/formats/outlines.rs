@@ -152,9 +152,16 @@ fn outline<'a>(
 /// theirs are still read.
 const OPTIONAL_IN_BATCHES: [&str; 1] = ["store::snapshot::Batch/8"];
 
+/// Client 29 has these variants, but sends neither request, and does without that reply. Their numbers are not used again.
+const RETIRED: [&str; 3] =
+    ["store::upload::Request/#1", "store::upload::Request/#3", "store::upload::Reply/#16"];
+
 /// The paths at which a client with the `old` messages would not get along with the `new`.
 fn breaks(old: &BTreeMap<String, String>, new: &BTreeMap<String, String>) -> BTreeSet<String> {
-    let changed = old.iter().filter(|(path, line)| new.get(*path) != Some(line));
+    let is_retired = |path: &String| {
+        !new.contains_key(path) && RETIRED.iter().any(|it| format!("{path}/").starts_with(&format!("{it}/")))
+    };
+    let changed = old.iter().filter(|(path, line)| new.get(*path) != Some(line) && !is_retired(path));
     let demanded = new.iter().filter(|(path, line)| {
         let (parent, place) = path.rsplit_once('/').unwrap_or_default();
         let is_optional = place.starts_with('#') && line.contains(":Option<")
