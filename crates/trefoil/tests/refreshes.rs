@@ -128,6 +128,27 @@ fn a_bad_or_partial_refresh_changes_nothing() {
     assert_eq!(rows(&network, "people"), "1,1 3,1");
 }
 
+/// See journal/bugs/L4261.
+#[test]
+fn the_repeat_of_an_interrupted_refresh_undoes_no_change_that_came_between() {
+    let network = loaded();
+    // Without workers its batch passes no check, so the restart forgets it.
+    network.kill(|node| node["role"] == "worker");
+    let mut interrupted = command(&network, "q", &[1, 2], None).spawn().unwrap();
+    let has_start = |file: fs::DirEntry| file.metadata().is_ok_and(|it| it.len() > 64);
+    eventually(|| {
+        fs::read_dir(network.path().join("uploads-work")).into_iter().flatten().flatten().any(has_start)
+    });
+    interrupted.kill().and_then(|()| interrupted.wait()).unwrap();
+    network.kill(|_| true);
+    Ended::of(&mut network.dev("up")).succeeds();
+
+    upload(&network, 1, "night", &[("", "people", "person,hospital_id 9,1")]).succeeds();
+    refresh(&network, "q", &[1, 2], None).fails(2, &["went in after the refresh began"]);
+    assert_eq!(rows(&network, "people"), "1,1 2,1 9,1");
+    refresh(&network, "q", &[1, 2, 9], None).succeeds();
+}
+
 #[test]
 fn later_changes_apply_to_a_refresh_and_bring_no_superseded_row_back() {
     let network = loaded();
@@ -285,4 +306,24 @@ fn a_network_of_stored_format_3_says_how_a_refresh_becomes_possible() {
     let wards = "query --format csv --file wards.sql --profile ada";
     site.expect(wards, 0, "a,20,1200.00\nicu,20,1220.00\n");
     site.expect(&format!("{wards} --snapshot 1"), 0, "a,20,400.00\nicu,20,420.00\n");
+}
+
+#[test]
+fn a_refresh_whose_own_shares_are_lost_is_sent_again_and_supersedes_nothing_more() {
+    let network = loaded();
+    let before = raw_folders(&network);
+    refresh(&network, "q", &[2, 3], Some("person 3")).succeeds();
+    withdraw(&network, "--name q.opt-outs --wait", "person 3").succeeds();
+    let lost = &raw_folders(&network) - &before;
+    upload(&network, 1, "later", &[("", "people", "person,hospital_id 9,1")]).succeeds();
+    network.kill(|_| true);
+    lost.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    let mut up = network.dev("up").stderr(std::process::Stdio::null()).spawn().unwrap();
+    eventually(|| {
+        run(&network, "hospital-1", "batches").stderr.contains("lost shares of \"q\", \"q.opt-outs\"")
+    });
+
+    refresh(&network, "q", &[2, 3], Some("person 3")).succeeds();
+    assert_holds(&network, "people", "2,1 9,1");
+    up.wait().unwrap();
 }

@@ -126,7 +126,7 @@ pub async fn refresh(
 
         let refresh = Refresh {
             name: name.to_owned(),
-            after,
+            after: rows.shared.resume_token.first_start(after),
             contents: Digest::of(
                 "trefoil refresh",
                 &Vec::from_iter(parts().map(|it| it.shared.batch.content)),
@@ -200,7 +200,7 @@ impl Part {
 impl Hospital {
     /// The hospital's last change, once all three parties name the same. They store an entry in turn.
     async fn last_change(&self) -> Result<Position, Failure> {
-        let deadline = Instant::now() + AGREEMENT_TIMEOUT;
+        let deadline = Instant::now() + trefoil_wire::stretched(AGREEMENT_TIMEOUT);
         loop {
             let named = try_join_all(self.parties.iter().map(Conversation::last_change)).await;
             let named = named.map_err(verdict::turned_away)?;
