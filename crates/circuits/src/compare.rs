@@ -32,6 +32,7 @@ pub fn less_or(c: &mut Circuit, a: &[Wire], b: &[Wire], if_equal: Wire) -> Wire 
         gates: rows * carry_gates(width, depth) as u64,
         products: 2 * rows * width as u64,
         rounds: depth as u32,
+        ..Cost::default()
     };
     let is_rippled = c.costs.weigh(rows * width as u64, width as u64) <= c.costs.weigh_counted(tree);
     carry_out(c, &borrow_pairs(a, b), if_equal, if is_rippled { width } else { depth })

@@ -296,6 +296,15 @@ pub fn would_shuffle(c: &Circuit, shape: Shape, key_bits: usize, width: usize) -
     shuffled_sizes(c, shape, key_bits, width).is_some()
 }
 
+/// About what the cheapest way to sort so many `rows` by a key of so many bits weighs, if nothing moves with the key.
+pub fn least_cost(c: &Circuit, rows: usize, key_bits: usize) -> u64 {
+    match shuffled_sort(c, Shape::single(rows), key_bits, key_bits) {
+        Some((_, Some(passes))) => passes.cost,
+        Some((sizes, None)) => sizes.cost,
+        None => network_cost(c, rows.max(1), key_bits, key_bits),
+    }
+}
+
 fn comparator_cost(key_bits: usize, width: usize) -> usize {
     key_bits + key_bits / 2 + width
 }

@@ -168,6 +168,10 @@ impl Graph {
             done_at.push(ready_at.max().unwrap_or(0) + stage.program.rounds() as u32);
             cost.gates += stage.chunks as u64 * stage.program.gates();
             cost.products += stage.chunks as u64 * stage.program.products();
+            for (len, planes) in stage.program.passes() {
+                (1..=planes as u64)
+                    .for_each(|planes| cost.moves.add_plane((stage.chunks * len) as u64, planes));
+            }
         }
         Cost { rounds: done_at.into_iter().max().unwrap_or(0), ..cost }
     }

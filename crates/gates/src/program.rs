@@ -196,6 +196,14 @@ impl Program {
         self.steps.iter().filter_map(|step| if let Step::Rows(step) = step { Some(&*step.op) } else { None })
     }
 
+    /// The rows and the planes of each pass of a shuffle.
+    pub(crate) fn passes(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.steps.iter().filter_map(|step| match step {
+            Step::Rows(step) if matches!(*step.op, RowOp::Permute(_)) => Some((step.len, step.to.len())),
+            _ => None,
+        })
+    }
+
     /// The bits that each party sends for gates, in one chunk.
     pub fn gates(&self) -> u64 {
         self.multiplications().map(|(_, len, _)| len as u64).sum()

@@ -177,7 +177,7 @@ fn cheapest_read(costs: CostModel, index_bits: usize, width: usize) -> (u64, usi
     let cost = |column_bits: usize| {
         let (columns, rows, width) = (1 << column_bits, 1 << (index_bits - column_bits), width as u64);
         let (gates, products) = (columns + rows + width, columns + rows + width * rows);
-        (costs.weigh_counted(Cost { gates, products, rounds: 0 }), column_bits)
+        (costs.weigh_counted(Cost { gates, products, ..Cost::default() }), column_bits)
     };
     (index_bits / 2..=index_bits).map(cost).min().expect("there is a way to read it")
 }

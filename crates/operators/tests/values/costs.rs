@@ -98,7 +98,7 @@ fn common_queries_keep_to_their_budgets() {
         (by("hospital_id", "PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY length_of_stay)"), 544, 320),
         ("SELECT MIN(admit_date), MAX(admit_date) FROM encounters".into(), 110, 118),
     ] {
-        let (Cost { gates, products, rounds }, size) = cost(&sql);
+        let (Cost { gates, products, rounds, .. }, size) = cost(&sql);
         let [gates, products] = [gates, products].map(|all| all as f64 / ROWS as f64);
         println!(
             "{gates:7.1} gates {products:7.1} products {rounds:4} rounds {size:7} operations: {sql:.110}"
