@@ -8,6 +8,7 @@ mod models;
 mod numbers;
 mod omop;
 mod orders;
+mod parts;
 mod planner;
 mod policy;
 mod precision;

@@ -31,13 +31,23 @@ impl Faults {
         self.raise(Shape::single(1), !less_than_constant(c, &count, u128::from(rows) + 1), message);
     }
 
-    /// Adds the faults of an aggregate and of all that it reads.
-    pub fn add_of_aggregate(&mut self, faults: Faults) {
+    /// Adds other faults.
+    pub fn add(&mut self, faults: Faults) {
         for (message, shapes) in faults.raised {
-            let known = self.raised.entry(message.clone()).or_default();
+            let known = self.raised.entry(message).or_default();
             shapes.into_iter().for_each(|(shape, wires)| known.entry(shape).or_default().extend(wires));
-            self.in_aggregates.insert(message);
         }
+        self.in_aggregates.extend(faults.in_aggregates);
+    }
+
+    /// Says that these are the faults of an aggregate and of all that it reads.
+    pub fn mark_as_of_aggregate(&mut self) {
+        self.in_aggregates.extend(self.raised.keys().cloned());
+    }
+
+    /// The rows that raise them.
+    pub fn wires(&self) -> impl Iterator<Item = Wire> {
+        self.raised.values().flat_map(BTreeMap::values).flatten().copied()
     }
 
     /// The messages of the faults that rows can raise before they are aggregated.

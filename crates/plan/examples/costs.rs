@@ -76,13 +76,15 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (gates, products, stages) =
             (per_row(cost.gates), per_row(cost.products), query.graph.stages.len());
         let mut lines = vec![format!(
-            "{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1} {:>11} {:>11}",
+            "{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1} {:>11} {:>11} {:>9.1}",
             cost.rounds,
             query.result.padded_rows(),
-            query.charged_bits
+            query.charged_bits,
+            per_row(cost.moves.rows)
         )];
         lines.extend(has("--plans").then(|| steps(&query, per_row)).into_iter().flatten());
         lines.extend(query.physical_plans.iter().map(|plan| format!("{plan}\n")));
+        lines.extend(query.parts.iter().cloned());
         Ok(Counted { name, weight: weight(text), gates_per_row: gates, obstacle: obstacle(&query), lines })
     };
     let texts = files.iter().map(std::fs::read_to_string).collect::<Result<Vec<_>, _>>()?;
@@ -90,7 +92,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let outcomes: Vec<Result<Counted, String>> =
         files.par_iter().zip(&texts).with_max_len(1).map(count).collect();
 
-    println!("{:<36}  ANDs/row products/row rounds stages plan ms result rows result bits", "query");
+    println!(
+        "{:<36}  ANDs/row products/row rounds stages plan ms result rows result bits moves/row",
+        "query"
+    );
     for outcome in &outcomes {
         println!("{}", outcome.as_ref().map_or_else(String::clone, |query| query.lines.join("\n")));
     }

@@ -2,10 +2,9 @@
 
 use trefoil_models::{Limits, Window};
 use trefoil_operators::{Table, Value};
-use trefoil_sql::{ColumnId, ColumnSet, Constant, Rel, WindowFunction};
+use trefoil_sql::{ColumnId, Constant, Rel, WindowFunction};
 
-use crate::Purpose;
-use crate::lower::{Lowering, NeedsRewriting};
+use crate::lower::Lowering;
 
 fn is_adjustment((_, function): &(ColumnId, WindowFunction)) -> bool {
     matches!(function, WindowFunction::Adjustment(_))
@@ -16,36 +15,33 @@ pub fn is_among(rel: &Rel) -> bool {
     matches!(rel, Rel::Window { functions, .. } if functions.iter().any(is_adjustment))
 }
 
-pub fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Result<Table, NeedsRewriting> {
-    let Rel::Window { input, partition, order, functions } = rel.clone() else {
+/// The window without those functions, or its input if it has no others.
+pub fn without_adjustments(rel: &Rel) -> Rel {
+    let Rel::Window { input, partition, order, mut functions } = rel.clone() else {
         unreachable!("it is a window")
     };
-    let (adjustments, functions): (Vec<_>, Vec<_>) = functions.into_iter().partition(is_adjustment);
-    let rest = match functions.is_empty() {
-        true => *input,
-        false => Rel::Window { input, partition: partition.clone(), order: order.clone(), functions },
-    };
-    let step = lowering.begin("propensity score or matching".to_owned(), Purpose::Order);
-    let table = lowering.lower(&rest, &(&(needed | &rel.columns_read()) & &rest.columns())).map(|table| {
-        let mut table = lowering.general().tightened(&rest, table);
-        let Lowering { circuit, faults, options, refusal, .. } = lowering;
-        let limits = options.disclosure.map(|it| Limits {
-            min_cell: it.min_cell,
-            shows_zeros: it.shows_zeros,
-            patient: None,
-        });
-        for (id, function) in adjustments {
-            let WindowFunction::Adjustment(function) = function else { continue };
-            let column = Window { table: &table, partition: &partition, order: &order, faults, limits }
-                .column(circuit, &function);
-            let column = column.unwrap_or_else(|error| {
-                *refusal = Some(error);
-                Value::constant(&Constant::Null, id.ty())
-            });
-            table.columns.insert(id, column);
-        }
-        table
+    functions.retain(|function| !is_adjustment(function));
+    if functions.is_empty() { *input } else { Rel::Window { input, partition, order, functions } }
+}
+
+/// The rows of the window `rel`, given the `table` of its `rest`.
+pub fn add(lowering: &mut Lowering<'_>, rel: &Rel, rest: &Rel, table: Table) -> Table {
+    let Rel::Window { partition, order, functions, .. } = rel else { unreachable!("it is a window") };
+    let mut table = lowering.general().tightened(rest, table);
+    let Lowering { circuit, faults, options, refusal, .. } = lowering;
+    let limits = options.disclosure.map(|it| Limits {
+        min_cell: it.min_cell,
+        shows_zeros: it.shows_zeros,
+        patient: None,
     });
-    lowering.end(step, table.iter().flat_map(Table::wires));
+    for (id, function) in functions {
+        let WindowFunction::Adjustment(function) = function else { continue };
+        let column = Window { table: &table, partition, order, faults, limits }.column(circuit, function);
+        let column = column.unwrap_or_else(|error| {
+            *refusal = Some(error);
+            Value::constant(&Constant::Null, id.ty())
+        });
+        table.columns.insert(*id, column);
+    }
     table
 }

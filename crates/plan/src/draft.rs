@@ -1,7 +1,6 @@
-//! A guarded query to its circuit, by the strategy that costs least.
+//! A guarded query to its graph: the search finds the rows of its trees, and an *ending* makes the outputs of those.
 
-use trefoil_budget as budget;
-use trefoil_gates::{Shape, Tally, Wire};
+use trefoil_gates::{Shape, Wire};
 use trefoil_operators::{CellChecks, Finished, OnSmall, Page, Tariff, finish};
 use trefoil_policy::Guarded;
 use trefoil_schema::{Schema, Sizes};
@@ -9,11 +8,12 @@ use trefoil_sql::{ColumnIds, Field, Rel};
 
 use crate::general::off_the_page;
 use crate::late_counts::Postponed;
-use crate::lower::{Lowering, NeedsRewriting, Strategy};
+use crate::lower::Lowering;
 use crate::model::{Fit, Pending};
-use crate::stored::Making;
-use crate::timeline::{LEAST_GATES_TO_SORT, Obstacle};
-use crate::{Clearance, MAX_RESULT_BITS, Options, PlanError, Purpose, Query, rewrite};
+use crate::search::{Chosen, Search, Wanted};
+use crate::stored::{Making, TableLayout};
+use crate::timeline::Obstacle;
+use crate::{Clearance, MAX_RESULT_BITS, Options, PlanError, Purpose, Query, TableUse};
 
 /// To pick so few first rows costs less than to bring all the valid ones together.
 const FEW_FIRST_ROWS: u64 = 256;
@@ -21,21 +21,15 @@ const FEW_FIRST_ROWS: u64 = 256;
 /// The room for groups that could be too many for [`MAX_RESULT_BITS`], such as those of a text. They seldom are.
 const USUAL_GROUPS: usize = 1 << 16;
 
-/// No plan that moves rows into a stored order takes fewer gates for each.
-const LEAST_GATES_IN_AN_ORDER: u64 = 200;
-
 /// A query, and all that its circuit depends on.
 pub struct Drafter<'a> {
     pub schema: &'a Schema,
-    /// The sizes of the rows that it runs on.
     pub sizes: &'a Sizes,
-    /// Those of the snapshot.
-    pub whole: &'a Sizes,
     pub options: &'a Options,
     pub query: &'a Guarded,
     pub fields: &'a [Field],
     pub ids: ColumnIds,
-    /// See [`Strategy::numbers_keys`].
+    /// Whether keys are read as their [numbers](crate::key_numbers).
     pub numbers_keys: bool,
     /// The model of which the query gives the rows.
     pub fit: Option<&'a Fit>,
@@ -43,103 +37,66 @@ pub struct Drafter<'a> {
     pub making: Option<&'a Making<'a>>,
 }
 
-/// A circuit that has not been cut into tasks.
-pub struct Draft<'a> {
-    pub lowering: Lowering<'a>,
-    pub result: Outputs,
-}
-
-/// What a draft has made.
-pub struct Outputs {
-    pub wires: Vec<Wire>,
-    pub ending: Ending,
-}
-
 /// What the outputs stand for.
 pub enum Ending {
     Answer(Finished),
     Model(Box<Pending>),
+    /// A stored table. It has no layout if a column is too wide.
+    Table(Finished, Option<TableLayout>),
 }
 
-impl<'a> Drafter<'a> {
-    /// A second draft is made only if it would differ, and if the first costs more than a sort, or than a stored order.
-    pub fn cheapest(&self) -> Result<Draft<'a>, PlanError> {
-        let first = self.draft(false)?;
-        if !first.lowering.has_asked_to_cross_keys {
-            return Ok(first);
-        }
-        let (cost, is_forced) = (first.cost(), self.options.prefers_sorts);
-        let least = if self.sizes.orders.is_empty() { LEAST_GATES_TO_SORT } else { LEAST_GATES_IN_AN_ORDER };
-        if (is_forced || cost > least * self.sizes.table_rows.iter().sum::<usize>() as u64)
-            && let Ok(Ok(second)) = budget::within(budget::left() / 4, || self.draft(true))
-            && (is_forced || second.cost() < cost)
-        {
-            return Ok(second);
-        }
-        Ok(first)
-    }
+/// Why a query has no plan.
+pub struct Refusal {
+    pub error: PlanError,
+    /// Whether even the best plan lists the pairs of a join in a room that they could exceed.
+    pub lists_pairs: bool,
+}
 
-    fn draft(&self, crosses_keys: bool) -> Result<Draft<'a>, PlanError> {
-        let Drafter { schema, sizes, options, query, fields, numbers_keys, .. } = *self;
-        let (mut ids, strategy) = (
-            self.ids.clone(),
-            Strategy { numbers_keys, crosses_keys, is_rewritten: false, whole: Some(self.whole) },
-        );
-        let mut lowering = Lowering::new(schema, sizes, options, ids.clone(), strategy);
-        let answer = |it: Finished| Outputs { wires: it.wires.clone(), ending: Ending::Answer(it) };
-        let build = |lowering: &mut Lowering<'_>, query: &Guarded, fields| match (self.fit, self.making) {
-            (Some(fit), _) => fit.rows(lowering, query, fields),
-            (_, Some(table)) => table.build(lowering, query, fields).map(answer),
-            _ => build(lowering, query, fields).map(answer),
-        };
-        let result = build(&mut lowering, query, fields).unwrap_or_else(|NeedsRewriting(obstacle)| {
-            let mut query = query.clone();
-            for rel in
-                [&mut query.rel].into_iter().chain(query.withholding.iter_mut().map(|(count, _)| count))
-            {
-                *rel = rewrite::rewrite(rel.take(), &mut ids, schema, sizes);
-            }
-            let has_asked = lowering.has_asked_to_cross_keys;
-            lowering =
-                Lowering::new(schema, sizes, options, ids, Strategy { is_rewritten: true, ..strategy });
-            (lowering.first_obstacle, lowering.has_asked_to_cross_keys) = (obstacle, has_asked);
-            build(&mut lowering, &query, fields)
-                .unwrap_or_else(|NeedsRewriting(_)| unreachable!("any join can be sorted"))
-        });
-        options
-            .disclosure
-            .map_or(Ok(()), |disclosure| disclosure.check_row_faults(lowering.faults.in_aggregates()))?;
-        lowering.refusal.take().map_or(Ok(Draft { lowering, result }), Err)
+impl From<PlanError> for Refusal {
+    fn from(error: PlanError) -> Refusal {
+        Refusal { error, lists_pairs: false }
     }
 }
 
-impl Draft<'_> {
-    pub fn cost(&self) -> u64 {
-        let circuit = &self.lowering.circuit;
-        circuit.costs.weigh_counted(Tally::default().charge(circuit, &self.result.wires))
-    }
-
-    pub fn into_query(self, stored_rows: usize) -> Result<Query, PlanError> {
-        let Draft { mut lowering, result: Outputs { wires, ending } } = self;
+impl Drafter<'_> {
+    /// The cheapest plan, and the layout of the table that it stores.
+    pub fn plan(self) -> Result<(Query, Option<TableLayout>), Refusal> {
+        let Drafter { schema, sizes, options, query, fields, ids, numbers_keys, fit, making } = self;
+        let mut lowering = Lowering::new(schema, sizes, options, ids);
+        lowering.numbers_keys = numbers_keys;
+        let Chosen { mut lowering, ending, wires, effects, mut steps, root } = Search::new(lowering)
+            .cheapest(query, |search| match (fit, making) {
+                (Some(fit), _) => fit.rows(search, query, fields),
+                (_, Some(table)) => table.build(search, query, fields),
+                _ => answer(search, query, fields),
+            });
+        if let Some(error) = effects.refusal(options) {
+            return Err(Refusal { error, lists_pairs: effects.lists_pairs });
+        }
         let sorted_rows = lowering.circuit.sorted_rows();
-        lowering.circuit.shortens_stages = matches!(ending, Ending::Answer(_));
-        let Finished { shape, wires, layout, charged_bits } = match ending {
-            Ending::Answer(answer) => Finished { wires, ..answer },
-            Ending::Model(rows) => rows.finish(&mut lowering, wires)?,
+        lowering.circuit.shortens_stages = !matches!(ending, Ending::Model(_));
+        let (Finished { shape, wires, layout, charged_bits }, made) = match ending {
+            Ending::Answer(answer) => (Finished { wires, ..answer }, None),
+            Ending::Table(table, made) => (Finished { wires, ..table }, made),
+            Ending::Model(rows) => (rows.finish(&mut lowering, wires)?, None),
         };
+        steps.extend(lowering.steps.go_on_with(Default::default()));
         let graph = lowering.circuit.finish(&[(shape, wires)]);
-        Ok(Query {
-            operators: lowering.steps.in_graph(&graph, &sorted_rows, stored_rows),
+        let query = Query {
+            operators: lowering.steps.in_graph(&steps, &graph, &sorted_rows, sizes.table_rows.iter().sum()),
             graph,
             result: layout,
             charged_bits,
-            tables: lowering.tables,
-            physical_plans: lowering.printed_plans,
-        })
+            tables: TableUse::default(),
+            physical_plans: if options.prints_plans { root.printed_scans(schema) } else { Vec::new() },
+            parts: if options.prints_plans { root.printed() } else { Vec::new() },
+        };
+        Ok((query, made))
     }
 }
 
-fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Result<Finished, NeedsRewriting> {
+fn answer(search: &mut Search<'_>, query: &Guarded, fields: &[Field]) -> (Vec<Wire>, Ending) {
+    let lowering = &mut search.lowering;
     let rel = &query.rel;
     let checks = lowering.options.disclosure.map(|disclosure| CellChecks {
         small_row: query.small_row,
@@ -175,17 +132,16 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
     let suppresses = lowering.options.disclosure.is_some_and(|disclosure| disclosure.suppresses);
     let least = off_the_page(query, rows, page, lowering.schema).filter(|_| suppresses).unwrap_or_default();
     let shown = fields.iter().map(|field| field.column).collect();
+    let wanted = Wanted { least_counts: least, ..Wanted::columns(needed) };
     let (loose, page) = match Postponed::of(query, rows, page, &shown, lowering.schema) {
-        Some(postponed) => {
-            let needed = postponed.announce(lowering, page, &needed);
-            let table = lowering.asking_for(least, |it| it.lower(&postponed.rows, &needed))?;
-            postponed.complete(lowering, table, page)?
-        }
-        None => (lowering.asking_for(least, |it| it.lower(rows, &needed))?, page),
+        Some(postponed) => postponed.page(search, wanted, page),
+        None => (search.rows(rows, wanted), page),
     };
     let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);
-    let table = if is_picked { loose.clone() } else { lowering.general().tightened(rows, loose.clone()) };
-    raise_withholding(lowering, query)?;
+    let table =
+        if is_picked { loose.clone() } else { search.lowering.general().tightened(rows, loose.clone()) };
+    raise_withholding(search, query);
+    let lowering = &mut search.lowering;
     let mut result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
     if result.layout.output_bits() > MAX_RESULT_BITS && page.limit.is_none() && has_groups(rows) {
         let message = format!(
@@ -197,19 +153,19 @@ fn build(lowering: &mut Lowering<'_>, query: &Guarded, fields: &[Field]) -> Resu
         result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
     }
     lowering.end(step, result.wires.iter().copied());
-    Ok(result)
+    (result.wires.clone(), Ending::Answer(result))
 }
 
 /// Raises a fault for each of the policy's own queries that withholds the answer.
-pub fn raise_withholding(lowering: &mut Lowering<'_>, query: &Guarded) -> Result<(), NeedsRewriting> {
+pub fn raise_withholding(search: &mut Search<'_>, query: &Guarded) {
     for (count, is_small) in &query.withholding {
-        let count = lowering.lower(count, &[*is_small].into())?;
+        let count = search.rows(count, Wanted::columns([*is_small].into()));
+        let lowering = &mut search.lowering;
         let is_small = count.columns[is_small].is_true(&mut lowering.circuit);
         let is_small = lowering.circuit.and(count.valid, is_small);
         let disclosure = lowering.options.disclosure.expect("only the policy checks filters");
         lowering.faults.raise(count.shape, is_small, &disclosure.doubt_message());
     }
-    Ok(())
 }
 
 fn has_groups(rel: &Rel) -> bool {

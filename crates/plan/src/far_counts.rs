@@ -12,7 +12,7 @@ use trefoil_sql::{
 };
 
 use crate::key_numbers::is_key;
-use crate::lower::{Lowering, NeedsRewriting};
+use crate::search::{Search, Wanted};
 
 /// The number of the relation that holds a page's keys. Those of the query's own are counted from either end.
 const PAGE_KEYS: usize = usize::MAX / 2;
@@ -40,7 +40,8 @@ impl FarCounts {
     }
 
     /// Gives them to the groups of a `page`, which has one chunk.
-    pub fn add_to(&self, lowering: &mut Lowering<'_>, page: &mut Table) -> Result<(), NeedsRewriting> {
+    pub fn add_to(&self, search: &mut Search<'_>, page: &mut Table) {
+        let lowering = &mut search.lowering;
         let mut keys = Table { shape: Shape::single(1), valid: Wire::ONE, columns: [].into() };
         let mut counts = Vec::new();
         for row in 0..page.shape.len {
@@ -58,10 +59,10 @@ impl FarCounts {
         let columns = Vec::from_iter(keys.columns.keys().copied());
         let stand_in = Rel::Values { rows: vec![vec![Constant::Null; columns.len()]], columns };
         let shared = SharedRel::new(PAGE_KEYS, stand_in, keys.columns.keys().copied().collect());
-        lowering.shared.insert(PAGE_KEYS, keys);
+        search.give(PAGE_KEYS, keys);
         let rows = self.input.clone().join(JoinKind::Inner, shared.read_whole(), Scalar::TRUE);
         let totals = rows.aggregate(Vec::new(), counts.clone());
-        let totals = lowering.lower(&totals, &totals.columns())?;
+        let totals = search.rows(&totals, Wanted::columns(totals.columns()));
 
         let of_group = |own: &[(ColumnId, Aggregate)]| {
             let columns =
@@ -69,8 +70,7 @@ impl FarCounts {
             Table { columns: columns.collect(), ..totals }
         };
         let groups = Vec::from_iter(counts.chunks(self.counts.len()).map(of_group));
-        page.columns.extend(Table::append(&mut lowering.circuit, &groups, page.shape).columns);
-        Ok(())
+        page.columns.extend(Table::append(&mut search.lowering.circuit, &groups, page.shape).columns);
     }
 }
 

@@ -31,6 +31,12 @@ pub fn with_tokens(
     Some(query)
 }
 
+/// Whether a column of `rel` may hold the numbers of keys. A set numbers its keys otherwise than the timeline does.
+pub fn may_leave(rel: &Rel, schema: &Schema) -> bool {
+    let mut uses = Uses { schema, contents: BTreeMap::new(), shared: BTreeSet::new() };
+    uses.relation(rel).is_none() || rel.columns().into_iter().any(|id| uses.plain(&id.into()).is_none())
+}
+
 /// Whether a scan in `rel` reads its table's key as this column.
 pub fn is_key(rel: &Rel, id: ColumnId, schema: &Schema) -> bool {
     match rel {

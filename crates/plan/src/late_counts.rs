@@ -14,7 +14,8 @@ use trefoil_schema::Schema;
 use trefoil_sql::{AggregateFunction, ColumnId, ColumnSet, Comparison, Constant, Rel, Scalar, SortKey, Type};
 
 use crate::far_counts::FarCounts;
-use crate::lower::{Lowering, NeedsRewriting};
+use crate::lower::Lowering;
+use crate::search::{Search, Wanted};
 
 /// With more rows on the page, it never pays.
 const MAX_PAGE_ROWS: u64 = 64;
@@ -27,7 +28,7 @@ const GATES_IN_CLUSTERS: usize = 180;
 
 /// The rows of a page, without the columns that can wait until it has been picked.
 pub struct Postponed {
-    pub rows: Rel,
+    rows: Rel,
     /// The groups' keys.
     keys: Vec<ColumnId>,
     /// The aggregates that only the `columns` read.
@@ -41,13 +42,14 @@ pub struct Postponed {
 /// What a circuit may leave for later, and what it has left.
 #[derive(Default)]
 pub struct LateCounts {
-    allowed: ColumnSet,
+    pub allowed: ColumnSet,
     page_rows: usize,
-    left: BTreeMap<ColumnId, LateCount>,
+    pub left: BTreeMap<ColumnId, LateCount>,
 }
 
 /// For a group, the number of `segments` with a row that is `counted` and has its `keys`.
-struct LateCount {
+#[derive(Clone)]
+pub struct LateCount {
     segments: Segments,
     counted: Wire,
     keys: BTreeMap<ColumnId, Value>,
@@ -105,22 +107,14 @@ impl Postponed {
         }
     }
 
-    /// Lets the circuit leave the counts for later. Returns the columns of [`Postponed::rows`] from which the `needed` follow.
-    pub fn announce(&self, lowering: &mut Lowering<'_>, page: Page<'_>, needed: &ColumnSet) -> ColumnSet {
-        let page_rows = page.limit.unwrap_or(0) as usize;
-        lowering.late_counts = LateCounts { allowed: self.counts.clone(), page_rows, left: BTreeMap::new() };
-        let read = self.columns.iter().flat_map(|(_, value)| value.columns()).chain(needed.iter().copied());
-        &ColumnSet::from_iter(read.chain(self.keys.iter().copied())) & &self.rows.columns()
-    }
-
-    /// The `table` of [`Postponed::rows`] with all its columns, and the page that is still to be taken of it.
-    pub fn complete<'k>(
-        &self,
-        lowering: &mut Lowering<'_>,
-        mut table: Table,
-        mut page: Page<'k>,
-    ) -> Result<(Table, Page<'k>), NeedsRewriting> {
-        let (c, left) = (&mut lowering.circuit, std::mem::take(&mut lowering.late_counts).left);
+    /// The rows with all that is `wanted` of them, and the page that is still to be taken of those.
+    pub fn page<'k>(&self, search: &mut Search<'_>, wanted: Wanted, mut page: Page<'k>) -> (Table, Page<'k>) {
+        search.lowering.late_counts.page_rows = page.limit.unwrap_or(0) as usize;
+        let read = self.columns.iter().flat_map(|(_, value)| value.columns()).chain(wanted.columns);
+        let columns = read.chain(self.keys.iter().copied()).collect();
+        let mut table =
+            search.rows(&self.rows, Wanted { columns, late_counts: self.counts.clone(), ..wanted });
+        let (c, left) = (&mut search.lowering.circuit, std::mem::take(&mut search.lowering.late_counts.left));
         if !left.is_empty() || self.far.is_some() {
             let ascending = |&column| SortKey { column, descending: false, nulls_first: false };
             let by_keys = ColumnSet::from_iter(self.keys.iter().copied());
@@ -132,11 +126,12 @@ impl Postponed {
         for (id, count) in left {
             table.columns.insert(id, count.of_groups(c, &table));
         }
-        self.far.iter().try_for_each(|far| far.add_to(lowering, &mut table))?;
+        self.far.iter().for_each(|far| far.add_to(search, &mut table));
+        let lowering = &mut search.lowering;
         for (id, scalar) in &self.columns {
             table.columns.insert(*id, table.evaluate(&mut lowering.circuit, &mut lowering.faults, scalar));
         }
-        Ok((table, page))
+        (table, page)
     }
 }
 
@@ -181,6 +176,12 @@ impl Lowering<'_> {
 }
 
 impl LateCount {
+    /// The wires that the count will be made from.
+    pub fn wires(&self) -> impl Iterator<Item = Wire> {
+        let keys = self.keys.values().flat_map(|key| key.without_derived_columns().wires());
+        keys.chain([self.segments.first, self.counted])
+    }
+
     /// The count of each row of `groups`, which have one chunk.
     fn of_groups(&self, c: &mut Circuit, groups: &Table) -> Value {
         let (shape, mut counts) = (self.segments.shape, Vec::new());

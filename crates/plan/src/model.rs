@@ -1,4 +1,4 @@
-//! A model's rows are drafted like a query's. The model, which is far larger, is added to the cheapest draft alone.
+//! A model's rows are planned like a query's. The model, which is far larger, is added to the cheapest plan alone.
 
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_models::{Limits, Model};
@@ -6,8 +6,9 @@ use trefoil_operators::{Faults, Finished, Table};
 use trefoil_policy::Guarded;
 use trefoil_sql::{ColumnId, ColumnSet, Field};
 
-use crate::draft::{Ending, Outputs, raise_withholding};
-use crate::lower::{Lowering, NeedsRewriting};
+use crate::draft::{Ending, raise_withholding};
+use crate::lower::Lowering;
+use crate::search::{Search, Wanted};
 use crate::{PlanError, Purpose};
 
 /// A model, and what the policy asks of it.
@@ -27,17 +28,14 @@ pub struct Pending {
 
 impl Fit {
     /// The wires of the rows, and then a flag for each of their faults.
-    pub fn rows(
-        &self,
-        lowering: &mut Lowering<'_>,
-        query: &Guarded,
-        fields: &[Field],
-    ) -> Result<Outputs, NeedsRewriting> {
-        let step = lowering.begin("the model's rows".to_owned(), Purpose::Order);
+    pub fn rows(&self, search: &mut Search<'_>, query: &Guarded, fields: &[Field]) -> (Vec<Wire>, Ending) {
+        let step = search.lowering.begin("the model's rows".to_owned(), Purpose::Order);
         let variables = Vec::from_iter(fields.iter().map(|field| field.column));
         let kept =
             ColumnSet::from_iter(variables.iter().copied().chain(self.limits.and_then(|it| it.patient)));
-        let mut table = lowering.lower(&query.rel, &kept.iter().copied().chain(query.flags()).collect())?;
+        let mut table =
+            search.rows(&query.rel, Wanted::columns(kept.iter().copied().chain(query.flags()).collect()));
+        let lowering = &mut search.lowering;
         if let Some((small, disclosure)) = query.small_row.zip(lowering.options.disclosure) {
             let is_small = table.columns[&small].is_true(&mut lowering.circuit);
             let message = format!(
@@ -46,7 +44,8 @@ impl Fit {
             );
             lowering.faults.raise(table.shape, lowering.circuit.and(table.valid, is_small), &message);
         }
-        raise_withholding(lowering, query)?;
+        raise_withholding(search, query);
+        let lowering = &mut search.lowering;
         table.columns = kept.iter().map(|id| (*id, table.columns[id].without_derived_columns())).collect();
         let table = lowering.general().tightened(&query.rel, table);
         let (faults, flags): (_, Vec<Wire>) =
@@ -55,10 +54,7 @@ impl Fit {
         table.map_wires(table.shape, |wire| *wires.push_mut(wire));
         wires.extend(flags);
         lowering.end(step, wires.iter().copied());
-        Ok(Outputs {
-            wires,
-            ending: Ending::Model(Box::new(Pending { fit: self.clone(), variables, table, faults })),
-        })
+        (wires, Ending::Model(Box::new(Pending { fit: self.clone(), variables, table, faults })))
     }
 }
 

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_operators::{Possible, restrictions};
-use trefoil_policy::Guarded;
 use trefoil_schema::{Cells, Datum, Domain, Schema, Set, Table, Years};
 use trefoil_sql::{ColumnId, Constant, Rel, Scalar};
 
@@ -15,10 +14,10 @@ pub struct Reads {
     pub planes: BTreeSet<usize>,
 }
 
-/// What the query reads, by table group.
-pub fn reads(query: &Guarded, schema: &Schema) -> BTreeMap<usize, Reads> {
+/// What the `trees` read, by table group.
+pub fn reads<'r>(trees: impl IntoIterator<Item = &'r Rel>, schema: &Schema) -> BTreeMap<usize, Reads> {
     let (mut all, mut seen) = (BTreeMap::<usize, Reads>::new(), BTreeSet::new());
-    let mut pending = Vec::from_iter(query.withholding.iter().map(|(count, _)| count).chain([&query.rel]));
+    let mut pending = Vec::from_iter(trees);
     while let Some(rel) = pending.pop() {
         if let Some((table, columns, cells)) = scan(rel, schema) {
             let (own, layout) =

@@ -1,6 +1,6 @@
 //! Texts that were made to exhaust the planner. Each must end in a plan or an error.
 
-use trefoil_plan::{Options, PlanError, compile};
+use trefoil_plan::{Options, PlanError, Query, compile};
 use trefoil_schema::{Schema, Sizes};
 
 /// Far less than a party allows, to keep the test short.
@@ -33,14 +33,17 @@ fn a_circuit_without_end_runs_out_of_steps() {
 #[test]
 fn a_query_whose_scans_take_too_many_steps_is_sorted() {
     let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 2).unwrap();
-    let text = "SELECT MAX(total) FROM (
-        SELECT SUM(a.drug_id) AS total FROM medications a JOIN medications b USING (patient_id)
-        WHERE b.start_date <= a.start_date AND b.drug_id < 200 GROUP BY patient_id, b.drug_id) t";
+    let text = "SELECT COUNT(*) FROM encounters a WHERE EXISTS (SELECT 1 FROM encounters b
+        WHERE b.patient_id = a.patient_id AND b.admit_date - a.admit_date - a.length_of_stay BETWEEN 0 AND 30)";
     let plan = |steps: u64, scans: bool| {
-        let (sizes, options) = (Sizes::new(&schema, vec![64; 3]), Options { scans, ..Options::default() });
+        let (sizes, options) =
+            (Sizes::new(&schema, vec![64; 3]), Options { scans, prints_plans: true, ..Options::default() });
         trefoil_budget::within(steps, || compile(&schema, &sizes, text, &options)).unwrap()
     };
     let (steps, sorted) =
         (10..).find_map(|power| Some((1 << power, plan(1 << power, false).ok()?))).expect("it can be sorted");
-    assert_eq!(plan(steps, true).unwrap().graph.cost(), sorted.graph.cost());
+    let [short, ample] = [steps, u64::MAX].map(|steps| plan(steps, true).unwrap());
+    let sorts_the_join = |query: &Query| query.parts.iter().any(|part| part.contains("reordered joins"));
+    assert!(sorts_the_join(&short) && !sorts_the_join(&ample), "{:?}", [&short.parts, &ample.parts]);
+    assert!(short.graph.cost().gates <= sorted.graph.cost().gates);
 }

@@ -3,4 +3,5 @@
 mod explain;
 mod hostile;
 mod models;
+mod search;
 mod steps;

@@ -91,7 +91,7 @@ impl Evaluator<'_> {
         let grouping = Grouping::new(self.c, operands)?;
         let Clear(clear) = if has_powers { self.c.notes::<Clear>().clone() } else { Clear::default() };
         let Tabulation { results, faults } =
-            tabulate(&mut clear.lock().expect("no circuit is used after a panic"), &grouping, work)?;
+            tabulate(&mut clear.lock().unwrap_or_else(std::sync::PoisonError::into_inner), &grouping, work)?;
         let has_text = ty == Type::Text || operands[0].ty() == Type::Text;
         if !has_text && results.chunk_by(|a, b| a == b).count() > MAX_RUNS {
             return None;

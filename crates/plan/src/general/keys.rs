@@ -29,7 +29,7 @@ pub struct Orders {
     /// For each stored table, its table group and the plane that marks its rows.
     tags: Vec<(usize, Wire)>,
     /// The keys of the stable sorts so far. Another sort by one of them takes no comparisons.
-    stable_sorts: Vec<Vec<Wire>>,
+    pub stable_sorts: Vec<Vec<Wire>>,
     /// The numbers that have been asked for, by table group.
     key_numbers: BTreeMap<usize, Value>,
     /// The keys that have left a timeline, but can be found there again.
@@ -61,6 +61,11 @@ impl Orders {
             }
         }
         orders
+    }
+
+    /// Whether not even the stored orders are known.
+    pub fn is_empty(&self) -> bool {
+        self.tags.is_empty()
     }
 
     /// If `value` is a timeline's key, still in its stored rows: the rows of each key.

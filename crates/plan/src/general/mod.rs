@@ -35,22 +35,23 @@ use condition::Term;
 pub(crate) use keys::Orders;
 pub(crate) use large_groups::{LeastCounts, filtered_out, off_the_page};
 pub(crate) use max_rows::Bounds;
-pub(crate) use pairs::TOO_MANY_PAIRS;
 
 /// Builds the circuits of operators that sort.
 pub(crate) struct General<'a> {
     pub c: &'a mut Circuit,
     pub faults: &'a mut Faults,
+    /// See [`Effects::lists_pairs`](crate::lower::Effects::lists_pairs).
+    pub lists_pairs: &'a mut bool,
     pub ids: &'a mut ColumnIds,
     pub orders: &'a mut Orders,
     pub bounds: &'a mut Bounds,
     /// What is asked of the groups that it makes.
     pub least_counts: LeastCounts,
-    /// See [`Strategy::numbers_keys`](crate::lower::Strategy::numbers_keys).
+    /// Whether keys are read as their [numbers](crate::key_numbers).
     pub numbers_keys: bool,
     pub schema: &'a Schema,
     pub sizes: &'a Sizes,
-    /// See [`Strategy::whole`](crate::lower::Strategy::whole).
+    /// The snapshot's sizes, where `sizes` may be those of a set.
     pub whole: &'a Sizes,
     pub options: &'a SortOptions,
 }

@@ -133,7 +133,7 @@ impl General<'_> {
         let first_rank = subtract(self.c, &counted.end_rank, &matches, width);
         probes.columns.insert(start, super::unsigned(&first_rank));
         let copies = probes.repeat(self.c, &matches, self.shape_for(room));
-        self.faults.raise(Shape::single(1), copies.overflow, &overflow_message(copies.table.shape.rows()));
+        self.raise_overflow(copies.overflow, copies.table.shape.rows());
 
         let mut table = copies.table;
         let first_rank = table.columns[&start].number(self.c).bits;
@@ -195,7 +195,7 @@ impl General<'_> {
         let Listed { mut table, first, overflow } =
             groups.pairs(self.c, &class, [&probes, &sources], keeps_unmatched, to)?;
         self.c.note_sort(to.rows());
-        self.faults.raise(Shape::single(1), overflow, &overflow_message(self.shape_for(room).rows()));
+        self.raise_overflow(overflow, self.shape_for(room).rows());
         for [theirs, ours] in equal {
             table.columns.insert(theirs, table.columns[&ours].clone());
         }
@@ -277,15 +277,15 @@ impl General<'_> {
         self.orders.note(&table, &order);
         table
     }
-}
 
-/// Part of the error of every join that lists its pairs.
-pub(crate) const TOO_MANY_PAIRS: &str = "pairs of rows, the public bound that it was given";
-
-fn overflow_message(room: usize) -> String {
-    format!(
-        "a join has more than {room} {TOO_MANY_PAIRS}; \
-         to raise it, put a line such as `SET join_rows = {};` before the query",
-        4 * room
-    )
+    /// Fails the query if the pairs of a join `overflow` their `room`.
+    fn raise_overflow(&mut self, overflow: Wire, room: usize) {
+        let message = format!(
+            "a join has more than {room} pairs of rows, the public bound that it was given; \
+             to raise it, put a line such as `SET join_rows = {};` before the query",
+            4 * room
+        );
+        self.faults.raise(Shape::single(1), overflow, &message);
+        *self.lists_pairs |= overflow != Wire::ZERO;
+    }
 }

@@ -17,15 +17,10 @@ use block::Block;
 use estimate::Estimates;
 use measure::Measures;
 
-/// A tree with the same rows and columns as `rel`.
-pub fn rewrite(rel: Rel, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) -> Rel {
-    let mut rewrite_tree = |rel: Rel| {
-        let columns = rel.columns();
-        let estimates = Estimates::new(&rel, schema, sizes);
-        prune::prune(Rewriter { ids, estimates }.rewrite(rel), &columns)
-    };
-    let rel = rel.map_shared(&mut |shared, _| rewrite_tree(shared));
-    rewrite_tree(rel)
+/// A tree with the same rows as `rel`, and those of its columns that are `wanted`.
+pub fn rewrite(rel: Rel, wanted: &ColumnSet, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) -> Rel {
+    let estimates = Estimates::new(&rel, schema, sizes);
+    prune::prune(Rewriter { ids, estimates }.rewrite(rel), wanted)
 }
 
 struct Rewriter<'a> {
@@ -110,7 +105,7 @@ impl Rewriter<'_> {
 }
 
 /// Whether `rel` is a join, under any filters and projections.
-fn is_block(rel: &Rel) -> bool {
+pub fn is_block(rel: &Rel) -> bool {
     match rel {
         Rel::Filter { input, .. } | Rel::Project { input, .. } => is_block(input),
         Rel::Join { .. } => true,

@@ -12,14 +12,15 @@ use trefoil_sql::{
 };
 
 use super::{Source, TableLayout, Tables, error, guarded, id_of, stored};
-use crate::draft::Drafter;
-use crate::lower::{Lowering, NeedsRewriting};
-use crate::{Options, PlanError, Purpose, Query, narrow, sets};
+use crate::draft::{Drafter, Ending};
+use crate::lower::Lowering;
+use crate::search::{Search, Wanted};
+use crate::{Options, PlanError, Purpose, Query, narrow};
 
 /// For the values that a table's columns list. Its layout has to fit in a certified record.
 const LIST_BYTES: usize = 2000;
 
-/// The table that a draft ends in.
+/// The table that a plan ends in.
 pub(crate) struct Making<'a> {
     stored: &'a Stored,
     /// The place of a column that holds a timeline's key, and whether no two rows have the same.
@@ -67,7 +68,6 @@ pub(super) fn table(
     let drafter = Drafter {
         schema,
         sizes,
-        whole: sizes,
         options,
         query,
         fields: &fields,
@@ -76,14 +76,14 @@ pub(super) fn table(
         fit: None,
         making: Some(&making),
     };
-    let mut planned = sets::cheapest(&drafter)?;
+    let (mut planned, layout) = drafter.plan().map_err(|refusal| refusal.error)?;
     let too_wide = || {
         error(
             format!("a column of {} can have over 38 digits", stored.name),
             "cast it, or bound it with LEAST",
         )
     };
-    let (name, _, layout) = planned.tables.made.ok_or_else(too_wide)?;
+    let (name, layout) = (stored.name.clone(), layout.ok_or_else(too_wide)?);
     planned.tables = super::TableUse { made: Some((name, id_of(&source), layout)), ..tables.clone() };
     Ok(planned)
 }
@@ -112,16 +112,13 @@ fn is_key(rel: &Rel, id: ColumnId, schema: &Schema) -> bool {
 }
 
 impl Making<'_> {
-    /// Lowers the `query`, and leaves the table's layout with the `lowering`, unless a column is too wide.
-    pub fn build(
-        &self,
-        lowering: &mut Lowering<'_>,
-        query: &Guarded,
-        fields: &[Field],
-    ) -> Result<Finished, NeedsRewriting> {
+    /// The table's planes, from the rows of the `query`.
+    pub fn build(&self, search: &mut Search<'_>, query: &Guarded, fields: &[Field]) -> (Vec<Wire>, Ending) {
         let Stored { name, max_rows, .. } = self.stored;
-        let step = lowering.begin(format!("store {name} in {max_rows} rows"), Purpose::Order);
-        let mut rows = lowering.lower(&query.rel, &fields.iter().map(|field| field.column).collect())?;
+        let step = search.lowering.begin(format!("store {name} in {max_rows} rows"), Purpose::Order);
+        let mut rows =
+            search.rows(&query.rel, Wanted::columns(fields.iter().map(|field| field.column).collect()));
+        let lowering = &mut search.lowering;
         let (columns, places) = distinct_columns(&mut rows, fields);
         let (index, is_sorted) = self.index(lowering, &rows, &columns, &places);
 
@@ -143,16 +140,16 @@ impl Making<'_> {
         let (list_bytes, mut wires) = (&mut { LIST_BYTES }, flags.clone());
         let saved: Option<(Vec<_>, Vec<_>)> =
             columns.iter().map(|id| rows.columns[id].to_saved(c, list_bytes)).collect();
-        if let Some((saved, bits)) = saved {
+        let made = saved.map(|(saved, bits)| {
             let table = SavedTable { rows: *max_rows, columns: saved, index };
             let layout = Schema::of_saved([(name.as_str(), &table)]).0.table_groups.remove(0).layout;
             let planes = planes(c, &layout, &rows, columns.into_iter().zip(bits));
             wires.splice(..0, trefoil_ingest::timeline_of(c, &layout, shape, planes, is_sorted));
-            lowering.tables.made =
-                Some((name.clone(), [0; 32], TableLayout { table, places, faults: messages }));
-        }
+            TableLayout { table, places, faults: messages }
+        });
         lowering.end(step, wires.iter().copied());
-        Ok(Finished { shape, wires, layout: ResultLayout::NONE, charged_bits: flags.len().max(1) as u64 })
+        let (layout, charged_bits) = (ResultLayout::NONE, flags.len().max(1) as u64);
+        (wires.clone(), Ending::Table(Finished { shape, wires, layout, charged_bits }, made))
     }
 
     /// The columns to sort by, and whether the `rows` are in that order already: those of a timeline are, where they lie.

@@ -9,7 +9,7 @@
 //!    chooses, and a memo keeps the choice.
 //! 3. The result is a [`physical`] plan, which is a plain value. Emitting it takes no further choice.
 //!
-//! No rule takes a key to be unique. Where none applies the answer is an [`Obstacle`], and the caller sorts.
+//! No rule takes a key to be unique. Where none applies the answer is an [`Obstacle`], and the search tries another method.
 
 pub(crate) mod logical;
 mod obstacle;
@@ -18,32 +18,45 @@ mod physical;
 mod rules;
 mod translate;
 
-use trefoil_operators::Table;
+use std::rc::Rc;
+
+use trefoil_gates::Wire;
+use trefoil_operators::Value;
 use trefoil_sql::{ColumnSet, Rel};
 
-use crate::lower::Lowering;
+use crate::search::{Part, Search};
 pub(crate) use obstacle::Obstacle;
-pub(crate) use optimizer::LEAST_GATES_TO_SORT;
+pub(crate) use physical::Plan;
 use translate::Translator;
 
-/// The outcome of planning something by scans.
-type Planned<T> = Result<T, Obstacle>;
+/// The outcome of planning something.
+pub(crate) type Planned<T> = Result<T, Obstacle>;
 
-/// The rows of `rel`, if scans can make them. Columns other than those `needed` may be NULL.
-pub(crate) fn lower(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
-    let before = (lowering.faults.clone(), lowering.shared.clone());
-    let table = plan_and_emit(lowering, rel, needed);
-    if table.is_err() {
-        (lowering.faults, lowering.shared) = before;
-    }
-    table
+/// Whether joins, groups and percentiles across keys may move the timeline into another order, so that all else stays a scan.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Crossing {
+    Allowed,
+    Forbidden,
+    /// It is forbidden, and that has made a difference.
+    Refused,
 }
 
-fn plan_and_emit(lowering: &mut Lowering<'_>, rel: &Rel, needed: &ColumnSet) -> Planned<Table> {
-    let (plan, parameters) = Translator::new(lowering, rel)?.plan(rel, needed)?;
-    let table = plan.emit(lowering, parameters)?;
-    if lowering.options.prints_plans {
-        lowering.printed_plans.push(plan.display(lowering.schema));
-    }
-    Ok(table)
+/// A plan by scans, and what it reads.
+pub(crate) struct Scans {
+    pub plan: Plan,
+    /// The values of its parameters, and the parts whose rows those are.
+    pub parameters: Vec<Value>,
+    pub inputs: Vec<Rc<Part>>,
+    /// See [`Search::return_scratch`].
+    pub in_scratch: (usize, Vec<Wire>),
+}
+
+/// The plan for `rel`, if scans can make its rows. Columns other than those `needed` may be NULL.
+pub(crate) fn plan(
+    search: &mut Search<'_>,
+    rel: &Rel,
+    needed: &ColumnSet,
+    crossing: &mut Crossing,
+) -> Planned<Scans> {
+    Translator::new(search, rel, crossing)?.plan(rel, needed)
 }

@@ -6,7 +6,7 @@ use trefoil_operators::{Grouping, Table};
 use trefoil_sql::{Aggregate, ColumnId, Type};
 
 /// The construct that has no rule.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Obstacle {
     /// The relation reads no table, or this one, which has no index.
     NoIndex(Option<String>),

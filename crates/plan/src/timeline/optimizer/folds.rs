@@ -68,8 +68,7 @@ fn unless_dear<'o, 'a>(
 ) -> Planned<NodeId> {
     let usual = o.costed(usual);
     let cost = usual.as_ref().map_or(u64::MAX, |(cost, _)| o.weigh(*cost));
-    let rows = o.memo.emitted.whole().keys.shape.rows() as u64;
-    let is_dear = usual.as_ref().map_or(true, |(cost, _)| cost.products > sorted::LEAST_GATES_TO_SORT * rows);
+    let is_dear = cost > o.least_to_sort(&sorted::SortKey::Range(o.path)) / 2;
     if (is_dear && !o.memo.is_short_of_steps() || o.memo.scratch.options.prefers_sorts)
         && let Ok((of_other, other)) = o.costed(other)
         && o.weigh(of_other) < cost

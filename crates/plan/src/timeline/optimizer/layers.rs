@@ -1,6 +1,6 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
-use trefoil_gates::{Circuit, Mark, Wire};
+use trefoil_gates::{Circuit, Cost, Mark, Moves, Wire};
 use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar, Type};
 
@@ -83,7 +83,8 @@ impl Optimizer<'_, '_> {
     fn unless_by_pairs(&mut self, all: Relation, by_pairs: Relation, keys: &[ColumnId]) -> Planned<Relation> {
         let [of_all, of_pairs] =
             [&all, &by_pairs].map(|rows| self.tentatively(|o| o.charge_rows(rows, keys)));
-        let [of_all, of_pairs] = [of_all?, of_pairs?].map(|(of_rows, of_totals)| of_rows + of_totals);
+        let [of_all, of_pairs] =
+            [of_all?, of_pairs?].map(|(of_rows, of_totals)| self.weigh_roughly(of_rows, of_totals));
         let least_gain = LEAST_GAIN_BY_PAIRS * self.form.range(Row::HEAD).max_rows as u64;
         let is_better = of_pairs + least_gain < of_all || self.memo.scratch.options.prefers_pairs;
         Ok(if is_better { by_pairs } else { all })
@@ -157,6 +158,11 @@ impl Optimizer<'_, '_> {
         Ok(cheapest)
     }
 
+    /// The weight of a layer with its totals. Those are only estimated, too roughly for the moves to tip the scale.
+    fn weigh_roughly(&self, of_rows: Cost, of_totals: u64) -> u64 {
+        self.weigh(Cost { moves: Moves::default(), ..of_rows }) + of_totals
+    }
+
     /// Whether the `merged` layer has a sort that none of the `layers` has.
     pub fn sorts_only_if_merged(
         &mut self,
@@ -176,14 +182,14 @@ impl Optimizer<'_, '_> {
         let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
         let (of_rows, of_totals) = self.charge_rows(&rows, columns)?;
         let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
-        Ok(of_rows + if is_shunned { SHUNNED } else { of_totals })
+        Ok(self.weigh_roughly(of_rows, if is_shunned { SHUNNED } else { of_totals }))
     }
 
     /// Counts some rows among what is needed. Returns what they add to the cost, and what their totals by `keys` would.
-    fn charge_rows(&mut self, rows: &Relation, keys: &[ColumnId]) -> Planned<(u64, u64)> {
+    fn charge_rows(&mut self, rows: &Relation, keys: &[ColumnId]) -> Planned<(Cost, u64)> {
         let table = self.memo.table(rows)?;
         let cost = self.memo.tally.charge(&self.memo.scratch.circuit, &needed_wires(&table));
-        Ok((self.weigh(cost), gates_to_total(&self.memo.scratch.circuit, &table, keys)))
+        Ok((cost, gates_to_total(&self.memo.scratch.circuit, &table, keys)))
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.
@@ -204,6 +210,7 @@ impl Optimizer<'_, '_> {
 
     /// Call this before planning one of so many alike `cases`.
     pub fn begin_sample(&mut self, cases: usize) -> Sample {
+        self.memo.has_sampled = true;
         let c = self.memo.circuit();
         Sample { cases, mark: c.mark(), operations: c.size() }
     }

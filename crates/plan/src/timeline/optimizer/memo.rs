@@ -12,7 +12,8 @@ use trefoil_schema::Layout;
 use trefoil_sql::{ColumnId, ColumnIds, DatePart, Function, Rel, Scalar};
 
 use super::sorted::Sorts;
-use crate::lower::{Lowering, Scratch};
+use crate::lower::Lowering;
+use crate::search::{Loan, Search};
 use crate::timeline::logical::form::{Row, Storage};
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::physical::{Emitted, Emitter, Node, NodeId, Nodes, Plan, Relation};
@@ -43,14 +44,19 @@ pub struct Memo<'a> {
     /// Whether dates bring their months along. That takes no gate unless they are read, but it takes time to plan.
     pub(super) reads_months: bool,
     nodes: Nodes,
+    loan: Loan,
+    /// The size of the circuit at which the present alternative is given up for another.
+    pub(super) stop_at: usize,
+    /// Whether the cost of many cases has been guessed from the new gates of one.
+    pub(super) has_sampled: bool,
     /// What was left of the budget when the search began.
     steps: u64,
 }
 
 impl<'a> Memo<'a> {
     /// An empty memo for `rel`, on the tables of `table_group`, if they have a timeline.
-    pub fn new(query: &mut Lowering<'a>, table_group: usize, rel: &Rel) -> Option<Memo<'a>> {
-        let Scratch { lowering: mut scratch, tally } = *query.take_scratch();
+    pub fn new(search: &mut Search<'a>, table_group: usize, rel: &Rel) -> Option<Memo<'a>> {
+        let (mut scratch, tally, loan) = search.lend_scratch();
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
         let (best, table_rows, sampled_cases, nodes) = Default::default();
@@ -66,14 +72,25 @@ impl<'a> Memo<'a> {
             sorts: Sorts::default(),
             reads_months: reads_months(rel),
             nodes,
+            loan,
+            stop_at: usize::MAX,
+            has_sampled: false,
             steps: trefoil_budget::left(),
         })
     }
 
-    /// The plan whose result is `root`. The scratch circuit goes back to the query.
-    pub fn into_plan(self, root: Relation, query: &mut Lowering<'a>) -> Plan {
-        query.scratch = Some(Box::new(Scratch { lowering: self.scratch, tally: self.tally }));
-        Plan { table_group: self.emitted.table_group, nodes: self.nodes, root }
+    /// The plan whose result is `root`, and what [`Search::return_scratch`] says of it.
+    pub fn into_plan(
+        self,
+        root: Planned<Relation>,
+        search: &mut Search<'a>,
+    ) -> Planned<(Plan, (usize, Vec<Wire>))> {
+        // A sample that was too expensive would look free if it were taken again in the same circuit.
+        if let (Err(obstacle), true) = (&root, self.has_sampled) {
+            return Err(obstacle.clone());
+        }
+        let in_scratch = search.return_scratch(self.scratch, self.tally, self.loan);
+        Ok((Plan { table_group: self.emitted.table_group, nodes: self.nodes, root: root? }, in_scratch))
     }
 
     /// The present state of what has been paid for.
@@ -161,7 +178,7 @@ impl<'a> Memo<'a> {
     /// Counts work that makes no operations, as over an empty timeline, and fails once there is too much of either.
     pub(super) fn spend(&mut self, operations: usize) -> Planned<()> {
         self.emitted.max_operations = self.emitted.max_operations.saturating_sub(operations);
-        if self.scratch.circuit.size() > self.emitted.max_operations {
+        if self.scratch.circuit.size() > self.emitted.max_operations.min(self.stop_at) {
             Err(Obstacle::TooExpensive)
         } else {
             Ok(())

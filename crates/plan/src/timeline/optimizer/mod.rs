@@ -33,7 +33,6 @@ use super::rules::{Context, pick_each, skip_peers};
 use super::{Obstacle, Planned};
 pub use layers::FEW_CASES;
 pub use memo::Memo;
-pub use sorted::LEAST_GATES_TO_SORT;
 
 /// Columns may be defined by others to this depth. It bounds the stack, even if rules were to rewrite for ever.
 const MAX_DEPTH: usize = 128;
@@ -244,7 +243,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     fn implement(&mut self, definition: &Definition, ty: Type, row: Row) -> Planned<NodeId> {
         match *definition {
-            Definition::Key if ty == Type::Integer && self.memo.scratch.strategy.numbers_keys => {
+            Definition::Key if ty == Type::Integer && self.memo.scratch.numbers_keys => {
                 self.add(Operator::KeyNumber)
             }
             Definition::Key | Definition::Token => self.add(Operator::Key(ty)),
@@ -300,8 +299,9 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         }
         let costed: Vec<_> =
             alternatives.into_iter().map(|alternative| self.costed(|o| plan(o, alternative))).collect();
-        match costed.iter().flatten().min_by_key(|(cost, _)| self.weigh(*cost)) {
-            Some(&(_, node)) => Ok(node),
+        let (costs, nodes): (Vec<Cost>, Vec<NodeId>) = costed.iter().flatten().copied().unzip();
+        match self.memo.scratch.circuit.costs.cheapest(&costs) {
+            Some(place) => Ok(nodes[place]),
             None => Err(costed.into_iter().find_map(Result::err).unwrap_or(Obstacle::TooExpensive)),
         }
     }

@@ -114,6 +114,14 @@ impl<'l> Range<'l> {
         })
     }
 
+    /// What it sorts, and by what.
+    pub fn key(&self) -> sorted::SortKey {
+        sorted::SortKey::Range(match self.projection {
+            Some(SortedRows::Sources(table) | SortedRows::Targets(table)) => AccessPath::Projection(table),
+            _ => AccessPath::Timeline,
+        })
+    }
+
     /// The lookup's value at its targets.
     pub fn plan(&self, o: &mut Optimizer<'_, '_>) -> Planned<NodeId> {
         let (lookup, [low, high]) = (self.lookup, self.range.tightest());

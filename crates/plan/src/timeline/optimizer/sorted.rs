@@ -2,36 +2,39 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_gates::rows::Shuffles;
-use trefoil_gates::{Checkpoint, Cost};
+use trefoil_circuits::sort;
+use trefoil_circuits::word::bits_for;
+use trefoil_gates::rows::{Pass, Shuffles};
+use trefoil_gates::{Checkpoint, Cost, Wire};
+use trefoil_operators::segments::Regrouped;
 use trefoil_sql::{Scalar, Type};
 
 use super::{Memo, Optimizer, folds, ranges};
 use crate::timeline::logical::form::{Definition, Kind, Row};
+use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::logical::lookup::{Equality, Lookup};
 use crate::timeline::physical::{Matching, MatchingScan, NodeId, Operator, Relation};
 use crate::timeline::{Planned, rules};
 
-/// No sort takes fewer gates for each row, so none is planned beside scans that do.
-pub const LEAST_GATES_TO_SORT: u64 = 1200;
-/// Likewise for a sort by the key and a value, where [`SORT_GATE_WEIGHT`] is allowed for.
-const LEAST_GATES_TO_SORT_BY_KEY: u64 = 5000;
-/// Likewise if only a projection and one row of each block are sorted.
-const LEAST_GATES_TO_SORT_A_PROJECTION: u64 = 1200;
-/// Nor does it take fewer to move a value through a sort that is there already.
-const LEAST_GATES_TO_MOVE: u64 = 50;
-/// Scans that cost less than this are not worth planning again, to share a sort.
-const LEAST_GATES_TO_SHARE: u64 = 500;
+/// Scans that take more operations than this are planned only if no sort can do their work. A sort takes under a tenth.
+const OPERATIONS_BESIDE_A_SORT: usize = 1 << 19;
 /// A rule takes a few scans or more for each value of an equality beside it.
 const MAX_VALUES_BESIDE_A_RULE: usize = 64;
-/// A sort also moves rows in memory and proves the moves, so each of its gates takes the time of two or three others.
-const SORT_GATE_WEIGHT: u64 = 2;
+
+/// What the rows would have to be sorted by.
+pub enum SortKey {
+    /// Some values, within each key or across them.
+    Values(Vec<NodeId>),
+    /// The key and then a value, among the rows of this access path.
+    Range(AccessPath),
+}
 
 /// How the search stands with sorts.
 #[derive(Default)]
 pub struct Sorts {
-    /// The products of the scans that have been chosen where a sort would have done.
-    avoided: u64,
+    /// On each access path: the weight of the scans that have been chosen where a sort would have done, and the least
+    /// that any of those sorts would weigh.
+    avoided: BTreeMap<AccessPath, [u64; 2]>,
     /// Whether to sort wherever that would be cheaper if the sort itself were free.
     are_taken: bool,
     /// The sources and targets of the lookups that are being planned by scans alone.
@@ -46,13 +49,17 @@ impl Memo<'_> {
     /// Whether the scans that avoid a sort cost more together than one sort for them all might, or than a move
     /// through a sort that `relation` has anyway.
     pub fn may_share_a_sort(&mut self, relation: &Relation) -> bool {
-        let gates = if self.sorts.avoided > 0 && self.emitted.reads_of_sorts > 0 && self.has_a_sort(relation)
-        {
-            LEAST_GATES_TO_SHARE
-        } else {
-            SORT_GATE_WEIGHT * LEAST_GATES_TO_SORT
-        };
-        self.sorts.avoided > gates * self.emitted.whole().keys.shape.rows() as u64
+        let avoided = Vec::from_iter(self.sorts.avoided.values().copied());
+        let there_and_back = 2 * self.least_to_move(self.emitted.whole().keys.shape.rows());
+        avoided.iter().any(|[scans, sort]| scans > sort)
+            || avoided.iter().any(|&[scans, _]| scans > there_and_back)
+                && self.emitted.reads_of_sorts > 0
+                && self.has_a_sort(relation)
+    }
+
+    /// What it weighs at least to bring so many `rows` into another order, even one that is known.
+    fn least_to_move(&self, rows: usize) -> u64 {
+        self.scratch.circuit.costs.weigh_moves(rows, Pass::IN_A_SHUFFLE)
     }
 
     /// Whether any value of the relation takes a sort within the keys.
@@ -75,23 +82,72 @@ impl Memo<'_> {
 }
 
 impl Optimizer<'_, '_> {
-    /// Whether a plan that sorts takes less time than one of scans, for the same relation.
-    pub fn is_sort_cheaper(&mut self, by_sorting: &Relation, by_scans: &Relation) -> bool {
-        let weight = if self.memo.has_a_sort(by_scans) { 1 } else { SORT_GATE_WEIGHT };
-        let costs = [by_sorting, by_scans].map(|relation| {
-            let wires = self.memo.table(relation).ok()?.wires();
-            let cost = self.tentatively(|o| o.memo.tally.charge(&o.memo.scratch.circuit, &wires));
-            Some(self.weigh(cost))
-        });
-        matches!(costs, [Some(of_sort), Some(of_scans)] if weight * of_sort < of_scans)
+    /// What a relation adds to the cost, and whether it sorts. Totals take a sort that has been built for free, so this has to
+    /// be asked before a rival builds one.
+    pub fn cost_of(&mut self, relation: &Relation) -> Planned<(Cost, bool)> {
+        let wires = self.memo.table(relation)?.wires();
+        let cost = self.tentatively(|o| o.memo.tally.charge(&o.memo.scratch.circuit, &wires));
+        Ok((cost, self.memo.has_a_sort(relation)))
+    }
+
+    /// Does `work` that is stopped once it has added so many `operations`. Also says whether it was.
+    fn for_at_most<T>(
+        &mut self,
+        operations: usize,
+        work: impl FnOnce(&mut Self) -> Planned<T>,
+    ) -> (Planned<T>, bool) {
+        let (outer, known) = (self.memo.stop_at, self.memo.best.clone());
+        self.memo.stop_at = outer.min(self.memo.circuit().size() + operations);
+        let done = work(self);
+        let is_over = self.memo.circuit().size() > std::mem::replace(&mut self.memo.stop_at, outer);
+        if is_over {
+            // What has found no plan here may find one when it is not stopped.
+            self.memo.best.retain(|column, best| best.is_ok() || known.contains_key(column));
+        }
+        let was_stopped = is_over && done.is_err();
+        (done, was_stopped)
+    }
+
+    /// Whether a sort beats scans, which may have been led to a sort of their own by rules.
+    pub fn does_sort_win(&self, of_sort: Cost, of_scans: Cost, both_sort: bool) -> bool {
+        if both_sort {
+            return self.memo.scratch.circuit.costs.cheapest(&[of_scans, of_sort]) == Some(1);
+        }
+        // A sort that sends more than the scans has to win on links that are three times as slow too.
+        self.weigh(of_sort) + of_sort.gates.saturating_sub(of_scans.gates) < self.weigh(of_scans)
+    }
+
+    /// What it weighs at least to sort the rows by a `key`, and to bring a result back.
+    pub(super) fn least_to_sort(&mut self, key: &SortKey) -> u64 {
+        let shape = match *key {
+            SortKey::Range(path) => self.memo.emitter().timeline(path).keys.shape,
+            SortKey::Values(_) => self.memo.emitter().timeline(self.path).keys.shape,
+        };
+        let bits = match key {
+            SortKey::Range(_) => bits_for(shape.rows() as u128),
+            SortKey::Values(nodes) => nodes.iter().map(|&node| self.bits_to_sort(node)).sum(),
+        };
+        sort::least_cost(self.memo.circuit(), shape.rows(), bits) + 2 * self.memo.least_to_move(shape.rows())
+    }
+
+    /// The bits of a value that no stored order has sorted by.
+    fn bits_to_sort(&mut self, node: NodeId) -> usize {
+        let Ok(value) = self.memo.value(node) else { return 0 };
+        let (c, value) = (self.memo.circuit(), value.with_null(Wire::ZERO));
+        let bits = value.stored_key(c);
+        if Regrouped::has_stored_order(c, &bits) {
+            return 0;
+        }
+        let secret = bits.iter().filter(|bit| bit.as_constant().is_none()).count();
+        value.domain_size().map_or(secret, |size| secret.min(bits_for(size.max(1) as u128 - 1)))
     }
 }
 
 /// The cheaper of what `by_scans` and `by_sorting` plan. If neither has a plan, the former says why.
 pub fn unless_scans_are_cheaper<'o, 'a>(
     o: &mut Optimizer<'o, 'a>,
-    least_gates_to_sort: u64,
-    by_scans: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
+    key: SortKey,
+    mut by_scans: impl FnMut(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
     by_sorting: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
     let room = o.memo.room();
@@ -99,7 +155,7 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     if o.memo.is_short_of_steps() {
         return by_sorting(o).or_else(|_| by_scans(o));
     }
-    let scans = o.costed(by_scans);
+    let (scans, were_stopped) = o.for_at_most(OPERATIONS_BESIDE_A_SORT, |o| o.costed(&mut by_scans));
     // Scans that have come to nothing must not take the room of the sort, or of what follows it.
     let by_sorting = |o: &mut Optimizer<'o, 'a>| {
         let limit = o.memo.emitted.max_operations;
@@ -108,24 +164,26 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
     };
     let (of_scans, scans) = match scans {
         Ok(costed) => costed,
+        Err(_) if were_stopped => return by_sorting(o).or_else(|_| by_scans(o)),
         Err(obstacle) => return by_sorting(o).map_err(|_| obstacle),
     };
-    let per_row = of_scans.products / o.memo.emitter().timeline(o.path).keys.shape.rows() as u64;
-    // Rules may have led to a sort of their own.
-    let weight = if o.memo.emitted.reads_a_sort(scans) { 1 } else { SORT_GATE_WEIGHT };
-    // Scans that would send twice as much lose too, whatever the products say.
-    let in_bits = |cost: Cost| Cost { products: cost.gates, ..cost };
-    let is_forced =
-        o.memo.scratch.options.prefers_sorts || o.memo.sorts.are_taken && per_row >= LEAST_GATES_TO_MOVE;
-    if (is_forced || per_row >= least_gates_to_sort)
+    let (weight, rows) = (o.weigh(of_scans), o.memo.emitter().timeline(o.path).keys.shape.rows());
+    let least = o.least_to_sort(&key);
+    let is_forced = o.memo.scratch.options.prefers_sorts
+        || o.memo.sorts.are_taken && weight >= o.memo.least_to_move(rows);
+    if (is_forced || weight > least)
         && let Ok((of_sort, sorted)) = o.costed(by_sorting)
         && (is_forced
-            || weight * o.weigh(of_sort) < o.weigh(of_scans)
-            || SORT_GATE_WEIGHT * o.weigh(in_bits(of_sort)) < o.weigh(in_bits(of_scans)))
+            || o.does_sort_win(
+                of_sort,
+                of_scans,
+                o.memo.emitted.reads_a_sort(scans) || of_scans.moves.rows > 0,
+            ))
     {
         return Ok(sorted);
     }
-    o.memo.sorts.avoided += of_scans.products;
+    let [avoided, sort] = o.memo.sorts.avoided.entry(o.path).or_insert([0, least]);
+    (*avoided, *sort) = (*avoided + weight, least.min(*sort));
     Ok(scans)
 }
 
@@ -133,24 +191,22 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
 pub fn look_up<'o, 'a>(
     o: &mut Optimizer<'o, 'a>,
     lookup: &Lookup,
-    by_scans: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
+    mut by_scans: impl FnMut(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
     let rows = [lookup.source, lookup.target];
     if o.memo.sorts.by_scans.contains(&rows) {
         return by_scans(o);
     }
     if let Some(range) = ranges::Range::in_projection(o, lookup) {
-        return unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT_A_PROJECTION, by_scans, |o| range.plan(o));
+        return unless_scans_are_cheaper(o, range.key(), by_scans, |o| range.plan(o));
     }
     let (equalities, others) = lookup.equalities(o.form);
     if equalities.is_empty() || !o.form.reads_only(&lookup.argument, lookup.source) {
-        return unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT_BY_KEY, by_scans, |o| {
-            ranges::look_up(o, lookup)
-        });
+        return unless_scans_are_cheaper(o, SortKey::Range(o.path), by_scans, |o| ranges::look_up(o, lookup));
     }
     // Once the rows are sorted, it costs little to sort by all the equalities. So no case of one of them sorts.
     let mut without_sorts = BTreeMap::new();
-    let by_scans_alone = |o: &mut Optimizer<'o, 'a>| {
+    let mut by_scans_alone = |o: &mut Optimizer<'o, 'a>| {
         o.memo.sorts.by_scans.push(rows);
         let known = o.memo.best.clone();
         let planned = by_scans(o);
@@ -164,7 +220,11 @@ pub fn look_up<'o, 'a>(
     };
     let best = match !others.is_empty() && shared_values(o, lookup, &equalities) > MAX_VALUES_BESIDE_A_RULE {
         true => by_sorting(o).or_else(|_| by_scans_alone(o)),
-        false => unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT, by_scans_alone, by_sorting),
+        false => {
+            let shared = |it: &Equality| o.tentatively(|o| o.value_at(lookup.source, &it.theirs)).ok();
+            let key = SortKey::Values(equalities.iter().filter_map(shared).collect());
+            unless_scans_are_cheaper(o, key, by_scans_alone, by_sorting)
+        }
     }?;
     if !o.memo.emitted.reads_a_sort(best) {
         o.memo.best.extend(without_sorts.into_iter().filter(|(_, best)| best.is_ok()));
@@ -209,13 +269,11 @@ pub fn shared_values(o: &mut Optimizer<'_, '_>, lookup: &Lookup, equalities: &[E
 pub fn unless_few_sources<'o, 'a>(
     o: &mut Optimizer<'o, 'a>,
     lookup: &Lookup,
-    by_scan: impl FnOnce(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
+    mut by_scan: impl FnMut(&mut Optimizer<'o, 'a>) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
     let is_far = [lookup.days.low, lookup.days.high].into_iter().flatten().any(|days| days.abs() > 1);
     match (is_far && lookup.kind != Kind::Exists).then(|| ranges::Range::in_projection(o, lookup)).flatten() {
-        Some(range) => {
-            unless_scans_are_cheaper(o, LEAST_GATES_TO_SORT_A_PROJECTION, by_scan, |o| range.plan(o))
-        }
+        Some(range) => unless_scans_are_cheaper(o, range.key(), by_scan, |o| range.plan(o)),
         None => by_scan(o),
     }
 }

@@ -11,7 +11,7 @@ use trefoil_sql::{
 
 use super::Optimizer;
 use super::folds::derived_plane;
-use super::sorted::{LEAST_GATES_TO_SORT, unless_scans_are_cheaper};
+use super::sorted::{SortKey, unless_scans_are_cheaper};
 use crate::timeline::logical::algebra::UNORDERED;
 use crate::timeline::logical::form::{Definition, Form, Ordering, Row, Window};
 use crate::timeline::logical::linear::Linear;
@@ -89,10 +89,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     if scan.classes.is_empty() && scan.tie_breakers.is_empty() {
         return o.add(Operator::Window(scan));
     }
-    // The first row of each class takes a sort in each chunk at worst, which one of the whole table seldom beats.
-    let is_first_of_class =
-        scan.function == WindowFunction::RowNumber && scan.cap == Some(2) && scan.tie_breakers.is_empty();
-    let least_gates = if is_first_of_class { 3 * LEAST_GATES_TO_SORT } else { LEAST_GATES_TO_SORT };
+    let key = scan.classes.iter().copied().chain(scan.tie_breakers.iter().map(|key| key.value)).collect();
     let by_sorting = |o: &mut Optimizer<'_, '_>| {
         let mut scan = WindowScan { class_cuts: Vec::new(), ..(*scan).clone() };
         for value in episodes {
@@ -100,7 +97,7 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
         }
         o.add(Operator::SortedWindow(Box::new(scan)))
     };
-    unless_scans_are_cheaper(o, least_gates, |o| o.add(Operator::Window(scan.clone())), by_sorting)
+    unless_scans_are_cheaper(o, SortKey::Values(key), |o| o.add(Operator::Window(scan.clone())), by_sorting)
 }
 
 fn are_same<'s>(a: impl Iterator<Item = &'s Scalar>, b: impl Iterator<Item = &'s Scalar>) -> bool {

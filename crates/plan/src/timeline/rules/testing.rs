@@ -7,6 +7,8 @@ use super::Rule;
 use crate::Options;
 use crate::demand::Demand;
 use crate::lower::Lowering;
+use crate::search::Search;
+use crate::timeline::Crossing;
 use crate::timeline::logical::display::Names;
 use crate::timeline::logical::form::{Definition, Form};
 use crate::timeline::logical::lookup::Lookup;
@@ -30,8 +32,9 @@ pub fn before_and_after(rule: &dyn Rule, expression: &str) -> String {
     let sizes = Sizes::new(&schema, vec![1000; 3]);
     let Statement { rel, fields, ids, .. } =
         trefoil_sql::parse(&schema, &format!("SELECT {expression}, t.d FROM t")).unwrap();
-    let mut lowering = Lowering::new(&schema, &sizes, &options, ids, Default::default());
-    let mut translator = Translator::new(&mut lowering, &rel).unwrap();
+    let (mut search, mut crossing) =
+        (Search::new(Lowering::new(&schema, &sizes, &options, ids)), Crossing::Forbidden);
+    let mut translator = Translator::new(&mut search, &rel, &mut crossing).unwrap();
     let branch = translator.translate(&rel, &Demand::all_rows(rel.columns())).unwrap().remove(0);
     let target = branch.select.only_row().unwrap();
     let terms = translator.form.conjuncts([branch.columns[&fields[0].column].clone()]);

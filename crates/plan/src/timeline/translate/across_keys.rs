@@ -30,7 +30,7 @@ impl Translator<'_, '_> {
         }
         // Outside the timeline, a mean is rounded once for each partition.
         let is_mean = |(_, function): &(ColumnId, WindowFunction)| matches!(function, WindowFunction::Aggregate(call, _) if is_fraction(call));
-        if functions.iter().any(is_mean) && !self.lowering.may_cross_keys() {
+        if functions.iter().any(is_mean) && !self.may_cross_keys() {
             return Err(Obstacle::WindowOffKey);
         }
         let (row, branch) = match is_of_keys {
@@ -59,8 +59,7 @@ impl Translator<'_, '_> {
     pub(super) fn may_group_across_keys(&mut self, branches: &[Branch], keys: &[ColumnId]) -> bool {
         let has_order =
             |key: &ColumnId| branches.iter().all(|branch| self.form.is_ordered(&branch.columns[key]));
-        !keys.is_empty()
-            && (self.groups_across_keys || keys.iter().all(has_order) && self.lowering.may_cross_keys())
+        !keys.is_empty() && (self.groups_across_keys || keys.iter().all(has_order) && self.may_cross_keys())
     }
 
     /// The groups of some contributions, each stood for by its first row.

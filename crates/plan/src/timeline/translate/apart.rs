@@ -44,7 +44,7 @@ impl Translator<'_, '_> {
         }
         let has_pairs = branches.iter().any(|branch| self.has_pairs(branch));
         if has_pairs && rest.iter().any(|(_, call)| is_percentile(call)) {
-            if !self.lowering.may_cross_keys() {
+            if !self.may_cross_keys() {
                 return Err(Obstacle::PercentileOfPairs);
             }
             let calls: Calls = rest.extract_if(.., |(_, call)| is_percentile(call)).collect();
@@ -80,7 +80,7 @@ impl Translator<'_, '_> {
         calls: &Calls,
     ) -> Planned<Relation> {
         let (mut parts, mut columns) = (Parts::default(), keys.to_vec());
-        parts.add(&mut self.lowering.ids, calls[0].0, &Aggregate::count_rows());
+        parts.add(&mut self.search.lowering.ids, calls[0].0, &Aggregate::count_rows());
         let mut contributions = self.contributions(branches, keys, &parts)?;
         let calls: Calls = calls
             .iter()

@@ -86,7 +86,7 @@ impl Translator<'_, '_> {
     fn parts(&mut self, aggregates: &[(ColumnId, Aggregate)]) -> Planned<Parts> {
         let mut parts = Parts::default();
         let all_added =
-            aggregates.iter().all(|(id, aggregate)| parts.add(&mut self.lowering.ids, *id, aggregate));
+            aggregates.iter().all(|(id, aggregate)| parts.add(&mut self.search.lowering.ids, *id, aggregate));
         if all_added { Ok(parts) } else { Err(Obstacle::Holistic) }
     }
 
@@ -224,7 +224,10 @@ impl Translator<'_, '_> {
                 let (guard, value) = unguarded(self.evaluate(branch, argument));
                 let values = match joined_numbers(&value).filter(|_| branches.len() == 1) {
                     Some(numbers) => {
-                        ids = numbers.iter().map(|number| self.lowering.ids.fresh(number.ty())).collect();
+                        ids = numbers
+                            .iter()
+                            .map(|number| self.search.lowering.ids.fresh(number.ty()))
+                            .collect();
                         whole = numbers.iter().zip(&ids).fold(value, |text, (number, &id)| {
                             replaced(
                                 text,

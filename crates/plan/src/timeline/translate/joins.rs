@@ -9,7 +9,7 @@ use trefoil_sql::{Aggregate, ColumnId, ColumnSet, Comparison, Constant, JoinKind
 
 use super::{Branch, MAX_BRANCHES, Translator};
 use crate::demand::Demand;
-use crate::lower::is_summary;
+use crate::search::is_summary;
 use crate::timeline::logical::form::Select;
 
 use crate::timeline::logical::scalars::{guarded, is_true};
@@ -61,7 +61,7 @@ impl Translator<'_, '_> {
         }
         let read = read.beside(kind);
         let side = match self.side(right, &read) {
-            Err(Obstacle::GroupOffKey | Obstacle::WindowOffKey) if self.lowering.may_cross_keys() => {
+            Err(Obstacle::GroupOffKey | Obstacle::WindowOffKey) if self.may_cross_keys() => {
                 self.side_across_keys(right, &read)?
             }
             side => side?,
@@ -75,7 +75,7 @@ impl Translator<'_, '_> {
 
     /// A subquery that is true for all rows or for none.
     fn join_if_any(&mut self, kind: &JoinKind, left: Side, right: Rel) -> Planned<Vec<Branch>> {
-        let count = self.lowering.ids.fresh(trefoil_sql::Type::Integer);
+        let count = self.search.lowering.ids.fresh(trefoil_sql::Type::Integer);
         let right = self.side(
             &right.aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]),
             &Demand::all_rows(ColumnSet::new()),
@@ -131,7 +131,7 @@ impl Translator<'_, '_> {
                 sides.push(Side { branches, columns: leaf.columns(), is_keyed: false });
                 continue;
             }
-            if !sides.iter().any(|side| side.is_keyed) || !self.lowering.may_cross_keys() {
+            if !sides.iter().any(|side| side.is_keyed) || !self.may_cross_keys() {
                 return Err(obstacle);
             }
             sides.push(self.side_across_keys(leaf, demand)?);

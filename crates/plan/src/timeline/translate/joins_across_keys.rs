@@ -134,7 +134,7 @@ impl Translator<'_, '_> {
         for branch in side.branches {
             let Branch { select, columns } = branch.with_only(read);
             let can_fail = select.filter.iter().chain(columns.values()).any(Scalar::can_fail_unguarded);
-            if select.rows.len() > 1 || can_fail || !self.lowering.may_cross_keys() {
+            if select.rows.len() > 1 || can_fail || !self.may_cross_keys() {
                 return Err(Obstacle::JoinOffKey);
             }
             let from = select.only_row().unwrap_or(Row::HEAD);
@@ -173,7 +173,7 @@ impl Translator<'_, '_> {
             let whole =
                 Contribution { select: branch.select.clone(), keys, terms: Vec::new(), is_plain: true };
             let has_pairs = branch.select.rows.len() > 1;
-            match (has_pairs && is_safe && self.lowering.may_cross_keys()).then(|| self.split_keys(whole)) {
+            match (has_pairs && is_safe && self.may_cross_keys()).then(|| self.split_keys(whole)) {
                 Some(Ok(pieces)) => {
                     branches.extend(pieces.into_iter().map(|Contribution { select, keys, .. }| {
                         let piece = Branch { select, ..branch.clone() }.with(read.iter().copied().zip(keys));

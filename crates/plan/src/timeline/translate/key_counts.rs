@@ -38,7 +38,7 @@ impl Translator<'_, '_> {
         let take = |(id, count): &(ColumnId, Aggregate)| {
             let filter = Scalar::all([count.filter.clone(), not_null(count.argument.clone())]);
             let any = Aggregate { filter, ..Aggregate::new(AggregateFunction::Max, Scalar::TRUE) };
-            parts.add(&mut self.lowering.ids, *id, &any);
+            parts.add(&mut self.search.lowering.ids, *id, &any);
             let flag = parts.results.pop().and_then(|(_, flag)| flag.as_column());
             KeyCount { id: *id, flag: flag.expect("an extreme is one part") }
         };
@@ -75,7 +75,7 @@ impl Translator<'_, '_> {
         let Some(&Definition::Stored { table, column, .. }) = self.form.definition_of(value) else {
             return false;
         };
-        let (schema, sizes) = (self.lowering.schema, self.lowering.sizes);
+        let (schema, sizes) = (self.search.lowering.schema, &self.search.lowering.sizes);
         let (table_group, planes) =
             (schema.tables[table].table_group, &schema.table_layout(table).columns[column].value);
         // A table that has a projection costs less there.

@@ -15,6 +15,7 @@ mod partitions;
 mod split;
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 use trefoil_gates::Checkpoint;
 use trefoil_operators::Value;
@@ -25,11 +26,11 @@ use super::logical::form::{Definition, Form, Row, Select, Window};
 use super::logical::scalars::{size, unguarded};
 use super::logical::thresholds::as_existence;
 use super::optimizer::{Memo, Optimizer};
-use super::physical::{Plan, Relation};
-use super::{Obstacle, Planned};
+use super::physical::Relation;
+use super::{Crossing, Obstacle, Planned, Scans};
 use crate::demand::Demand;
 use crate::key_numbers::is_token;
-use crate::lower::Lowering;
+use crate::search::{Part, Search};
 
 /// More branches than this cost more than a sort.
 pub const MAX_BRANCHES: usize = 600;
@@ -74,12 +75,14 @@ impl Branch {
 
 /// The translation of one relation over one timeline.
 pub struct Translator<'l, 'a> {
-    /// For the subqueries of one row, which are lowered by themselves.
-    lowering: &'l mut Lowering<'a>,
+    /// For the subqueries of one row, which are planned by themselves.
+    search: &'l mut Search<'a>,
+    crossing: &'l mut Crossing,
     pub form: Form,
     memo: Memo<'a>,
-    /// The columns of those subqueries.
+    /// The columns of those subqueries, and their plans.
     parameters: Vec<Value>,
+    inputs: Vec<Rc<Part>>,
     /// The rows of each shared relation that has been translated.
     shared: BTreeMap<usize, Planned<Vec<Branch>>>,
     /// The rows that ask for the matches in hand, if those are a subquery's or an outer join's.
@@ -94,13 +97,15 @@ pub struct Translator<'l, 'a> {
 
 impl<'l, 'a> Translator<'l, 'a> {
     /// A translator for the timeline of the first table that `rel` reads.
-    pub fn new(lowering: &'l mut Lowering<'a>, rel: &Rel) -> Planned<Self> {
-        let table = &lowering.schema.tables[first_table(rel).ok_or(Obstacle::NoIndex(None))?];
-        let memo = Memo::new(lowering, table.table_group, rel)
+    pub fn new(search: &'l mut Search<'a>, rel: &Rel, crossing: &'l mut Crossing) -> Planned<Self> {
+        let table = &search.lowering.schema.tables[first_table(rel).ok_or(Obstacle::NoIndex(None))?];
+        let memo = Memo::new(search, table.table_group, rel)
             .ok_or_else(|| Obstacle::NoIndex(Some(table.name.clone())))?;
-        let form = Form::new(lowering.ids.clone(), memo.storage());
+        let form = Form::new(search.lowering.ids.clone(), memo.storage());
         Ok(Translator {
-            lowering,
+            search,
+            crossing,
+            inputs: Vec::new(),
             form,
             memo,
             parameters: Vec::new(),
@@ -112,8 +117,22 @@ impl<'l, 'a> Translator<'l, 'a> {
         })
     }
 
-    /// The physical plan for `rel`, and the values of its parameters.
-    pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<(Plan, Vec<Value>)> {
+    /// The physical plan for `rel`.
+    pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Scans> {
+        let root = self.root(rel, needed);
+        let (plan, in_scratch) = self.memo.into_plan(root, self.search)?;
+        Ok(Scans { plan, parameters: self.parameters, inputs: self.inputs, in_scratch })
+    }
+
+    /// Whether the timeline may be moved into another order for a join or a group that is not within a key.
+    fn may_cross_keys(&mut self) -> bool {
+        if *self.crossing == Crossing::Forbidden {
+            *self.crossing = Crossing::Refused;
+        }
+        *self.crossing == Crossing::Allowed
+    }
+
+    fn root(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Relation> {
         let start = self.memo.checkpoint();
         let mut root = self.relation(rel, needed)?;
         let may_share_any = self.memo.may_share_a_sort(&root);
@@ -122,7 +141,7 @@ impl<'l, 'a> Translator<'l, 'a> {
             root = self.with_sorts_if_cheaper(start, root, rel, needed);
             self.memo.pay_for(&root)?;
         }
-        Ok((self.memo.into_plan(root, self.lowering), self.parameters))
+        Ok(root)
     }
 
     /// Plans the relation again, sorting wherever scans are expensive. No one of them may pay for the sort that
@@ -134,17 +153,19 @@ impl<'l, 'a> Translator<'l, 'a> {
         rel: &Rel,
         needed: &ColumnSet,
     ) -> Relation {
+        let Ok((of_scans, both_sort)) = self.optimizer().cost_of(&by_scans) else { return by_scans };
         let by_sorting = self.relation(rel, needed);
         self.memo.roll_back(start);
-        match by_sorting {
-            Ok(by_sorting) if self.optimizer().is_sort_cheaper(&by_sorting, &by_scans) => by_sorting,
-            _ => by_scans,
-        }
+        let mut o = self.optimizer();
+        let wins = |it: &Relation| {
+            o.cost_of(it).is_ok_and(|(of_sort, _)| o.does_sort_win(of_sort, of_scans, both_sort))
+        };
+        by_sorting.ok().filter(wins).unwrap_or(by_scans)
     }
 
     /// The optimizer, at work on the whole timeline.
     pub fn optimizer(&mut self) -> Optimizer<'_, 'a> {
-        self.memo.reserve(&self.lowering.ids);
+        self.memo.reserve(&self.search.lowering.ids);
         Optimizer::new(&mut self.form, &mut self.memo)
     }
 
@@ -209,7 +230,7 @@ impl<'l, 'a> Translator<'l, 'a> {
     }
 
     fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Planned<Branch> {
-        let described = &self.lowering.schema.tables[table];
+        let described = &self.search.lowering.schema.tables[table];
         if described.table_group != self.memo.table_group() {
             return Err(Obstacle::OtherTimeline(described.name.clone()));
         }
@@ -217,8 +238,8 @@ impl<'l, 'a> Translator<'l, 'a> {
         let mut branch = Branch { select: Select::of(row, Vec::new()), columns: BTreeMap::new() };
         for &(id, column) in columns {
             let definition = match Some(column) {
-                _ if self.lowering.strategy.numbers_keys
-                    && is_token(self.lowering.schema, table, columns, id) =>
+                _ if self.search.lowering.numbers_keys
+                    && is_token(self.search.lowering.schema, table, columns, id) =>
                 {
                     Definition::Token
                 }

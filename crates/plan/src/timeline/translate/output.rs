@@ -9,6 +9,7 @@ use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar
 use super::apart::is_fraction;
 use super::{Branch, Translator};
 use crate::demand::Demand;
+use crate::search::Wanted;
 use crate::timeline::logical::algebra::function_of;
 use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::form::{Definition, Kind, Select};
@@ -84,9 +85,8 @@ impl Translator<'_, '_> {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument))
                 || self.is_wide(branches, &aggregate.argument)
-                    && (self.has_order_in_several(branches, &aggregate.argument)
-                        || self.lowering.may_cross_keys());
-            if !(has_parts && parts.add(&mut self.lowering.ids, *id, aggregate)) {
+                    && (self.has_order_in_several(branches, &aggregate.argument) || self.may_cross_keys());
+            if !(has_parts && parts.add(&mut self.search.lowering.ids, *id, aggregate)) {
                 holistic.push((*id, aggregate));
             }
         }
@@ -268,7 +268,7 @@ impl Translator<'_, '_> {
         for (contribution, branch) in contributions.iter_mut().zip(branches) {
             contribution.keys.push(self.evaluate(branch, &argument));
         }
-        let column = self.lowering.ids.fresh(argument.ty());
+        let column = self.search.lowering.ids.fresh(argument.ty());
         columns.push(column);
         Aggregate { argument: column.into(), filter: Scalar::TRUE, ..aggregate.clone() }
     }
@@ -399,16 +399,19 @@ impl Translator<'_, '_> {
 
     /// A relation of at most `most` rows, each as columns that every key sees.
     pub fn global(&mut self, rel: &Rel, most: usize) -> Planned<Vec<Branch>> {
-        let table = self.lowering.lower(rel, &rel.columns()).ok();
-        let table =
-            table.filter(|it| it.shape.chunks == 1 && it.shape.len <= most).ok_or(Obstacle::Subrelation)?;
-        Ok((0..table.shape.len).map(|row| self.global_row(&table, row)).collect())
+        let part = self.search.part(rel, Wanted::columns(rel.columns()));
+        let table = &part.table;
+        if table.shape.chunks != 1 || table.shape.len > most {
+            return Err(Obstacle::Subrelation);
+        }
+        self.inputs.push(part.clone());
+        Ok((0..table.shape.len).map(|row| self.global_row(table, row)).collect())
     }
 
     fn global_row(&mut self, table: &Table, row: usize) -> Branch {
         let len = table.shape.len;
         let mut column = |value: &Value, ty: Type| {
-            let c = &mut self.lowering.circuit;
+            let c = &mut self.search.lowering.circuit;
             if len > 1
                 && let Some(mut public) = value.constants(c, len, row..=row)
             {
