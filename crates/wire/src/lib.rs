@@ -8,6 +8,7 @@
 
 mod activity;
 mod channel;
+mod deadline;
 mod decoding;
 mod endpoint;
 mod error;
@@ -23,6 +24,7 @@ mod network;
 mod network_file;
 mod peak;
 mod policy;
+pub mod ports;
 pub mod printable;
 pub mod reconnecting;
 mod registrar;
@@ -42,6 +44,7 @@ pub mod vital;
 mod window;
 
 pub use channel::{Channel, Receiver, Sender};
+pub use deadline::stretched;
 pub use decoding::{Held, decode_untrusted};
 pub use endpoint::{CLIENT, Endpoint, OLDEST_CLIENT, Service};
 pub use error::WireError;

@@ -26,13 +26,13 @@ use super::erasure::{Erasure, Erasures};
 use super::intake::{PendingChange, Stage};
 use super::pacing::Pacing;
 use super::progress::Part;
+use super::refresh::has_whole_refreshes;
 use super::remerge::Remerges;
 use super::running::Running;
 use super::sources::Job;
 use super::{Ledger, Pinned, Repair, blocking};
 
-/// The stored format from which a new list of patients applies to later batches too.
-pub(super) const STANDING_LISTS_FORMAT: u32 = 3;
+pub(super) const STANDING_LISTS_FORMAT: u32 = Change::STANDING_LISTS_FORMAT;
 
 /// The proposer's word to make a snapshot. It names the pending changes and the schema, but cannot make any up.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -244,6 +244,9 @@ impl Commit {
                 "a merge was proposed for a snapshot that needs no revision".into(),
             ));
         }
+        if !change.discarded.is_empty() {
+            self.check_discardable(&change.discarded).await?;
+        }
         if order.is_empty(&parent.manifest) {
             self.ledger.empty_entries.note_tried(order.parent.number + 1);
         }
@@ -266,6 +269,7 @@ impl Commit {
         }
         let (schema, revised) = match &order.erasure {
             None => (self.schema_for(&order, &parent).await?, None),
+            Some(Erasure::Superseded(_)) => unreachable!("that entry changes no row"),
             Some(Erasure::Batches(_)) => {
                 return self.rewrite_batches(&order, &parent.manifest).await.map(Arc::new);
             }
@@ -437,6 +441,15 @@ impl Commit {
         {
             return stale("that would erase and change rows too");
         }
+        if resent == 0 && !has_whole_refreshes(&change) {
+            return stale("with a part of a refresh, or with another change of its hospital");
+        }
+        if let Some(Erasure::Superseded(names)) = &order.erasure {
+            if names.is_empty() {
+                return stale("that would discard nothing");
+            }
+            return Ok((Change { discarded: names.clone(), ..change }, true));
+        }
         let keeps_rows = names.len() == resent && !order.anew && order.schema == parent.manifest.schema;
         if resent > 0 && !keeps_rows {
             return stale("that would replace lost shares and change rows too");
@@ -455,8 +468,16 @@ impl Commit {
         let draft = self.merges.result(&order.job_name()).filter(|draft| !draft.is_part);
         let draft = draft.ok_or_else(|| unavailable("that merge has not ended here"))?;
         let snapshot = draft.complete(self.ledger.party, commitments).map(|it| Snapshot { time_s, ..it });
-        let snapshot =
+        let mut snapshot =
             snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
+        // A revision is made under its origin's schema, which may be of an earlier format than the entry's.
+        let format = match snapshot.manifest.schema == draft.schema.id {
+            true => draft.schema.format(),
+            false => self.ledger.schema_of(&snapshot.manifest).await?.format(),
+        };
+        if format >= Change::NUMBERED_FORMAT && snapshot.change != Change::default() {
+            snapshot.change.format = format;
+        }
         if !self.ledger.intake.not_passed(order.pending_changes.clone()).is_empty() {
             return Err(unavailable("a hospital has abandoned what that merge was for"));
         }
