@@ -4,6 +4,7 @@
 //! rewritten by the rules, until only such folds are left.
 
 use trefoil_circuits::scan::Direction;
+use trefoil_gates::Cost;
 use trefoil_operators::dated::{self, Interval, TagRange};
 use trefoil_schema::DerivedColumn;
 use trefoil_sql::{Scalar, Type};
@@ -68,7 +69,8 @@ fn unless_dear<'o, 'a>(
 ) -> Planned<NodeId> {
     let usual = o.costed(usual);
     let cost = usual.as_ref().map_or(u64::MAX, |(cost, _)| o.weigh(*cost));
-    let is_dear = cost > o.least_to_sort(&sorted::SortKey::Range(o.path)) / 2;
+    let work = usual.as_ref().map_or(u64::MAX, |&(cost, _)| o.weigh(Cost { rounds: 0, ..cost }));
+    let is_dear = work > o.least_to_sort(&sorted::SortKey::Range(o.path)) / 2;
     if (is_dear && !o.memo.is_short_of_steps() || o.memo.scratch.options.prefers_sorts)
         && let Ok((of_other, other)) = o.costed(other)
         && o.weigh(of_other) < cost

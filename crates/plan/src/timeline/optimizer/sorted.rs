@@ -167,7 +167,9 @@ pub fn unless_scans_are_cheaper<'o, 'a>(
         Err(_) if were_stopped => return by_sorting(o).or_else(|_| by_scans(o)),
         Err(obstacle) => return by_sorting(o).map_err(|_| obstacle),
     };
-    let (weight, rows) = (o.weigh(of_scans), o.memo.emitter().timeline(o.path).keys.shape.rows());
+    // A sort is not tried for the rounds that it might save, which are nearly all the weight of a small table.
+    let (weight, rows) =
+        (o.weigh(Cost { rounds: 0, ..of_scans }), o.memo.emitter().timeline(o.path).keys.shape.rows());
     let least = o.least_to_sort(&key);
     let is_forced = o.memo.scratch.options.prefers_sorts
         || o.memo.sorts.are_taken && weight >= o.memo.least_to_move(rows);
