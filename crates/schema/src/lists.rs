@@ -205,6 +205,7 @@ impl Schema {
             unheeded,
             misread,
             sets,
+            stores_structures: false,
         }
     }
 

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use trefoil_gates::{Cost, Wire};
-use trefoil_ingest::SetPlanes;
 use trefoil_schema::{Set, SizedSet, Sizes};
 use trefoil_sql::Rel;
+use trefoil_structures::SetPlanes;
 
 use super::contest::Contest;
 use super::{Basis, Method, Part, Search};
@@ -249,8 +249,7 @@ impl<'a> Search<'a> {
         let sorts = self.lowering.steps.any_sorts(&self.lowering.circuit, &best.steps);
         self.sources_of(first).any(|(Source { rows: SizedSet { table_group, .. }, .. }, _)| {
             let Some(Reads { set: Set(tables), .. }) = reads.get(&table_group) else { return false };
-            let projected =
-                tables.keys().filter(|&&table| sizes.projections.iter().any(|it| it.table == table)).count();
+            let projected = tables.keys().filter(|&&table| sizes.has_projection(table)).count();
             let has_order = sorts && sizes.orders_of(table_group).next().is_some();
             projected == tables.len() || may_move && (projected > 0 || has_order)
         })
@@ -310,10 +309,11 @@ fn rows_of(sizes: &Sizes, dataset: usize) -> usize {
 
 fn smallest_stored(sizes: &Sizes, table_group: usize, reads: &Reads) -> Option<Source> {
     let sets = sizes.sets_of(table_group);
-    let covering =
-        sets.filter(|(_, it)| it.rows.set.covers(&reads.set) && it.has_planes(reads.planes.iter().copied()));
-    let (dataset, stored) = covering.min_by_key(|(_, it)| it.rows.extent.rows)?;
-    Some(Source { rows: stored.rows.clone(), dataset, is_cut: false })
+    let covering = sets.filter(|(stored, rows)| {
+        rows.set.covers(&reads.set) && stored.has_planes(reads.planes.iter().copied())
+    });
+    let (stored, rows) = covering.min_by_key(|(_, rows)| rows.extent.rows)?;
+    Some(Source { rows: rows.clone(), dataset: stored.dataset, is_cut: false })
 }
 
 impl Source {
