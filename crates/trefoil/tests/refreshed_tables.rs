@@ -194,8 +194,7 @@ fn the_command_line_minds_a_table_s_zone_and_takes_an_earlier_release_s_for_utc(
         "SET TIME ZONE 'America/New_York'",
     );
     run(&network, &format!("CREATE TABLE earlier {months}")).succeeds();
-    let forget = r#"sed -i -E 's/"(is_zoned|zone)":/"unread":/; s/"timestamptz"/"timestamp"/' profiles/researcher.notes/views*.json"#;
-    Ended::of(Command::new("sh").args(["-c", forget]).current_dir(network.path())).succeeds();
+    rewrite_without_zones(&network);
     run(&network, &format!("{in_new_york}; CREATE TABLE eastern {months}")).succeeds();
     let first = value(&network, "SELECT MIN(m) FROM earlier");
     assert_eq!(value(&network, &format!("{in_new_york}; SELECT MIN(m) FROM eastern")), first);
@@ -205,4 +204,99 @@ fn the_command_line_minds_a_table_s_zone_and_takes_an_earlier_release_s_for_utc(
             .fails(2, &["time zone UTC"]);
         run(&network, &format!("{in_new_york}; SELECT MIN(plain) FROM earlier")).succeeds();
     }
+}
+
+#[test]
+fn a_refresh_does_not_feed_a_table_its_own_rows() {
+    let network = usual();
+    let script = "CREATE TABLE cohort AS SELECT * FROM s; CREATE TABLE excluded AS SELECT id FROM cohort WHERE days > 3;
+        DELETE FROM cohort WHERE id IN (SELECT id FROM excluded);
+        CREATE TABLE a AS SELECT days FROM s; CREATE TABLE b AS SELECT * FROM a; INSERT INTO a SELECT * FROM b;
+        CREATE VIEW v AS SELECT days FROM s; CREATE TABLE t AS SELECT days + 1 AS days FROM v;
+        DROP VIEW v; CREATE VIEW v AS SELECT days FROM t";
+    run(&network, script).succeeds();
+    for (names, table, sum) in [("cohort, excluded", "cohort", "3"), ("a, b", "a", "30"), ("t", "t", "19")] {
+        for _ in 0..2 {
+            run(&network, &format!("REFRESH TABLE {names}")).fails(2, &["in turn", "KEEP SOURCES"]);
+            let kept = format!("REFRESH TABLE {names} KEEP SOURCES; SELECT SUM(days) FROM {table}");
+            assert_eq!(value(&network, &kept), sum);
+        }
+    }
+    assert_eq!(value(&network, "REFRESH TABLE cohort; SELECT SUM(days) FROM cohort"), "3");
+}
+
+/// See journal/bugs/W4164.
+#[test]
+#[should_panic(expected = "the table has taken the place of the query's own")]
+fn known_issue_a_refresh_takes_a_common_table_expression_for_a_source() {
+    let network = usual();
+    run(&network, "CREATE TABLE t AS WITH x AS (SELECT days FROM s\n) (SELECT * FROM x\n)").succeeds();
+    let sum =
+        value(&network, "CREATE TABLE x AS SELECT 100 AS days; REFRESH TABLE t; SELECT SUM(days) FROM t");
+    assert_eq!(sum, "15", "the table has taken the place of the query's own");
+}
+
+/// See journal/bugs/L4165.
+#[test]
+#[should_panic(expected = "the list is gone")]
+fn known_issue_a_refresh_from_an_emptied_source_cannot_be_taken_back() {
+    let network = usual();
+    let script = "CREATE TABLE stage (n INT); INSERT INTO stage VALUES (7), (8); CREATE TABLE codes AS SELECT * FROM stage;
+        TRUNCATE stage";
+    run(&network, script).succeeds();
+    for attempt in ["REFRESH TABLE codes", "REVERT TABLE codes"] {
+        run(&network, attempt);
+    }
+    assert_eq!(value(&network, "SELECT COUNT(*) FROM codes"), "2", "the list is gone");
+}
+
+/// Leaves the notes as release 0.3.0 writes them.
+fn rewrite_without_zones(network: &Network) {
+    let forget = r#"sed -i -E 's/"(is_zoned|zone|is_blank)":/"unread":/; s/"timestamptz"/"timestamp"/' profiles/researcher.notes/views*.json"#;
+    Ended::of(Command::new("sh").args(["-c", forget]).current_dir(network.path())).succeeds();
+}
+
+/// See journal/bugs/W4166.
+#[test]
+#[should_panic(expected = "New York's midnight is read as that of UTC")]
+fn known_issue_an_earlier_release_s_table_of_another_zone_is_read_as_utc() {
+    let network = Network::loaded(&[]);
+    let months = "CREATE TABLE t AS SELECT DATE_TRUNC('month', day) AS m FROM visits";
+    run(&network, &format!("SET TIME ZONE 'America/New_York'; {months}")).succeeds();
+    rewrite_without_zones(&network);
+    let read = run(&network, "SELECT MIN(m) FROM t");
+    assert!(!read.stdout.contains("00:00:00"), "New York's midnight is read as that of UTC");
+}
+
+/// See journal/bugs/W4167.
+#[test]
+#[should_panic(expected = "the lasting table has taken the temporary one's place")]
+fn known_issue_an_earlier_release_s_temporary_source_is_taken_for_a_lasting_one() {
+    let network = usual();
+    run(&network, "CREATE TEMP TABLE x AS SELECT days FROM s; CREATE TABLE t AS SELECT * FROM x").succeeds();
+    let unmark = r"sed -i 's|/\* TEMPORARY \*/\\n||g' profiles/researcher.notes/views*.json";
+    Ended::of(Command::new("sh").args(["-c", unmark]).current_dir(network.path())).succeeds();
+    let sum =
+        value(&network, "CREATE TABLE x AS SELECT 100 AS days; REFRESH TABLE t; SELECT SUM(days) FROM t");
+    assert_eq!(sum, "15", "the lasting table has taken the temporary one's place");
+}
+
+/// See journal/bugs/L4168.
+#[test]
+#[should_panic(expected = "the dropped table is gone")]
+fn known_issue_a_blank_table_that_an_earlier_release_has_noted_replaces_a_dropped_one() {
+    let network = usual();
+    run(&network, "CREATE TABLE t AS SELECT days FROM s; DROP TABLE t; CREATE TABLE t (days INT)").succeeds();
+    rewrite_without_zones(&network);
+    let count = value(&network, "DROP TABLE t; REVERT TABLE t; SELECT COUNT(*) FROM t");
+    assert_eq!(count, "4", "the dropped table is gone");
+}
+
+/// See journal/bugs/B4169.
+#[test]
+#[should_panic(expected = "has the times of the time zone UTC")]
+fn known_issue_a_table_with_the_name_of_its_zoned_column_is_not_counted_in_another_zone() {
+    let network = Network::loaded(&[]);
+    run(&network, "CREATE TABLE m AS SELECT DATE_TRUNC('month', day) AS m FROM visits").succeeds();
+    run(&network, "SET TIME ZONE 'America/New_York'; SELECT COUNT(*) FROM m").succeeds();
 }

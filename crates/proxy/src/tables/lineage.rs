@@ -148,6 +148,7 @@ impl<'a> Renewal<'a> {
                 present.clear();
             } else {
                 self.check_meant(&source, gone)?;
+                self.check_no_circle(name, &present)?;
             }
             let definitions = match present.is_empty() {
                 true => vec![(source, (*definition).to_owned())],
@@ -186,6 +187,19 @@ impl<'a> Renewal<'a> {
         Err(self.refusal(why))
     }
 
+    /// Refuses the `present` definitions of a source that reads the table. Each refresh would feed the table its own rows.
+    fn check_no_circle(&self, source: &str, present: &[View]) -> Result<(), Error> {
+        let leads_back = |view: &View| match view.name == self.name {
+            true => view.definition.ends_with(TEMPORARY) == self.is_temporary,
+            false => has_copy(view, self.name),
+        };
+        if present.iter().any(leads_back) {
+            let why = format!("was made from an earlier \"{source}\", and the present one reads it in turn");
+            return Err(self.refusal(why));
+        }
+        Ok(())
+    }
+
     pub fn refusal(&self, why: String) -> Error {
         Error::new(NOT_SUPPORTED, format!("the table \"{}\" {why}", self.name)).with_hint(format!(
             "drop it and make it again, or write REFRESH TABLE {} KEEP SOURCES to read its sources as they were",
@@ -206,15 +220,18 @@ fn present(views: &[View], (name, is_temporary): &(String, bool)) -> Result<Opti
     Ok(Some(read.into_iter().chain([source]).cloned().collect()))
 }
 
+fn has_copy(view: &View, source: &str) -> bool {
+    view.definition.contains(&format!("{}(", quoted(source)))
+}
+
 /// The `names` of some of the `views`, each after those that it has copies of, as far as any order allows that.
 pub(super) fn sources_first(mut names: Vec<String>, views: &[View]) -> Vec<String> {
-    let has_copy = |name: &str, source: &str| {
-        let head = format!("{}(", quoted(source));
-        name != source && views.iter().any(|view| view.name == name && view.definition.contains(&head))
+    let reads = |name: &str, source: &str| {
+        name != source && views.iter().any(|view| view.name == name && has_copy(view, source))
     };
     let mut ordered = Vec::new();
     while !names.is_empty() {
-        let free = names.iter().position(|name| !names.iter().any(|source| has_copy(name, source)));
+        let free = names.iter().position(|name| !names.iter().any(|source| reads(name, source)));
         ordered.push(names.remove(free.unwrap_or(0)));
     }
     ordered
