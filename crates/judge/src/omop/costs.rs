@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Instant;
 
 use anyhow::Result;
-use trefoil_atlas::{Definition, Periods};
+use trefoil_atlas::Definition;
 use trefoil_client::explain::Explanation;
 use trefoil_ingest::{Source, merge_graph};
 use trefoil_plan::{Disclosure, Options, compile};
@@ -37,9 +37,6 @@ pub struct Costs {
     /// Also counts the merge of a night's batches.
     #[arg(long)]
     night: bool,
-    /// Takes no person's observation periods to overlap.
-    #[arg(long)]
-    disjoint_periods: bool,
     /// Also counts so many of the definitions that `judge cohorts` draws.
     #[arg(long, default_value_t = 0)]
     random: u64,
@@ -75,8 +72,7 @@ impl Costs {
     }
 
     fn queries(&self, preset: &Preset) -> Result<Vec<(String, String)>> {
-        let periods = if self.disjoint_periods { Periods::Disjoint } else { Periods::Any };
-        let attrition = |json: &str| Definition::parse(json)?.attrition(periods);
+        let attrition = |json: &str| Definition::parse(json)?.attrition();
         let mut queries = Vec::new();
         for seed in 0..self.random {
             queries
@@ -140,19 +136,12 @@ impl Costs {
         let batch = batch.without_derived_structures();
         let batches: Vec<Source> = (0..HOSPITALS).map(|_| Source { schema, sizes: &batch }).collect();
         println!("The tables have {:?} rows.", sizes.table_rows);
-        for set in &sizes.sets {
-            println!(
-                "A set of {} has {} rows of {} planes.",
-                set.rows.set.describe(schema),
-                set.rows.extent.rows,
-                set.planes.len()
-            );
+        for (stored, rows) in sizes.sets_of(0) {
+            let (set, planes) = (rows.set.describe(schema), stored.planes.len());
+            println!("A set of {set} has {} rows of {planes} planes.", rows.extent.rows);
         }
-        println!(
-            "There are {} stored orders and {} projections.",
-            sizes.orders.len(),
-            sizes.projections.len()
-        );
+        let projections = sizes.structures.iter().filter_map(|it| it.projected_table()).count();
+        println!("There are {} stored orders and {projections} projections.", sizes.orders_of(0).count());
         let graphs = merge_graph(schema, Source { schema, sizes }, &batches).into_graphs(schema);
         let gates: u64 = graphs.iter().map(|graph| graph.cost().gates).sum();
         let (planes, gigabytes) = (schema.table_groups[0].layout.planes, gates / 8_000_000_000);

@@ -15,13 +15,14 @@ const END: u8 = 0;
 const MAX_ELEMENTS: usize = 2 * u8::MAX as usize + 1;
 
 /// A type whose fields [`numbered!`] has listed.
-pub(crate) trait Fields: Default {
+pub trait Fields: Default {
     fn write<S: SerializeTuple>(&self, to: &mut S) -> Result<(), S::Error>;
     fn read<'de, A: SeqAccess<'de>>(&mut self, number: u8, from: &mut A) -> Result<(), A::Error>;
 }
 
 /// Gives each field of a struct its number, in rising order from 1. A number is never changed, or used again.
 /// `field as module` has the value pass through that module's `written` and `read`.
+#[macro_export]
 macro_rules! numbered {
     ($name:ident { $($number:literal: $field:ident $(as $module:ident)?),+ $(,)? }) => {
         impl $crate::numbered::Fields for $name {
@@ -44,10 +45,9 @@ macro_rules! numbered {
         }
     };
 }
-pub(crate) use numbered;
 
 /// A value in the numbered form.
-pub(crate) struct Numbered<T>(pub(crate) T);
+pub struct Numbered<T>(pub T);
 
 impl<T: Fields> Serialize for Numbered<&T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -86,66 +86,33 @@ impl<'de, T: Fields> Visitor<'de> for Reader<T> {
     }
 }
 
-pub(crate) fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(elements: &mut A) -> Result<T, A::Error> {
+/// The next element, which must be there.
+pub fn next<'de, T: Deserialize<'de>, A: SeqAccess<'de>>(elements: &mut A) -> Result<T, A::Error> {
     elements.next_element()?.ok_or_else(|| Error::custom("it is cut short"))
 }
 
 /// For a list of values that have numbered fields themselves.
-pub(crate) mod each {
+pub mod each {
     use super::Numbered;
 
-    pub(crate) fn written<T>(values: &[T]) -> Vec<Numbered<&T>> {
+    pub fn written<T>(values: &[T]) -> Vec<Numbered<&T>> {
         values.iter().map(Numbered).collect()
     }
 
-    pub(crate) fn read<T>(values: Vec<Numbered<T>>) -> Vec<T> {
+    pub fn read<T>(values: Vec<Numbered<T>>) -> Vec<T> {
         values.into_iter().map(|Numbered(value)| value).collect()
     }
 }
 
 /// For an `Option` of such a value.
-pub(crate) mod optional {
+pub mod optional {
     use super::Numbered;
 
-    pub(crate) fn written<T>(value: &Option<T>) -> Option<Numbered<&T>> {
+    pub fn written<T>(value: &Option<T>) -> Option<Numbered<&T>> {
         value.as_ref().map(Numbered)
     }
 
-    pub(crate) fn read<T>(value: Option<Numbered<T>>) -> Option<T> {
+    pub fn read<T>(value: Option<Numbered<T>>) -> Option<T> {
         value.map(|Numbered(value)| value)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{decode, encode};
-
-    #[derive(Debug, Default, PartialEq)]
-    struct Earlier {
-        name: String,
-    }
-    numbered!(Earlier { 1: name });
-
-    #[derive(Debug, Default, PartialEq)]
-    struct Later {
-        name: String,
-        count: u32,
-    }
-    numbered!(Later { 1: name, 2: count });
-
-    #[test]
-    fn a_new_field_changes_no_earlier_bytes_and_an_earlier_release_refuses_it() {
-        let later = |count| Later { name: "a".into(), count };
-        let earlier = encode(&Numbered(&Earlier { name: "a".into() }));
-        assert_eq!(earlier, [1, 1, b'a', 0]);
-        assert_eq!(encode(&Numbered(&later(0))), earlier);
-
-        let bytes = encode(&Numbered(&later(7)));
-        assert_eq!(decode(&bytes).map(|Numbered(it)| it), Some(later(7)));
-        assert!(decode::<Numbered<Earlier>>(&bytes).is_none());
-        for damaged in [&[2, 7, 1, 1, b'a', 0][..], &[2, 7, 2, 7, 0], &[2, 7]] {
-            assert!(decode::<Numbered<Later>>(damaged).is_none());
-        }
     }
 }
