@@ -6,7 +6,7 @@ from pathlib import Path
 import helm_python as helm
 
 CHART = Path(__file__).parent / "trefoil-party"
-PLAIN = {"image": "registry.example.org/trefoil:0.3.0"}
+PLAIN = {"image": "registry.example.org/trefoil:0.4.0"}
 FULL = PLAIN | {
     "otherImages": ["registry.example.org/trefoil:0.4.0"],
     "imagePullSecrets": [{"name": "registry"}],

@@ -53,6 +53,7 @@ fn invited_members_work_and_renew_until_they_are_revoked() {
     site.expect(&format!("{COUNT} ada --snapshot 1"), 0, "n\n3\n");
     // A party copies a query only with a proof that it can check.
     offline(&mut site, "rm -r catalog-[01] store-[01]/audit");
+    eventually(|| !site.ok("audit --profile eve").contains("cannot be read"));
     site.expect("audit --profile eve", 0, "COUNT(*)");
 
     shell(&site, "mv safe/* .; cp network old-network");
