@@ -24,7 +24,7 @@ Figures are weighted means of gates a row. Nothing was timed.
 | one structure, with no secondary index | 122.6 | 139.1 | 131.8 | 1,194 | 4.97 |
 | that, with the projections' switches set by each query | | 148.0 | 143.3 | | |
 | a clustered index by the category, with all narrow columns | | | | 1,241 | 5.74 |
-| **the same with only the amounts, and a better estimate** | 116.3 | | 131.8 | 1,231 | 5.47 |
+| **the same with only the amounts, and a better estimate** | 116.3 | 128.9 | 131.8 | 1,231 | 5.47 |
 
 **The projections keep their switches.** A query that sets them pays about 36 gates a row for each projection that it moves to, which raises two sets' means by 9%. Opening ranks would take 139. That trial was one line in `Subset::way`, and was not committed.
 
