@@ -53,7 +53,10 @@ fn invited_members_work_and_renew_until_they_are_revoked() {
     site.expect(&format!("{COUNT} ada --snapshot 1"), 0, "n\n3\n");
     // A party copies a query only with a proof that it can check.
     offline(&mut site, "rm -r catalog-[01] store-[01]/audit");
-    site.expect("audit --profile eve", 0, "COUNT(*)");
+    // An audit passes without a party that has yet to listen, and only party 2 still has the query.
+    let is_final = |(code, said): &(i32, String)| *code != 0 || !said.contains("cannot be read");
+    let (code, said) = crate::support::first_of(|| Some(site.run("audit --profile eve")).filter(is_final));
+    assert!(code == 0 && said.contains("COUNT(*)"), "exit {code}: {said}");
 
     shell(&site, "mv safe/* .; cp network old-network");
     site.agree("--min-cell 0 --delay-ms 9");
