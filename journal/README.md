@@ -8,6 +8,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 
 ## The whole system
 
+- [status](status.md): what is done, measured and left.
 - [circuits-as-data](circuits-as-data.md): why a job is one circuit, which a compiler cuts into tasks.
 - [baseline](baseline.md): the first version that worked, and what later ones are measured against.
 - [full-size](full-size.md): time, memory and disk at 75 million rows.
@@ -58,6 +59,9 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 
 ## SQL and planning
 
+- [one-search](one-search.md): one search over a query's parts, in place of five nested retries.
+- [lost-values](lost-values.md): one rule for the patients whose values do not reach a cell.
+- [saved-tables-in-time](saved-tables-in-time.md): a saved table's drop, time zone, types and sources.
 - [sql-front-end](sql-front-end.md): DataFusion's planner, behind a pass that respells the query.
 - [scan-planner](scan-planner.md): a normal form in which joins on the patient become scans.
 - [physical-plan](physical-plan.md): a plan that is a value, rules that are named, and a memo against ordered rewriting.
@@ -80,6 +84,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 
 ## Uploads and storage
 
+- [refresh](refresh.md): one full export in the place of all a hospital's batches.
+- [after-a-restore](after-a-restore.md): a hospital sends its present state, and replays nothing.
 - [batch-check](batch-check.md): what a hospital sends, and what the parties check.
 - [exports](exports.md): which spellings have one reading, how padding is told from prose, and keys in bounded memory.
 - [large-uploads](large-uploads.md): sorting on the hospital's disk, and resuming without using a mask twice.
