@@ -8,6 +8,7 @@ import csv
 import io
 import re
 import time
+from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -22,6 +23,21 @@ def restore(network: Any, event: dict[str, Any], party: int, words: list[Any]) -
     network.replace(event, party, "store", "empty", lambda: upkeep.operate(network.recorder, party, "restore", words), spares=False)
 
 
+def back_up_whole(recorder: Any) -> bool:
+    """Backs up all three stopped parties, and says whether a restore from these backups would lose nothing.
+
+    It would if the kill came within a commit, so that one party alone has the newest snapshot. The manual then has all
+    three go back with `--up-to`, which only `go_back` can judge.
+    """
+    ends = [upkeep.back_up(recorder, party) for party in PARTIES]
+    heads = sorted(snapshots_in(end for end in ends if upkeep.is_written(end)))
+    return len(heads) == 3 and heads[1] == heads[2]
+
+
+def snapshots_in(backups: Iterable[Any]) -> list[int]:
+    return [int(number) for end in backups for number in re.findall(r"has snapshot (\d+)", end["out"])]
+
+
 def restore_several(network: Any, first: int) -> None:
     """Everybody is killed just after an acknowledgment. Two or three parties are backed up as they lie, lose all, and are restored."""
     recorder = network.recorder
@@ -34,7 +50,7 @@ def restore_several(network: Any, first: int) -> None:
         with network.fault(f"restored together at party {' and '.join(map(str, parties))}") as event:
             with network.down(network.nodes):
                 began = time.time()
-                has_backups = all(upkeep.is_written(upkeep.back_up(recorder, party)) for party in parties)
+                has_backups = back_up_whole(recorder)
                 for party in parties * has_backups:
                     restore(network, event, party, ["--from", upkeep.location(recorder, party)])
                 event["outage"] = [began, time.time()]
@@ -53,7 +69,7 @@ def take_old_backups(network: Any) -> list[int]:
 
     network.await_whole()
     with ThreadPoolExecutor() as pool:
-        return [int(number) for end in pool.map(take, PARTIES) for number in re.findall(r"has snapshot (\d+)", end["out"])]
+        return snapshots_in(pool.map(take, PARTIES))
 
 
 def go_back(network: Any, snapshots: list[int]) -> None:
@@ -75,11 +91,11 @@ def check(judge: Any) -> None:
                 judge.require(175, call["code"] != 0, call, "it was answered before the last restored party was reopened")
     for call in judge.of("reopen", "old backup"):
         if call.get("is_too_early"):
-            judge.require(175, call.get("code") != 0, call, "a party was reopened before any hospital had looked for losses")
+            judge.require(175, call.get("code") != 0, call, "a party was reopened before any hospital had stated its last change")
         else:
             judge.require(175, call.get("code") != 2, call, f"{call['kind']} was refused: {call.get('err')}")
     for call in judge.of("confirm"):
-        judge.require(175, call.get("code") in (0, 3) or call.get("code") == 4 and call["may_miss"], call, f"after a restore: {call.get('err')}")
+        judge.require(175, call.get("code") in (0, 3), call, f"after a restore: {call.get('err')}")
     for number in (it["back_to"] for it in judge.faults if "back_to" in it):
         listed = {(it["hospital"], name): fate for it in judge.done("late listing") for name, fate in it["out"].items()}
         for call in (it for it in judge.of("late batches") if it.get("code") != 3):

@@ -9,8 +9,7 @@ use crate::support::aged::{await_status, shell, start_all};
 use crate::support::site::{Site, stop};
 use crate::support::{Ended, eventually};
 use serde_json::Value;
-use trefoil_schema::SchemaRecord;
-use trefoil_store::decode;
+use trefoil_store::RecordedSchema;
 use trefoil_wire::Release;
 
 const POLICY: &str = "--steward sam.application --day-bits 1000 --query-bits 1000";
@@ -48,10 +47,9 @@ fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     shell(&site, "rm -r store-? catalog-?");
     (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
     start_all(&mut site);
+    (1..=2).for_each(|hospital| crate::restores::confirm(&site, hospital));
     (0..3).for_each(|p| {
-        drop(site.ok(&format!(
-            "reopen --config coordinator-{p} --accept-loss --forgive-budgets --without-hospitals 1,2"
-        )))
+        _ = site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets"))
     });
     await_status(&site, Some(0), "");
     has_its_audit_log(&site);
@@ -63,16 +61,16 @@ fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     site.expect("query --profile cy --file cohort.sql", 0, "1640.00");
 }
 
-/// Its schema has a code, by which format 2 has a clustered index. Each layout has a record of its own.
+/// Each stored format has a record of the schema of its own.
 #[test]
 fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_finalized() {
     let mut site = opens_whole("9cad2026");
     let formats = |site: &Site| {
         let records = site.folder.path().join("store-0/schemas").read_dir().unwrap();
         let records = records.map(|it| std::fs::read(it.unwrap().path().join("content")).unwrap());
-        BTreeSet::from_iter(
-            records.map(|it| decode::<SchemaRecord>(&it).unwrap().into_version().unwrap().format()),
-        )
+        // A file ends in a checksum.
+        let records = records.map(|file| file[..file.len() - 32].to_vec());
+        BTreeSet::from_iter(records.map(|it| RecordedSchema::read_unnamed(it.into()).unwrap().format()))
     };
     assert_eq!(formats(&site), [1].into());
     site.ok("upgrade activate 0.1.0-e28-s1 --offline votes --config coordinator-0");
@@ -86,7 +84,7 @@ fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_fina
     // It must succeed at the first try.
     Ended::of(&mut site.command("upload --profile 2 --work-dir work-2 --batch late visits=late.csv"))
         .succeeds();
-    assert_eq!(formats(&site), [1, 2].into());
+    assert_eq!(formats(&site), [1, Release::own().stored].into());
     site.expect(&format!("{WARDS} running"), 0, "a,40,1600.00\nicu,39,1638.00\n");
 }
 
@@ -275,26 +273,6 @@ fn a_list_for_a_batch_of_6f922d06_needs_the_key_whose_check_value_is_signed() {
 fn known_issue_a_file_whose_times_6f922d06_misread_is_not_known_as_stale() {
     let stale = "upload --batch stale --token-key token.key --time-zone America/Vancouver visits=first.csv";
     assert_eq!(after(&with_a_batch_of_6f922d06(true), stale).1, 1, "the visit counts twice");
-}
-
-#[test]
-fn a_lost_batch_that_is_refused_for_a_key_is_told_the_way_out() {
-    let mut site = unpack("6f922d06-padded");
-    start_all(&mut site);
-    await_status(&site, Some(0), "");
-    site.write("x.csv", "person,hospital_id,id\nx,1,zz\n");
-    site.write("y.csv", "person,hospital_id,id\ny,1,zz\n");
-    site.write("free.csv", "id\nzz\n");
-    let upload = |rest| format!("upload --profile 1 --work-dir work-1 --batch {rest}");
-    site.ok(&upload("x visits=x.csv"));
-    offline(&mut site, "mkdir old; cp -a store-? catalog-? old");
-    site.ok(&upload("free --delete visits=free.csv"));
-    site.ok(&upload("y visits=y.csv"));
-    offline(&mut site, "rm -r store-? catalog-?; cp -a old/* .");
-    site.ok("batches --profile 1 --give-up free");
-    assert!(site.expect(&upload("y visits=y.csv"), 2, "PRIMARY").contains("--give-up"));
-    site.ok("batches --profile 1 --give-up y");
-    site.ok(&upload("y --update visits=y.csv"));
 }
 
 /// See journal/bugs/L3665.

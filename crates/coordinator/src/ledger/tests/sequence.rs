@@ -201,7 +201,7 @@ async fn an_upload_that_a_list_has_overtaken_is_refused_once_the_list_is_withdra
 
 async fn is_refused_behind(overtake: impl AsyncFn(&Cluster)) {
     let cluster = cluster();
-    let (upload::Request::Submit(batch), _) = batch_of_ones(&cluster, 1, 1) else { unreachable!() };
+    let (upload::Request::SubmitAt(batch, _), _) = batch_of_ones(&cluster, 1, 1) else { unreachable!() };
     let sent = cluster.ledger(0).queue_of(1).places().last;
     cluster.upload(1, "first", &[1, 7]).await.unwrap();
     overtake(&cluster).await;
@@ -265,9 +265,9 @@ async fn with_a_lost_list() -> Cluster {
 
 async fn lose(cluster: &Cluster, name: &BatchName) {
     let folder = cluster.ledger(0).log.history().batch(name).unwrap().0.folder();
+    let folder = format!("store/{folder}");
+    cluster.lose(&[0, 1, 2].map(|party| (party, &*folder)));
     eventually(async || {
-        (0..PARTIES)
-            .for_each(|party| _ = fs::remove_dir_all(cluster.path(party, &format!("store/{folder}"))));
         _ = list_batches(&cluster.hospitals[&name.hospital]).await;
         (0..PARTIES).all(|party| cluster.ledger(party).repair.lost_batches().contains(name))
     })

@@ -1,18 +1,16 @@
-//! The further orders that each merge stores. Which there are follows from the schema alone.
+//! Which *clustered indexes* a timeline has. All are by columns of its widest dated table.
 //!
-//! All are for the widest dated table. One is by a category, with switches and with copies of the amounts, and makes their
-//! sums cheap. Two are *clustered*: by the hospital, and by the widest code. They have copies of the date and of the narrow
-//! columns, so that most queries by those groups move nothing.
+//! Those by the hospital and by the widest code have copies of the date and of the narrow columns, so that most queries
+//! by those groups move nothing. The one by a category has only the amounts, since all else is cheap by so few groups.
 
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
-use serde::{Deserialize, Serialize};
+use super::{Choice, Order, Selection, Structure};
+use crate::{Column, Encoding, Field, HOSPITAL_COLUMN, Schema, Sizes, Table, TableLayout, Type};
 
-use crate::{Column, Encoding, Field, HOSPITAL_COLUMN, Table, TableLayout, Type};
-
-/// The bits that rows are ordered by.
-const KEY_BITS: usize = 3;
+/// The width of a category.
+const CATEGORY_BITS: Range<usize> = 3..4;
 /// Narrower codes are counted cheaply as they lie. Wider ones have too many values to be counted.
 const CODE_BITS: Range<usize> = 8..14;
 /// A wider whole number is taken for an identifier.
@@ -24,38 +22,32 @@ const CLUSTERED_BITS: Range<usize> = 3..11;
 const MAX_COPIED_CODES: usize = 32;
 /// It also says which of so many columns are NULL.
 const MAX_COPIED_NULLS: usize = 8;
-/// With shorter chunks a timeline is so small that a partition's rounds cost more than it saves.
+/// With shorter chunks a timeline is so small that an index's rounds cost more than it saves.
 const CHUNK_LENS: RangeInclusive<usize> = 1 << 19..=1 << 20;
+/// An index cannot be built unless a chunk has so many rows for each value of its key.
+const LEAST_ROWS_A_VALUE: usize = 16;
 
-/// An order of each chunk's rows by some planes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SecondaryIndexLayout {
-    pub key: Range<usize>,
-    /// The planes that are also kept in this order.
-    pub copied: Vec<usize>,
-    /// Where the switches and the copies are. All zero unless [`Sizes::indexed`](crate::Sizes::indexed) says otherwise.
-    /// Empty for a clustered index, which lies after all else in the dataset, and only if that is indexed.
-    pub planes: Range<usize>,
+pub(super) fn chosen(schema: &Schema, sizes: &Sizes, choice: Choice) -> Vec<Structure> {
+    let mut indexes = Vec::new();
+    for (table_group, (group, extent)) in schema.table_groups.iter().zip(&sizes.table_groups).enumerate() {
+        if extent.chunks == 0 || choice == Choice::Worthwhile && !CHUNK_LENS.contains(&extent.len) {
+            continue;
+        }
+        for (key, planes) in keys_and_planes(&schema.tables, &group.layout.tables) {
+            if extent.len >= LEAST_ROWS_A_VALUE << key.len() {
+                indexes.push(Structure::new(
+                    Selection::All { table_group },
+                    Order::Clustered { key },
+                    planes,
+                ));
+            }
+        }
+    }
+    indexes
 }
 
-impl SecondaryIndexLayout {
-    /// Whether the rows are sorted by counting, with their ranks, and not by switches.
-    pub fn is_clustered(&self) -> bool {
-        self.planes.is_empty()
-    }
-
-    /// Whether a merge that writes such chunks fills in the secondary indexes. Readers go by the manifest.
-    pub fn is_kept(chunk_len: usize) -> bool {
-        CHUNK_LENS.contains(&chunk_len)
-    }
-}
-
-/// Lays out a table group's partitions from the plane `next` on, and moves `next` past them.
-pub(crate) fn for_table_group(
-    tables: &[Table],
-    members: &[TableLayout],
-    next: &mut usize,
-) -> Vec<SecondaryIndexLayout> {
+/// The key of each index, and the planes that it has copies of.
+fn keys_and_planes(tables: &[Table], members: &[TableLayout]) -> Vec<(Range<usize>, Vec<usize>)> {
     let dated = members.iter().filter(|member| tables[member.table].order_column.is_some());
     let width = |member: &&TableLayout| member.columns.iter().flat_map(Field::planes).count();
     let Some(member) = dated.max_by_key(width) else { return Vec::new() };
@@ -83,27 +75,22 @@ pub(crate) fn for_table_group(
             codes.extend(field.value.clone());
         }
     }
-    let mut narrow =
-        BTreeSet::from_iter(members.iter().map(|member| member.tag).chain(codes).chain(amounts.clone()));
+    let summed = BTreeSet::from_iter(members.iter().map(|member| member.tag).chain(amounts.iter().copied()));
+    let mut narrow = BTreeSet::from_iter(summed.iter().copied().chain(codes));
     narrow.extend(table.order_column.iter().flat_map(|&date| member.columns[date].planes()));
     narrow.extend(columns().filter_map(|(_, field)| field.null).take(MAX_COPIED_NULLS));
     let hospital =
         columns().find(|(column, _)| column.name == HOSPITAL_COLUMN).map(|(_, field)| field.value.clone());
-    let mut keys = Vec::from_iter(hospital.into_iter().chain(widest_code(CODE_BITS)));
-    keys.dedup();
-    let clustered = keys.into_iter().filter(|key| CLUSTERED_BITS.contains(&key.len())).map(|key| {
-        let copied = narrow.iter().copied().filter(|plane| !key.contains(plane)).collect();
-        SecondaryIndexLayout { key, copied, planes: 0..0 }
-    });
-    let by_category = widest_code(KEY_BITS..KEY_BITS + 1).filter(|_| !amounts.is_empty()).zip(Some(amounts));
-    let place = |(key, copied): (Range<usize>, Vec<usize>)| {
-        // Nine blocks of an eighth of a chunk, half a plane for each layer, and a plane for the runs.
-        let layers = (CHUNK_LENS.end() / 8).ilog2() as usize;
-        let planes = (9 * (layers * key.len() + 2 * copied.len())).div_ceil(16) + 1;
-        *next += planes;
-        SecondaryIndexLayout { key, copied, planes: *next - planes..*next }
-    };
-    by_category.into_iter().map(place).chain(clustered).collect()
+    let category = widest_code(CATEGORY_BITS).filter(|_| !amounts.is_empty());
+    let mut indexes: Vec<(Range<usize>, Vec<usize>)> = Vec::new();
+    for (key, planes) in [(hospital, &narrow), (widest_code(CODE_BITS), &narrow), (category, &summed)] {
+        let is_new = |key: &Range<usize>| indexes.iter().all(|(other, _)| other != key);
+        if let Some(key) = key.filter(|key| CLUSTERED_BITS.contains(&key.len()) && is_new(key)) {
+            indexes
+                .push((key.clone(), planes.iter().copied().filter(|plane| !key.contains(plane)).collect()));
+        }
+    }
+    indexes
 }
 
 /// Whether rows are likely to be grouped by the column.
