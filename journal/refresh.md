@@ -40,7 +40,6 @@ These were found by reading, while the code was written.
 - A network that began before stored format 3, or in which a party has lost its catalog, keeps superseded batches until every such party has taken a backup. It cannot tell that there is none.
 - Superseded batches are rewritten for each new list of patients, although the next backup may free them.
 - An interrupted refresh keeps its start in its resume token (L4261), for two days. Repeated from another work folder, or after an interruption while it read its files, it begins anew.
-- W4265: an upload that was interrupted before a refresh, and is repeated after it, is taken for a new one. Its rows then count twice, unless a key is unique.
-- S4260: a refresh under a new token key needs `--allow-other-token-key`. That also lets it past a list of the old key that it does not end, whose patients are then back.
-- B4266: messages advise sending a lost superseded batch again, and only withdrawing it works. B4267: once a table is added, the repeat of a refresh that is in exits 2.
-- S4269: the shares of a refused refresh stay as an abandoned upload's do, also if a patient's withdrawal is what got it refused, and `--wait` does not wait for them.
+- The same holds for an upload that is repeated after a refresh (W4265).
+
+A model that had not written the code found L4261, W4265, S4260, S4269, B4266 and B4267, which have their files in `bugs`.

@@ -179,6 +179,15 @@ pub struct AtStake {
     /// Those batches of [`Request::TableMacs`] that are withdrawn, replaced or discarded.
     #[n(16)]
     pub withdrawn: Option<Vec<String>>,
+    /// Those that a refresh has superseded.
+    #[n(50)]
+    pub superseded: Option<Vec<String>>,
+    /// Those that are opt-out lists in force.
+    #[n(51)]
+    pub lists_in_force: Option<Vec<String>>,
+    /// The number of the snapshot with the hospital's last refresh.
+    #[n(52)]
+    pub last_refresh: Option<u64>,
 }
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.

@@ -128,13 +128,11 @@ fn a_bad_or_partial_refresh_changes_nothing() {
     assert_eq!(rows(&network, "people"), "1,1 3,1");
 }
 
-/// See journal/bugs/L4261.
-#[test]
-fn the_repeat_of_an_interrupted_refresh_undoes_no_change_that_came_between() {
-    let network = loaded();
-    // Without workers its batch passes no check, so the restart forgets it.
+/// Kills a command once its resume token says where it began. Without workers its batch passes no check, so the parties
+/// forget it at their restart.
+fn interrupt(network: &Network, interrupted: &mut Command) {
     network.kill(|node| node["role"] == "worker");
-    let mut interrupted = command(&network, "q", &[1, 2], None).spawn().unwrap();
+    let mut interrupted = interrupted.spawn().unwrap();
     let has_start = |file: fs::DirEntry| file.metadata().is_ok_and(|it| it.len() > 64);
     eventually(|| {
         fs::read_dir(network.path().join("uploads-work")).into_iter().flatten().flatten().any(has_start)
@@ -142,7 +140,35 @@ fn the_repeat_of_an_interrupted_refresh_undoes_no_change_that_came_between() {
     interrupted.kill().and_then(|()| interrupted.wait()).unwrap();
     network.kill(|_| true);
     Ended::of(&mut network.dev("up")).succeeds();
+}
 
+/// See journal/bugs/W4265.
+#[test]
+fn the_repeat_of_an_interrupted_upload_adds_nothing_after_a_refresh() {
+    let network = loaded();
+    let file = network.write("night.csv", "person,hospital_id,id,cost\n3,1,30,7\n");
+    let mut night = network.client("upload --batch night", "hospital-1");
+    interrupt(&network, night.arg(format!("visits={}", file.display())));
+    refresh(&network, "q", &[1, 3], None).succeeds();
+    Ended::of(&mut night).fails(2, &["before your refresh"]);
+    assert_eq!(rows(&network, "visits"), "1,1,10,7 1,2,10,5 3,1,30,7");
+}
+
+/// See journal/bugs/B4267.
+#[test]
+fn a_refresh_that_is_in_can_be_repeated_after_a_table_is_added() {
+    let network = loaded();
+    refresh(&network, "q", &[3], None).succeeds();
+    alter(&network, &format!("{SCHEMA} CREATE TABLE labs (person BIGINT);")).succeeds();
+    refresh(&network, "q", &[3], None).succeeds();
+    refresh(&network, "next", &[3], None).fails(2, &["lacks labs"]);
+}
+
+/// See journal/bugs/L4261.
+#[test]
+fn the_repeat_of_an_interrupted_refresh_undoes_no_change_that_came_between() {
+    let network = loaded();
+    interrupt(&network, &mut command(&network, "q", &[1, 2], None));
     upload(&network, 1, "night", &[("", "people", "person,hospital_id 9,1")]).succeeds();
     refresh(&network, "q", &[1, 2], None).fails(2, &["went in after the refresh began"]);
     assert_eq!(rows(&network, "people"), "1,1 2,1 9,1");

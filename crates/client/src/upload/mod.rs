@@ -256,7 +256,8 @@ fn check_new(
     if earlier.has(&input.name.name) {
         return Ok(());
     }
-    token_key::check(input, &shared.tallies, earlier)?;
+    stale::check_not_refreshed(input, shared, earlier)?;
+    token_key::check(input, &shared.tallies, earlier, None)?;
     let verdict = match (&shared.bad_keys, duplicates) {
         (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
         (None, Duplicates::Refuse) => stale::check_fresh(input, shared, earlier),

@@ -103,7 +103,12 @@ pub async fn refresh(
         }
         let after = hospital.last_change().await?;
         let schema = hospital.schema_for(&hospital.batch_name(name)?, &export.tables).await?;
-        export.check_tables(&schema.version.schema)?;
+        if let Err(refusal) = export.check_tables(&schema.version.schema) {
+            // A refresh that is in adds nothing, and may be older than a table.
+            let input =
+                Input::new(profile, hospital.batch_name(name)?, export.tables.clone(), workspace, &schema);
+            hospital.earlier(&input).await?.has(name).then_some(()).ok_or(refusal)?;
+        }
         let list_name = Refresh::list_name(name);
         export
             .ends
@@ -128,7 +133,7 @@ pub async fn refresh(
             empty.shared.resume_token.spend();
         }
         let parts = || [&rows].into_iter().chain(&list);
-        let checked = parts().try_for_each(|part| part.check(duplicates));
+        let checked = parts().try_for_each(|part| part.check(duplicates, &export.ends));
         checked.inspect_err(|_| parts().for_each(|part| part.shared.resume_token.spend()))?;
 
         let refresh = Refresh {
@@ -175,12 +180,12 @@ pub async fn refresh(
 
 impl Part {
     /// Its rows meet no earlier ones, so they are compared only with each other. A part that is in adds nothing.
-    fn check(&self, duplicates: Duplicates) -> Result<(), Failure> {
+    fn check(&self, duplicates: Duplicates, ends: &BTreeSet<String>) -> Result<(), Failure> {
         let Self { input, shared, earlier, .. } = self;
         if earlier.has(&input.name.name) {
             return Ok(());
         }
-        token_key::check(input, &shared.tallies, earlier)?;
+        token_key::check(input, &shared.tallies, earlier, Some(ends))?;
         match (&shared.bad_keys, duplicates) {
             (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
             (None, Duplicates::Refuse) => stale::check_no_copies(&shared.portions),

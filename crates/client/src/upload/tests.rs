@@ -155,7 +155,7 @@ fn a_list_after_unmarked_batches_does_not_settle_the_token_key() {
         let macs = nonces.into_iter().map(|it| (it.to_string(), (it, Vec::new()))).collect();
         let earlier = Earlier { macs: vec![macs; 3], at_stake: Vec::new() };
         assert_eq!(token_key::is_unknown(&input, &earlier), warns);
-        assert_eq!(token_key::check(&input, &right.tallies, &earlier).is_ok(), passes);
+        assert_eq!(token_key::check(&input, &right.tallies, &earlier, None).is_ok(), passes);
     }
 }
 

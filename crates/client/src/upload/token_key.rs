@@ -5,6 +5,8 @@
 //! hospital. The first says where the batch names patients, and the second how. Both cover the salt, so to the parties the
 //! whole nonce is random. The argument is in `journal/token-keys.md`.
 
+use std::collections::BTreeSet;
+
 use trefoil_ingest::TableTally;
 use trefoil_schema::Table;
 use trefoil_store::upload::Failure;
@@ -73,7 +75,14 @@ pub(super) fn is_unknown(input: &Input, earlier: &Earlier) -> bool {
 
 /// Rows must name patients as some earlier rows do, and as all lists do, which are to keep patients out of them. A list
 /// must do so as all batches do, since it is said to apply to all.
-pub(super) fn check(input: &Input, tallies: &[TableTally], earlier: &Earlier) -> Result<(), Failure> {
+///
+/// A part of a refresh comes with the lists that this `ends`. Its rows meet only the other lists in force.
+pub(super) fn check(
+    input: &Input,
+    tallies: &[TableTally],
+    earlier: &Earlier,
+    ends: Option<&BTreeSet<String>>,
+) -> Result<(), Failure> {
     let (dialect, patients) = (&input.export.dialect, patients(input, tallies));
     if patients == Patients::Nowhere {
         return Ok(());
@@ -85,15 +94,46 @@ pub(super) fn check(input: &Input, tallies: &[TableTally], earlier: &Earlier) ->
     namings.extend(dialect.key_of_tokens.as_ref().map(|_| None));
     // A list that could not be compared with the rows before it shows nothing of their key.
     let lists_count = !is_unknown(input, earlier);
+    let is_list = input.export.kind() == BatchKind::Patients;
+    let stays_in_force = |mark: &Mark<'_>| {
+        earlier.two_say(|it| it.lists_in_force.iter().flatten().any(|name| name == mark.name))
+            && ends.is_none_or(|ends| !ends.contains(mark.name))
+    };
+    let is_superseded = |mark: &Mark<'_>| match ends {
+        Some(_) => !stays_in_force(mark),
+        None => earlier.two_say(|it| it.superseded.iter().flatten().any(|name| name == mark.name)),
+    };
     let (alike, others): (Vec<_>, Vec<_>) = marks(input, earlier)
         .into_iter()
-        .filter(|mark| mark.patients == Patients::InRows || mark.patients == Patients::InLists && lists_count)
+        .filter(|mark| match mark.patients {
+            // Retained snapshots keep superseded rows, so a list must still reach those.
+            Patients::InRows => is_list || !is_superseded(mark),
+            Patients::InLists => (lists_count || ends.is_some()) && !is_superseded(mark),
+            Patients::Nowhere => false,
+        })
         .partition(|mark| namings.iter().any(|&it| mark.has(it)));
     // A withdrawal never waits for the operators if it reaches the hospital's rows, whatever their key.
     if patients == Patients::InRows || !alike.iter().any(|mark| mark.patients == Patients::InRows) {
         dialect.check_key(&input.schema).map_err(Failure::Refused)?;
     }
-    let is_list = input.export.kind() == BatchKind::Patients;
+    // No option overrides these two, since a withdrawn patient would be in an answer.
+    let named =
+        |marks: Vec<&Mark<'_>>| Vec::from_iter(marks.iter().map(|it| format!("{:?}", it.name))).join(", ");
+    let (unreached, unmatched): (Vec<_>, Vec<_>) = others.iter().partition(|mark| is_superseded(mark));
+    if ends.is_some() && !unmatched.is_empty() {
+        return Err(Failure::Refused(format!(
+            "these opt-out lists name patients under another token key or in another column, and would keep nobody out, \
+             so nothing was sent: {}. End each with --end-list, and give all their patients in --opt-outs",
+            named(unmatched)
+        )));
+    }
+    if !unreached.is_empty() {
+        return Err(Failure::Refused(format!(
+            "these batches name patients under another token key or in another column, so the list would not reach their \
+             rows, and nothing was sent: {}. First erase each with `trefoil withdraw --batch NAME`",
+            named(unreached)
+        )));
+    }
     let is_in_the_way = |mark: &&Mark<'_>| is_list || alike.is_empty() || mark.patients == Patients::InLists;
     let in_the_way = others.iter().rfind(is_in_the_way).filter(|_| !dialect.allows_other_token_key);
     let Some(mark @ Mark { name, .. }) = in_the_way else {

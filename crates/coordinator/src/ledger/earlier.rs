@@ -46,19 +46,30 @@ impl<'a> Earlier<'a> {
     /// A batch that was withdrawn with nothing in its place may come again, unless it would so get past a list.
     /// The rows of a superseded batch are taken to be in the last refresh, for as long as that or its replacement is in.
     fn compared(&self) -> impl Iterator<Item = &'a Batch> {
-        let is_refresh =
-            |it: &&Batch| it.kind != BatchKind::Patients && self.history.refresh_of(&it.name).is_some();
-        let last_refresh = self.logged.iter().map(|&(batch, _)| batch).find(is_refresh);
         let mut live = BTreeSet::from_iter(self.live().map(|batch| self.turn(batch)));
-        if last_refresh.is_some_and(|it| live.contains(&self.turn(it))) {
-            let kept = self.logged.iter().filter(|(_, fate)| fate.withdrawn.is_none());
-            live.extend(kept.map(|(batch, _)| self.turn(batch)));
-        }
+        let is_refreshed = self.last_refresh().is_some_and(|(it, _)| live.contains(&self.turn(it)));
+        // A list of patients has to match a superseded batch for as long as that is stored.
+        let kept = self.logged.iter().filter(|(it, fate)| {
+            is_refreshed && fate.withdrawn.is_none() || self.history.is_stored(&it.name)
+        });
+        live.extend(kept.map(|(batch, _)| self.turn(batch)));
         let last_passable =
             self.lists().filter(|it| !self.history.stands(&it.name)).map(|it| self.turn(it)).max();
         let counts = move |it: &&Batch| live.contains(&self.turn(it)) || Some(self.turn(it)) < last_passable;
-        let logged = self.logged.iter().map(|&(batch, _)| batch).filter(counts).take(COMPARED_BATCHES);
+        let logged = self.logged.iter().map(|&(batch, _)| batch).filter(counts).enumerate();
+        // A list applies however old it is, so its token key always counts.
+        let logged =
+            logged.filter(|(age, it)| *age < COMPARED_BATCHES || self.is_in_force(it)).map(|(_, it)| it);
         self.waiting.iter().copied().chain(logged)
+    }
+
+    fn is_in_force(&self, list: &Batch) -> bool {
+        self.history.stands(&list.name) && self.history.is_live(&list.name)
+    }
+
+    fn last_refresh(&self) -> Option<(&'a Batch, Fate)> {
+        let mut rows = self.logged.iter().filter(|(it, _)| it.kind != BatchKind::Patients);
+        rows.find(|(it, _)| self.history.refresh_of(&it.name).is_some()).copied()
     }
 
     fn outdated_lists(&self) -> Vec<String> {
@@ -133,6 +144,9 @@ impl Ledger {
                     .map(|(old, _)| earlier.names(|it| earlier.turn(it) == earlier.turn(old))),
                 waiting: Some(earlier.waiting.iter().map(|it| it.name.name.clone()).collect()),
                 withdrawn: Some(earlier.names(is_withdrawn)),
+                superseded: Some(earlier.names(|it| history.superseded_in(&it.name).is_some())),
+                lists_in_force: Some(earlier.names(|it| earlier.is_in_force(it))),
+                last_refresh: earlier.last_refresh().map(|(_, fate)| fate.added.number),
                 ..AtStake::default()
             };
             let replaced = replaced.filter(|(it, _)| history.is_live(&it.name));

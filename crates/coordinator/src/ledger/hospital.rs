@@ -346,9 +346,12 @@ impl UploadSession {
         }
         let lost = self.uploads.repair.lost_batches().into_iter().find(|it| it.hospital == self.hospital);
         if let Some(lost) = lost {
-            return Err(Failure::Unavailable(format!(
-                "the erasure waits until {lost} is uploaded again, or withdrawn"
-            )));
+            let remedy = if self.ledger.log.history().is_live(&lost) {
+                "uploaded again, or withdrawn"
+            } else {
+                "withdrawn"
+            };
+            return Err(Failure::Unavailable(format!("the erasure waits until {lost} is {remedy}")));
         }
         tokio::time::sleep(POLL).await;
         Ok(Reply::Noted)

@@ -7,10 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_store::upload::{Failure, check_name};
-use trefoil_store::{Batch, BatchKind, BatchName, Change, Digest, History, Position};
+use trefoil_store::{Batch, BatchKind, BatchName, Change, Digest, History, Position, StoreError};
 use trefoil_wire::Release;
 
 use super::Ledger;
+use super::collect::Collector;
 use super::intake::PendingChange;
 use super::merge::Commit;
 
@@ -127,6 +128,32 @@ impl Ledger {
             .filter_map(|it| Some((it.name.clone(), history.superseded_in(it)?)))
             .take(SUPERSEDED_PER_PAGE)
             .collect())
+    }
+}
+
+impl Collector {
+    /// Tidies the intake, and deletes the shares of the refreshes that can no longer go in. What has overtaken one may be
+    /// a list of its patients.
+    pub(super) async fn tidy_intake(&self) -> Result<(), StoreError> {
+        let hospitals = BTreeSet::from_iter(self.ledger.intake.hospitals().into_values());
+        let waiting =
+            Vec::from_iter(hospitals.into_iter().flat_map(|it| self.ledger.intake.changes_of(it).0));
+        let refused = {
+            let history = self.ledger.log.history();
+            let refreshes = waiting
+                .iter()
+                .filter(|it| it.pending.refresh().is_some() && it.pending.is_settled_in(&history));
+            Vec::from_iter(
+                refreshes
+                    .filter_map(|it| Some(it.pending.batch()?.folder()))
+                    .filter(|it| !history.lists(*it)),
+            )
+        };
+        self.ledger.tidy_intake().await?;
+        for folder in refused {
+            self.discard(folder).await?;
+        }
+        Ok(())
     }
 }
 

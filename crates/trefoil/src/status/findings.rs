@@ -104,7 +104,7 @@ fn losses(party: usize, status: &Status) -> impl Iterator<Item = String> {
         format!("Party {party} and their other holder have lost shares of {what}. {remedy}")
     };
     let batches = status.losses.batches.iter().map(move |name| {
-        lost(name.to_string(), "Restore a backup, or have its hospital upload it again or withdraw it.")
+        lost(name.to_string(), "Restore a backup, or have its hospital upload it again or withdraw it. One that a refresh has superseded can only be withdrawn.")
     });
     batches.chain(status.losses.snapshots.iter().map(move |&number| {
         let remedy = match number == status.snapshot {

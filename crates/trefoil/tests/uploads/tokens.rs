@@ -101,6 +101,34 @@ fn a_new_key_blocks_no_withdrawal_and_brings_no_patient_back() {
     assert_eq!(answer(&network, "SELECT visit FROM t"), "visit\n2\n");
 }
 
+/// See journal/bugs/S4260.
+#[test]
+fn a_refresh_under_a_new_key_passes_no_list_and_no_list_passes_old_rows() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let send = |command: &str, rows: &str, key| send(&network, command, rows, Some(key));
+    let run = |line: &str, profile| Ended::of(&mut network.client(line, profile)).succeeds();
+    let rows = "id,visit\n7,1\n8,2\n";
+    sign_key(&network, &key_file(&network, "a"));
+    send("withdraw --name out --patients=", "id\n7\n", "a").succeeds();
+    send("upload --batch old t=", rows, "a").succeeds();
+    send("withdraw --name out --wait --patients=", "id\n7\n", "a").succeeds();
+    run("snapshots keep", "researcher");
+    sign_key(&network, &key_file(&network, "b"));
+    let refresh = |options: &str, opt_outs: &str, rows| {
+        let opt_outs = network.write("opt-outs.csv", opt_outs);
+        send(&format!("upload --refresh --opt-outs {} --batch {options} t=", opt_outs.display()), rows, "b")
+    };
+    refresh("q --allow-other-token-key", "", rows).fails(2, &["\"out\"", "--end-list"]);
+    refresh("q --allow-other-token-key --end-list out", "id\n7\n", rows).fails(2, &["\"old\"", "withdraw"]);
+
+    refresh("q --end-list out", "", "id,visit\n8,2\n").succeeds();
+    send("upload --batch night t=", "id,visit\n9,3\n", "b").succeeds();
+    send("withdraw --allow-other-token-key --patients=", "id\n8\n", "b").fails(2, &["\"old\"", "withdraw"]);
+    run("withdraw --batch old", "hospital-1");
+    refresh("next", "id\n7\n", rows).succeeds();
+    assert_eq!(answer(&network, "SELECT visit FROM t"), "visit\n2\n");
+}
+
 #[test]
 fn a_change_under_another_token_key_or_none_is_refused_unless_it_is_meant() {
     let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
@@ -113,9 +141,10 @@ fn a_change_under_another_token_key_or_none_is_refused_unless_it_is_meant() {
     send_from(1, &network, "upload --batch by-hand-2 t=", "id,visit\n6,6\n", made_with).succeeds();
     send("upload --batch first --allow-other-token-key t=", first, Some("a")).succeeds();
     send("withdraw --patients=", "id\n5\n", Some("a")).fails(2, &["without --token-key"]);
-    for name in ["by-hand", "by-hand-2"] {
-        Ended::of(network.client("withdraw", "hospital-1").args(["--batch", name])).succeeds();
-    }
+    send("withdraw --patients=", "id\n5\n", None).fails(2, &["\"first\" was sent with --token-key"]);
+    send("upload --batch r --replaces by-hand t=", "id,visit\n5,5\n", Some("a")).succeeds();
+    Ended::of(&mut network.client("withdraw --batch by-hand-2", "hospital-1")).succeeds();
+    send("withdraw --patients=", "id\n5\n", Some("a")).succeeds();
     for (command, rows) in [
         ("withdraw --patients=", "id\n7\n"),
         ("upload --batch next t=", "id,visit\n7,4\n"),

@@ -145,6 +145,7 @@ impl Commit {
             self.ledger.oldest_with_withdrawn() < span.listed
         } else {
             self.check_erasing().await.map_err(not_erased)?;
+            self.collector.tidy_intake().await.map_err(not_erased)?;
             self.ledger.parts.term.confirm().await?;
             let deleted = self.ledger.parts.jobs.delete_idle_scratch().await;
             return deleted.map(|()| true).map_err(|error| not_erased(format!("checkpoints stay: {error}")));

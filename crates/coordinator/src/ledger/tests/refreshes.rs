@@ -96,6 +96,26 @@ async fn no_party_merges_half_a_refresh_or_one_beside_another_change_of_its_hosp
     assert_eq!(cluster.ledger(0).log.history().standing_lists(1).count(), 0);
 }
 
+/// See journal/bugs/S4269.
+#[tokio::test]
+async fn the_shares_of_a_refresh_go_with_the_erasure_that_gets_it_refused() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "old", &[1]).await.unwrap();
+    let sending = async {
+        let list = until_waiting(&cluster, cluster.correct(1, "out", Action::Withdraw, &[1], None)).await;
+        (list, until_waiting(&cluster, cluster.refresh(1, "all", &[1, 2], &[])).await)
+    };
+    let (list, refreshing) = without_merges(&cluster, sending).await;
+    let waiting = cluster.ledger(0).intake.changes_of(1).0;
+    let folder = waiting.iter().find_map(|it| it.pending.refresh().and(it.pending.batch())).unwrap().folder();
+    let (list, refreshed) = tokio::join!(list, refreshing);
+    assert!(list.is_ok() && matches!(refreshed, Err(Failure::Refused(_))), "{refreshed:?}");
+    trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "out").await.unwrap();
+    for party in 0..PARTIES {
+        assert!(cluster.shares(party).list_all([folder].into()).await.unwrap().is_empty());
+    }
+}
+
 #[tokio::test]
 async fn a_change_that_is_sent_while_a_refresh_waits_takes_effect_after_it() {
     let cluster = Cluster::start();
