@@ -13,7 +13,7 @@ use crate::support::site::Site;
 fn newest(site: &Site) -> Manifest {
     let files = site.folder.path().join("store-0/log").read_dir().unwrap().flatten();
     let entries = files.filter_map(|file| decode::<Entry>(&std::fs::read(file.path()).ok()?));
-    entries.max_by_key(|entry| entry.snapshot.parent.number).unwrap().snapshot.manifest
+    entries.max_by_key(|entry| entry.snapshot.parent.number).unwrap().snapshot.manifest.clone()
 }
 
 /// The files of a snapshot's objects at party 0.
