@@ -1,7 +1,7 @@
 # W4164. `REFRESH TABLE` takes a query's own `WITH` for a source
 
-- **Found by** a model that tested the fix of [W4160](W4160-refresh-keeps-an-old-source.md). It is open.
-- **How it shows.** A table is made from `WITH x AS (...) (...)`, with the main query in parentheses, single spaces between the parts, and a line break before each closing parenthesis. Once a table `x` exists, a refresh gives that table's rows.
+- **Found by** a model that tested the fix of [W4160](W4160-refresh-keeps-an-old-source.md).
+- **Before the fix.** A table is made from `WITH x AS (...) (...)`, with the main query in parentheses, single spaces between the parts, and a line break before each closing parenthesis. Once a table `x` exists, a refresh gives that table's rows.
 - **Cause.** The copies of sources are recognised by the form of their text, which a researcher may write too.
-- **Way around.** `KEEP SOURCES`, or no parentheses around the main query.
-- **Test.** `refreshed_tables::known_issue_a_refresh_takes_a_common_table_expression_for_a_source`.
+- **Fix.** A researcher's `WITH` of that form gets one more space before it is saved.
+- **Test.** `refreshed_tables::a_refresh_takes_no_common_table_expression_for_a_source`.

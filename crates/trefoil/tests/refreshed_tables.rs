@@ -225,10 +225,8 @@ fn a_refresh_does_not_feed_a_table_its_own_rows() {
     assert_eq!(value(&network, "REFRESH TABLE cohort; SELECT SUM(days) FROM cohort"), "3");
 }
 
-/// See journal/bugs/W4164.
 #[test]
-#[should_panic(expected = "the table has taken the place of the query's own")]
-fn known_issue_a_refresh_takes_a_common_table_expression_for_a_source() {
+fn a_refresh_takes_no_common_table_expression_for_a_source() {
     let network = usual();
     run(&network, "CREATE TABLE t AS WITH x AS (SELECT days FROM s\n) (SELECT * FROM x\n)").succeeds();
     let sum =
@@ -236,23 +234,56 @@ fn known_issue_a_refresh_takes_a_common_table_expression_for_a_source() {
     assert_eq!(sum, "15", "the table has taken the place of the query's own");
 }
 
-/// See journal/bugs/L4165.
 #[test]
-#[should_panic(expected = "the list is gone")]
-fn known_issue_a_refresh_from_an_emptied_source_cannot_be_taken_back() {
+fn a_refresh_from_a_changed_source_can_be_taken_back() {
     let network = usual();
     let script = "CREATE TABLE stage (n INT); INSERT INTO stage VALUES (7), (8); CREATE TABLE codes AS SELECT * FROM stage;
         TRUNCATE stage";
     run(&network, script).succeeds();
-    for attempt in ["REFRESH TABLE codes", "REVERT TABLE codes"] {
-        run(&network, attempt);
+    let follow = |table: &str, steps: &[(&str, &str)]| {
+        for (script, sum) in steps {
+            let sql = format!("{script}; SELECT COALESCE(SUM(n), 0) FROM {table}");
+            assert_eq!(value(&network, &sql), *sum, "{script}");
+        }
+    };
+    let back = "REVERT TABLE codes";
+    follow(
+        "codes",
+        &[
+            ("REFRESH TABLE codes", "0"),
+            ("INSERT INTO codes VALUES (100)", "100"),
+            (
+                "INSERT INTO stage SELECT days FROM s WHERE id < 3; REFRESH TABLE codes; REFRESH TABLE codes",
+                "103",
+            ),
+            (back, "100"),
+            (back, "0"),
+            (back, "15"),
+        ],
+    );
+    run(&network, back).fails(2, &["taken back"]);
+    run(&network, "CREATE TABLE t AS SELECT * FROM stage; DELETE FROM t WHERE n = 1; TRUNCATE stage")
+        .succeeds();
+    network.upload_files(1, "second", &[("s", "id,days\n0,16\n")]).succeeds();
+    follow("t", &[("REFRESH TABLE t", "0"), ("REVERT TABLE t", "18"), ("REVERT TABLE t", "19")]);
+}
+
+#[test]
+fn no_source_comes_back_that_a_change_of_the_schema_has_given_another_meaning() {
+    let network = usual();
+    for (table, column) in [("halves", "days / 2"), ("ids", "id")] {
+        let (source, edit) = (remake("x", &format!("{column} AS n FROM s")), remake("x", "0 AS n FROM s"));
+        let script = format!("{source}; {}; {edit}; REFRESH TABLE {table}", remake(table, "* FROM x"));
+        run(&network, &script).succeeds();
     }
-    assert_eq!(value(&network, "SELECT COUNT(*) FROM codes"), "2", "the list is gone");
+    alter(&network, "id BIGINT NOT NULL, days DECIMAL(12, 1) NOT NULL");
+    run(&network, "REFRESH TABLE halves, ids; REVERT TABLE halves").fails(2, &["taken back"]);
+    assert_eq!(value(&network, "REVERT TABLE ids; SELECT SUM(n) FROM ids"), "10");
 }
 
 /// Leaves the notes as release 0.3.0 writes them.
 fn rewrite_without_zones(network: &Network) {
-    let forget = r#"sed -i -E 's/"(is_zoned|zone|is_blank)":/"unread":/; s/"timestamptz"/"timestamp"/' profiles/researcher.notes/views*.json"#;
+    let forget = r#"sed -i -E 's/"(is_zoned|zone|is_blank|marks_temporary_sources)":/"unread":/; s/"timestamptz"/"timestamp"/' profiles/researcher.notes/views*.json"#;
     Ended::of(Command::new("sh").args(["-c", forget]).current_dir(network.path())).succeeds();
 }
 
@@ -268,17 +299,18 @@ fn known_issue_an_earlier_release_s_table_of_another_zone_is_read_as_utc() {
     assert!(!read.stdout.contains("00:00:00"), "New York's midnight is read as that of UTC");
 }
 
-/// See journal/bugs/W4167.
 #[test]
-#[should_panic(expected = "the lasting table has taken the temporary one's place")]
-fn known_issue_an_earlier_release_s_temporary_source_is_taken_for_a_lasting_one() {
+fn an_earlier_release_s_table_takes_no_changed_source() {
     let network = usual();
     run(&network, "CREATE TEMP TABLE x AS SELECT days FROM s; CREATE TABLE t AS SELECT * FROM x").succeeds();
     let unmark = r"sed -i 's|/\* TEMPORARY \*/\\n||g' profiles/researcher.notes/views*.json";
     Ended::of(Command::new("sh").args(["-c", unmark]).current_dir(network.path())).succeeds();
-    let sum =
-        value(&network, "CREATE TABLE x AS SELECT 100 AS days; REFRESH TABLE t; SELECT SUM(days) FROM t");
-    assert_eq!(sum, "15", "the lasting table has taken the temporary one's place");
+    rewrite_without_zones(&network);
+    run(&network, "REFRESH TABLE t; CREATE TABLE x AS SELECT 100 AS days").succeeds();
+    for _ in 0..2 {
+        run(&network, "REFRESH TABLE t").fails(2, &["earlier release", "KEEP SOURCES"]);
+        assert_eq!(value(&network, "REFRESH TABLE t KEEP SOURCES; SELECT SUM(days) FROM t"), "15");
+    }
 }
 
 /// See journal/bugs/L4168.

@@ -159,6 +159,7 @@ impl Tables<'_> {
             parts,
             steps,
             is_blank: true,
+            marks_temporary_sources: true,
             predecessor: None,
         };
         let mut is_on_newest = false;
@@ -301,7 +302,8 @@ impl Tables<'_> {
         let views = lineage::marked(views, self.views);
         // A list of constants needs no word from the parties.
         let known = cells(query).map(|_| &self.schema);
-        let dated = Dates::in_session(&self.settings, &refresh::with_dates_marked(query)?).0;
+        let marked = refresh::with_dates_marked(&lineage::unlike_copies(query)?)?;
+        let dated = Dates::in_session(&self.settings, &marked).0;
         let reading = Reading::of(
             &self.network.profile,
             &views,

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{quoted, refresh};
+use super::{Table, quoted, refresh};
 use crate::error::{Error, NOT_SUPPORTED};
 use crate::hidden;
 use crate::text::Text;
@@ -23,6 +23,15 @@ pub(super) fn marked(mut views: Vec<View>, session: &Views) -> Vec<View> {
         }
     }
     views
+}
+
+/// The researcher's `query`, with one more space in each `WITH` that could be taken for a list of copies.
+pub(super) fn unlike_copies(query: &str) -> Result<String, Error> {
+    let (text, mut spaced) = (Text::new(query)?, query.to_owned());
+    for spelled in (0..text.token_count()).rev().filter_map(|at| Spelled::at(&text, at)) {
+        spaced.insert(spelled.place.start + "WITH".len(), ' ');
+    }
+    Ok(spaced)
 }
 
 /// A query with the copies before it, exactly as [`crate::views::spelled_out`] writes it.
@@ -74,6 +83,7 @@ impl<'a> Spelled<'a> {
 pub(super) struct Renewal<'a> {
     name: &'a str,
     is_temporary: bool,
+    marks_temporary_sources: bool,
     /// Whether the table is to get its own rows back, less the patients who have withdrawn.
     is_repair: bool,
     lasting: Vec<View>,
@@ -88,12 +98,13 @@ pub(super) struct Renewal<'a> {
 }
 
 impl<'a> Renewal<'a> {
-    pub fn new(name: &'a str, session: &Views, is_repair: bool) -> Result<Renewal<'a>, Error> {
+    pub fn new(name: &'a str, table: &Table, session: &Views, is_repair: bool) -> Result<Renewal<'a>, Error> {
         let (copied, taken, changed) = Default::default();
         let (lasting, all) = (session.lasting()?, marked(session.all()?, session));
         Ok(Renewal {
             name,
             is_temporary: session.is_temporary(name),
+            marks_temporary_sources: table.marks_temporary_sources,
             is_repair,
             lasting,
             all,
@@ -171,6 +182,11 @@ impl<'a> Renewal<'a> {
         let why = match gone {
             Some(gone) => {
                 format!("was made from \"{gone}\", which is gone, and that from an earlier \"{name}\"")
+            }
+            None if !self.marks_temporary_sources => {
+                format!(
+                    "is of an earlier release, which did not note whether its source is the present \"{name}\""
+                )
             }
             None if *is_temporary && !self.is_temporary => {
                 format!("was made from another temporary \"{name}\" than this session has")

@@ -69,6 +69,9 @@ pub struct Table {
     /// Whether it has had no rows since it was made. It then does not take the place of a [`dropped`] table.
     #[serde(default)]
     is_blank: bool,
+    /// Whether its text tells the copy of a temporary source from that of a lasting one. An earlier release's does not.
+    #[serde(default)]
+    marks_temporary_sources: bool,
     #[serde(default, rename = "dropped", skip_serializing_if = "Option::is_none")]
     predecessor: Option<legacy::Predecessor>,
 }

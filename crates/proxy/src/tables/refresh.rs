@@ -44,7 +44,7 @@ impl Tables<'_> {
         for name in &sources_first(names, &self.views.all()?) {
             let (old, mut table) = self.own(name)?;
             let stays = self.stays_on_its_snapshot(&table).await?;
-            let mut renewal = Renewal::new(name, self.views, stays && table.snapshot != chosen)?;
+            let mut renewal = Renewal::new(name, &table, self.views, stays && table.snapshot != chosen)?;
             let mut parts = table.parts.clone();
             for part in parts.iter_mut().filter(|part| !part.is_list && !keeps_sources) {
                 part.query = renewal.renewed(&part.query, None)?;
@@ -62,8 +62,7 @@ impl Tables<'_> {
             if renewal.taken.is_empty() {
                 unchanged?;
             } else {
-                table.parts = parts;
-                table.note_new_sources(reads_network);
+                table.take_renewed(parts, old.snapshot().is_some());
                 // A source may have been made again just because of the change of the schema.
                 if unchanged.is_err() {
                     let definition = table.definition(name);
@@ -71,6 +70,7 @@ impl Tables<'_> {
                 }
                 self.check_sources(&renewal, &table, [earlier.as_ref().unwrap_or(&schema), &schema]).await?;
             }
+            table.forget_changed_steps(profile, &old, (earlier.as_ref(), &schema)).await?;
             let mut table = legacy::with_zones(profile, name, table).await?;
             if !stays {
                 for part in table.all_parts() {

@@ -1,12 +1,18 @@
 //! Takes back an `INSERT` or a `DELETE`. Whether one fails on the secret rows shows only when its table is read.
 //!
-//! It also brings back a [`dropped`] table.
+//! It also takes back the sources that a refresh has changed, and brings back a [`dropped`] table.
+
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_client::retention::RetentionClient;
+use trefoil_schema::Schema;
+use trefoil_wire::Profile;
 
-use super::{Part, Table, Tables, dropped, leases};
+use super::{Part, Table, Tables, dropped, leases, meaning};
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
+use crate::sources::Sources;
+use crate::text::Text;
 use crate::views::View;
 
 /// Of one table's steps. The oldest are forgotten. A table's whole text fits twice.
@@ -43,11 +49,40 @@ impl Step {
 }
 
 impl Table {
-    /// Forgets the steps that would bring back other sources than it now has. Those `have_snapshot`, or are constants.
-    pub(super) fn note_new_sources(&mut self, have_snapshot: bool) {
-        let last = self.steps.iter().rposition(|step| matches!(step.parts, Earlier::Others(_)));
-        self.steps.drain(..last.map_or(0, |place| place + 1));
-        self.steps.iter_mut().for_each(|step| step.had_snapshot |= have_snapshot);
+    /// Gives it the `parts` with which a refresh has read a changed source, and notes the way back. The earlier parts may
+    /// be the only copy of what that source was.
+    pub(super) fn take_renewed(&mut self, parts: Vec<Part>, had_snapshot: bool) {
+        let earlier = std::mem::replace(&mut self.parts, parts);
+        self.push_step(Step { had_snapshot, parts: Earlier::Others(earlier) });
+    }
+
+    /// Forgets the steps that would bring back parts which mean something else under `schema` than on the snapshot of `old`.
+    pub(super) async fn forget_changed_steps(
+        &mut self,
+        profile: &Profile,
+        old: &View,
+        (earlier, schema): (Option<&Arc<Schema>>, &Arc<Schema>),
+    ) -> Result<(), Error> {
+        if earlier == Some(schema) {
+            return Ok(());
+        }
+        let bare = Table { steps: Vec::new(), ..self.clone() };
+        for place in (0..self.steps.len()).rev() {
+            let Earlier::Others(parts) = &self.steps[place].parts else { continue };
+            let definition = Table { parts: parts.clone(), ..bare.clone() }.definition(&old.name);
+            let sources = match earlier {
+                Some(earlier) => Sources::of(&old.name, &Text::new(&definition)?, earlier, &[]),
+                None => old.sources.clone(),
+            };
+            match meaning::check(profile, &View { definition, sources, ..old.clone() }, schema).await {
+                Err(changed) if changed.code == NOT_SUPPORTED => {
+                    self.steps.drain(..=place);
+                    break;
+                }
+                checked => checked?,
+            }
+        }
+        Ok(())
     }
 
     /// Notes the way back to the table as it was `before` an `INSERT`.
@@ -65,11 +100,14 @@ impl Table {
     }
 
     fn note(&mut self, before: &Table, parts: Earlier) {
-        // A table of constants is computed before its statement is confirmed.
-        if self.snapshot.is_none() {
-            return;
+        // A table of constants is computed before its statement is confirmed. But the way back to a refresh has no gaps.
+        if self.snapshot.is_some() || !self.steps.is_empty() {
+            self.push_step(Step { had_snapshot: before.snapshot.is_some(), parts });
         }
-        self.steps.push(Step { had_snapshot: before.snapshot.is_some(), parts });
+    }
+
+    fn push_step(&mut self, step: Step) {
+        self.steps.push(step);
         while self.steps.iter().map(Step::bytes).sum::<usize>() > MAX_BYTES {
             self.steps.remove(0);
         }
@@ -109,8 +147,12 @@ impl Tables<'_> {
             };
         }
         let (old, mut table) = standing?;
-        let none =
-            || Error::new(BAD_QUERY, format!("\"{name}\" has no INSERT or DELETE that can be taken back"));
+        let none = || {
+            Error::new(
+                BAD_QUERY,
+                format!("\"{name}\" has no INSERT, DELETE or change of sources that can be taken back"),
+            )
+        };
         let Step { had_snapshot, parts } = table.steps.pop().ok_or_else(none)?;
         match parts {
             Earlier::Same => {}
@@ -120,7 +162,7 @@ impl Tables<'_> {
             }
             Earlier::Others(parts) => table.parts = parts,
         }
-        let table = if had_snapshot { table } else { table.without_snapshot() };
+        let table = if had_snapshot { table } else { Table { snapshot: None, digest: None, ..table } };
         self.replace(&old, self.view_of(name, table).await?)
     }
 }
