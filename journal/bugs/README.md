@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-337 are fixed, 27 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+393 are fixed, 22 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -222,7 +222,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W2415 | fixed | A flipped bit in the client's vocabulary gives a wrong name |
 | W2416 | fixed | A date that is looked up ignores its cast |
 | W2417 | fixed | One ticket can give two answers, and `totals` can mix snapshots |
-| W2418 | open in part | OMOP cohorts rest on ids that nothing checks |
+| W2418 | fixed | OMOP cohorts rest on ids that nothing checks |
 | X2419 | fixed | `STRING_AGG` of a vocabulary's text panics the planner |
 | B2420 | fixed | One party's damaged vocabulary is called tampering, and is not repaired |
 | W14 | open in part | Rows that a join drops raise "division by zero": 6 of 1,000 |
@@ -248,14 +248,14 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S2504 | fixed | A column that is declared sensitive can be read in self-service |
 | S2505 | fixed | A self-service median is one patient's value (N2). New since e31de846 |
 | S2506 | fixed | One self-service query with a list reads one patient's value (N3). New since e31de846 |
-| S2507 | open in part | A filter or `NOT IN` that drops one patient is not masked, unless it lies directly on a table |
+| S2507 | fixed | A filter or `NOT IN` that drops one patient is not masked, unless it lies directly on a table |
 | S2508 | fixed | Computed zeros pad a sum of one patient |
 | S2509 | fixed | The client tells a party whether an answer was withheld, and how large it is |
 | S2510 | fixed | A `ROLLUP` shows a total over a small row |
 | S2511 | fixed | With hidden zeros, a few patients fail a query that none do not |
 | S2512 | fixed | A finished ticket is fetched after the policy has been tightened, even with raw rows |
 | S1234 | fixed | A day of self-service takes out 58,000 rows, where 8,000 were promised |
-| S2513 | open in part | A model tells of a few patients |
+| S2513 | a limit of the design | A model tells of a few patients |
 | S2514 | fixed | A core dump has the signing key |
 | S2515 | fixed | A key's thief can fill its holder's records; smaller holes |
 | W2516 | fixed | In JSON, `masked_cells` names the wrong column |
@@ -345,7 +345,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B3104 | fixed | An old table without a lease is refused |
 | L3105 | fixed | An old client's table rests on a lease that a new client ends |
 | L3106 | fixed | The console says "Done" of a transaction that it rolled back |
-| L3107 | open in part | R's overwrite with too large a frame empties the table |
+| L3107 | fixed | R's overwrite with too large a frame empties the table |
 | B3099 | fixed | A lost batch cannot be repeated if its record of the schema is lost too |
 | L3120 | fixed | A view or partition that was swapped was read as empty |
 | S3121 | fixed | One mistaken list settled the token key |
@@ -434,7 +434,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S3582 | fixed | Other spellings of a zero difference pad a sum |
 | B3640 | fixed | A burst of queries starved on its own budget |
 | L3641 | fixed | A rebuilt party was ready before it had its shares |
-| L3642 | open | A ticket is lost with two parties' disks |
+| L3642 | a limit of the design | A ticket is lost with two parties' disks |
 | S3660 | fixed | One machine confirmed for a hospital whose other machine had found a loss |
 | B3661 | fixed | Nothing said that a hospital's old program cannot confirm |
 | S3662 | fixed | Within a partition, one patient's rows picked a cell of partners |
@@ -478,42 +478,84 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | T3850 | fixed | A repair undid the loss that a test had caused |
 | T3851 | fixed | Tests of backups and disks could fail by chance |
 | T3852 | fixed | Tests of lost results failed by chance |
-| S3860 | open | Stored NULLs pad the few whose rows a cell's own `CASE` drops |
-| S3861 | open | A correlated condition drops one patient's row from a subquery's total unmasked |
+| S3860 | fixed | Stored NULLs pad the few whose rows a cell's own `CASE` drops |
+| S3861 | fixed | A correlated condition drops one patient's row from a subquery's total unmasked |
 | X3870 | fixed | The judge did not end on one query |
 | S3880 | fixed | `batches` saved no receipt for a change that it listed |
 | L3881 | fixed | The replacement of a waiting batch was not checked for missing tables |
 | B3882 | fixed | Two withdrawals of one merge could not be repeated |
-| T3883 | open | With `--backups`, the outside check can wait for ever |
+| T3883 | fixed | With `--backups`, the outside check can wait for ever |
 | S3890 | fixed | `reopen` did not await a hospital that had left |
 | W3891 | fixed | A replacement lost its turn when the replaced batch was withdrawn on advice |
 | L3892 | fixed | A lost update was refused after a change of its key |
 | S3893 | fixed | A lost list matched nobody after a change of its type |
 | L3894 | fixed | A kept snapshot was lost with its revision |
 | S3895 | fixed | One table's patient column moved under a standing list |
-| L3896 | open in part | A party whose store was emptied while it ran stayed ready |
+| L3896 | fixed | A party whose store was emptied while it ran stayed ready |
 | W3897 | fixed | A revision of 6f922d06 kept its wrong schema |
 | W3900 | fixed | A console rule tested only each patient's first date |
 | W3901 | fixed | A saved table escaped the check of the time zone |
-| L3902 | open in part | R's overwrite lost the table if a column was refused |
+| L3902 | fixed | R's overwrite lost the table if a column was refused |
 | W3903 | fixed | `--postgresql` read a warehouse at two moments |
 | W3904 | fixed | A list in parentheses lost its zeros, and `public.` found temporary tables |
 | W3905 | fixed | A view changed its answer when a column became a `BIGINT` |
 | W3906 | fixed | Rows without a patient became one member of a cohort |
-| L3910 | open | A lost correction cannot go by a key whose schema is lost too |
-| S3930 | open | After a restore, a machine that has only listed another machine's changes can bring withdrawn patients back |
-| L3931 | open | Advice from listed receipts brings deleted rows back |
-| B3932 | open | Listed receipts give wrong advice after a restore |
-| S3933 | open | Advice from listed receipts brings a withdrawn patient back |
-| S3962 | open | A list that was interrupted, and withdrawn before any listing, is lost unnoticed in a restore |
-| L3941 | open | The hint to `REVERT TABLE` also follows a `DROP` that was rolled back, and following it removes the last `INSERT` |
-| W3942 | open | `REVERT TABLE` can bring back an older table, and lose the one just dropped |
-| B3944 | open | Plain timestamps of a saved table are refused outside UTC |
-| B3945 | open | `REFRESH TABLE` is refused without need |
-| W3946 | open | A saved `DATE_TRUNC` that is read in another time zone is a day off |
-| W3948 | open | A nested union spares `1 / 0`, where PostgreSQL fails |
-| B3950 | open | Self-service masks the console's comparison if a few patients enter twice |
-| S3951 | open | A condition with a `LEFT JOIN` drops one patient's row unmasked |
-| S3952 | open | Another condition with a `LEFT JOIN` drops one patient's row unmasked |
-| B3953 | open | Self-service masks the counts of some saved ATLAS cohorts |
+| L3910 | fixed | A lost correction cannot go by a key whose schema is lost too |
+| S3930 | fixed | After a restore, a machine that has only listed another machine's changes can bring withdrawn patients back |
+| L3931 | fixed | Advice from listed receipts brings deleted rows back |
+| B3932 | fixed | Listed receipts give wrong advice after a restore |
+| S3933 | fixed | Advice from listed receipts brings a withdrawn patient back |
+| S3962 | fixed | A list that was interrupted, and withdrawn before any listing, is lost unnoticed in a restore |
+| L3941 | fixed | The hint to `REVERT TABLE` also follows a `DROP` that was rolled back, and following it removes the last `INSERT` |
+| W3942 | fixed | `REVERT TABLE` can bring back an older table, and lose the one just dropped |
+| B3944 | fixed | Plain timestamps of a saved table are refused outside UTC |
+| B3945 | fixed | `REFRESH TABLE` is refused without need |
+| W3946 | fixed | A saved `DATE_TRUNC` that is read in another time zone is a day off |
+| W3948 | fixed | A nested union spares `1 / 0`, where PostgreSQL fails |
+| B3950 | fixed | Self-service masks the console's comparison if a few patients enter twice |
+| S3951 | fixed | A condition with a `LEFT JOIN` drops one patient's row unmasked |
+| S3952 | fixed | Another condition with a `LEFT JOIN` drops one patient's row unmasked |
+| B3953 | fixed | Self-service masks the counts of some saved ATLAS cohorts |
 | B3853 | fixed | A coordinator that has been replaced refuses clients, who do not then ask its successor |
+
+## The bugs of 2fc72f49 and later
+
+| | state | the bug |
+| --- | --- | --- |
+| S4001 | fixed | A machine that had only listed confirmed a restore |
+| L4002 | fixed | A repeated list that had ended erased a later replacement |
+| S4003 | fixed | A lost list was repeated after its patient column had moved |
+| S4004 | fixed | A lost list was repeated before the move that had preceded it |
+| L4005 | fixed | The advice withdrew a batch whose replacement could not come |
+| W4006 | fixed | Listed receipts knew only the end of a list |
+| L4007 | fixed | `REVERT TABLE` brought back an older table, and lost the one just dropped |
+| W4008 | fixed | A console rule tested only the first date, if the table's key was the patient |
+| W4009 | fixed | `REFRESH TABLE` onto an older snapshot narrowed a `BIGINT` |
+| W4010 | fixed | A saved `DATE_TRUNC` was another moment in another time zone |
+| S4011 | fixed | The condition of a `LEFT JOIN` dropped one patient's row unmasked |
+| W4140 | fixed | Two hospitals' different token keys were both accepted |
+| S4141 | fixed | `--postgresql` read a remote server in the clear |
+| B4142 | fixed | `--postgresql` refused what `psql` takes |
+| S4143 | fixed | A bucket with soft deletion passed for one that erases |
+| W4145 | fixed | A code was stored with its spreadsheet's guard |
+| W4160 | fixed | `REFRESH TABLE` kept the old definition of a table's source |
+| L4161 | fixed | The console's second comparison replaced the first without asking |
+| W4162 | fixed | A reload of the console left the chosen snapshot |
+| W4163 | fixed | `REFRESH TABLE` fed a table its own rows |
+| W4164 | fixed | `REFRESH TABLE` takes a query's own `WITH` for a source |
+| L4165 | fixed | A refresh from an emptied or reused source cannot be taken back |
+| W4166 | open | A table whose zone is not noted is read as filled in UTC |
+| W4167 | fixed | An old table's temporary source is taken for a lasting one |
+| L4168 | open | `REVERT TABLE` misses a dropped table after release 0.3.0 has used the notes |
+| B4169 | open | Any word that is a zoned column's name counts as reading it |
+| B4200 | fixed | A full etcd stayed full for ten minutes if one member was slow to compact |
+| K4220 | open | A sum by setting within a cohort takes more gates than in 0.3.0 |
+| S4260 | fixed | A refresh under a new token key brought a withdrawn patient back |
+| L4261 | fixed | The repeat of an interrupted refresh undid a later change |
+| W4262 | fixed | A line feed in a last text column made a second row |
+| W4263 | open in part | Some guards for spreadsheets were still stored |
+| W4264 | open | The uploader of 0.3.0 does not check its token key |
+| W4265 | fixed | An interrupted upload counted twice after a refresh |
+| B4266 | fixed | A lost superseded batch was to be uploaded again |
+| B4267 | fixed | A refresh that was in could not be repeated after a table was added |
+| S4269 | fixed | A refused refresh kept its shares past an erasure |
