@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-393 are fixed, 22 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+392 are fixed, 23 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -556,6 +556,6 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W4263 | open in part | Some guards for spreadsheets were still stored |
 | W4264 | open | The uploader of 0.3.0 does not check its token key |
 | W4265 | fixed | An interrupted upload counted twice after a refresh |
-| B4266 | fixed | A lost superseded batch was to be uploaded again |
+| B4266 | open in part | A lost superseded batch was to be uploaded again |
 | B4267 | fixed | A refresh that was in could not be repeated after a table was added |
 | S4269 | fixed | A refused refresh kept its shares past an erasure |
