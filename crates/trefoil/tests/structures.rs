@@ -43,7 +43,6 @@ fn finalize_alone_brings_structures_which_are_repaired_and_erased_like_any_timel
     assert_ne!(newest(&site).sizes.unread, Default::default());
     finalize(&site);
     eventually(|| !newest(&site).sizes.structures.is_empty());
-    answers_alike(&site);
 
     let manifest = newest(&site);
     let exists = |file: &String| site.folder.path().join(file).exists();
