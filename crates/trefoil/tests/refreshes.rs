@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
 use std::path::PathBuf;
-use std::process::Command;
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::backup::back_up;
 use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
@@ -115,14 +117,18 @@ fn a_bad_or_partial_refresh_changes_nothing() {
     // The refresh has begun once it opens its list, which is a pipe.
     let (mut slow, pipe) = (command(&network, "q", &[3], None), network.path().join("pipe"));
     Ended::of(Command::new("mkfifo").arg(&pipe)).succeeds();
-    std::thread::scope(|scope| {
-        let slow = scope.spawn(|| Ended::of(slow.arg("--opt-outs").arg(&pipe)));
-        let mut list = fs::OpenOptions::new().write(true).open(&pipe).unwrap();
-        upload(&network, 1, "night", &[("", "people", "person,hospital_id 9,1")]).succeeds();
-        list.write_all(b"person\n1\n").unwrap();
-        drop(list);
-        slow.join().unwrap().fails(2, &["went in after the refresh began"]);
-    });
+    let slow = slow.arg("--opt-outs").arg(&pipe).stderr(Stdio::piped()).spawn().unwrap();
+    let mut list = fs::OpenOptions::new().write(true).open(&pipe).unwrap();
+    // A merge would wait for a hospital that still says that it is reading.
+    kill_process(Pid::from_child(&slow), Signal::STOP).unwrap();
+    let night = upload(&network, 1, "night", &[("", "people", "person,hospital_id 9,1")]);
+    kill_process(Pid::from_child(&slow), Signal::CONT).unwrap();
+    night.succeeds();
+    list.write_all(b"person\n1\n").unwrap();
+    drop(list);
+    let ended = slow.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&ended.stderr);
+    assert!(ended.status.code() == Some(2) && said.contains("went in after the refresh began"), "{said}");
     assert_holds(&network, "people", "1,1 2,1 9,1");
     refresh(&network, "q", &[1, 3], None).succeeds();
     assert_eq!(rows(&network, "people"), "1,1 3,1");
@@ -271,7 +277,7 @@ fn a_refresh_takes_the_place_of_batches_and_lists_that_two_parties_have_lost() {
     for party in 0..3 {
         fs::remove_dir_all(network.path().join(format!("party-{party}/store/timelines"))).unwrap();
     }
-    let mut up = network.dev("up").stderr(std::process::Stdio::null()).spawn().unwrap();
+    let mut up = network.dev("up").stderr(Stdio::null()).spawn().unwrap();
     eventually(|| run(&network, "hospital-1", "batches").stderr.contains("lost shares of \"a\", \"out\""));
 
     refresh(&network, "q --end-list out", &[1, 2, 3], Some("person 1")).succeeds();
@@ -344,7 +350,7 @@ fn a_refresh_whose_own_shares_are_lost_is_sent_again_and_supersedes_nothing_more
     upload(&network, 1, "later", &[("", "people", "person,hospital_id 9,1")]).succeeds();
     network.kill(|_| true);
     lost.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
-    let mut up = network.dev("up").stderr(std::process::Stdio::null()).spawn().unwrap();
+    let mut up = network.dev("up").stderr(Stdio::null()).spawn().unwrap();
     eventually(|| {
         run(&network, "hospital-1", "batches").stderr.contains("lost shares of \"q\", \"q.opt-outs\"")
     });
