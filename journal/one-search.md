@@ -62,6 +62,7 @@ The gains of the single changes were not counted apart. Self-service now answers
 - **Less room for scans beside a sort** made operators give up by their estimates, and cost one query 2.3 times. Scans are now stopped only by the operations that they have really built, at 2^19.
 - **A quarter of the steps in reserve** got one query refused in self-service. A sixteenth is kept.
 - The first row of each class seemed to need a threshold of its own. The cause was that scans on the timeline were held against a sort in a projection.
+- **Without the last retry, by sorting alone,** seed 21 of the judge's cohort queries was refused as too large. That retry is back, for a search that has run out of steps. Why the search's own reserve fell short there was not traced.
 - We expected the retries to be most of the planning time. They were not: 45% is the choice of values in the scratch circuit, 31% building, and 22% cutting into stages.
 
 ## What is left

@@ -24,6 +24,10 @@ Stored format 4 is this round's one new format. Later changes add numbered field
 
 **Losses and wrong answers.** [The list](bugs/README.md) has each open one. Most concern the programs or data of earlier releases.
 
+**The procedure after a restore has had only a short test by somebody else**: seven scenarios, of which three passed, three gave no verdict, and one showed B4280. That comes first.
+Four promises may have lost their tests with the replay: a patient column's change of type across a restore, `log compare` on receipts from both sides of a loss, a list that is lost across `finalize`, and lost shares beside lost changes.
+The repeat of an interrupted refresh or upload is known only by its resume token (L4261, W4265). Without that it is a new change.
+
 **Checks.**
 - No run of `.ci/run` has been made on an idle machine beside four others in a row, and some tests take over two minutes under load.
 - Deadlines are stretched for about 200 tests, and `harm` and `await_settled` are used only where a race was found by reading.
@@ -34,6 +38,6 @@ Stored format 4 is this round's one new format. Later changes add numbered field
 
 **The structure.** Projections keep their switches until moves are stored, and operators find structures through the circuit's notes. An entry of the log has grown from 7 to about 64 KB, and should name its parent's manifest where that is unchanged. K4220 waits for stored moves.
 
-**The search.** No goal asks for an order, sorts are no nodes, and joins, windows and counts still exist twice. Eleven constants still guess at costs. About 70 queries plan for over a second on a loaded machine. Two send over 5% more than before.
+**The search.** No goal asks for an order, sorts are no nodes, and joins, windows and counts still exist twice. A query that runs out of steps is still planned again by sorting. Eleven constants still guess at costs. About 70 queries plan for over a second on a loaded machine. Two send over 5% more than before.
 
 **Not begun.** Memory and the lane, stored moves, caps, the patients' timeline, extracts, the spliced night, scale, and the first hour. Both journal entries above say where the new structures plug in.
