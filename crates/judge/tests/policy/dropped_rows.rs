@@ -453,3 +453,23 @@ fn days_that_are_zero_for_all_but_a_few_pad_no_sum() {
     network.hides(&[&few]);
     network.answers(&[&many]);
 }
+
+/// See journal/bugs/S4185.
+#[test]
+#[should_panic(expected = "one patient's charge is told")]
+fn known_issue_another_group_s_losses_hide_the_one_patient_who_loses_a_value() {
+    let visit = |who: usize, day: usize| {
+        let charge = if who < 80 { (day + who % 4).to_string() } else { String::new() };
+        format!("{who},1,{},2020-01-{day:02},1,IP,{},E041,7,{charge}", 100 * who + day, 3 + who % 2)
+    };
+    let tables = [
+        Vec::from_iter((0..140).map(|who| format!("{who},1,1950,F,white,15,"))),
+        (0..120).map(|who| visit(who, 1)).chain([visit(0, 15)]).collect(),
+        (0..60).map(|who| format!("{who},1,{},2020-01-15,21,30", 100 * who)).collect(),
+    ];
+    let network = Network::of(Disclosure::self_service(11), SCHEMA, |schema| data_of(schema, &tables));
+    let kept = "charge > 0 AND EXTRACT(DAY FROM admit_date) <> 15 AND (dx_group = 3 OR charge > 2)";
+    let sums = format!("SELECT dx_group, SUM(charge) FILTER (WHERE {kept}) FROM encounters GROUP BY 1");
+    let rows = network.ask(&format!("{SUPPRESS} {sums} ORDER BY 1")).unwrap();
+    assert!(rows[0][1].is_none(), "one patient's charge is told");
+}
