@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-392 are fixed, 23 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+392 are fixed, 23 are open in part, and 13 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -548,6 +548,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W4167 | fixed | An old table's temporary source is taken for a lasting one |
 | L4168 | open | `REVERT TABLE` misses a dropped table after release 0.3.0 has used the notes |
 | B4169 | open | Any word that is a zoned column's name counts as reading it |
+| S4185 | open | Another group's losses hide the one patient who loses a value |
 | B4200 | fixed | A full etcd stayed full for ten minutes if one member was slow to compact |
 | K4220 | open | A sum by setting within a cohort takes more gates than in 0.3.0 |
 | S4260 | fixed | A refresh under a new token key brought a withdrawn patient back |
@@ -559,3 +560,4 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B4266 | open in part | A lost superseded batch was to be uploaded again |
 | B4267 | fixed | A refresh that was in could not be repeated after a table was added |
 | S4269 | fixed | A refused refresh kept its shares past an erasure |
+| B4280 | open | A refresh under a lost list's name leaves a step that is refused |

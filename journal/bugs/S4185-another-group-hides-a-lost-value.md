@@ -1,4 +1,4 @@
-# S4185. Another group's losses hide the one patient who loses a value
+# S4185 (open). Another group's losses hide the one patient who loses a value
 
 - **Found by** a model's test on running nodes. 2fc72f49 does the same.
 - **How it shows.** `SELECT ward % 2, SUM(charge) FILTER (WHERE charge > 0 AND ward <> 15 AND (ward = 1 OR charge > 30)) FROM visits GROUP BY 1` shows 2,060 for the odd wards. Their plain sum is 2,837, and the difference is the charge of the only visit to ward 15. The same condition in `WHERE` does it too.
