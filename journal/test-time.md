@@ -64,3 +64,19 @@ harm until it stuck. A test that first stops the nodes needs nothing more.
 
 **Waits.** `Status::settled_snapshot` gives a number only if all three parties report the same one, with no change or job under way. Tests that mean "the change has landed" wait for that.
 Most of the 380 calls of `eventually` wait for something else, often for one party on purpose while another is held back, and stay.
+
+## The whole runs before 0.4.0's first commit on main
+
+All ran beside other builds and tests, at load averages of 100 to 390 on 32 cores.
+
+| commit | outcome |
+| --- | --- |
+| 2fc72f49 | stopped after 1,729 tests, with no failure |
+| 20b47d98 | 963 s. Ten tests forged entries without format 4, and one started a runtime inside another |
+| a part of the fixes | stopped at a failure by chance: an audit passed before party 2 listened |
+| all merged | mypy followed an import into an older script. A test passed its quota of queries, a test of masks expected the old rule, and the judge's seed 21 was too large to plan |
+| their fixes | stopped: an honest upload of the cheating test timed out while 28 threads of the judge ran at a higher priority |
+| with the last retry of the planner | stopped: the traffic test of a refresh failed by chance |
+
+That traffic test failed 15 runs of 30, since the checks of a refresh's two batches begin in either order. To compare only from the merge on failed 3 of 30, by messages at that boundary.
+It now compares the whole refresh, with the two checks in the order of their traffic and without the question `HasLostSnapshot`, and passed 60 of 60.

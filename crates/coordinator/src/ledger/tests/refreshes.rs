@@ -9,23 +9,6 @@ use super::*;
 use crate::ledger::erasure::Erasure;
 
 impl Cluster {
-    /// Runs a refresh of hospital 1 until both its batches have passed their checks, and holds its merge back until then.
-    pub async fn until_checked<F: Future>(&self, refreshing: F) -> std::pin::Pin<Box<F>> {
-        let is_checked = || {
-            let changes = self.ledger(0).intake.changes_of(1).0.into_iter();
-            changes
-                .filter(|it| it.pending.refresh().is_some() && matches!(it.stage, Stage::Admitted(_)))
-                .count()
-                == 2
-        };
-        let mut refreshing = Box::pin(refreshing);
-        tokio::select! {
-            biased;
-            () = without_merges(self, eventually(async || is_checked())) => refreshing,
-            _ = &mut refreshing => panic!("it has not waited"),
-        }
-    }
-
     /// Refreshes with a visit of each of `people`, no note, and a list of the `opt_outs`.
     pub async fn refresh(
         &self,

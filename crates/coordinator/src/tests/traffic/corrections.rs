@@ -53,13 +53,11 @@ async fn record_refresh(first: u64, first_listed: u64) -> (Transcript, usize) {
     // The lease keeps the old batch, so it is rewritten too.
     trefoil_client::retention::RetentionClient::new(&network.researcher).unwrap().keep(2, 1).await.unwrap();
     network.ready().await;
-    // The checks of its two batches are those of any upload, and begin in either order.
-    let checked = cluster.until_checked(cluster.refresh(1, "all", &new, &listed)).await;
     let refreshing = async {
-        checked.await.unwrap();
+        cluster.refresh(1, "all", &new, &listed).await.unwrap();
         trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "all.opt-outs").await.unwrap();
     };
-    let transcript = watched(&network, Fault::None, refreshing).await.1;
+    let transcript = watched(&network, Fault::None, refreshing).await.1.of_refreshing();
     (transcript, cluster.first_column(0, &cluster.newest(0).await.manifest.datasets[0]).await.len())
 }
 

@@ -156,6 +156,18 @@ impl Transcript {
         self
     }
 
+    /// For a refresh beside a lease. The checks of its two batches begin in either order, so they are put in the order of
+    /// their traffic. Whether the proposer asks after the retained snapshot just then depends on a timer.
+    pub fn of_refreshing(mut self) -> Self {
+        let of_job = |job| Vec::from_iter(self.tasks.range((job, 0)..(job + 1, 0)).map(|(_, it)| it));
+        if of_job(0) > of_job(1) {
+            let swapped = |job| if job < 2 { 1 - job } else { job };
+            self.tasks = self.tasks.into_iter().map(|((job, task), it)| ((swapped(job), task), it)).collect();
+        }
+        self.control.retain(|line| !line.contains("HasLost"));
+        self
+    }
+
     fn placements(&self) -> impl Iterator<Item = &String> {
         self.control.iter().filter(|line| line.contains("order: Place"))
     }
