@@ -24,7 +24,8 @@ Stored format 4 is this round's one new format. Later changes add numbered field
 
 **Losses and wrong answers.** [The list](bugs/README.md) has each open one. Most concern the programs or data of earlier releases.
 
-**The procedure after a restore has had only a short test by somebody else**: seven scenarios, of which three passed, three gave no verdict, and one showed B4280. That comes first.
+**The procedure after a restore has had only two short tests by somebody else.** Eleven scenarios and 16 random recoveries gave the right rows. B4280 to B4282 are open, and come first. A real upgrade of 300,000 rows, with a rollback, gave the right answers.
+The search and the structure have had no finished test by somebody else.
 Four promises may have lost their tests with the replay: a patient column's change of type across a restore, `log compare` on receipts from both sides of a loss, a list that is lost across `finalize`, and lost shares beside lost changes.
 The repeat of an interrupted refresh or upload is known only by its resume token (L4261, W4265). Without that it is a new change.
 

@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-392 are fixed, 23 are open in part, and 13 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+392 are fixed, 23 are open in part, and 15 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -561,3 +561,5 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B4267 | fixed | A refresh that was in could not be repeated after a table was added |
 | S4269 | fixed | A refused refresh kept its shares past an erasure |
 | B4280 | open | A refresh under a lost list's name leaves a step that is refused |
+| B4281 | open | If a list's shares are lost, the advised refresh stays pending |
+| B4282 | open | A hospital that has refreshed is said not to have |
