@@ -77,6 +77,8 @@ All ran beside other builds and tests, at load averages of 100 to 390 on 32 core
 | all merged | mypy followed an import into an older script. A test passed its quota of queries, a test of masks expected the old rule, and the judge's seed 21 was too large to plan |
 | their fixes | stopped: an honest upload of the cheating test timed out while 28 threads of the judge ran at a higher priority |
 | with the last retry of the planner | stopped: the traffic test of a refresh failed by chance |
+| with that test repaired | 539 s. Deadlines passed in `more_updates_than_a_job_takes` and `a_detached_query_outlasts_a_late_party`, with 32 tests of nodes at once. Now 20 run at once, and the first is stretched, as its filter had meant |
+| the same | stopped after a minute, to make that change |
 
 That traffic test failed 15 runs of 30, since the checks of a refresh's two batches begin in either order. To compare only from the merge on failed 3 of 30, by messages at that boundary.
 It now compares the whole refresh, with the two checks in the order of their traffic and without the question `HasLostSnapshot`, and passed 60 of 60.
