@@ -23,6 +23,9 @@ enum Judge {
         /// Also show so many of the shortest queries that fell back to a sort.
         #[arg(long, default_value_t = 0)]
         show_sorted: usize,
+        /// Tries only the shape of this name in shapes.txt. With `--class failing`, its expressions can fail.
+        #[arg(long)]
+        shape: Option<String>,
     },
     /// Tries random queries on a real network, which it starts on this machine.
     Network {
@@ -74,7 +77,10 @@ fn main() -> Result<ExitCode> {
         std::panic::set_hook(Box::new(|_| ()));
     }
     let passed = match Judge::parse() {
-        Judge::Random { queries, threads, show, show_sorted } => {
+        Judge::Random { mut queries, threads, show, show_sorted, shape } => {
+            if let Some(name) = shape {
+                queries.class = Class::Shape(name.leak(), queries.class == Class::Failing);
+            }
             report(&queries, queries.run(threads, show)?, show, show_sorted)?
         }
         Judge::Network { trefoil, queries } => report(&queries, queries.run_on_network(&trefoil)?, 1, 0)?,

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use trefoil_schema::Schema;
@@ -17,6 +18,8 @@ use crate::{
 const SEEDS_PER_DATA: u64 = 10;
 /// How many simpler cases are tried for one failure.
 const SHRINK_TRIES: usize = 400;
+/// A run says nothing until it ends, except of queries that take longer than this.
+const SLOW: Duration = Duration::from_secs(10);
 
 /// In place of a CTE's `AS`, it makes that a stored table. PostgreSQL is given the CTE.
 pub const STORED: &str = "AS TABLE WITH (max_rows = 1024)";
@@ -288,7 +291,11 @@ impl Trials {
                 oracle.load(&data)?;
                 let ours = (group * SEEDS_PER_DATA..).take(SEEDS_PER_DATA as usize);
                 for seed in ours.filter(|seed| seeds.contains(seed)) {
+                    let started = Instant::now();
                     let (mut case, choices) = self.try_one(&mut oracle, &data, seed)?;
+                    if started.elapsed() > SLOW {
+                        eprintln!("-- seed {seed} took {} s", started.elapsed().as_secs());
+                    }
                     if matches!(case.verdict, Verdict::Wrong(_) | Verdict::Refused(_))
                         && next(&shrinks).is_some()
                     {

@@ -90,6 +90,16 @@ impl Demand {
     }
 }
 
+/// Whether it matters to `rel` how often each row of its input at this `place` is there, given whether that matters of its own.
+pub fn counts_rows_of(rel: &Rel, place: usize, counts_rows: bool) -> bool {
+    let demand = Demand { columns: ColumnSet::new(), counts_rows };
+    match rel {
+        Rel::Join { kind, .. } if place > 0 => demand.beside(kind).counts_rows,
+        Rel::Window { .. } | Rel::Sort { .. } | Rel::Shared { .. } => true,
+        _ => demand.below(rel).counts_rows,
+    }
+}
+
 /// Whether any of the aggregates changes if a row is repeated.
 pub fn count_rows(aggregates: &[(ColumnId, Aggregate)]) -> bool {
     aggregates.iter().any(|(_, call)| counts_rows(call))

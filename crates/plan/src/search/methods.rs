@@ -12,6 +12,7 @@ use trefoil_sql::{ColumnId, ColumnSet, Constant, Rel, SharedRel};
 use super::contest::Contest;
 use super::{Method, Part, Search, Wanted};
 use crate::adjustments;
+use crate::demand::counts_rows_of;
 use crate::explain::{Purpose, Step, describe};
 use crate::general::{General, filtered_out};
 use crate::lower::Lowering;
@@ -112,7 +113,7 @@ impl<'a> Search<'a> {
         // The rules for scans can spend all the steps on the cases of a query that is simple to sort.
         self.attempt(budget::left().saturating_sub(self.reserved_steps), |search| {
             let timeline::Scans { plan, parameters, inputs, in_scratch } =
-                timeline::plan(search, rel, &goal.wanted.columns, crossing)?;
+                timeline::plan(search, rel, &goal.wanted, crossing)?;
             let description = format!("{}, by scans of the timeline", describe(rel, search.lowering.schema));
             let part = search
                 .build(rel, goal, description, inputs, |lowering, _| plan.emit(lowering, parameters))?;
@@ -128,8 +129,8 @@ impl<'a> Search<'a> {
             (Rel::Join { .. }, _) if !is_summary(rel) => return Err(obstacle.unwrap_or(Obstacle::JoinOffKey)),
             _ => obstacle.clone(),
         };
-        let below = Goal { above: obstacle, ..goal.below(rel) };
-        let inputs = rel.inputs().into_iter().map(|input| self.best(input, below.clone()));
+        let below = |place| Goal { above: obstacle.clone(), ..goal.below(rel, place) };
+        let inputs = rel.inputs().into_iter().enumerate().map(|(place, input)| self.best(input, below(place)));
         let inputs = inputs.collect::<Planned<Vec<_>>>()?;
         let tables = Vec::from_iter(inputs.iter().map(|input| input.table.clone()));
         let part = self.build(rel, goal, describe(rel, self.lowering.schema), inputs, |lowering, step| {
@@ -149,7 +150,8 @@ impl<'a> Search<'a> {
     /// The subtree with its joins in the order that sorting wants, and with aggregates pushed into them.
     fn reordered(&mut self, rel: &Rel, goal: &Goal, cause: Obstacle) -> Planned<Rc<Part>> {
         let Lowering { ids, schema, sizes, .. } = &mut self.lowering;
-        let reordered = rewrite::rewrite(rel.clone(), &goal.wanted.columns, ids, schema, sizes);
+        let Wanted { columns, ignores_duplicates, .. } = &goal.wanted;
+        let reordered = rewrite::rewrite(rel.clone(), columns, *ignores_duplicates, ids, schema, sizes);
         let input = self.best(&reordered, Goal { joins: Joins::Reordered(cause), ..goal.clone() })?;
         let mut table = input.table.clone();
         for id in rel.columns() {
@@ -176,7 +178,7 @@ impl<'a> Search<'a> {
     /// A window with a propensity score or a matching.
     fn adjusted(&mut self, rel: &Rel, goal: &Goal) -> Planned<Rc<Part>> {
         let rest = adjustments::without_adjustments(rel);
-        let input = self.best(&rest, goal.below(rel))?;
+        let input = self.best(&rest, goal.below(rel, 0))?;
         let (description, table) = ("propensity score or matching".to_owned(), input.table.clone());
         let part = self.build(rel, goal, description, vec![input], |lowering, step| {
             lowering.steps.set_purpose(step, Purpose::Order);
@@ -222,8 +224,8 @@ impl<'a> Search<'a> {
 }
 
 impl Goal {
-    /// The goal for the inputs of `rel`.
-    fn below(&self, rel: &Rel) -> Goal {
+    /// The goal for the input of `rel` that has this `place`.
+    fn below(&self, rel: &Rel, place: usize) -> Goal {
         let columns: ColumnSet = match rel {
             Rel::Project { .. } | Rel::Aggregate { .. } | Rel::UnionAll { .. } => rel.columns_read(),
             _ => &self.wanted.columns | &rel.columns_read(),
@@ -232,6 +234,7 @@ impl Goal {
             Rel::Filter { .. } | Rel::Project { .. } => Wanted { columns, ..self.wanted.clone() },
             _ => Wanted::columns(columns),
         };
+        let wanted = Wanted { ignores_duplicates: !counts_rows_of(rel, place, !self.wanted.ignores_duplicates), ..wanted };
         let joins = match &self.joins {
             Joins::Reordered(_) => self.joins.clone(),
             _ if has_joins_to_reorder(rel) && !matches!(rel, Rel::Join { .. }) => Joins::AsWritten,

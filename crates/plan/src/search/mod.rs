@@ -48,6 +48,9 @@ pub(crate) struct Wanted {
     pub least_counts: LeastCounts,
     /// These counts may be [left for later](crate::late_counts).
     pub late_counts: ColumnSet,
+    /// Whether a row need only be there once, if others have the same values in those columns. It is never there more
+    /// often than it should be, so all bounds on the relation's rows still hold.
+    pub ignores_duplicates: bool,
 }
 
 impl Wanted {
@@ -185,6 +188,8 @@ impl<'a> Search<'a> {
     /// The cheapest part that meets a goal, if any does. It counts as paid for.
     fn best(&mut self, rel: &Rel, mut goal: Goal) -> Planned<Rc<Part>> {
         goal.wanted.columns = &goal.wanted.columns & &rel.columns();
+        // Another reading of the same rows, which counts them, might break ties otherwise.
+        goal.wanted.ignores_duplicates = goal.wanted.ignores_duplicates && !rel.has_open_ties();
         let key = (rel.clone(), goal);
         if let Some(best) = self.bases[self.at].best.get(&key).cloned() {
             return best.inspect(|part| self.pay_for(part));

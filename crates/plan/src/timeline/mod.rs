@@ -22,9 +22,9 @@ use std::rc::Rc;
 
 use trefoil_gates::Wire;
 use trefoil_operators::Value;
-use trefoil_sql::{ColumnSet, Rel};
+use trefoil_sql::Rel;
 
-use crate::search::{Part, Search};
+use crate::search::{Part, Search, Wanted};
 pub(crate) use obstacle::Obstacle;
 pub(crate) use physical::Plan;
 use translate::Translator;
@@ -51,12 +51,12 @@ pub(crate) struct Scans {
     pub in_scratch: (usize, Vec<Wire>),
 }
 
-/// The plan for `rel`, if scans can make its rows. Columns other than those `needed` may be NULL.
+/// The plan for `rel`, if scans can make its rows. Columns other than those `wanted` may be NULL.
 pub(crate) fn plan(
     search: &mut Search<'_>,
     rel: &Rel,
-    needed: &ColumnSet,
+    wanted: &Wanted,
     crossing: &mut Crossing,
 ) -> Planned<Scans> {
-    Translator::new(search, rel, crossing)?.plan(rel, needed)
+    Translator::new(search, rel, crossing)?.plan(rel, wanted)
 }

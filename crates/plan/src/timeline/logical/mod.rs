@@ -6,6 +6,7 @@ pub mod algebra;
 pub mod bands;
 pub mod cases;
 mod ceilings;
+pub mod choices;
 pub mod chronology;
 pub mod display;
 pub mod duplicates;

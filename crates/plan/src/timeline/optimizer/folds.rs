@@ -11,6 +11,7 @@ use trefoil_sql::{Scalar, Type};
 
 use super::layers::FEW_CASES;
 use super::{Optimizer, across_keys, periods, sorted};
+use crate::timeline::logical::choices;
 use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null};
@@ -36,10 +37,11 @@ struct Rewritten {
 /// The value of a fold at the rows `target`.
 pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<NodeId> {
     let Some(source) = fold.select.only_row() else {
-        let nestings = nest_join::nestings(o.form, fold);
-        let nested = o.cheapest(nestings, |o, nested| o.value_at(target, &nested));
-        let nested = nested.or_else(|obstacle| by_alternatives(o, fold, target).ok_or(obstacle));
-        return nested.or_else(|obstacle| enumerate(o, fold, target).map_err(|_| obstacle));
+        let parts = choices::is_better_in_parts(o.form, fold).then(|| choices::parts(o.form, fold));
+        let Some(parts) = parts.flatten() else { return nested(o, fold, target) };
+        let value = enumerate_values::combine(o.form, fold, parts);
+        let in_parts = Rewritten { rule: "make each choice", value };
+        return unless_dear(o, |o| plan_rewritten(o, target, in_parts), |o| nested(o, fold, target));
     };
     let mut lookups = vec![Lookup::new(o.form, fold, source, target)];
     if o.form.is_of_any_key(source) {
@@ -59,6 +61,14 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
         Some(turned) => unless_dear(o, as_written, |o| o.value_at(target, &turned)),
         None => as_written(o),
     }
+}
+
+/// A fold over several rows, as a fold over one of them.
+fn nested(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<NodeId> {
+    let nestings = nest_join::nestings(o.form, fold);
+    let nested = o.cheapest(nestings, |o, nested| o.value_at(target, &nested));
+    let nested = nested.or_else(|obstacle| by_alternatives(o, fold, target).ok_or(obstacle));
+    nested.or_else(|obstacle| enumerate(o, fold, target).map_err(|_| obstacle))
 }
 
 /// What `usual` plans, unless that costs as much as a sort and `other` costs less.

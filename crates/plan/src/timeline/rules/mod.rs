@@ -19,8 +19,10 @@ pub mod enumerate_values;
 mod expand_least;
 mod extreme_within_bound;
 mod first_row_in_window;
+mod function_of_extreme;
 mod function_of_sum;
 mod known_value;
+mod make_each_choice;
 mod month_lengths;
 mod nearest_in_window;
 mod neighbour_by_number;
@@ -72,6 +74,7 @@ pub const BEFORE_A_SORT: &[&[&dyn Rule]] = &[
     &[&known_value::KnownValue],
     &[&neighbour_by_number::NeighbourByNumber],
     &[&function_of_sum::FunctionOfSum { max_bands: 1 }],
+    &[&function_of_extreme::FunctionOfExtreme],
 ];
 
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
@@ -101,6 +104,7 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
     ],
     &[&any_unequal::AnyUnequal, &subtract_equal::SubtractEqual, &subtract_ended::SubtractEnded],
     TWO_BOUNDS,
+    &[&make_each_choice::MakeEachChoice],
 ];
 
 /// The rules for a lookup that is sorted by its equalities. They keep those in every fold that they make, and all of
@@ -122,6 +126,7 @@ pub const AMONG_MATCHES: &[&[&dyn Rule]] = &[
     ],
     &[&any_unequal::AnyUnequal, &subtract_equal::SubtractEqual, &sliding_extreme::SlidingExtreme],
     TWO_BOUNDS,
+    &[&make_each_choice::MakeEachChoice],
 ];
 
 const TWO_BOUNDS: &[&dyn Rule] = &[

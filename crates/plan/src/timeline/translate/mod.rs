@@ -30,7 +30,7 @@ use super::physical::Relation;
 use super::{Crossing, Obstacle, Planned, Scans};
 use crate::demand::Demand;
 use crate::key_numbers::is_token;
-use crate::search::{Part, Search};
+use crate::search::{Part, Search, Wanted};
 
 /// More branches than this cost more than a sort.
 pub const MAX_BRANCHES: usize = 600;
@@ -118,8 +118,8 @@ impl<'l, 'a> Translator<'l, 'a> {
     }
 
     /// The physical plan for `rel`.
-    pub fn plan(mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Scans> {
-        let root = self.root(rel, needed);
+    pub fn plan(mut self, rel: &Rel, wanted: &Wanted) -> Planned<Scans> {
+        let root = self.root(rel, wanted);
         let (plan, in_scratch) = self.memo.into_plan(root, self.search)?;
         Ok(Scans { plan, parameters: self.parameters, inputs: self.inputs, in_scratch })
     }
@@ -132,13 +132,13 @@ impl<'l, 'a> Translator<'l, 'a> {
         *self.crossing == Crossing::Allowed
     }
 
-    fn root(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Relation> {
+    fn root(&mut self, rel: &Rel, wanted: &Wanted) -> Planned<Relation> {
         let start = self.memo.checkpoint();
-        let mut root = self.relation(rel, needed)?;
+        let mut root = self.relation(rel, wanted)?;
         let may_share_any = self.memo.may_share_a_sort(&root);
         if may_share_any || self.memo.may_share_a_counting_sort() {
             self.memo.start_over_with_sorts(start, may_share_any);
-            root = self.with_sorts_if_cheaper(start, root, rel, needed);
+            root = self.with_sorts_if_cheaper(start, root, rel, wanted);
             self.memo.pay_for(&root)?;
         }
         Ok(root)
@@ -151,10 +151,10 @@ impl<'l, 'a> Translator<'l, 'a> {
         start: Checkpoint,
         by_scans: Relation,
         rel: &Rel,
-        needed: &ColumnSet,
+        wanted: &Wanted,
     ) -> Relation {
         let Ok((of_scans, both_sort)) = self.optimizer().cost_of(&by_scans) else { return by_scans };
-        let by_sorting = self.relation(rel, needed);
+        let by_sorting = self.relation(rel, wanted);
         self.memo.roll_back(start);
         let mut o = self.optimizer();
         let wins = |it: &Relation| {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use trefoil_gates::Wire;
 use trefoil_operators::{KeyCount, Table, Value};
-use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Rel, Scalar, Type};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Rel, Scalar, Type};
 
 use super::apart::is_fraction;
 use super::{Branch, Translator};
@@ -26,8 +26,9 @@ const MAX_APPENDED: usize = 8;
 
 impl Translator<'_, '_> {
     /// The rows of `rel`.
-    pub fn relation(&mut self, rel: &Rel, needed: &ColumnSet) -> Planned<Relation> {
-        let demand = Demand::all_rows(needed.clone());
+    pub fn relation(&mut self, rel: &Rel, wanted: &Wanted) -> Planned<Relation> {
+        // The reader may rely on a DISTINCT below for its bound on the rows, so none is skipped for it.
+        let (needed, demand) = (&wanted.columns, Demand::all_rows(wanted.columns.clone()));
         let branches = match rel {
             Rel::Aggregate { input, keys, aggregates } => {
                 self.grouped_by.extend(keys);
@@ -39,7 +40,8 @@ impl Translator<'_, '_> {
             }
             _ => self.translate(rel, &demand)?,
         };
-        if branches.iter().any(|branch| self.has_pairs(branch)) {
+        // A layer has each row once that is in any combination.
+        if !wanted.ignores_duplicates && branches.iter().any(|branch| self.has_pairs(branch)) {
             return Err(Obstacle::ListsPairs);
         }
         let (columns, parts) = (Vec::from_iter(needed & &rel.columns()), Parts::default());

@@ -8,6 +8,7 @@ use super::{MAX_BRANCHES, Translator};
 use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::bands::bands;
 use crate::timeline::logical::cases::Case;
+use crate::timeline::logical::choices::{Extremes, as_case};
 use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
 use crate::timeline::logical::layers::Contribution;
@@ -32,8 +33,9 @@ impl Translator<'_, '_> {
         }
         let pieces = self
             .by_equal_keys(&contribution)
-            .or_else(|| self.by_branches(&contribution))
+            .or_else(|| self.by_branches(&contribution, Extremes::OfDates))
             .or_else(|| self.by_bands_or_values(&contribution))
+            .or_else(|| self.by_branches(&contribution, Extremes::All))
             .ok_or(Obstacle::ListsPairs)?;
         let mut contributions = Vec::new();
         for piece in pieces {
@@ -168,14 +170,18 @@ impl Translator<'_, '_> {
     }
 
     /// If a key is a choice that two rows make, such as a band of age at an event, a contribution for each branch.
-    fn by_branches(&self, contribution: &Contribution) -> Option<Vec<Contribution>> {
+    fn by_branches(&self, contribution: &Contribution, extremes: Extremes) -> Option<Vec<Contribution>> {
         let place = contribution.keys.iter().position(|key| self.form.free(key).len() > 1)?;
         let (branches, otherwise) = match contribution.keys[place].clone() {
             Scalar::Case { branches, otherwise } => (branches, *otherwise),
             key if key.ty() == Type::Boolean && self.form.is_never_null(&key) => {
                 (vec![(key, Scalar::TRUE)], Scalar::FALSE)
             }
-            key => as_choice(&self.form, &key)?,
+            // Bands may do better where a branch still reads both rows, as those of `ABS` do.
+            key => as_case(&self.form, &key, extremes).filter(|(branches, otherwise)| {
+                let mut values = branches.iter().map(|(_, then)| then).chain([otherwise]);
+                extremes == Extremes::All || values.all(|value| self.form.free(value).len() <= 1)
+            })?,
         };
         let (key, mut earlier, mut pieces) = (&contribution.keys[place], Vec::new(), Vec::new());
         for (when, then) in branches.into_iter().chain([(Scalar::TRUE, otherwise)]) {
@@ -195,25 +201,6 @@ impl Translator<'_, '_> {
         }
         Some(pieces)
     }
-}
-
-/// `f(GREATEST(x, y))` as the branches of a CASE, if `f(x)` and `f(y)` read one row each. Likewise for LEAST.
-fn as_choice(form: &Form, key: &Scalar) -> Option<(Vec<(Scalar, Scalar)>, Scalar)> {
-    let mut choice = key;
-    while let Some(child) = choice.children().into_iter().find(|child| form.free(child).len() > 1) {
-        choice = child;
-    }
-    let (how, operands) = match choice {
-        Scalar::Call(Function::Greatest, operands) => (Comparison::Ge, operands),
-        Scalar::Call(Function::Least, operands) => (Comparison::Le, operands),
-        _ => return None,
-    };
-    let [x, y] = &operands[..] else { return None };
-    let is_plain = |it: &Scalar| it.ty() == Type::Date && form.is_never_null(it);
-    let [of_x, of_y] = [x, y].map(|it| replaced(key.clone(), choice, it));
-    let are_apart = [&of_x, &of_y].iter().all(|it| form.free(it).len() <= 1);
-    (is_plain(x) && is_plain(y) && are_apart && !key.can_fail())
-        .then(|| (vec![(x.clone().compare(how, y.clone()), of_x)], of_y))
 }
 
 /// What is left of a contribution in one case.
