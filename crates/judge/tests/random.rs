@@ -58,6 +58,31 @@ mod shape {
     }
 
     #[test]
+    fn choices_between_rows() {
+        check("choices between rows");
+    }
+
+    #[test]
+    fn needless_duplicates() {
+        check("needless duplicates");
+    }
+
+    #[test]
+    fn between_two_rows() {
+        check("between two rows");
+    }
+
+    #[test]
+    fn windows_over_pairs() {
+        check("windows over pairs");
+    }
+
+    #[test]
+    fn tests_of_extremes() {
+        check("tests of extremes");
+    }
+
+    #[test]
     fn narrow_bands() {
         check("narrow bands");
     }

@@ -32,6 +32,11 @@ fn cohort_queries_are_answered_by_scans() {
 }
 
 #[test]
+fn queries_that_ignore_duplicates_are_answered() {
+    judge_all(include_str!("scans/duplicates.sql"), |_| true);
+}
+
+#[test]
 fn shapes_with_no_rule_are_still_answered() {
     judge_all(include_str!("scans/sorted.sql"), |_| true);
 }

@@ -61,25 +61,10 @@ impl Demand {
         let Rel::Window { input, functions, .. } = rel else {
             unreachable!("the caller has matched a window")
         };
-        let takes_first = |id: &ColumnId| {
-            wanted.conjuncts().contains(&Scalar::from(*id).compare(Comparison::Eq, Scalar::integer(1)))
-        };
-        let ignores_duplicates = |(id, function): &(ColumnId, WindowFunction)| match function {
-            WindowFunction::DenseRank => true,
-            WindowFunction::Tile { .. } => false,
-            WindowFunction::RowNumber | WindowFunction::Rank => takes_first(id),
-            WindowFunction::Aggregate(call, frame) => !counts_rows(call) && takes_whole_peers(frame),
-            WindowFunction::FirstValue(_, frame) => {
-                frame.start == Bound::Unbounded && takes_whole_peers(frame)
-            }
-            WindowFunction::LastValue(..) | WindowFunction::Shift { .. } | WindowFunction::Adjustment(_) => {
-                false
-            }
-        };
         let keeps_one_row = functions.iter().any(|(_, function)| *function == WindowFunction::RowNumber);
         Demand {
             columns: &(&self.columns | &rel.columns_read()) & &input.columns(),
-            counts_rows: !functions.iter().all(ignores_duplicates) || self.counts_rows && !keeps_one_row,
+            counts_rows: !ignore_duplicates(functions, wanted) || self.counts_rows && !keeps_one_row,
         }
     }
 
@@ -88,6 +73,21 @@ impl Demand {
         !self.counts_rows
             && matches!(rel, Rel::Aggregate { keys, aggregates, .. } if aggregates.is_empty() && !keys.is_empty())
     }
+}
+
+/// Whether a window's `functions` stay the same if a row is repeated, in the rows for which `wanted` is true.
+pub fn ignore_duplicates(functions: &[(ColumnId, WindowFunction)], wanted: &Scalar) -> bool {
+    let takes_first = |id: &ColumnId| {
+        wanted.conjuncts().contains(&Scalar::from(*id).compare(Comparison::Eq, Scalar::integer(1)))
+    };
+    functions.iter().all(|(id, function)| match function {
+        WindowFunction::DenseRank => true,
+        WindowFunction::Tile { .. } => false,
+        WindowFunction::RowNumber | WindowFunction::Rank => takes_first(id),
+        WindowFunction::Aggregate(call, frame) => !counts_rows(call) && takes_whole_peers(frame),
+        WindowFunction::FirstValue(_, frame) => frame.start == Bound::Unbounded && takes_whole_peers(frame),
+        WindowFunction::LastValue(..) | WindowFunction::Shift { .. } | WindowFunction::Adjustment(_) => false,
+    })
 }
 
 /// Whether it matters to `rel` how often each row of its input at this `place` is there, given whether that matters of its own.

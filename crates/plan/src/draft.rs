@@ -88,6 +88,7 @@ impl Drafter<'_> {
             result: layout,
             charged_bits,
             tables: TableUse::default(),
+            lists_pairs: effects.lists_pairs,
             physical_plans: if options.prints_plans { root.printed_scans(schema) } else { Vec::new() },
             parts: if options.prints_plans { root.printed() } else { Vec::new() },
         };

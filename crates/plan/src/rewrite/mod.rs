@@ -19,7 +19,14 @@ use measure::Measures;
 
 /// A tree with the same rows as `rel`, and those of its columns that are `wanted`. For a reader that
 /// `ignores_duplicates`, it may have fewer of the rows that are alike in those.
-pub fn rewrite(rel: Rel, wanted: &ColumnSet, ignores_duplicates: bool, ids: &mut ColumnIds, schema: &Schema, sizes: &Sizes) -> Rel {
+pub fn rewrite(
+    rel: Rel,
+    wanted: &ColumnSet,
+    ignores_duplicates: bool,
+    ids: &mut ColumnIds,
+    schema: &Schema,
+    sizes: &Sizes,
+) -> Rel {
     let mut rewriter = Rewriter { estimates: Estimates::new(&rel, schema, sizes), ids };
     let rewritten = if ignores_duplicates && is_block(&rel) {
         let block = rewriter.flatten(rel);

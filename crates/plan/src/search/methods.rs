@@ -130,7 +130,8 @@ impl<'a> Search<'a> {
             _ => obstacle.clone(),
         };
         let below = |place| Goal { above: obstacle.clone(), ..goal.below(rel, place) };
-        let inputs = rel.inputs().into_iter().enumerate().map(|(place, input)| self.best(input, below(place)));
+        let inputs =
+            rel.inputs().into_iter().enumerate().map(|(place, input)| self.best(input, below(place)));
         let inputs = inputs.collect::<Planned<Vec<_>>>()?;
         let tables = Vec::from_iter(inputs.iter().map(|input| input.table.clone()));
         let part = self.build(rel, goal, describe(rel, self.lowering.schema), inputs, |lowering, step| {
@@ -234,7 +235,10 @@ impl Goal {
             Rel::Filter { .. } | Rel::Project { .. } => Wanted { columns, ..self.wanted.clone() },
             _ => Wanted::columns(columns),
         };
-        let wanted = Wanted { ignores_duplicates: !counts_rows_of(rel, place, !self.wanted.ignores_duplicates), ..wanted };
+        let wanted = Wanted {
+            ignores_duplicates: !counts_rows_of(rel, place, !self.wanted.ignores_duplicates),
+            ..wanted
+        };
         let joins = match &self.joins {
             Joins::Reordered(_) => self.joins.clone(),
             _ if has_joins_to_reorder(rel) && !matches!(rel, Rel::Join { .. }) => Joins::AsWritten,

@@ -11,6 +11,7 @@ use trefoil_sql::{
 use super::duplicates::implies;
 use super::form::{Candidates, Definition, Fold, Form, Kind, Ordering, Row, Rows, Select, Window};
 use super::linear::Linear;
+use super::one_sided::between_two_rows;
 use super::scalars::{
     as_is_true, guarded, is_null, is_true, not_null, or_zero, replaced, rises_with, times, unguarded, zero,
 };
@@ -124,6 +125,9 @@ impl Form {
             let presence = select.only_row().and_then(|row| self.range(row).presence.clone());
             match presence.filter(|_| select.filter.is_empty()) {
                 Some(presence) => terms.extend(presence),
+                None if let Some(test) = between_two_rows(self, &select) => {
+                    terms.extend(self.conjuncts([test]))
+                }
                 None => terms.push(self.define_fold(select, Kind::Exists, Scalar::TRUE)),
             }
         }
@@ -246,7 +250,12 @@ impl Form {
     fn deciding_term(&self, select: &Select, argument: &Scalar) -> Option<(Scalar, bool)> {
         let (varying, _) = Linear::of(argument)?.split(|term| !self.free(term).is_disjoint(&select.rows));
         match varying.terms.iter().collect::<Vec<_>>()[..] {
-            [(term, coefficient @ (1 | -1))] => Some((rises_with(term).clone(), *coefficient == 1)),
+            [(term, coefficient @ (1 | -1))] => {
+                // The values of a fraction of two rows cannot be gone through, as those of its `FLOOR` can.
+                let inner = rises_with(term);
+                let is_opaque = inner.ty() == Type::Double && self.free(inner).len() > 1;
+                Some((if is_opaque { term } else { inner }.clone(), *coefficient == 1))
+            }
             _ => None,
         }
     }

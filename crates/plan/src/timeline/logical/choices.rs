@@ -37,7 +37,11 @@ pub fn as_case(form: &Form, scalar: &Scalar, extremes: Extremes) -> Option<Branc
     Some((branches.into_iter().map(|(when, then)| (when, with(&then))).collect(), with(&otherwise)))
 }
 
-fn outermost_choice<'s>(form: &Form, scalar: &'s Scalar, extremes: Extremes) -> Option<(&'s Scalar, Branches)> {
+fn outermost_choice<'s>(
+    form: &Form,
+    scalar: &'s Scalar,
+    extremes: Extremes,
+) -> Option<(&'s Scalar, Branches)> {
     if form.free(scalar).len() < 2 {
         return None;
     }
@@ -81,14 +85,18 @@ fn branches_of(form: &Form, scalar: &Scalar, extremes: Extremes) -> Option<Branc
 /// The parts of a total have no combination in common.
 pub fn parts(form: &Form, fold: &Fold) -> Option<Vec<(Select, Scalar)>> {
     let Fold { select, kind, argument } = fold;
-    if matches!(kind, Kind::First | Kind::Last) || select.filter.iter().chain([argument]).any(Scalar::can_fail) {
+    if matches!(kind, Kind::First | Kind::Last)
+        || select.filter.iter().chain([argument]).any(Scalar::can_fail)
+    {
         return None;
     }
     let splitter = Splitter { form, kind: *kind };
     let (mut open, mut parts) = (vec![(select.filter.clone(), argument.clone())], Vec::new());
     while let Some((filter, argument)) = open.pop() {
         match splitter.by_argument(&argument) {
-            Some(each) => open.extend(each.into_iter().map(|(more, value)| ([&filter[..], &more].concat(), value))),
+            Some(each) => {
+                open.extend(each.into_iter().map(|(more, value)| ([&filter[..], &more].concat(), value)))
+            }
             None if is_null(&argument) => {}
             None => parts.extend(splitter.all_hold(&filter)?.into_iter().map(|way| (way, argument.clone()))),
         }
@@ -146,10 +154,14 @@ impl Splitter<'_> {
         let terms = Linear::of(argument).map_or_else(|| [(argument.clone(), 1)].into(), |sum| sum.terms);
         terms.iter().find_map(|(term, &factor)| {
             let Scalar::Call(function, operands) = term else { return None };
-            let is_elsewhere = |other: &Scalar| other != term && replaced(other.clone(), term, &operands[0]) != *other;
+            let is_elsewhere =
+                |other: &Scalar| other != term && replaced(other.clone(), term, &operands[0]) != *other;
             let is_alike = (*function, factor) == (rising, 1) || (*function, factor) == (falling, -1);
-            (is_alike && term.ty() != Type::Double && self.form.free(term).len() > 1 && !terms.keys().any(is_elsewhere))
-                .then(|| operands.iter().map(|operand| replaced(argument.clone(), term, operand)).collect())
+            (is_alike
+                && term.ty() != Type::Double
+                && self.form.free(term).len() > 1
+                && !terms.keys().any(is_elsewhere))
+            .then(|| operands.iter().map(|operand| replaced(argument.clone(), term, operand)).collect())
         })
     }
 
@@ -173,7 +185,9 @@ impl Splitter<'_> {
         factors.into_iter().try_fold(vec![Vec::new()], |all: Ways, more| {
             let more = more?;
             let both = all.iter().flat_map(|way| more.iter().map(move |other| [&way[..], other].concat()));
-            let both = Ways::from_iter(both.map(|way| self.form.conjuncts(way)).filter(|way| way[..] != [Scalar::FALSE]));
+            let both = Ways::from_iter(
+                both.map(|way| self.form.conjuncts(way)).filter(|way| way[..] != [Scalar::FALSE]),
+            );
             (both.len() <= MAX_PARTS).then_some(both)
         })
     }
@@ -196,12 +210,21 @@ impl Splitter<'_> {
             Scalar::And(terms) | Scalar::Or(terms) => {
                 let decides = |place: usize| {
                     let earlier = terms[..place].iter().filter(|_| !self.may_overlap());
-                    self.product(earlier.map(|it| self.ways(it, !is_true)).chain([self.ways(&terms[place], is_true)]))
+                    self.product(
+                        earlier.map(|it| self.ways(it, !is_true)).chain([self.ways(&terms[place], is_true)]),
+                    )
                 };
                 self.sum((0..terms.len()).map(decides))
             }
-            _ if is_true && form.free(term).len() > 2 && let Some(ways) = bounds_of_least(form, term) => Some(ways),
-            _ if !has_rule(term) && let Some((mut branches, otherwise)) = as_case(form, term, Extremes::OfDates) => {
+            _ if is_true
+                && form.free(term).len() > 2
+                && let Some(ways) = bounds_of_least(form, term) =>
+            {
+                Some(ways)
+            }
+            _ if !has_rule(term)
+                && let Some((mut branches, otherwise)) = as_case(form, term, Extremes::OfDates) =>
+            {
                 branches.push((Scalar::TRUE, otherwise));
                 let in_branch = |(place, (when, then)): (usize, &(Scalar, Scalar))| {
                     // Most branches of a label that is tested have a constant that fails the test.
@@ -217,7 +240,10 @@ impl Splitter<'_> {
             Scalar::Compare(how, a, b) if !is_true && let Some(opposite) = how.negated() => {
                 let nullable = [a, b].into_iter().filter(|side| !form.is_never_null(side));
                 let is_unknown = Scalar::any(nullable.map(|side| simplify(side.clone().is_null())));
-                self.sum([self.ways(&Scalar::Compare(opposite, a.clone(), b.clone()), true), self.ways(&is_unknown, true)])
+                self.sum([
+                    self.ways(&Scalar::Compare(opposite, a.clone(), b.clone()), true),
+                    self.ways(&is_unknown, true),
+                ])
             }
             _ => as_it_is(),
         }

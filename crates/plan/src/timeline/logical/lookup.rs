@@ -222,9 +222,14 @@ pub fn nearest_day(form: &Form, condition: &Scalar, row: Row) -> Option<(Scalar,
     let (_, day) = [(a, b), (b, a)]
         .into_iter()
         .find(|(own, day)| form.date_of(own) == Some(row) && !form.reads(day, row))?;
+    Some(((**day).clone(), as_nearest_day(form, day, row)?))
+}
+
+/// The fold, if `day` is the first or last date of some rows other than `row`.
+pub fn as_nearest_day(form: &Form, day: &Scalar, row: Row) -> Option<Fold> {
     let Definition::Fold(fold) = form.definition_of(day)? else { return None };
     let is_of_others = form
         .date_of(&fold.argument)
         .is_some_and(|other| other != row && fold.select.only_row() == Some(other));
-    (is_of_others && matches!(fold.kind, Kind::Min | Kind::Max)).then(|| ((**day).clone(), fold.clone()))
+    (is_of_others && matches!(fold.kind, Kind::Min | Kind::Max)).then(|| fold.clone())
 }

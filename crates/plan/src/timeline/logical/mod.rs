@@ -16,6 +16,7 @@ pub mod intervals;
 pub mod layers;
 pub mod linear;
 pub mod lookup;
+pub mod one_sided;
 pub mod pairs;
 pub mod parts;
 pub mod scalars;

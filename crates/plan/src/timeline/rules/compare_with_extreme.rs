@@ -1,12 +1,13 @@
 //! A one-sided comparison is decided by the extreme.
 
-use trefoil_sql::{Arithmetic, Comparison, Scalar};
+use trefoil_sql::{Comparison, Scalar};
 
 use super::{Because, Context, NotApplicable, OtherShape, Rule};
-use crate::timeline::logical::form::{Form, Kind, Row};
+use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::linear::{Linear, days_of};
 use crate::timeline::logical::lookup::{Lookup, ValueRange, terms_of};
-use crate::timeline::logical::scalars::{guarded, replaced, rises_with};
+use crate::timeline::logical::one_sided::{deciding, tested_at};
+use crate::timeline::logical::scalars::guarded;
 
 /// `Exists(s: f(s.x) >= t.y) = f(Max(s.x)) >= t.y`, if `f` never falls. Likewise for `Min`, and for the extreme
 /// of `s.x` itself among the rows that pass. Equalities between the rows stay with the extreme.
@@ -32,15 +33,9 @@ impl Rule for CompareWithExtreme {
         }
         let select = lookup.select(cx.form, lookup.days, &equal);
         let best = cx.form.fold(select, kind, value.clone());
-        let is_theirs = |term: &Scalar| cx.form.reads(term, lookup.source);
-        let test = |term: &Scalar| match Linear::inequalities(term).as_deref() {
-            Some([slack]) if slack.split(is_theirs).0.terms.len() > 1 => {
-                let sum = slack.split(is_theirs).1.to_scalar().arithmetic(Arithmetic::Add, best.clone());
-                sum.compare(Comparison::Ge, Scalar::integer(0))
-            }
-            _ => replaced(term.clone(), &value, &best),
-        };
-        let tests: Vec<Scalar> = lookup.residual.iter().map(test).collect();
+        let tests = Vec::from_iter(
+            lookup.residual.iter().map(|term| tested_at(cx.form, lookup.source, term, &value, &best)),
+        );
         Ok(if lookup.kind == Kind::Exists { Scalar::all(tests) } else { guarded(tests, best) })
     }
 }
@@ -64,31 +59,6 @@ fn of_same_sum(cx: &mut Context<'_>, lookup: &Lookup, equal: &[Scalar]) -> Optio
             .compare(how, Linear { constant: bound.constant + asked.constant, ..bound }.to_scalar())
     };
     Some(guarded(bounds.into_iter().map(test).collect(), best.clone()))
-}
-
-/// The one value of `source` that `condition` reads, and whether its greatest or least is the likeliest to pass.
-fn deciding(form: &Form, source: Row, condition: &Scalar) -> Option<(Scalar, Kind)> {
-    let is_theirs = |value: &Scalar| form.reads(value, source);
-    let (value, is_rising) = match (Linear::inequalities(condition).as_deref(), condition) {
-        (Some([slack]), _) => {
-            let (theirs, _) = slack.split(is_theirs);
-            match theirs.terms.iter().collect::<Vec<_>>()[..] {
-                [(term, &coefficient)] if coefficient != 0 => (rises_with(term).clone(), coefficient > 0),
-                [] | [_] => return None,
-                _ => (theirs.to_scalar(), true),
-            }
-        }
-        (None, Scalar::Compare(how, a, b)) if is_theirs(a) != is_theirs(b) => {
-            let is_greater = match how {
-                Comparison::Gt | Comparison::Ge => true,
-                Comparison::Lt | Comparison::Le => false,
-                _ => return None,
-            };
-            (rises_with(if is_theirs(a) { a } else { b }).clone(), is_greater == is_theirs(a))
-        }
-        _ => return None,
-    };
-    form.reads_only(&value, source).then_some((value, if is_rising { Kind::Max } else { Kind::Min }))
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ use trefoil_sql::{Arithmetic, Constant, Function, Scalar, Type, simplify};
 
 use super::{Context, NotApplicable, OtherShape, Rule};
 use crate::timeline::logical::algebra::combined;
+use crate::timeline::logical::bands::monotone_in_sum;
 use crate::timeline::logical::form::{Form, Kind, Row};
 use crate::timeline::logical::linear::Linear;
 use crate::timeline::logical::lookup::Lookup;
@@ -19,12 +20,14 @@ impl Rule for FunctionOfExtreme {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
-        let (form, argument) = (&mut *cx.form, &lookup.argument);
+        let argument = &lookup.argument;
         let is_extreme = matches!(lookup.kind, Kind::Min | Kind::Max);
-        if !is_extreme || argument.can_fail() || form.reads_only(argument, lookup.source) {
+        if !is_extreme || argument.can_fail() || cx.form.reads_only(argument, lookup.source) {
             return Err(OtherShape);
         }
-        let Monotone { whole, value, is_rising } = monotone(form, lookup.source, argument).ok_or(OtherShape)?;
+        let found =
+            monotone(cx.form, lookup.source, argument).or_else(|| by_table(cx, lookup.source, argument));
+        let (Monotone { whole, value, is_rising }, form) = (found.ok_or(OtherShape)?, &mut *cx.form);
         let select = lookup.select(form, lookup.days, &lookup.residual);
         let kind = if (lookup.kind == Kind::Max) == is_rising { Kind::Max } else { Kind::Min };
         let best = form.fold(select.clone(), kind, value.clone());
@@ -52,7 +55,9 @@ fn monotone(form: &Form, source: Row, scalar: &Scalar) -> Option<Monotone> {
     let theirs = Vec::from_iter((0..children.len()).filter(|&place| form.reads(children[place], source)));
     let [place] = theirs[..] else { return of_sum(form, source, scalar) };
     let rises = match scalar {
-        Scalar::Arithmetic(Arithmetic::Add, ..) | Scalar::Call(Function::Least | Function::Greatest, _) => true,
+        Scalar::Arithmetic(Arithmetic::Add, ..) | Scalar::Call(Function::Least | Function::Greatest, _) => {
+            true
+        }
         Scalar::Arithmetic(Arithmetic::Subtract, ..) => place == 0,
         // Few casts keep the order of their operand.
         Scalar::Cast(of, ty) if !of.ty().is_number() || !ty.is_number() => return None,
@@ -60,8 +65,16 @@ fn monotone(form: &Form, source: Row, scalar: &Scalar) -> Option<Monotone> {
         _ => return None,
     };
     let Monotone { whole, value, is_rising } = monotone(form, source, children[place])?;
-    let whole = scalar.clone().map_children(&mut |it| if it == *children[place] { whole.clone() } else { it });
+    let whole =
+        scalar.clone().map_children(&mut |it| if it == *children[place] { whole.clone() } else { it });
     Some(Monotone { whole, value, is_rising: is_rising == rises })
+}
+
+/// Any function of one sum, such as `FLOOR(days / 365.25)`, whose values show it to be monotone.
+fn by_table(cx: &mut Context<'_>, source: Row, scalar: &Scalar) -> Option<Monotone> {
+    let (sum, of, rises) = monotone_in_sum(cx.form, cx.domains, scalar)?;
+    let Monotone { whole, value, is_rising } = monotone(cx.form, source, sum)?;
+    Some(Monotone { whole: of(&whole), value, is_rising: is_rising == rises })
 }
 
 /// A sum in which the source has several terms, such as `(s.date - t.date) + s.n`.

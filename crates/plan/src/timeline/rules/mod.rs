@@ -7,6 +7,7 @@
 
 mod any_different;
 mod any_unequal;
+mod beyond_nearest;
 mod bound_on_extreme;
 mod compare_with_extreme;
 mod count_by_maxima;
@@ -90,6 +91,7 @@ pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
     ],
     &[
         &compare_with_extreme::CompareWithExtreme,
+        &beyond_nearest::BeyondNearest,
         &count_within_bound::CountWithinBound,
         &split_window::SplitWindow::InTwo,
         &split_window::SplitWindow::InThree,

@@ -104,7 +104,7 @@ impl Translator<'_, '_> {
 }
 
 /// Whether the row of `a` comes before that of `b` in `order`, or ties with it. It is never NULL.
-fn is_not_after(a: &Branch, b: &Branch, order: &[SortKey]) -> Scalar {
+pub(super) fn is_not_after(a: &Branch, b: &Branch, order: &[SortKey]) -> Scalar {
     order.iter().rev().fold(Scalar::TRUE, |if_tied, key| {
         let (ours, theirs) = (a.columns[&key.column].clone(), b.columns[&key.column].clone());
         let [early, late] = if key.nulls_first { [&theirs, &ours] } else { [&ours, &theirs] };

@@ -221,7 +221,8 @@ impl Translator<'_, '_> {
         for (id, argument) in &parts.distinct {
             let (mut having, mut ids, mut whole) = (Vec::new(), vec![*id], Scalar::from(*id));
             for branch in branches {
-                let (guard, value) = unguarded(self.evaluate(branch, argument));
+                let argument = self.evaluate(branch, argument);
+                let (guard, value) = unguarded(as_existence(&mut self.form, argument));
                 let values = match joined_numbers(&value).filter(|_| branches.len() == 1) {
                     Some(numbers) => {
                         ids = numbers

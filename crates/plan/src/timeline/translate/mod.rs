@@ -13,6 +13,7 @@ mod one_match;
 mod output;
 mod partitions;
 mod split;
+mod windows_over_pairs;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;

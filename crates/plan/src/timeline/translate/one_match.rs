@@ -3,8 +3,10 @@
 
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Scalar, SortKey, WindowFunction};
 
+use super::first_of_sets::is_not_after;
 use super::{Branch, Translator};
 use crate::timeline::logical::cases::find_pieces;
+use crate::timeline::logical::choices::{Extremes, as_case};
 use crate::timeline::logical::form::{Form, Kind, Ordering, Row, Select, Window};
 use crate::timeline::logical::linear::Linear;
 
@@ -41,7 +43,7 @@ impl Translator<'_, '_> {
         Some(Branch { columns, select: Select { rows, filter } })
     }
 
-    /// Where only the first pair of each partition is wanted, the partitions are by one row, and the other row is
+    /// Where only the first pair of each partition is wanted, the partitions are by one row at most, and the other row is
     /// ordered by its date: the former, each with its nearest match. The branches may be the halves of a left join.
     pub fn nearest_matches(
         &mut self,
@@ -57,13 +59,19 @@ impl Translator<'_, '_> {
         };
         let [a, b] = Vec::from_iter(pairs.select.rows.iter().copied())[..] else { return None };
         let by = self.form.free_in(partition.iter().map(|id| &pairs.columns[id]));
-        let (outer, inner) = [(a, b), (b, a)].into_iter().find(|&(outer, _)| by == [outer].into())?;
-        let mut nearest = pairs.clone();
-        nearest.columns.retain(|id, _| read.contains(id));
-        let mut keys = self.orderings(pairs, order);
-        keys.retain(|key| self.form.reads(&key.value, inner));
-        nearest.select = self.on_nearest_day(&pairs.select, inner, &keys)?;
-        let mut matched = self.without_match(&nearest, inner)?;
+        let (outer, inner) =
+            [(a, b), (b, a)].into_iter().find(|&(outer, _)| by.is_subset(&[outer].into()))?;
+        let mut nearest = Vec::new();
+        for mut side in self.on_each_side(pairs, order, inner) {
+            let has_match = self.form.exists(side.select.given(outer));
+            side.columns.retain(|id, _| read.contains(id));
+            let mut keys = self.orderings(&side, order);
+            keys.retain(|key| self.form.reads(&key.value, inner));
+            side.select = self.on_nearest_day(&side.select, inner, &keys)?;
+            let select = Select::of(outer, has_match);
+            nearest.push(Branch { select, ..self.without_match(&side, inner)? });
+        }
+        let mut matched = nearest.into_iter().reduce(|a, b| first_of_two(a, b, order))?;
         matched.select = Select::of(outer, self.form.exists(pairs.select.given(outer)));
         let mut whole = match unmatched {
             Some(unmatched) => self.both_halves(matched, unmatched)?,
@@ -73,6 +81,22 @@ impl Translator<'_, '_> {
             whole.columns.entry(*id).or_insert(Scalar::null(id.ty()));
         }
         Some(whole)
+    }
+
+    /// The pairs in two halves, if the `order` by `row` begins with a choice, as `ABS(days)` is. Otherwise all of them.
+    fn on_each_side(&self, pairs: &Branch, order: &[SortKey], row: Row) -> Vec<Branch> {
+        let halves = || {
+            let first = order.iter().find(|key| self.form.reads(&pairs.columns[&key.column], row))?.column;
+            let (branches, otherwise) = as_case(&self.form, &pairs.columns[&first], Extremes::OfDates)?;
+            let [(when, then)] = <[_; 1]>::try_from(branches).ok()?;
+            let half = |(condition, value)| {
+                Branch { select: pairs.select.and([condition]), ..pairs.clone() }.with([(first, value)])
+            };
+            let can_fail = pairs.columns.values().any(Scalar::can_fail);
+            (!can_fail)
+                .then(|| [(self.form.not_true(when.clone()), otherwise), (when, then)].map(half).into())
+        };
+        halves().unwrap_or_else(|| vec![pairs.clone()])
     }
 
     /// The pairs whose `row` is the first in the order of `keys`, of which the first must go by its date.
@@ -129,6 +153,17 @@ impl Translator<'_, '_> {
         };
         (all == own).then(|| Branch { select, columns: matched.columns.into_iter().map(either).collect() })
     }
+}
+
+/// Of two candidates for each row, the columns of the one that is first in `order`. Each has the rows that pass its filter.
+fn first_of_two(a: Branch, b: Branch, order: &[SortKey]) -> Branch {
+    let [has_a, has_b] = [&a, &b].map(|it| is_true(Scalar::all(it.select.filter.clone())));
+    let is_first = Scalar::all([has_a, Scalar::any([!has_b, is_not_after(&a, &b, order)])]);
+    let either = |(id, ours): (&ColumnId, &Scalar)| match &b.columns[id] {
+        theirs if theirs == ours => (*id, ours.clone()),
+        theirs => (*id, is_first.clone().choose(ours.clone(), theirs.clone())),
+    };
+    Branch { columns: a.columns.iter().map(either).collect(), select: a.select }
 }
 
 /// The one row that some conditions leave, given another.

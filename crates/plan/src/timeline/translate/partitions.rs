@@ -14,10 +14,21 @@ use crate::timeline::logical::scalars::guarded;
 use crate::timeline::rules::skip_peers::rejects_peers;
 use crate::timeline::{Obstacle, Planned};
 
+/// What is asked of a window node.
+#[derive(Clone, Copy)]
+pub(super) struct WindowRows<'r> {
+    pub rel: &'r Rel,
+    /// The columns that are read of it, and those that are read of its input.
+    pub needed: &'r ColumnSet,
+    pub read: &'r ColumnSet,
+    /// Only the rows for which this is true are kept.
+    pub wanted: &'r Scalar,
+}
+
 impl Translator<'_, '_> {
     /// The rows of a window node. The `demand` is for those for which `wanted` is true.
     pub fn windows(&mut self, rel: &Rel, demand: &Demand, wanted: &Scalar) -> Planned<Vec<Branch>> {
-        let Rel::Window { input, partition, order, functions } = rel else {
+        let Rel::Window { input, partition, functions, .. } = rel else {
             unreachable!("the caller has matched a window")
         };
         if functions.iter().any(|(_, function)| matches!(function, WindowFunction::Adjustment(_))) {
@@ -35,12 +46,29 @@ impl Translator<'_, '_> {
         if !self.has_key(&branches, partition) {
             return self.across_keys(branches, rel, needed);
         }
+        let rows = WindowRows { rel, needed, read: &read, wanted };
+        self.within_keys(branches.clone(), rows).or_else(|obstacle| match obstacle {
+            Obstacle::ListsPairs => self.window_over_pairs(branches, rows),
+            _ => Err(obstacle),
+        })
+    }
+
+    /// The same, given the rows of its input, if the key is among the columns that it partitions by.
+    pub(super) fn within_keys(
+        &mut self,
+        mut branches: Vec<Branch>,
+        rows: WindowRows<'_>,
+    ) -> Planned<Vec<Branch>> {
+        let WindowRows { rel: Rel::Window { partition, order, functions, .. }, needed, read, wanted } = rows
+        else {
+            unreachable!("the caller has matched a window")
+        };
         let number =
             if let [(number, WindowFunction::RowNumber)] = functions[..] { Some(number) } else { None };
         let is_one = |number: ColumnId| Scalar::from(number).compare(Comparison::Eq, Scalar::integer(1));
         let first = number.filter(|&number| wanted.conjuncts().contains(&is_one(number)));
         if first.is_some() {
-            branches = self.candidates_for_first(branches, partition, order, &read);
+            branches = self.candidates_for_first(branches, partition, order, read);
         }
         if let [only] = &branches[..]
             && only.select.rows.is_empty()
@@ -52,10 +80,10 @@ impl Translator<'_, '_> {
             && let sets = self.disjoint_sets(branches.clone())
             && sets.len() > 1
         {
-            let firsts = self.first_of_sets(sets, partition, order, &read)?;
+            let firsts = self.first_of_sets(sets, partition, order, read)?;
             return Ok(firsts.into_iter().map(|first| first.with([(number, Scalar::integer(1))])).collect());
         }
-        let mut seen = needed & &read;
+        let mut seen = needed & read;
         seen.extend(functions.iter().flat_map(|(_, function)| function.scalars()).flat_map(Scalar::columns));
         // A duplicate is a peer of its twin. If only rows that see no peer are wanted, DISTINCT makes no difference.
         if let [branch] = &branches[..]
@@ -148,7 +176,7 @@ impl Translator<'_, '_> {
     }
 
     /// Branches that may hold the same row of the timeline as one, if that row has the same columns `read` in each.
-    fn without_overlaps(&mut self, branches: Vec<Branch>, read: &ColumnSet) -> Vec<Branch> {
+    pub(super) fn without_overlaps(&mut self, branches: Vec<Branch>, read: &ColumnSet) -> Vec<Branch> {
         if self.disjoint_sets(branches.clone()).len() <= 1 {
             return branches;
         }

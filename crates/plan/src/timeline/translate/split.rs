@@ -47,14 +47,19 @@ impl Translator<'_, '_> {
         Ok(contributions)
     }
 
-    /// Finer pieces, so that a key that is a constant in some is one in all. A row that goes to several groups is then
-    /// in a different lot for each.
+    /// Finer pieces, so that a key that is a constant in some is one in all. Failing that, any key in which they differ is
+    /// made one. A row that goes to several groups is then in a different lot for each.
     pub(super) fn with_like_constants(&mut self, pieces: &[Contribution]) -> Option<Vec<Contribution>> {
         let has_constants = |&place: &usize| {
             let keys = pieces.iter().map(|piece| &piece.keys[place]);
             BTreeSet::from_iter(keys.filter(|key| matches!(key, Scalar::Literal(..)))).len() > 1
         };
-        let places = Vec::from_iter((0..pieces.first().map_or(0, |it| it.keys.len())).filter(has_constants));
+        let all = 0..pieces.first().map_or(0, |it| it.keys.len());
+        let mut places = Vec::from_iter(all.clone().filter(has_constants));
+        if places.is_empty() {
+            places
+                .extend(all.filter(|&place| pieces.iter().any(|it| it.keys[place] != pieces[0].keys[place])));
+        }
         let split = |piece: &Contribution| {
             let mut keys = Vec::from_iter(places.iter().map(|&place| piece.keys[place].clone()));
             keys.retain(|key| !matches!(key, Scalar::Literal(..)));
