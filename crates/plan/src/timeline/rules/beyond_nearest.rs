@@ -77,12 +77,15 @@ fn bounding_day(form: &mut Form, lookup: &Lookup, date: &Scalar) -> Option<(Scal
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timeline::rules::testing::before_and_after;
+    use crate::timeline::rules::testing::before_and_after_in;
 
     #[test]
     fn rewrites() {
-        let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d <= t.d + 90 \
-                   AND s.d > (SELECT MIN(r.d) FROM s r WHERE r.k = t.k AND r.d >= t.d AND r.n = 1))";
-        insta::assert_snapshot!(before_and_after(&BeyondNearest, sql), @r"");
+        let from = "(SELECT *, (SELECT MIN(s.d) FROM s WHERE s.k = t.k AND s.d >= t.d) AS day FROM t) t";
+        let sql = "EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND s.d > t.day AND s.d <= t.d + 90)";
+        insta::assert_snapshot!(before_and_after_in(from, &BeyondNearest, sql), @r"
+        Exists(s3: s3.date > Min(s2.date of s2: s2.date >= t1.date) AND s3.date <= (t1.date + 90))
+        = (NOT Min(s2.date of s2: s2.date >= t1.date) IS NULL AND NOT First(Min(s3.date of s3: (s3.date - s2.date) >= 1) of s2: (s2.date - t1.date) >= 0 AND NOT s2.date IS NULL) IS NULL AND (First(Min(s3.date of s3: (s3.date - s2.date) >= 1) of s2: (s2.date - t1.date) >= 0 AND NOT s2.date IS NULL) - t1.date) <= 90)
+        ");
     }
 }

@@ -100,6 +100,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "(SELECT MAX(LEAST(s.d + s.n, t.d + t.n) - t.d) FROM s WHERE s.k = t.k AND s.d <= t.d)";
-        insta::assert_snapshot!(before_and_after(&FunctionOfExtreme, sql), @r"");
+        insta::assert_snapshot!(before_and_after(&FunctionOfExtreme, sql), @r"
+        Max(Least((s2.date + s2.n), (t1.date + t1.n)) of s2: s2.date <= t1.date)
+        = CASE WHEN NOT Max((s2.date + s2.n) of s2: (s2.date - t1.date) <= 0) IS NULL THEN Least(Max((s2.date + s2.n) of s2: (s2.date - t1.date) <= 0), (t1.date + t1.n)) ELSE NULL END
+        ");
     }
 }

@@ -30,6 +30,9 @@ mod tests {
     #[test]
     fn rewrites() {
         let sql = "(SELECT MIN(CASE WHEN s.d < t.d THEN 2 WHEN s.d <= t.d + t.n THEN 1 ELSE 3 END) FROM s WHERE s.k = t.k)";
-        insta::assert_snapshot!(before_and_after(&MakeEachChoice, sql), @r"");
+        insta::assert_snapshot!(before_and_after(&MakeEachChoice, sql), @r"
+        Min(CASE WHEN s2.date < t1.date THEN 2 WHEN s2.date <= (t1.date + t1.n) THEN 1 ELSE 3 END of s2)
+        = Least(CASE WHEN Exists(s2) THEN 3 ELSE NULL END, CASE WHEN Exists(s2: s2.date >= t1.date AND s2.date <= (t1.date + t1.n)) THEN 1 ELSE NULL END, CASE WHEN Exists(s2: s2.date < t1.date) THEN 2 ELSE NULL END)
+        ");
     }
 }

@@ -28,10 +28,15 @@ const SCHEMA: &str = "
 
 /// The first lookup in `SELECT <expression> FROM t` to which `rule` applies, and what it becomes.
 pub fn before_and_after(rule: &dyn Rule, expression: &str) -> String {
+    before_and_after_in("t", rule, expression)
+}
+
+/// The same, where `from` makes the table `t`.
+pub fn before_and_after_in(from: &str, rule: &dyn Rule, expression: &str) -> String {
     let (schema, options) = (Schema::parse(SCHEMA, 1).unwrap(), Options::default());
     let sizes = Sizes::new(&schema, vec![1000; 3]);
     let Statement { rel, fields, ids, .. } =
-        trefoil_sql::parse(&schema, &format!("SELECT {expression}, t.d FROM t")).unwrap();
+        trefoil_sql::parse(&schema, &format!("SELECT {expression}, t.d FROM {from}")).unwrap();
     let (mut search, mut crossing) =
         (Search::new(Lowering::new(&schema, &sizes, &options, ids)), Crossing::Forbidden);
     let mut translator = Translator::new(&mut search, &rel, &mut crossing).unwrap();

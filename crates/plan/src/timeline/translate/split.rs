@@ -76,9 +76,20 @@ impl Translator<'_, '_> {
     fn by_bands_or_values(&mut self, whole: &Contribution) -> Option<Vec<Contribution>> {
         let (bands, values) = (self.by_bands(whole), self.by_values(whole, &whole.keys));
         let Some(bands) = bands else { return values };
+        if bands.len() > FEW_VALUES && self.sorts_in_each_band(whole) {
+            return values.filter(|values| values.len() <= FEW_VALUES);
+        }
         let are_apart =
             |it: &[Contribution]| apart(Vec::from_iter(it), |piece| &piece.keys).len() == it.len();
         values.filter(|values| values.len() < bands.len() && are_apart(values)).or(Some(bands))
+    }
+
+    /// Whether the combinations are counted, or share a value beside the key. A band is then no longer one scan of a flag.
+    fn sorts_in_each_band(&self, whole: &Contribution) -> bool {
+        let is_shared = |term: &Scalar| {
+            matches!(term, Scalar::Compare(Comparison::Eq, ..)) && self.form.free(term).len() > 1
+        };
+        whole.terms.contains(&Scalar::integer(1)) || whole.select.filter.iter().any(is_shared)
     }
 
     /// A contribution for each value of one row's part in some of its `keys`.
