@@ -83,6 +83,31 @@ mod shape {
     }
 
     #[test]
+    fn three_tied_rows() {
+        check("three tied rows");
+    }
+
+    #[test]
+    fn sides_apart() {
+        check("sides apart");
+    }
+
+    #[test]
+    fn chosen_index_dates() {
+        check("chosen index dates");
+    }
+
+    #[test]
+    fn halves_of_a_left_join() {
+        check("halves of a left join");
+    }
+
+    #[test]
+    fn periods_between() {
+        check("periods between");
+    }
+
+    #[test]
     fn narrow_bands() {
         check("narrow bands");
     }

@@ -8,6 +8,7 @@ use trefoil_sql::{
     AggregateFunction, Arithmetic, Comparison, Constant, Function, Scalar, Type, WindowFunction, simplify,
 };
 
+use super::choices::with_choice_outside;
 use super::duplicates::implies;
 use super::form::{Candidates, Definition, Fold, Form, Kind, Ordering, Row, Rows, Select, Window};
 use super::linear::Linear;
@@ -15,6 +16,7 @@ use super::one_sided::between_two_rows;
 use super::scalars::{
     as_is_true, guarded, is_null, is_true, not_null, or_zero, replaced, rises_with, times, unguarded, zero,
 };
+use super::sides::with_sides_apart;
 
 /// The way through rows whose order is left open. This way, a first row is a gate cheaper to find.
 pub const UNORDERED: Direction = Direction::Backward;
@@ -44,6 +46,7 @@ impl Form {
             }
             Scalar::Compare(Comparison::Eq, a, b) if a == b => parts.push(not_null(*a)),
             Scalar::Compare(Comparison::NotDistinct, a, b) if a == b => {}
+            Scalar::Compare(..) if let Some(apart) = with_sides_apart(self, &bare) => parts.push(apart),
             Scalar::IsNull(of) if is_null(&of) => {}
             Scalar::IsNull(of) if self.is_never_null(&of) => parts.push(Scalar::FALSE),
             Scalar::Not(opposite) => match *opposite {
@@ -125,13 +128,19 @@ impl Form {
             let presence = select.only_row().and_then(|row| self.range(row).presence.clone());
             match presence.filter(|_| select.filter.is_empty()) {
                 Some(presence) => terms.extend(presence),
-                None if let Some(test) = between_two_rows(self, &select) => {
+                None if let Some(test) = self.as_simpler_tests(&select) => {
                     terms.extend(self.conjuncts([test]))
                 }
                 None => terms.push(self.define_fold(select, Kind::Exists, Scalar::TRUE)),
             }
         }
         terms
+    }
+
+    /// Whether `select` has a combination, if it reads two other rows and that can be asked of one at a time.
+    fn as_simpler_tests(&mut self, select: &Select) -> Option<Scalar> {
+        let exists = |form: &mut Form, select, _| is_true(Scalar::all(form.exists(select)));
+        with_choice_outside(self, select, &Scalar::TRUE, exists).or_else(|| between_two_rows(self, select))
     }
 
     /// Some row has a `DENSE_RANK` of `n`, or of at least `n`, just if there are `n` different values in its order.
@@ -172,6 +181,10 @@ impl Form {
         let (guard, argument) =
             if kind == Kind::Total { unguarded_total(argument) } else { unguarded(argument) };
         let select = select.and(guard);
+        let fold = |form: &mut Form, select, argument| form.fold(select, kind, argument);
+        if let Some(by_cases) = with_choice_outside(self, &select, &argument, fold) {
+            return by_cases;
+        }
         if kind != Kind::Total
             && let Some(extreme) = self.extreme_of_two(&select, kind, &argument)
         {

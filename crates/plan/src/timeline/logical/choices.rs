@@ -5,12 +5,15 @@
 
 use trefoil_sql::{Arithmetic, Comparison, Function, Scalar, Type, simplify};
 
-use super::form::{Fold, Form, Kind, Select};
+use super::form::{Fold, Form, Kind, Rows, Select};
 use super::linear::Linear;
 use super::scalars::{as_is_true, is_null, replaced, zero};
 
 /// Each part takes scans of its own, and more parts than this cost more than a sort.
 const MAX_PARTS: usize = 32;
+
+/// Likewise for the branches of one choice, each of which is a fold that may have further ones.
+const MAX_BRANCHES_OUTSIDE: usize = 2;
 
 /// The branches of a `CASE`, and its `ELSE`.
 pub type Branches = (Vec<(Scalar, Scalar)>, Scalar);
@@ -51,22 +54,25 @@ fn outermost_choice<'s>(
     own.map(|branches| (scalar, branches)).or_else(below)
 }
 
+/// A `LEAST`, a `GREATEST` or a `COALESCE` without its first operand.
+fn of_the_rest(function: Function, others: &[Scalar]) -> Scalar {
+    if let [only] = others { only.clone() } else { Scalar::Call(function, others.to_vec()) }
+}
+
 fn branches_of(form: &Form, scalar: &Scalar, extremes: Extremes) -> Option<Branches> {
     let (function, first, others) = match scalar {
         Scalar::Case { branches, otherwise } => return Some((branches.clone(), (**otherwise).clone())),
         Scalar::Call(function, operands) => (*function, operands.first()?.clone(), &operands[1..]),
         _ => return None,
     };
-    let rest = match others {
-        [only] => only.clone(),
-        _ => Scalar::Call(function, others.to_vec()),
-    };
+    let rest = of_the_rest(function, others);
     let how = match function {
         Function::Abs => {
             let negated = zero(first.ty()).arithmetic(Arithmetic::Subtract, first.clone());
             return Some((vec![(first.clone().compare(Comparison::Ge, zero(first.ty())), first)], negated));
         }
         _ if others.is_empty() => return None,
+        Function::Coalesce if form.is_never_null(&first) => return Some((Vec::new(), first)),
         Function::Coalesce => return Some((vec![(!first.clone().is_null(), first)], rest)),
         Function::Least => Comparison::Le,
         Function::Greatest => Comparison::Ge,
@@ -81,6 +87,41 @@ fn branches_of(form: &Form, scalar: &Scalar, extremes: Extremes) -> Option<Branc
     Some((vec![(is_first, first)], rest))
 }
 
+/// A fold over rows that a choice between two other rows bounds, such as a visit after the later of two dates, as a choice
+/// between folds that read one of those each. `fold` makes each from its rows and its argument.
+pub fn with_choice_outside(
+    form: &mut Form,
+    select: &Select,
+    argument: &Scalar,
+    mut fold: impl FnMut(&mut Form, Select, Scalar) -> Scalar,
+) -> Option<Scalar> {
+    fn outside<'s>(form: &Form, scalar: &'s Scalar, bound: &Rows) -> Option<(&'s Scalar, Branches)> {
+        match form.free(scalar) {
+            read if read.len() < 2 => None,
+            read if read.is_disjoint(bound) => outermost_choice(form, scalar, Extremes::OfDates),
+            _ => scalar.children().into_iter().find_map(|child| outside(form, child, bound)),
+        }
+    }
+    let scalars = || select.filter.iter().chain([argument]);
+    let reads_a_source = |scalar: &&Scalar| !form.free(scalar).is_disjoint(&select.rows);
+    let (choice, (branches, otherwise)) =
+        scalars().filter(reads_a_source).find_map(|scalar| outside(form, scalar, &select.rows))?;
+    if branches.len() > MAX_BRANCHES_OUTSIDE || scalars().any(Scalar::can_fail) {
+        return None;
+    }
+    let mut with = |value: &Scalar| {
+        let filter = select.filter.iter().map(|term| replaced(term.clone(), choice, value)).collect();
+        fold(form, Select { rows: select.rows.clone(), filter }, replaced(argument.clone(), choice, value))
+    };
+    let (branches, otherwise) =
+        (Vec::from_iter(branches.into_iter().map(|(when, then)| (when, with(&then)))), with(&otherwise));
+    Some(if branches.is_empty() {
+        otherwise
+    } else {
+        Scalar::Case { branches, otherwise: Box::new(otherwise) }
+    })
+}
+
 /// The combinations and the argument of each part of a fold, unless it has no choice to make or too many.
 /// The parts of a total have no combination in common.
 pub fn parts(form: &Form, fold: &Fold) -> Option<Vec<(Select, Scalar)>> {
@@ -90,7 +131,7 @@ pub fn parts(form: &Form, fold: &Fold) -> Option<Vec<(Select, Scalar)>> {
     {
         return None;
     }
-    let splitter = Splitter { form, kind: *kind };
+    let splitter = Splitter::new(form, fold);
     let (mut open, mut parts) = (vec![(select.filter.clone(), argument.clone())], Vec::new());
     while let Some((filter, argument)) = open.pop() {
         match splitter.by_argument(&argument) {
@@ -112,17 +153,24 @@ pub fn parts(form: &Form, fold: &Fold) -> Option<Vec<(Select, Scalar)>> {
 /// Whether a fold over several rows is better cut into [`parts`] before one of its rows is made the outer one. Each part
 /// can then have an outer row of its own.
 pub fn is_better_in_parts(form: &Form, fold: &Fold) -> bool {
-    let splitter = Splitter { form, kind: fold.kind };
-    let ties_three = |term: &Scalar| form.free(term).len() > 2 && bounds_of_least(form, term).is_some();
+    let splitter = Splitter::new(form, fold);
+    let ties_three =
+        |term: &Scalar| form.free(term).len() > 2 && bounds_of_least(form, term, false).is_some();
     splitter.by_argument(&fold.argument).is_some() || fold.select.filter.iter().any(ties_three)
 }
 
 struct Splitter<'f> {
     form: &'f Form,
     kind: Kind,
+    /// Whether more than two rows are read. To ask which of two is the later would then tie rows that need not be.
+    has_third_row: bool,
 }
 
-impl Splitter<'_> {
+impl<'f> Splitter<'f> {
+    fn new(form: &'f Form, fold: &Fold) -> Splitter<'f> {
+        Splitter { form, kind: fold.kind, has_third_row: form.free_in(&fold.select.filter).len() > 2 }
+    }
+
     /// Whether a combination may be in several parts.
     fn may_overlap(&self) -> bool {
         matches!(self.kind, Kind::Exists | Kind::Min | Kind::Max)
@@ -217,10 +265,10 @@ impl Splitter<'_> {
                 self.sum((0..terms.len()).map(decides))
             }
             _ if is_true
-                && form.free(term).len() > 2
-                && let Some(ways) = bounds_of_least(form, term) =>
+                && self.has_third_row
+                && let Some(ways) = bounds_of_least(form, term, false) =>
             {
-                Some(ways)
+                self.sum(ways.iter().map(|way| self.all_hold(way)))
             }
             _ if !has_rule(term)
                 && let Some((mut branches, otherwise)) = as_case(form, term, Extremes::OfDates) =>
@@ -261,30 +309,44 @@ fn has_rule(term: &Scalar) -> bool {
 }
 
 /// `LEAST(a, b) >= c` is `a >= c AND b >= c`, where a NULL `a` or `b` is passed over. Likewise `GREATEST(a, b) <= c`.
-/// These are the ways in which such a bound holds, of which no two do so at once.
-pub fn bounds_of_least(form: &Form, bound: &Scalar) -> Option<Ways> {
+/// These are the ways in which such a bound holds, of which no two do so at once. If it `orders_dates`, two rows' dates make a
+/// way for each to be the chosen one.
+pub fn bounds_of_least(form: &Form, bound: &Scalar, orders_dates: bool) -> Option<Ways> {
     if bound.can_fail() {
         return None;
     }
     let [slack] = <[Linear; 1]>::try_from(Linear::inequalities(bound)?).ok()?;
     let choices = slack.terms.iter().filter_map(|(term, coefficient)| match (term, coefficient) {
-        (Scalar::Call(Function::Least, of), 1) | (Scalar::Call(Function::Greatest, of), -1) => {
-            Some((term, *coefficient, <&[Scalar; 2]>::try_from(&of[..]).ok()?))
+        (Scalar::Call(function @ Function::Least, of), 1)
+        | (Scalar::Call(function @ Function::Greatest, of), -1)
+            if of.len() > 1 =>
+        {
+            let (first, others) = of.split_first()?;
+            Some((term, *coefficient, [first.clone(), of_the_rest(*function, others)]))
         }
         _ => None,
     });
     let are_dates =
         |both: &[Scalar; 2]| !form.is_date_nullable && both.iter().all(|value| form.date_of(value).is_some());
-    let (term, sign, both @ [a, b]) =
-        choices.filter(|(term, ..)| form.free(term).len() > 1).min_by_key(|(.., both)| !are_dates(both))?;
+    // Otherwise the operands that may be NULL come first, so that each has its cases only once.
+    let comes_first = |both: &[Scalar; 2]| {
+        if orders_dates { are_dates(both) } else { !both.iter().all(|it| form.is_never_null(it)) }
+    };
+    let (term, sign, ref both @ [ref a, ref b]) =
+        choices.filter(|(term, ..)| form.free(term).len() > 1).min_by_key(|(.., both)| !comes_first(both))?;
     let holds = |choice: &Scalar| slack.with_term_as(term, choice).at_least_zero();
-    // Which of two dates is chosen is a window of days, and that costs less than a second predicate. Beside a third
-    // row, it would tie together two that need not be.
-    if are_dates(both) && form.free(bound).len() == 2 {
+    // Which of two dates is chosen is a window of days, and that costs less than a second predicate.
+    if orders_dates && are_dates(both) {
         let is_a = a.clone().compare(if sign > 0 { Comparison::Le } else { Comparison::Ge }, b.clone());
         return Some(vec![vec![holds(b), form.not_true(is_a.clone())], vec![holds(a), is_a]]);
     }
     let alone = [(a, b), (b, a)].into_iter().filter(|(_, other)| !form.is_never_null(other));
-    let alone = alone.map(|(choice, other)| vec![holds(choice), other.clone().is_null()]);
+    let is_null = |other: &Scalar| match other {
+        Scalar::Call(Function::Least | Function::Greatest, of) => {
+            Scalar::all(of.iter().cloned().map(Scalar::is_null))
+        }
+        _ => other.clone().is_null(),
+    };
+    let alone = alone.map(|(choice, other)| vec![holds(choice), is_null(other)]);
     Some([vec![holds(a), holds(b)]].into_iter().chain(alone).collect())
 }

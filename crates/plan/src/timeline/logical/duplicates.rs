@@ -1,9 +1,10 @@
 //! Which contributions to the groups of a key can meet in one, and when their duplicates do not matter.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_sql::Scalar;
 
+use super::failures::may_raise;
 use super::form::{Definition, Fold, Form, Kind, Select};
 use super::layers::Contribution;
 use super::scalars::{as_is_true, not_null};
@@ -23,6 +24,35 @@ pub fn with_duplicates(form: &Form, mut contribution: Contribution) -> Contribut
         contribution.select = rows;
     }
     contribution
+}
+
+/// The same contributions, however often, with the left side of a left join in place of its matched and its unmatched
+/// half, if those bring the same.
+pub fn without_halves(form: &mut Form, mut contributions: Vec<Contribution>) -> Vec<Contribution> {
+    // The halves of a join lie side by side, and its left side may be a half of another.
+    for place in (1..contributions.len()).rev() {
+        if let Some([matched, unmatched]) = contributions.get(place - 1..=place)
+            && let Some(select) = left_side(form, matched, unmatched)
+        {
+            contributions[place - 1].select = select;
+            contributions.remove(place);
+        }
+    }
+    contributions
+}
+
+fn left_side(form: &mut Form, matched: &Contribution, unmatched: &Contribution) -> Option<Select> {
+    let mut left = unmatched.select.clone();
+    let Scalar::Not(has_match) = left.filter.pop()? else { return None };
+    let are_alike = (&matched.keys, &matched.terms, matched.is_plain)
+        == (&unmatched.keys, &unmatched.terms, unmatched.is_plain);
+    // Without the join, nothing would raise the errors of its condition.
+    let can_fail = may_raise(form, &matched.select.filter);
+    (are_alike && !can_fail && left.rows.is_subset(&matched.select.rows)).then_some(())?;
+    let right = Select { rows: &matched.select.rows - &left.rows, filter: matched.select.filter.clone() };
+    let [with_match, own] = [left.and([as_is_true(&has_match)?.clone()]).filter, form.exists(right)];
+    (BTreeSet::from_iter(form.conjuncts(with_match)) == BTreeSet::from_iter(form.conjuncts(own)))
+        .then_some(left)
 }
 
 /// Whether the contributions all go to one group of each key.

@@ -3,9 +3,9 @@
 //! A scan computes a value at every row of its table, whether or not that row is in any combination that the query
 //! takes. So each such value becomes a column that asks first. No rule then has to know that it can fail.
 
-use trefoil_sql::{Function, Scalar};
+use trefoil_sql::{ColumnSet, Function, Scalar};
 
-use super::form::{Form, Select};
+use super::form::{Definition, Fold, Form, Select};
 use super::scalars::{guarded, is_true};
 
 /// An expression that is `scalar` in the combinations of `taken`, and raises no error that none of them would.
@@ -60,4 +60,36 @@ pub fn terms_in_turn(form: &mut Form, condition: Scalar, taken: &Select) -> Vec<
         terms.push(term);
     }
     terms
+}
+
+/// Whether to compute the `scalars` may raise an error, in themselves or in any column that they are made of.
+pub fn may_raise(form: &Form, scalars: &[Scalar]) -> bool {
+    let (mut open, mut seen) = (Vec::from_iter(scalars), ColumnSet::new());
+    while let Some(scalar) = open.pop() {
+        if scalar.can_fail() {
+            return true;
+        }
+        for id in scalar.columns().into_iter().filter(|&id| seen.insert(id)) {
+            open.extend(form.free(&id.into()).into_iter().map(|row| &form.range(row).member));
+            match form.definition(id) {
+                Definition::Moved { value, .. }
+                | Definition::OfAnyKey { value, .. }
+                | Definition::OfKey(value) => open.push(value),
+                Definition::Fold(Fold { select, argument, .. }) => {
+                    open.extend(select.filter.iter().chain([argument]));
+                    open.extend(select.rows.iter().map(|&row| &form.range(row).member));
+                }
+                Definition::Window(window)
+                | Definition::AcrossKeys(window)
+                | Definition::Gap { window, .. } => {
+                    open.extend(
+                        window.filter.iter().chain(&window.partition).chain(window.function.scalars()),
+                    );
+                    open.extend(window.order.iter().map(|key| &key.value));
+                }
+                _ => {}
+            }
+        }
+    }
+    false
 }

@@ -20,6 +20,7 @@ pub mod one_sided;
 pub mod pairs;
 pub mod parts;
 pub mod scalars;
+mod sides;
 mod signature;
 pub mod strength;
 pub mod thresholds;

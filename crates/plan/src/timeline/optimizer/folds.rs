@@ -17,7 +17,7 @@ use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null};
 use crate::timeline::physical::{BandScan, NodeId, Operator, Periods, Scan};
 use crate::timeline::rules::enumerate_values::Case;
-use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, nest_join};
+use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, latest_row, nest_join};
 use crate::timeline::{Obstacle, Planned};
 
 /// With fewer values than this, a scan for each costs less than one by kind.
@@ -37,10 +37,11 @@ struct Rewritten {
 /// The value of a fold at the rows `target`.
 pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<NodeId> {
     let Some(source) = fold.select.only_row() else {
-        let parts = choices::is_better_in_parts(o.form, fold).then(|| choices::parts(o.form, fold));
-        let Some(parts) = parts.flatten() else { return nested(o, fold, target) };
-        let value = enumerate_values::combine(o.form, fold, parts);
-        let in_parts = Rewritten { rule: "make each choice", value };
+        let by_choices = choices::is_better_in_parts(o.form, fold).then(|| choices::parts(o.form, fold));
+        let by_choices = by_choices.flatten().map(|parts| ("make each choice", parts));
+        let parts = by_choices.or_else(|| Some(("each row as the latest", latest_row::parts(o.form, fold)?)));
+        let Some((rule, parts)) = parts else { return nested(o, fold, target) };
+        let in_parts = Rewritten { rule, value: enumerate_values::combine(o.form, fold, parts) };
         return unless_dear(o, |o| plan_rewritten(o, target, in_parts), |o| nested(o, fold, target));
     };
     let mut lookups = vec![Lookup::new(o.form, fold, source, target)];

@@ -15,7 +15,7 @@ impl Rule for ExpandLeast {
     }
 
     fn apply(&self, cx: &mut Context<'_>, lookup: &Lookup) -> Result<Scalar, NotApplicable> {
-        let expanded = |(place, term)| Some((place, bounds_of_least(cx.form, term)?));
+        let expanded = |(place, term)| Some((place, bounds_of_least(cx.form, term, true)?));
         let (place, ways) = lookup.residual.iter().enumerate().find_map(expanded).ok_or(OtherShape)?;
         let mut residual = lookup.residual.clone();
         residual.remove(place);

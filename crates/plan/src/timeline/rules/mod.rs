@@ -23,6 +23,7 @@ mod first_row_in_window;
 mod function_of_extreme;
 mod function_of_sum;
 mod known_value;
+pub mod latest_row;
 mod make_each_choice;
 mod month_lengths;
 mod nearest_in_window;

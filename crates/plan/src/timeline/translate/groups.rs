@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_sql::{Aggregate, ColumnId, Comparison, Scalar, Type, WindowFunction, simplify};
+use trefoil_sql::{Aggregate, ColumnId, Comparison, Function, Scalar, Type, WindowFunction, simplify};
 
 use super::{Branch, Translator};
 use crate::demand::Demand;
 use crate::timeline::logical::algebra::function_of;
-use crate::timeline::logical::duplicates::{apart, is_one_group, lots, with_duplicates};
+use crate::timeline::logical::duplicates::{apart, is_one_group, lots, with_duplicates, without_halves};
 use crate::timeline::logical::form::{Definition, Kind, ONWARD, Ordering, Row, Select};
 use crate::timeline::logical::intervals::first_that_holds;
 use crate::timeline::logical::layers::{self, Contribution, Layer};
@@ -94,6 +94,7 @@ impl Translator<'_, '_> {
         let mut contributions = self.contributions(branches, keys, parts)?;
         if parts.parts.iter().all(|part| part.kind != Kind::Total) {
             contributions = contributions.into_iter().map(|each| with_duplicates(&self.form, each)).collect();
+            contributions = without_halves(&mut self.form, contributions);
         }
         contributions.iter_mut().for_each(|contribution| self.fix_constant_keys(contribution));
         if parts.are_across_keys {
@@ -271,7 +272,7 @@ impl Translator<'_, '_> {
     ) -> Contribution {
         let key = |&column: &ColumnId| {
             let value = self.evaluate(branch, &column.into());
-            if self.is_key(branch, &column.into()) { unguarded(value).1 } else { value }
+            if self.is_key(branch, &column.into()) { unguarded(value).1 } else { without_nulls(value) }
         };
         let keys: Vec<_> = keys.iter().map(key).collect();
         let term = |part: &Part| match part.once_for == once_for {
@@ -367,10 +368,11 @@ impl Translator<'_, '_> {
     }
 }
 
-/// A term of an unmatched row of an outer join, whose NULLs may decide its conditions.
+/// A key or a term of an unmatched row of an outer join, whose NULLs may decide its conditions.
 fn without_nulls(term: Scalar) -> Scalar {
     let mut has_null_operand = false;
-    term.walk(&mut |node| has_null_operand |= node.is_strict() && node.children().into_iter().any(is_null));
+    let passes_on = |node: &Scalar| node.is_strict() || matches!(node, Scalar::Call(Function::Coalesce, _));
+    term.walk(&mut |node| has_null_operand |= passes_on(node) && node.children().into_iter().any(is_null));
     if has_null_operand { simplify(term) } else { term }
 }
 

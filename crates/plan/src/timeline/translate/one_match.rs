@@ -14,6 +14,8 @@ use crate::timeline::logical::scalars::{as_is_true, is_true, not_null};
 
 /// With so few groups in a key, it costs less to pick the row of each.
 const FEW_GROUPS: usize = 8;
+/// The choice among a row's nearest matches grows several times larger with each.
+const MAX_CANDIDATES: usize = 3;
 
 impl Translator<'_, '_> {
     /// The same combinations, with lookups in place of each row of which the others can match only one.
@@ -44,7 +46,8 @@ impl Translator<'_, '_> {
     }
 
     /// Where only the first pair of each partition is wanted, the partitions are by one row at most, and the other row is
-    /// ordered by its date: the former, each with its nearest match. The branches may be the halves of a left join.
+    /// ordered by its date: the former, each with its nearest match. The branches may be the halves of a left join,
+    /// or those of a join with a union.
     pub fn nearest_matches(
         &mut self,
         branches: &[Branch],
@@ -52,27 +55,33 @@ impl Translator<'_, '_> {
         order: &[SortKey],
         read: &ColumnSet,
     ) -> Option<Branch> {
-        let (pairs, unmatched) = match branches {
-            [pairs] => (pairs, None),
-            [pairs, unmatched] => (pairs, Some(unmatched)),
-            _ => return None,
+        let (all_pairs, unmatched) = match branches {
+            [pairs, unmatched] if unmatched.select.only_row().is_some() => {
+                (std::slice::from_ref(pairs), Some(unmatched))
+            }
+            _ => (branches, None),
         };
-        let [a, b] = Vec::from_iter(pairs.select.rows.iter().copied())[..] else { return None };
+        let pairs = all_pairs.first()?;
         let by = self.form.free_in(partition.iter().map(|id| &pairs.columns[id]));
-        let (outer, inner) =
-            [(a, b), (b, a)].into_iter().find(|&(outer, _)| by.is_subset(&[outer].into()))?;
+        let is_outer = |row: &Row| {
+            by.is_subset(&[*row].into())
+                && all_pairs.iter().all(|it| it.select.rows.len() == 2 && it.select.rows.contains(row))
+        };
+        let outer = pairs.select.rows.iter().copied().find(is_outer)?;
+        let is_alike = |other: &Branch| partition.iter().all(|id| other.columns[id] == pairs.columns[id]);
+        (all_pairs.iter().all(is_alike) && all_pairs.len() <= MAX_CANDIDATES).then_some(())?;
         let mut nearest = Vec::new();
-        for mut side in self.on_each_side(pairs, order, inner) {
-            let has_match = self.form.exists(side.select.given(outer));
-            side.columns.retain(|id, _| read.contains(id));
-            let mut keys = self.orderings(&side, order);
-            keys.retain(|key| self.form.reads(&key.value, inner));
-            side.select = self.on_nearest_day(&side.select, inner, &keys)?;
-            let select = Select::of(outer, has_match);
-            nearest.push(Branch { select, ..self.without_match(&side, inner)? });
+        for pairs in all_pairs {
+            let inner = pairs.select.given(outer).only_row()?;
+            for side in self.on_each_side(pairs, order, inner) {
+                nearest.push(self.nearest_match(side, [outer, inner], order, read)?);
+            }
         }
         let mut matched = nearest.into_iter().reduce(|a, b| first_of_two(a, b, order))?;
-        matched.select = Select::of(outer, self.form.exists(pairs.select.given(outer)));
+        matched.select.filter = match all_pairs {
+            [only] => self.form.exists(only.select.given(outer)),
+            _ => self.form.conjuncts(matched.select.filter),
+        };
         let mut whole = match unmatched {
             Some(unmatched) => self.both_halves(matched, unmatched)?,
             None => matched,
@@ -81,6 +90,22 @@ impl Translator<'_, '_> {
             whole.columns.entry(*id).or_insert(Scalar::null(id.ty()));
         }
         Some(whole)
+    }
+
+    /// Each row `outer` that is in any of the `pairs`, with the columns of its first match in `order`.
+    fn nearest_match(
+        &mut self,
+        mut pairs: Branch,
+        [outer, inner]: [Row; 2],
+        order: &[SortKey],
+        read: &ColumnSet,
+    ) -> Option<Branch> {
+        let select = Select::of(outer, self.form.exists(pairs.select.given(outer)));
+        pairs.columns.retain(|id, _| read.contains(id));
+        let mut keys = self.orderings(&pairs, order);
+        keys.retain(|key| self.form.reads(&key.value, inner));
+        pairs.select = self.on_nearest_day(&pairs.select, inner, &keys)?;
+        Some(Branch { select, ..self.without_match(&pairs, inner)? })
     }
 
     /// The pairs in two halves, if the `order` by `row` begins with a choice, as `ABS(days)` is. Otherwise all of them.
@@ -158,12 +183,13 @@ impl Translator<'_, '_> {
 /// Of two candidates for each row, the columns of the one that is first in `order`. Each has the rows that pass its filter.
 fn first_of_two(a: Branch, b: Branch, order: &[SortKey]) -> Branch {
     let [has_a, has_b] = [&a, &b].map(|it| is_true(Scalar::all(it.select.filter.clone())));
+    let filter = vec![Scalar::any([has_a.clone(), has_b.clone()])];
     let is_first = Scalar::all([has_a, Scalar::any([!has_b, is_not_after(&a, &b, order)])]);
     let either = |(id, ours): (&ColumnId, &Scalar)| match &b.columns[id] {
         theirs if theirs == ours => (*id, ours.clone()),
         theirs => (*id, is_first.clone().choose(ours.clone(), theirs.clone())),
     };
-    Branch { columns: a.columns.iter().map(either).collect(), select: a.select }
+    Branch { columns: a.columns.iter().map(either).collect(), select: Select { filter, ..a.select } }
 }
 
 /// The one row that some conditions leave, given another.

@@ -5,6 +5,7 @@ use trefoil_sql::{ColumnId, ColumnSet, Rel, Scalar, WindowFunction};
 use super::partitions::WindowRows;
 use super::{Branch, Translator};
 use crate::demand::ignore_duplicates;
+use crate::timeline::logical::choices::{Extremes, as_case};
 use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::layers::Contribution;
 use crate::timeline::{Obstacle, Planned};
@@ -22,6 +23,9 @@ impl Translator<'_, '_> {
         let Rel::Window { partition, .. } = rows.rel else { unreachable!("the caller has matched a window") };
         if let Some(joined) = self.over_one_side(&branches, rows) {
             return Ok(joined);
+        }
+        if let Some(pieces) = self.with_choices_made(&branches, rows.read) {
+            return self.within_keys(pieces, rows);
         }
         let lots = self.lots_of_partitions(branches, partition).ok_or(Obstacle::ListsPairs)?;
         let over_lot = |lot: Vec<Branch>| {
@@ -61,6 +65,26 @@ impl Translator<'_, '_> {
             branch.clone().with(Vec::from_iter(functions.iter().map(value)))
         };
         Some(branches.iter().zip(own_rows).map(with_values).collect())
+    }
+
+    /// The same rows in more branches, if one of the columns `read` chooses between the values of two rows.
+    fn with_choices_made(&mut self, branches: &[Branch], read: &ColumnSet) -> Option<Vec<Branch>> {
+        let mut pieces = Vec::new();
+        for branch in branches {
+            let as_choice =
+                |id: &ColumnId| Some((*id, as_case(&self.form, &branch.columns[id], Extremes::OfDates)?));
+            let Some((id, (choices, otherwise))) = read.iter().find_map(as_choice) else {
+                pieces.push(branch.clone());
+                continue;
+            };
+            let mut rest = branch.clone();
+            for (when, then) in choices {
+                pieces.extend(self.restrict(rest.clone().with([(id, then)]), [when.clone()]));
+                rest.select.filter.push(self.form.not_true(when));
+            }
+            pieces.extend(self.restrict(rest.with([(id, otherwise)]), []));
+        }
+        (branches.len() + 1..=MAX_LOTS).contains(&pieces.len()).then_some(pieces)
     }
 
     /// The same rows in several lots that have no partition in common. Where a `partition` reads two rows, there is a
