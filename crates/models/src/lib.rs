@@ -145,7 +145,7 @@ impl Model {
         if limits.is_some() {
             let (message, is_small) = report.errors.remove(0);
             faults.raise(rows::ONE_ROW, is_small, &message);
-            faults = faults.merged();
+            faults = faults.merged(&message);
         }
         report.errors.splice(..0, faults.flags(c));
         Ok(report.finish(c))

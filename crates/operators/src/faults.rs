@@ -60,10 +60,15 @@ impl Faults {
         self.raised.is_empty()
     }
 
-    /// The same faults under one message, which does not say which of them was raised.
-    pub fn merged(self) -> Faults {
-        let messages: Vec<_> = self.raised.keys().rev().map(String::as_str).collect();
-        let (message, mut merged) = (messages.join("\nor else: "), Faults::default());
+    /// The same faults under one message, which does not say which of them was raised. It lists the `likeliest` first.
+    pub fn merged(self, likeliest: &str) -> Faults {
+        let mut messages: Vec<_> = self.raised.keys().rev().map(String::as_str).collect();
+        messages.sort_by_key(|message| *message != likeliest);
+        let (mut message, mut merged) = (messages.join("\nor else: "), Faults::default());
+        if messages.len() > 1 {
+            message
+                .insert_str(0, "the query has failed for one of these reasons, and nobody is told which:\n");
+        }
         for (&shape, wires) in self.raised.values().flatten() {
             wires.iter().for_each(|&rows| merged.raise(shape, rows, &message));
         }

@@ -52,6 +52,10 @@ impl Guard<'_> {
             if !of.is_scale() {
                 counts.extend(self.complement(across, patient, id, of));
                 counts.extend(self.passed_over(across, patient, of));
+                for lost in self.lost_in_cell(across.input(), of) {
+                    let count = self.count(across, patient, lost);
+                    counts.push(self.unless_nobody(count));
+                }
                 // A condition within the value, such as a factor, may well drop no row.
                 if self.known.lineage.of(&of.argument).has_condition && across.counted_by(of) != Some(patient)
                 {
@@ -171,7 +175,7 @@ impl Guard<'_> {
         groups.chosen_by.extend(supports.iter().filter(|_| !self.disclosure.suppresses));
         for (id, cell) in cells {
             if !self.known.flags.contains(id) {
-                groups.columns.entry(*id).or_default().extend(self.lost_values(&rows, patient, cell));
+                groups.columns.entry(*id).or_default().extend(self.lost_below(&rows, cell));
             }
         }
         supports.extend((!counts.is_empty()).then(|| Support::exactly(node.materialize(outside, self.ids))));

@@ -182,7 +182,8 @@ impl Disclosure {
     /// What the researcher is told when the answer is withheld.
     pub fn withheld_message(self) -> String {
         let but = if self.clearance == Clearance::SelfService { " in it or outside it" } else { "" };
-        let or_none = if self.shows_zeros { "" } else { ", or none" };
+        let or_none =
+            if self.shows_zeros { "" } else { ", or none, like a group without a match in a LEFT JOIN" };
         format!(
             "withheld by the disclosure policy: a cell has fewer than {} patients{but}{or_none}. Use wider groups; \
              or, to mask such cells, put `SET small_cells = 'mark';` before the query",

@@ -60,18 +60,23 @@ impl Load {
 }
 
 impl Guard<'_> {
-    /// The patients who lose one of the values of a `cell` of some `rows`: within its own expression, and at each step below.
-    pub(crate) fn lost_values(&mut self, rows: &Rel, patient: ColumnId, cell: &Aggregate) -> Set {
+    /// The conditions of which each picks the `rows` that lose a value within the `cell`'s own expression.
+    pub(crate) fn lost_in_cell(&self, rows: &Rel, cell: &Aggregate) -> BTreeSet<Scalar> {
         let not_null = rows.not_null(self.schema);
-        let (flows, mut counted) = (self.flows_into(cell, true, &not_null), Vec::new());
-        for (load, passes) in &flows {
-            let lacks = self.lacks(*load, &not_null);
-            let keeps = simplify(Scalar::any([lacks.clone(), passes.clone()]));
+        let flows = self.flows_into(cell, true, &not_null).into_iter();
+        let lost = flows.filter_map(|(load, passes)| {
             // If every row has the load, the cell's other counts have these rows already.
-            if lacks != Scalar::FALSE && keeps != Scalar::TRUE {
-                counted.push((self.losing(rows.clone().aggregate(vec![patient], Vec::new()), &keeps), false));
-            }
-        }
+            let lacks = self.lacks(load, &not_null);
+            (lacks != Scalar::FALSE && passes != Scalar::TRUE)
+                .then(|| simplify(fails(&Scalar::any([lacks, passes]))))
+        });
+        lost.filter(|it| *it != Scalar::FALSE).collect()
+    }
+
+    /// For each step below a `cell` of some `rows`, the patients who lose one of its values there.
+    pub(crate) fn lost_below(&mut self, rows: &Rel, cell: &Aggregate) -> Set {
+        let flows = self.flows_into(cell, true, &rows.not_null(self.schema));
+        let mut counted = Vec::new();
         self.follow_loads(rows, flows.iter().map(|it| it.0).collect(), &tested_by(&flows), &mut counted);
         self.patients_in_each(counted)
     }

@@ -218,7 +218,11 @@ impl Comparison {
             self.allow(&new.name, format!("loses the {key}"));
         }
         for key in now.iter().filter(|key| !before.contains(key)) {
-            self.allow(&new.name, format!("gains the {key}, which no row of a later batch may repeat"));
+            let description = format!(
+                "gains the {key}, which no row of a later batch may repeat. Stored rows are not checked, and any that \
+                 share it count twice until their hospital runs `trefoil upload --refresh`"
+            );
+            self.allow(&new.name, description);
         }
         match [old, new].map(Table::describe_row_key) {
             [before, now] if before == now => {}

@@ -10,6 +10,11 @@ use crate::Position;
 /// The most losses in one report.
 pub const LOSSES_PER_REPORT: usize = 256;
 
+/// What a hospital is told to do about an opt-out list whose shares are lost.
+pub const LOST_LIST_REMEDY: &str = "No refresh takes the place of a lost list of patients. Send the list again with `trefoil \
+                                    withdraw --name NAME --patients FILE`, or else refresh with `--end-list NAME` and with all \
+                                    of its patients in --opt-outs";
+
 /// Something that was acknowledged to a hospital, and that the log lacks.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]

@@ -258,12 +258,27 @@ pub enum Reply {
     /// The answer to [`Request::LastChange`].
     #[n(50)]
     LastChange(#[n(0)] crate::Position),
-    /// The next few superseded batches, each with the number of its refresh's snapshot; none at the end.
+    /// The next few superseded batches; none at the end.
     #[n(51)]
-    Superseded(#[n(0)] Vec<(String, u64)>),
+    Superseded(#[n(0)] Vec<Superseded>),
 }
 
 trefoil_wire::message!(to_client Reply);
+
+/// A batch that a refresh has taken out.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Superseded {
+    /// The batch's name.
+    #[n(0)]
+    pub name: String,
+    /// The number of the refresh's snapshot.
+    #[n(1)]
+    pub snapshot: u64,
+    /// True if the batch is not yet deleted, and some of its shares are known to be lost.
+    #[n(2)]
+    pub is_lost: bool,
+}
 
 /// What an upload waits for, once its shares have arrived.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]

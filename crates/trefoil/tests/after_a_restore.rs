@@ -301,6 +301,81 @@ fn the_patients_of_a_lost_list_that_has_ended_leave_the_retained_snapshots_and_k
     assert_eq!([it.rows(), it.rows_in(&kept)], ["5,1 6,1 7,2", "5,1 6,1"]);
 }
 
+/// See journal/bugs/B4280.
+#[test]
+fn a_lost_list_whose_name_a_refresh_has_taken_is_sent_again_under_another() {
+    let mut it = Hospital::start(VISITS);
+    let kept = it.keep();
+    it.back_up();
+    it.withdraw("1", "out", "7");
+    it.act("1", "withdraw --batch out");
+    it.go_back();
+    it.present("5,1 6,1 7,2", "");
+    // This machine knows of no loss, so nothing could keep it from that name.
+    it.take("office", &REFRESH.replace("NAME", "out"));
+
+    let steps = it.advice("1");
+    assert_eq!(steps.len(), 3, "{steps:?}");
+    it.act("1", &steps[0].replace("FILE", "out.csv"));
+    it.follow("office", &[&steps[1], REFRESH]);
+    it.reopen();
+    assert_eq!([it.rows(), it.rows_in(&kept)], ["5,1 6,1 7,2", "5,1 6,1"]);
+}
+
+/// The log has the list `out`, whose shares are lost with all others of hospital 1. It lacks a later batch.
+fn with_a_list_s_shares_lost() -> Hospital {
+    let mut it = Hospital::start(VISITS);
+    it.withdraw("1", "out", "7");
+    it.back_up();
+    it.upload("1", "late", "8,1");
+    it.go_back_and("rm -r store-[01]/uploads store-[01]/timelines");
+    it.present("5,1 6,1 7,1 8,1", "7");
+    it
+}
+
+/// See journal/bugs/B4281.
+#[test]
+fn a_list_whose_shares_are_lost_is_sent_again_before_the_refresh() {
+    let mut it = with_a_list_s_shares_lost();
+    it.follow("1", &["withdraw --name=out --patients FILE", REFRESH]);
+    it.reopen();
+    assert_eq!(it.rows(), "5,1 6,1 8,1");
+}
+
+/// See journal/bugs/B4281.
+#[test]
+fn a_refresh_that_needs_a_lost_list_says_how_to_end_it_and_holds_up_no_other() {
+    let mut it = with_a_list_s_shares_lost();
+    it.advice("1");
+    let early = it.filled_in(REFRESH);
+    let early = crate::support::Ended::of(&mut it.site.command(&it.line("1", &early)));
+    it.take("1", &format!("{REFRESH} --end-list out"));
+    assert!(early.code == Some(3) && unwrapped(&early.stderr).contains("--end-list"), "{early:?}");
+    it.reopen();
+    assert_eq!(it.rows(), "5,1 6,1 8,1");
+}
+
+/// See journal/bugs/B4282.
+#[test]
+fn a_snapshot_that_awaits_a_withdrawal_is_not_said_to_await_a_refresh() {
+    let mut it = Hospital::start(VISITS);
+    let kept = it.keep();
+    it.upload("1", "faulty", "8,1");
+    it.back_up();
+    it.act("1", "withdraw --batch faulty");
+    it.go_back();
+    it.act("2", "confirm --nothing-sent");
+    it.reopen_with("--without-hospitals 1");
+    assert_eq!(it.rows(), "");
+    it.present("5,1 6,1 7,1", "");
+    it.take("1", REFRESH);
+
+    let said = it.rows_in(&kept);
+    assert!(said.contains("`trefoil batches`") && !said.contains("refresh"), "{said}");
+    it.follow("1", &["withdraw --batch=faulty"]);
+    assert_eq!(it.rows_in(&kept), "5,1 6,1 7,1");
+}
+
 /// See journal/bugs/L4002.
 #[test]
 fn a_lost_replacement_keeps_the_row_of_a_patient_who_has_consented_again() {

@@ -288,6 +288,30 @@ fn a_refresh_takes_the_place_of_batches_and_lists_that_two_parties_have_lost() {
     up.wait().unwrap();
 }
 
+/// See journal/bugs/B4266.
+#[test]
+fn a_superseded_batch_that_is_lost_is_named_with_the_step_that_works() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    upload(&network, 1, "a", &[("", "people", "person,hospital_id 1,1 2,1")]).succeeds();
+    let lost = raw_folders(&network);
+    run(&network, "researcher", "snapshots keep 1").succeeds();
+    refresh(&network, "q", &[2, 3], None).succeeds();
+    let is_shown_lost =
+        || run(&network, "hospital-1", "batches").succeeds().contains("2 (lost, and can only be withdrawn)");
+    assert!(!is_shown_lost());
+    network.kill(|_| true);
+    lost.iter().for_each(|folder| fs::remove_dir_all(folder).unwrap());
+    let mut up = network.dev("up").stderr(Stdio::null()).spawn().unwrap();
+    eventually(|| run(&network, "auditor", "status").stdout.matches("lost shares of batch").count() == 3);
+
+    assert!(is_shown_lost());
+    run(&network, "hospital-1", "withdraw --batch=a").succeeds();
+    assert!(!is_shown_lost());
+    withdraw(&network, "--name out --wait", "person 2").succeeds();
+    assert_eq!(rows(&network, "people"), "3,1");
+    up.wait().unwrap();
+}
+
 #[test]
 fn a_list_reaches_superseded_rows_whose_table_is_given_a_patient_column() {
     let ddl = "CREATE TABLE people (person INT); CREATE TABLE labs (who INT, n INT);

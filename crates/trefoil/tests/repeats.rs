@@ -321,6 +321,38 @@ fn rows_that_shared_a_key_before_it_was_unique_hold_up_no_withdrawal() {
     assert_eq!(rows(&network, "visits"), "1,1,10,1 1,1,10,2 1,1,11,3");
 }
 
+/// See journal/bugs/W4440.
+#[test]
+fn operators_and_hospitals_are_told_which_rows_a_new_key_has_not_checked() {
+    let network = Network::with_schema(&UNIQUE_VISITS.replace("PRIMARY KEY", "NOT NULL"), TWO);
+    let send = |name, rows| upload(&network, 1, name, &[("", "visits", &visits(rows))]);
+    let warned = |hospital| {
+        let listed = Ended::of(&mut network.client("batches", hospital));
+        assert_eq!(listed.code, Some(0));
+        listed.stderr
+    };
+    send("a", "1,1,10,1").succeeds();
+    send("b", "1,1,10,2").succeeds();
+    send("wrong", "1,1,12,2").succeeds();
+    Ended::of(&mut network.client("withdraw --batch wrong", "hospital-1")).succeeds();
+    withdraw(&network, "--name out", "person 9").succeeds();
+    let said = alter(&network, UNIQUE_VISITS).stderr;
+    assert!(said.contains("Stored rows are not checked") && said.contains("--refresh"), "{said}");
+
+    send("c", "1,1,11,3").succeeds();
+    assert_eq!(rows(&network, "visits"), "1,1,10,1 1,1,10,2 1,1,11,3");
+    let said = warned("hospital-1");
+    assert!(
+        said.contains("key (id) of visits is newer than \"a\", \"b\".") && said.contains("--refresh"),
+        "{said}"
+    );
+    assert_eq!(warned("hospital-2"), "");
+
+    send("all --refresh", "1,1,10,1 1,1,10,2 1,1,11,3").fails(2, &["key (id)"]);
+    send("all --refresh", "1,1,10,2 1,1,11,3").succeeds();
+    assert_eq!([rows(&network, "visits"), warned("hospital-1")], ["1,1,10,2 1,1,11,3", ""]);
+}
+
 #[test]
 fn a_batch_that_is_refused_for_a_key_leaves_no_shares() {
     let network = Network::with_schema(SCHEMA, TWO);

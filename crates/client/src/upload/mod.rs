@@ -2,6 +2,7 @@
 
 mod legacy;
 mod macs;
+mod new_keys;
 mod party;
 mod receipts;
 mod recheck;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
+pub use new_keys::unchecked_keys;
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};
 use recheck::Recheck;
@@ -40,6 +42,7 @@ use crate::schema::SchemaClient;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use trefoil_store::commit::PROPOSER;
+use trefoil_store::recovery::LOST_LIST_REMEDY;
 use trefoil_store::recovery::Step;
 pub use trefoil_store::upload::{Failure, Receipt, Wait};
 use trefoil_store::upload::{LostSharing, SignedReceipt, Stamp, Statement, check_name};
@@ -338,10 +341,11 @@ impl Listing {
             return Ok(());
         }
         let names: Vec<_> = self.lost.iter().map(|receipt| format!("{:?}", receipt.name.name)).collect();
-        Err(Failure::Unavailable(format!(
-            "the parties have lost shares of {}. Upload each again, with the same name and rows, or withdraw it",
-            names.join(", ")
-        )))
+        let mut remedy = "Upload each again, with the same name and rows, or withdraw it".to_owned();
+        if !self.advice.lost_lists.is_empty() {
+            remedy = format!("{remedy}. {LOST_LIST_REMEDY}");
+        }
+        Err(Failure::Unavailable(format!("the parties have lost shares of {}. {remedy}", names.join(", "))))
     }
 }
 
@@ -390,6 +394,7 @@ async fn list_against(
             }
             listing.acknowledged.sort_by_key(|batch| batch.receipt.fate.added);
             listing.lost.sort_by_key(|receipt| receipt.fate.added);
+            listing.advice.lost_lists = hospital.lists_among(&listing.lost).await?;
             return Ok(listing);
         }
         if Instant::now() > deadline {

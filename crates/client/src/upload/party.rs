@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use trefoil_store::recovery::{Due, Loss, StatedChange};
 use trefoil_store::upload::{
     AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Places, Receipt, Reply,
-    Request, SignedReceipt, Stamp, Statement, TableMacs, Wait,
+    Request, SignedReceipt, Stamp, Statement, Superseded, TableMacs, Wait,
 };
 use trefoil_store::{Folder, ObjectId, Position, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
@@ -83,9 +83,9 @@ impl Conversation {
         persist(ask).await
     }
 
-    /// The hospital's superseded batches, each with the number of its refresh's snapshot.
-    pub(super) async fn superseded(&self) -> Result<Vec<(String, u64)>, Failure> {
-        let request = |last: Option<&(String, u64)>| Request::Superseded(last.map(|(name, _)| name.clone()));
+    /// The hospital's superseded batches.
+    pub(super) async fn superseded(&self) -> Result<Vec<Superseded>, Failure> {
+        let request = |last: Option<&Superseded>| Request::Superseded(last.map(|it| it.name.clone()));
         let read = |reply| Ok(Some(if let Reply::Superseded(page) = reply { page } else { Vec::new() }));
         self.pages(request, read).await
     }

@@ -24,6 +24,8 @@ pub struct Advice {
     is_awaited: bool,
     /// This machine's changes that the log lacks.
     lost: Vec<Receipt>,
+    /// The lists in force whose shares are lost. A refresh would have to read them.
+    pub(super) lost_lists: Vec<String>,
 }
 
 impl Advice {
@@ -80,7 +82,8 @@ impl fmt::Display for Advice {
         }
         write!(f, " Run `trefoil batches` on each of your other machines, and then take these steps:")?;
         let quote = |text: &str| shlex::try_quote(text).unwrap_or_default().into_owned();
-        self.steps.iter().try_for_each(|step| match step {
+        let lost_lists = Vec::from_iter(self.lost_lists.iter().cloned().map(Due::SendList));
+        lost_lists.iter().chain(&self.steps).try_for_each(|step| match step {
             Due::SendList(name) => write!(f, "\ntrefoil withdraw --name={} --patients FILE", quote(name)),
             Due::EndList(name) | Due::Withdraw(name) => {
                 write!(f, "\ntrefoil withdraw --batch={}", quote(name))
@@ -162,7 +165,19 @@ impl Hospital {
             steps: answers.iter().flatten().filter(is_seconded).cloned().collect(),
             is_awaited: answers.iter().any(|it| !it.is_empty()),
             lost,
+            lost_lists: Vec::new(),
         })
+    }
+
+    /// The names of those `batches` that are lists of patients.
+    pub(super) async fn lists_among(&self, batches: &[Receipt]) -> Result<Vec<String>, Failure> {
+        let mut lists = Vec::new();
+        for id in BTreeSet::from_iter(batches.iter().map(|it| it.schema)) {
+            let schema = self.schemas.record(id).await?.version.schema;
+            let own = batches.iter().filter(|it| it.schema == id && receipts::is_list(it, &schema));
+            lists.extend(own.map(|it| it.name.name.clone()));
+        }
+        Ok(lists)
     }
 
     /// Fails if other steps must come before this one, which is about the batch `name`.

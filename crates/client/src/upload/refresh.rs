@@ -7,7 +7,7 @@ use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 use trefoil_schema::Schema;
 use trefoil_store::recovery::Step;
-use trefoil_store::upload::{Stamp, check_name};
+use trefoil_store::upload::{Stamp, Superseded, check_name};
 use trefoil_store::{BatchKind, Digest, OptOuts, Position, Refresh};
 use trefoil_wire::Profile;
 
@@ -231,10 +231,11 @@ impl Hospital {
     }
 }
 
-/// The batches that two parties call superseded, each with the number of its refresh's snapshot.
-pub async fn superseded(profile: &Profile) -> Result<BTreeMap<String, u64>, Failure> {
+/// The batches that two parties call superseded, by name. Two of any three agree on whether one is lost.
+pub async fn superseded(profile: &Profile) -> Result<BTreeMap<String, Superseded>, Failure> {
     let hospital = Hospital::new(profile)?;
     let said = try_join_all(hospital.parties.iter().map(Conversation::superseded)).await?;
     let said = Vec::from_iter(said.into_iter().map(BTreeSet::from_iter));
-    Ok((0..said.len()).flat_map(|party| &said[party] & &said[(party + 1) % said.len()]).collect())
+    let agreed = (0..said.len()).flat_map(|party| &said[party] & &said[(party + 1) % said.len()]);
+    Ok(agreed.map(|it| (it.name.clone(), it)).collect())
 }

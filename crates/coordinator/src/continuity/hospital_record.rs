@@ -81,6 +81,21 @@ impl Situation {
         rows.any(|it| it.withdrawn.is_none() && it.added > since)
     }
 
+    /// The name under which the list `own`, whose end is the `loss`, is sent again. If rows have since taken its own name,
+    /// it gets one that no other list has by accident, since that list would be ended in its place.
+    fn name_for_list(&self, own: &str, loss: &Loss) -> String {
+        let is_taken =
+            |name: &str| self.batch(name).is_some_and(|it| it.kind != Kind::List && it.time_s > loss.time_s);
+        let other = |turn: u64| {
+            format!(
+                "{own:.40}-again-{:.16}",
+                Digest::of("trefoil lost list", &(own, loss.snapshot, turn)).to_string()
+            )
+        };
+        let mut names = std::iter::once(own.to_owned()).chain((0..).map(other));
+        names.find(|name| !is_taken(name)).expect("the log has only so many names")
+    }
+
     fn ends_with(&self, change: &StatedChange) -> bool {
         let number = match change {
             StatedChange::Nothing => Some(0),
@@ -170,6 +185,7 @@ impl HospitalRecord {
         let mut dues = Vec::from_iter(refreshed.is_none().then_some(Due::Refresh));
         let Lost::Withdrawal(name) = &loss.change else { return dues };
         let was_list = self.losses.keys().any(|it| matches!(&it.change, Lost::List(list) if list == name));
+        let name = &if was_list { now.name_for_list(name, loss) } else { name.clone() };
         match now.batch(name) {
             // It is the list that had ended, or the one that was sent again under its name.
             Some(list) if list.kind == Kind::List && (list.time_s <= loss.time_s || was_list) => {

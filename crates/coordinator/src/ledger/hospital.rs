@@ -140,7 +140,7 @@ impl UploadSession {
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
             Request::LastChange => self.ledger.last_change_by(self.hospital).await.map(Reply::LastChange),
             Request::Superseded(after) => {
-                self.ledger.superseded(self.hospital, after).await.map(Reply::Superseded)
+                self.uploads.repair.superseded(self.hospital, after).await.map(Reply::Superseded)
             }
             Request::CheckErasing => self.uploads.commit.check_erasing().await.map(|()| Reply::Noted),
         }

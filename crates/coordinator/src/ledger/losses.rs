@@ -9,8 +9,9 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::time::sleep;
 use trefoil_protocol::status::Losses;
+use trefoil_store::recovery::LOST_LIST_REMEDY;
 use trefoil_store::upload::Failure;
-use trefoil_store::{BatchName, Dataset, Folder, ObjectId};
+use trefoil_store::{BatchKind, BatchName, Dataset, Folder, ObjectId};
 
 use super::intake::PendingChange;
 use super::parties::Request;
@@ -150,16 +151,20 @@ impl Repair {
             return Ok(());
         }
         let history = self.ledger.log.history();
-        let describe = |name: &BatchName| match history.batch(name).map(|(batch, _)| batch.kind) {
-            Some(trefoil_store::BatchKind::Patients) => {
-                format!("{name} (a list of patients with lost shares)")
-            }
-            _ => name.to_string(),
+        let is_list =
+            |name: &BatchName| history.batch(name).is_some_and(|(it, _)| it.kind == BatchKind::Patients);
+        let describe = |name: &BatchName| match is_list(name) {
+            true => format!("{name} (a list of patients with lost shares)"),
+            false => name.to_string(),
+        };
+        let remedy = match in_the_way.iter().any(is_list) {
+            true => LOST_LIST_REMEDY,
+            false => "A refresh by their hospital takes their place too",
         };
         let names: Vec<_> = in_the_way.iter().take(MAX_NAMED).map(describe).collect();
         Err(Failure::Unavailable(format!(
             "the change stays pending until the batches with lost shares are uploaded again or withdrawn too: {} \
-             ({} in all). A refresh by their hospital takes their place too",
+             ({} in all). {remedy}",
             names.join(", "),
             in_the_way.len()
         )))

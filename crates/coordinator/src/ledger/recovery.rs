@@ -177,8 +177,8 @@ impl Ledger {
             |&it: &u32| self.situation_of(it).first_rows() <= origin && !self.dues_of(it).is_empty();
         left_out.into_iter().find(is_awaited).map_or(Ok(()), |hospital| {
             Err(Failure::Refused(format!(
-                "snapshot {number} has rows of hospital {hospital}, which has not answered since a restore. It can be read \
-                 again once that hospital has refreshed"
+                "snapshot {number} has rows of hospital {hospital}, which has not answered in full since a restore. It can be \
+                 read again once that hospital has taken the steps that `trefoil batches` shows it"
             )))
         })
     }

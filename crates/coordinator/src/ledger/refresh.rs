@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trefoil_store::upload::{Failure, check_name};
-use trefoil_store::{Batch, BatchKind, BatchName, Change, Digest, History, Position, StoreError};
+use trefoil_store::upload::{Failure, Superseded, check_name};
+use trefoil_store::{Batch, BatchKind, BatchName, Change, Digest, History, Position, Refresh, StoreError};
 use trefoil_wire::Release;
 
-use super::Ledger;
 use super::collect::Collector;
 use super::intake::PendingChange;
 use super::merge::Commit;
+use super::{Ledger, Repair};
 
 const SUPERSEDED_PER_PAGE: usize = 1000;
 
@@ -113,21 +113,25 @@ impl Ledger {
         self.check_can_refresh().await?;
         Ok(self.log.history().last_change_by(hospital))
     }
+}
 
+impl Repair {
     /// The next few of a hospital's superseded batches, by name.
     pub(super) async fn superseded(
         &self,
         hospital: u32,
         after: Option<String>,
-    ) -> Result<Vec<(String, u64)>, Failure> {
-        self.await_caught_up().await?;
-        let history = self.log.history();
+    ) -> Result<Vec<Superseded>, Failure> {
+        self.ledger.await_caught_up().await?;
+        let lost = self.lost_batches();
+        let history = self.ledger.log.history();
         let names = history.batches().map(|(batch, _)| &batch.name);
         let own = names.filter(|it| it.hospital == hospital && Some(&it.name) > after.as_ref());
-        Ok(own
-            .filter_map(|it| Some((it.name.clone(), history.superseded_in(it)?)))
-            .take(SUPERSEDED_PER_PAGE)
-            .collect())
+        let describe = |it: &BatchName| {
+            let snapshot = history.superseded_in(it)?;
+            Some(Superseded { name: it.name.clone(), snapshot, is_lost: lost.contains(it) })
+        };
+        Ok(own.filter_map(describe).take(SUPERSEDED_PER_PAGE).collect())
     }
 }
 
@@ -159,7 +163,8 @@ impl Collector {
 
 impl Commit {
     /// For the proposer: those of the `admitted` changes that wait, because a refresh shares an entry with no other change of
-    /// its hospital. The earlier change goes first. But if the hospital has lost batches, the others may never be merged.
+    /// its hospital. The earlier change goes first. But if the hospital has lost batches or lists, only a refresh that
+    /// supersedes them all may ever be merged.
     pub(super) async fn beside_a_refresh(
         self: &Arc<Self>,
         admitted: impl Iterator<Item = Digest>,
@@ -179,10 +184,16 @@ impl Commit {
         }
         let (lost, mut deferred) = (self.repair.batches_lost_anywhere().await, BTreeSet::new());
         for (hospital, changes) in by_hospital {
-            let has_lost =
-                lost.iter().any(|it| it.hospital == hospital && self.ledger.log.history().is_live(it));
-            let (_, first) =
-                changes.iter().find(|(_, refresh)| has_lost && refresh.is_some()).unwrap_or(&changes[0]);
+            let history = self.ledger.log.history();
+            let own =
+                BTreeSet::from_iter(lost.iter().filter(|it| it.hospital == hospital && history.is_live(it)));
+            let cures = |refresh: &Refresh| {
+                !own.is_empty() && own.is_subset(&history.superseded_by(hospital, refresh).collect())
+            };
+            let (_, first) = changes
+                .iter()
+                .find(|(_, refresh)| refresh.as_ref().is_some_and(cures))
+                .unwrap_or(&changes[0]);
             deferred
                 .extend(changes.iter().filter(|(_, refresh)| refresh != first).map(|(digest, _)| *digest));
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_ingest::{Stamp, UniqueKeys, keyed_tables, named_columns};
-use trefoil_schema::{Schema, Table, UniqueKey};
+use trefoil_schema::Schema;
 use trefoil_store::upload::Failure;
 use trefoil_store::{BatchKind, BatchName, Change, Digest, RecordedSchema, SchemaId};
 
@@ -26,12 +26,8 @@ pub(super) struct Undoing {
 
 /// Whether `earlier` has this unique key of `schema` too.
 fn has_key(earlier: &Schema, schema: &Schema, (table, key): (usize, usize)) -> bool {
-    fn named<'a>(table: &'a Table, key: &UniqueKey) -> (BTreeSet<&'a String>, bool) {
-        (key.columns.iter().map(|&it| &table.columns[it].name).collect(), key.nulls_are_equal)
-    }
     let table = &schema.tables[table];
-    let wanted = named(table, &table.unique_keys[key]);
-    earlier.table(&table.name).is_some_and(|old| old.unique_keys.iter().any(|it| named(old, it) == wanted))
+    earlier.table(&table.name).is_some_and(|old| table.unique_keys[key].is_in(table, old))
 }
 
 impl Ledger {

@@ -454,10 +454,8 @@ fn days_that_are_zero_for_all_but_a_few_pad_no_sum() {
     network.answers(&[&many]);
 }
 
-/// See journal/bugs/S4185.
-#[test]
-#[should_panic(expected = "one patient's charge is told")]
-fn known_issue_another_group_s_losses_hide_the_one_patient_who_loses_a_value() {
+/// Which of two groups' sums a `query` shows. Its condition takes one patient's charge from the first, and twenty from the second.
+fn shown_beside_many_losses(query: &str) -> Vec<bool> {
     let visit = |who: usize, day: usize| {
         let charge = if who < 80 { (day + who % 4).to_string() } else { String::new() };
         format!("{who},1,{},2020-01-{day:02},1,IP,{},E041,7,{charge}", 100 * who + day, 3 + who % 2)
@@ -469,7 +467,36 @@ fn known_issue_another_group_s_losses_hide_the_one_patient_who_loses_a_value() {
     ];
     let network = Network::of(Disclosure::self_service(11), SCHEMA, |schema| data_of(schema, &tables));
     let kept = "charge > 0 AND EXTRACT(DAY FROM admit_date) <> 15 AND (dx_group = 3 OR charge > 2)";
-    let sums = format!("SELECT dx_group, SUM(charge) FILTER (WHERE {kept}) FROM encounters GROUP BY 1");
-    let rows = network.ask(&format!("{SUPPRESS} {sums} ORDER BY 1")).unwrap();
-    assert!(rows[0][1].is_none(), "one patient's charge is told");
+    let rows = network.ask(&format!("{SUPPRESS} {} GROUP BY 1 ORDER BY 1", query.replace("KEPT", kept)));
+    rows.unwrap().iter().map(|row| row[1].is_some()).collect()
+}
+
+/// See journal/bugs/S4185.
+#[test]
+fn another_group_s_losses_hide_no_patient_who_loses_a_value_within_a_cell() {
+    for cell in [
+        "SUM(charge) FILTER (WHERE KEPT)",
+        "SUM(CASE WHEN KEPT THEN charge END)",
+        "AVG(CASE WHEN KEPT THEN charge ELSE 0 END)",
+    ] {
+        let shown = shown_beside_many_losses(&format!("SELECT dx_group, {cell} FROM encounters"));
+        assert_eq!(shown, [false, true], "{cell}");
+    }
+}
+
+/// See journal/bugs/S4185.
+#[test]
+#[should_panic(expected = "one patient's charge is told")]
+fn known_issue_another_group_s_losses_hide_the_one_patient_who_loses_a_value() {
+    let shown = shown_beside_many_losses("SELECT dx_group, SUM(charge) FROM encounters WHERE KEPT");
+    assert!(!shown[0], "one patient's charge is told");
+}
+
+/// See journal/bugs/S4443.
+#[test]
+#[should_panic(expected = "one patient's visit is told")]
+fn known_issue_nulls_pad_a_count_whose_condition_implies_a_value() {
+    let count = "COUNT(charge) FILTER (WHERE charge > 0 AND EXTRACT(DAY FROM admit_date) <> 15)";
+    let shown = shown_beside_many_losses(&format!("SELECT hospital_id, {count} FROM encounters"));
+    assert!(!shown[0], "one patient's visit is told");
 }

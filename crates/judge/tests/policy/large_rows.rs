@@ -489,16 +489,15 @@ fn in_self_service_small_other_groups_do_not_take_the_large_one() {
 #[test]
 fn in_self_service_a_few_who_are_outside_a_large_cell_do_not_take_its_row() {
     let network = Network::new(Disclosure::self_service(11));
-    // The patients who lose a value that may be NULL are counted over all groups, so they mask both cells.
-    for (cell, shown) in [
-        ("SUM(zip3 * LEAST(birth_year - 1900, 1))", [false, false]),
-        ("SUM(birth_year * LEAST(birth_year - 1900, 1))", [true, false]),
-        ("AVG(GREATEST(birth_year, 1901))", [true, false]),
+    for cell in [
+        "SUM(zip3 * LEAST(birth_year - 1900, 1))",
+        "SUM(birth_year * LEAST(birth_year - 1900, 1))",
+        "AVG(GREATEST(birth_year, 1901))",
     ] {
         let halves = format!("SELECT birth_year < 1951, {cell} FROM patients GROUP BY 1");
         network.loses_no_row(&[&format!("{halves} ORDER BY 2"), &format!("{halves} HAVING {cell} > 0")]);
         let rows = network.ask(&format!("{SUPPRESS} {halves} ORDER BY 1")).unwrap();
-        assert_eq!(Vec::from_iter(rows.iter().map(|row| row[1].is_some())), shown, "{cell}");
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row[1].is_some())), [true, false], "{cell}");
     }
     network.loses_no_row(&[
         "SELECT birth_year < 1951, COUNT(*) FILTER (WHERE birth_year > 1900) FROM patients GROUP BY 1 ORDER BY 2",

@@ -350,7 +350,6 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
         rows.entry((number(&it[2]), number(&it[3]))).or_default().push(row);
         summed.entry((number(&it[2]), SUBTOTAL)).or_default().push(row);
     }
-    let lose_x = Patients::of(rows.values().flatten().filter(|row| row.has_x && !row.flag)).count();
     let in_any_group = Patients::of(rows.values().flatten()).count();
     // Self-service takes no percentile of pairs of events.
     let cells = CELLS.len() - usize::from(is_self_service && source.tables.contains(&"medications"));
@@ -373,6 +372,7 @@ fn cut(choices: &mut Choices, postgres: &mut Postgres, is_self_service: bool) ->
             } else {
                 dropped < LEAST || is_few(own - passing)
             };
+            let lose_x = Patients::of(rows.iter().filter(|row| row.has_x && !row.flag)).count();
             let has_few_beside = is_self_service
                 && (few_are_outside
                     || needs_flag && few_are_dropped

@@ -179,6 +179,28 @@ fn an_answer_without_a_limit_gets_the_room_that_the_budget_pays_for() {
     assert!(too_few.unwrap_err().contains("more than 1 rows"));
 }
 
+/// See journal/bugs/B4442.
+#[test]
+fn a_short_answer_that_is_withheld_for_a_group_without_a_match_is_not_said_to_be_too_long() {
+    let network = network();
+    let ask = |setting: &str, bits| {
+        let sql = format!(
+            "{setting} SELECT dx_group, a.n, b.n, 100.0 * b.n / a.n FROM (SELECT dx_group, COUNT(*) AS n FROM encounters
+             WHERE admit_date < DATE '2020-01-03' AND dx_group <> 99 GROUP BY 1) AS a LEFT JOIN (SELECT dx_group, COUNT(*) AS n
+             FROM encounters WHERE length_of_stay = 0 AND dx_group <> 99 GROUP BY 1) AS b USING (dx_group) ORDER BY 1"
+        );
+        let options =
+            Options { disclosure: Some(network.disclosure), query_bits: Some(bits), ..Options::default() };
+        network.plain.run_with(&sql, &options).map(|run| run.rows.len()).map_err(|error| error.to_string())
+    };
+    assert_eq!(ask(SUPPRESS, 1 << 15), Ok(2));
+    let said = ask("", 1 << 15).unwrap_err();
+    let lines = Vec::from_iter(said.lines());
+    assert!(lines[0].contains("one of these reasons") && !lines[0].contains("more than"), "{said}");
+    assert!(lines[1].contains("or none") && lines[1].contains("without a match"), "{said}");
+    assert!(lines[2].contains("more than"), "{said}");
+}
+
 /// For rows that are scarce; `extraction` has a better attack on common ones. Each group is large, and has one chosen row, whose values two sums tell. They are packed into
 /// as many bits as they have, and `HAVING` leaves no row of the result unused.
 #[test]

@@ -64,6 +64,7 @@ impl CellChecks {
                 }
             }
         }
-        faults.merged()
+        let (OnSmall::Suppress { message, .. } | OnSmall::Withhold { message, .. }) = &self.action;
+        faults.merged(message)
     }
 }

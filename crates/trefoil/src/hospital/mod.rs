@@ -258,19 +258,22 @@ pub async fn batches(arguments: Batches) -> Result<(), Failure> {
     let (profile, receipts) = (arguments.profile.load()?, arguments.profile.notes());
     let listing = upload::list_batches_after(&profile, &receipts).await?;
     let superseded = upload::superseded(&profile).await?;
-    let batches = Vec::from_iter(listing.acknowledged.iter().map(|acknowledgment| Listed {
-        acknowledgment,
-        superseded_in: superseded.get(&acknowledgment.receipt.name.name),
+    let batches = Vec::from_iter(listing.acknowledged.iter().map(|acknowledgment| {
+        let superseded = superseded.get(&acknowledgment.receipt.name.name);
+        let is_lost = superseded.is_some_and(|it| it.is_lost);
+        Listed { acknowledgment, superseded_in: superseded.map(|it| it.snapshot), is_lost }
     }));
     let headings = ["batch", "time (UTC)", "padded rows", "added in", "withdrawn in", "superseded in"];
     let rows = batches.iter().map(|it| {
-        [row(&it.acknowledgment.receipt), vec![it.superseded_in.map(u64::to_string).unwrap_or_default()]]
-            .concat()
+        let lost = if it.is_lost { " (lost, and can only be withdrawn)" } else { "" };
+        let superseded = it.superseded_in.map(|number| format!("{number}{lost}"));
+        [row(&it.acknowledgment.receipt), vec![superseded.unwrap_or_default()]].concat()
     });
     println!("{}", if arguments.json { json(&batches) } else { grid(headings, rows).to_string() });
     let lost_shares = listing.check_none_is_lost();
     if listing.advice.has_losses() {
-        let lost_shares = lost_shares.err().map(|it| format!("{it}, unless a refresh takes its place. "));
+        let lost_shares =
+            lost_shares.err().map(|it| format!("{it}. A refresh takes the place of lost rows. "));
         return Err(Failure::new(
             Exit::Tampered,
             format!("{}{}", lost_shares.unwrap_or_default(), listing.advice),
@@ -279,7 +282,11 @@ pub async fn batches(arguments: Batches) -> Result<(), Failure> {
     if !listing.advice.is_empty() {
         warn(&listing.advice.to_string());
     }
-    Ok(lost_shares?)
+    lost_shares?;
+    let live = batches.iter().filter(|it| it.superseded_in.is_none()).map(|it| &it.acknowledgment.receipt);
+    let live = Vec::from_iter(live.filter(|it| it.fate.withdrawn.is_none()));
+    upload::unchecked_keys(&profile, &live).await?.iter().for_each(|warning| warn(warning));
+    Ok(())
 }
 
 #[derive(serde::Serialize)]
@@ -287,7 +294,10 @@ struct Listed<'a> {
     #[serde(flatten)]
     acknowledgment: &'a Acknowledgment,
     #[serde(skip_serializing_if = "Option::is_none")]
-    superseded_in: Option<&'a u64>,
+    superseded_in: Option<u64>,
+    /// Whether shares of a superseded batch are lost.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    is_lost: bool,
 }
 
 fn row(receipt: &Receipt) -> Vec<String> {
