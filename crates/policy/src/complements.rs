@@ -178,25 +178,6 @@ impl Guard<'_> {
                 groups.columns.entry(*id).or_default().extend(self.lost_below(&rows, cell));
             }
         }
-        let mut counted = Vec::<(Rel, Support)>::new();
-        for (id, cell) in cells.iter().filter(|_| !keys.is_empty()) {
-            if self.known.flags.contains(id) {
-                continue;
-            }
-            for lost in self.lost_to_filters(&rows, cell) {
-                let known = counted.iter().find(|it| it.0 == lost).map(|it| it.1);
-                let support = known.unwrap_or_else(|| {
-                    let count = self.ids.fresh(Type::Integer);
-                    let losers = lost.clone().aggregate(keys.clone(), vec![(count, count_of(patient))]);
-                    let count = self.look_up(&mut node, &keys, &losers, count);
-                    let support =
-                        Support::exactly(node.materialize(self.unless_nobody(count.into()), self.ids));
-                    counted.push((lost, support));
-                    support
-                });
-                groups.columns.entry(*id).or_default().insert(support);
-            }
-        }
         supports.extend((!counts.is_empty()).then(|| Support::exactly(node.materialize(outside, self.ids))));
         groups
             .columns

@@ -81,51 +81,6 @@ impl Guard<'_> {
         self.patients_in_each(counted)
     }
 
-    /// For each filter on the way of a `cell`'s values, the `rows` that would be there if it kept just the values that it loses.
-    /// The search ends at a step that reads several rows together.
-    pub(crate) fn lost_to_filters(&self, rows: &Rel, cell: &Aggregate) -> Vec<Rel> {
-        let flows = self.flows_into(cell, true, &rows.not_null(self.schema));
-        self.with_a_filter_reversed(
-            rows,
-            &flows.iter().map(|it| it.0).filter(|it| *it != Load::Row).collect(),
-        )
-    }
-
-    fn with_a_filter_reversed(&self, node: &Rel, loads: &BTreeSet<Load>) -> Vec<Rel> {
-        let is_row_by_row = matches!(
-            node,
-            Rel::Filter { .. }
-                | Rel::Project { .. }
-                | Rel::Join { kind: JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, .. }
-        );
-        if loads.is_empty() || !is_row_by_row {
-            return Vec::new();
-        }
-        let (inputs, mut reversed) = (node.inputs(), Vec::new());
-        let not_null = ColumnSet::from_iter(inputs.iter().flat_map(|it| it.not_null(self.schema)));
-        let flows =
-            Flows::from_iter(loads.iter().flat_map(|&load| self.flows_through(node, load, &not_null)));
-        if let Rel::Filter { input, .. } = node {
-            for (load, passes) in &flows {
-                let lost = simplify(fails(&Scalar::any([self.lacks(*load, &not_null), passes.clone()])));
-                reversed.extend((lost != Scalar::FALSE).then(|| input.clone().filter(lost)));
-            }
-        }
-        for (side, input) in inputs.into_iter().enumerate() {
-            let columns = input.columns();
-            let own =
-                flows.iter().map(|it| it.0).filter(|it| it.column().is_some_and(|id| columns.contains(&id)));
-            for below in self.with_a_filter_reversed(input, &own.collect()) {
-                let mut sides = 0..;
-                reversed.push(
-                    node.clone()
-                        .map_inputs(&mut |it| if sides.next() == Some(side) { below.clone() } else { it }),
-                );
-            }
-        }
-        reversed
-    }
-
     /// Adds what `node` and the nodes below it lose of the `loads` of its rows. The `tested` columns decide whether
     /// those get further.
     fn follow_loads(
