@@ -45,12 +45,31 @@ The saving is a change of its own. The courses along a list (`lists.rs`) were so
 ## What failed
 
 - The first version refused two queries. A filter for the first of some pairs cannot be negated without listing them, so under `Dropped::AtLeast` it counts the patients who lose all their values. And an identifier in `COUNT(DISTINCT ...)` is no value.
-- A cell's own expression was first counted in each group. That masked so much that a generated test had too few cells to show, and a filter gives the same answer with the weaker count.
+- A cell's own expression was first counted in each group. A generated test then had too few cells to show, so it was counted over all groups. That was a mistake, which the next section undoes.
 - A filter narrows its column's bounds for the whole query, so `charge >= 1` would have made the zeros below it invisible. `Bounds::can_be_zero` answers for the column as it was made.
+
+## Counting in each group
+
+The count over all groups erred both ways: it masked groups that lose nothing (B4441), and let one group's losses hide another's (S4185). So a cell's own expression is counted in each group again.
+The cells that the generated test of digits lost are those in which 7 or 8 of a group's 30 patients have a zero replaced by a default, and those are rightly masked. That test keeps its queries and its assertions, and has a third more with large cells.
+
+These figures are counted by `costs --self-service`, in gates a stored row.
+
+| on all 1,429 queries of `workload/` | refused | weighted mean | weighted 95th percentile | geometric mean |
+| --- | --- | --- | --- | --- |
+| over all groups (48f3a9b1) | 114 | 395.5 | 1,587 | 157.5 |
+| in each group | 114 | 395.3 | 1,587 | 157.4 |
+
+Eight queries change, from 27% less to 11% more.
+
+**The same for `WHERE` was built and removed** (dbae5f05). For each filter on a value's way, it ran the query again with just the rows that lose the value there, and counted their patients by the query's keys.
+Of the 100 queries of `held-out-5` it refused two more, and made seven cost 6 to 73% more. Only its costs were counted, and its masks were never judged.
+It is not general either. It leaves the conditions of joins, and filters below a patient's total, a window or an outer join, where the rows that are lost do not say which group they would have been in.
+A researcher would move the condition there, or subtract two large cells, so the rule would cost honest queries and stop nobody.
 
 ## What stays
 
-- A condition is counted as a whole and over all groups, so a term that takes many patients' values hides one beside it. That is the subtraction of two large cells.
+- A condition is counted as a whole, and below the grouping over all groups, so a term that takes many patients' values hides one beside it. That is the subtraction of two large cells.
 - For a column that can be neither NULL nor zero, inner joins are left to the older counts. Those pass over the patients whom the other table lacks altogether, and whom no query can choose.
 - Flags and identifiers are no values. A count of patients over an outer join can differ by one with a condition, which tells that one such patient exists.
 - `next_visit_after_seizure` now sorts, to find the visits that no other has as its next.

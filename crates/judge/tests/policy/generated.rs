@@ -211,9 +211,10 @@ const CELLS: [&str; 3] = ["FOLD(PADDED)", "AVG(PADDED)", "COUNT(DISTINCT PADDED)
 const UNITE: &str = "CREATE FUNCTION either(bigint[], bigint[]) RETURNS bigint[] LANGUAGE sql AS 'SELECT ARRAY(SELECT UNNEST($1) UNION SELECT UNNEST($2))';
                      CREATE AGGREGATE unite(bigint[]) (sfunc = either, stype = bigint[], initcond = '{}');";
 
-/// A query of a key and a cell, and the same for PostgreSQL with the patients behind the cell.
-fn query_of_cells(choices: &mut Choices, ways: &[&str], cells: &[&str]) -> [String; 2] {
-    let rare = format!("birth_year < {}", 1950 + [1, 5, 10, 11, 20, 21, 22, 30, 45][choices.below(9)]);
+/// A query of a key and a cell, and the same for PostgreSQL with the patients behind the cell. One of the `counts` of
+/// patients have a value.
+fn query_of_cells(choices: &mut Choices, counts: &[u32], ways: &[&str], cells: &[&str]) -> [String; 2] {
+    let rare = format!("birth_year < {}", 1950 + counts[choices.below(counts.len())]);
     let mut sql = format!("WITH t0 AS ({})", one_of(choices, &SOURCES).replace("RARE", &rare));
     let steps = choices.below(3);
     let fill = |choices: &mut Choices, text: &str, number: usize| {
@@ -261,9 +262,12 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
     let mut network = Network::of(disclosure, &ddl, sixty_patients);
     network.postgres.execute(UNITE).unwrap();
     let (mut shown, mut hidden, mut untold) = (0, 0, 0);
-    let seeds = seeds(if ways == JOINING_STEPS { 60 } else { 100 });
-    let queries =
-        Vec::from_iter(seeds.clone().map(|seed| query_of_cells(&mut Choices::random(seed), ways, cells)));
+    let usual = seeds(if ways == JOINING_STEPS { 60 } else { 100 }).end;
+    // Few cells pass the rules on digits. So these get further queries, in which 15 of each group have a value, and 15 do not.
+    let seeds = 0..usual + if ways == [STEPS[5]] { usual / 3 } else { 0 };
+    let counts = |seed| if seed < usual { &[1, 5, 10, 11, 20, 21, 22, 30, 45][..] } else { &[30] };
+    let query = |seed| query_of_cells(&mut Choices::random(seed), counts(seed), ways, cells);
+    let queries = Vec::from_iter(seeds.clone().map(query));
     let answers = network.ask_each_suppressed(queries.iter().map(|[sql, _]| sql));
     for ((seed, [sql, counting]), answer) in seeds.clone().zip(queries).zip(answers) {
         let patients_in = |row: &Vec<Option<String>>| row[2].as_ref().unwrap().parse::<u32>().unwrap();
@@ -329,7 +333,7 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
         }
     }
     assert!(4 * shown > hidden && 4 * hidden > shown, "{shown} cells were shown, and {hidden} were not");
-    assert!(12 * untold < seeds.end, "{untold} answers were withheld");
+    assert!(12 * untold < usual, "{untold} answers were withheld");
 }
 
 #[test]
