@@ -63,7 +63,7 @@ These figures are counted by `costs --self-service`, in gates a stored row.
 Eight queries change, from 27% less to 11% more.
 
 **The same for `WHERE` was built and removed** (dbae5f05). For each filter on a value's way, it ran the query again with just the rows that lose the value there, and counted their patients by the query's keys.
-Of the 100 queries of `held-out-5` it refused two more, and made seven cost 6 to 73% more. Only its costs were counted, and its masks were never judged.
+Of the 100 queries of `held-out-5` it refused no more, and made seven cost 6 to 73% more. Only its costs were counted, and its masks were never judged.
 It is not general either. It leaves the conditions of joins, and filters below a patient's total, a window or an outer join, where the rows that are lost do not say which group they would have been in.
 A researcher would move the condition there, or subtract two large cells, so the rule would cost honest queries and stop nobody.
 
