@@ -1,15 +1,15 @@
 //! Copies of some planes, [clustered](crate::clustering) by a key, which a merge makes and stores.
 //!
 //! Whatever a query computes row by row from those planes, it can compute from the copies, and nothing has to move. Any
-//! other wire follows the rows' stored ranks, which are shuffled and opened (`docs/shuffle.md`).
+//! other wire takes the index's stored move (`docs/shuffle.md`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trefoil_gates::rows::StoredMove;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::clustering::{Boundaries, Clustering, Spacing, Unclustered};
 use crate::compact::sums_before_in_chunks;
-use crate::counting_sort::placed;
 use crate::histogram::ones_in_runs;
 use crate::word::bits_for;
 
@@ -32,8 +32,8 @@ pub struct ClusteredIndex {
     key: Vec<Wire>,
     run_key: Vec<Wire>,
     copies: Vec<Copied>,
-    /// The new place of each marker and each row.
-    ranks: Vec<Wire>,
+    /// It takes each marker and each row to its new place.
+    moves: Option<StoredMove>,
 }
 
 /// A stored wire that is also stored in the new order.
@@ -78,8 +78,9 @@ impl Originals {
         self.blank().pieces().iter().map(|piece| piece.1).sum::<usize>().div_ceil(self.shape.len)
     }
 
-    /// Works out the index, and lays it end to end in planes of the first shape.
-    pub fn derive(&self, c: &mut Circuit) -> Vec<Wire> {
+    /// Works out the index, and lays it end to end in planes of the first shape. Also gives the new place of each marker
+    /// and each row, from which to make its move.
+    pub fn derive(&self, c: &mut Circuit) -> (Vec<Wire>, Vec<Wire>) {
         let (&Originals { shape, key_starts, .. }, spacing) = (self, self.spacing());
         let (code, groups, payload) = (&self.key[..], spacing.groups, &self.copied[..]);
         let rows = Unclustered { shape, valid: Wire::ONE, code, groups, payload, key_starts };
@@ -97,19 +98,19 @@ impl Originals {
             key: self.key.clone(),
             run_key: sums_before_in_chunks(c, spacing.runs(), &[last_runs], self.key.len()),
             copies,
-            ranks: rows.sort.ranks(c),
+            moves: None,
         };
         let pieces = index.pieces().into_iter().map(|(wire, len)| (*wire, len));
         let mut cursor = PlaneCursor::new(shape.chunks, pieces.chain([(Wire::ZERO, shape.len)]).collect());
-        (0..self.plane_count()).map(|_| cursor.take(c, shape.len)).collect()
+        ((0..self.plane_count()).map(|_| cursor.take(c, shape.len)).collect(), rows.sort.ranks(c))
     }
 
-    /// Reads the index. **The `planes` must be what [`Originals::derive`] made**, since its ranks get opened.
-    pub fn load(&self, c: &mut Circuit, planes: &[Wire]) -> ClusteredIndex {
+    /// Reads the index from the `planes` that [`Originals::derive`] made.
+    pub fn load(&self, c: &mut Circuit, planes: &[Wire], moves: Option<StoredMove>) -> ClusteredIndex {
         let (mut index, planes) = (self.blank(), planes.iter().map(|&plane| (plane, self.shape.len)));
         let mut cursor = PlaneCursor::new(self.shape.chunks, planes.collect());
         index.pieces().into_iter().for_each(|(wire, len)| *wire = cursor.take(c, len));
-        index
+        ClusteredIndex { moves, ..index }
     }
 
     fn blank(&self) -> ClusteredIndex {
@@ -129,7 +130,7 @@ impl Originals {
             key: self.key.clone(),
             run_key: zeros(spacing.groups - 1),
             copies: self.copied.iter().map(copy).collect(),
-            ranks: zeros(spacing.shape.len - 1),
+            moves: None,
         }
     }
 }
@@ -147,7 +148,8 @@ impl ClusteredIndex {
         c.row_by_row(wires, &images).into_iter().collect()
     }
 
-    /// Each of `wires` in the new order, with anything in the markers. All calls share one opening of the ranks.
+    /// Each of `wires` in the new order, with anything in the markers. Those that do not follow from the
+    /// copies need the index's move.
     pub fn moved(&self, c: &mut Circuit, wires: &[Wire]) -> BTreeMap<Wire, Wire> {
         let spacing = self.boundaries.spacing;
         let mut images = BTreeMap::from_iter(self.copies.iter().map(|copy| (copy.original, copy.moved)));
@@ -159,7 +161,8 @@ impl ClusteredIndex {
         let mut followed = BTreeMap::new();
         if !others.is_empty() {
             let spaced = spacing.spaced(c, &others);
-            followed.extend(others.into_iter().zip(placed(c, spacing.shape, &self.ranks, &spaced)));
+            let moves = self.moves.as_ref().expect("only an index with a move is given other wires");
+            followed.extend(others.into_iter().zip(moves.forward(c, &spaced)));
         }
         let moved = |(&wire, computed): (&Wire, Option<Wire>)| {
             (wire, computed.unwrap_or_else(|| followed[&wire.upright()].inverted_if(wire.is_inverted())))
@@ -175,7 +178,7 @@ impl ClusteredIndex {
             self.copies.iter_mut().map(|it| (&mut it.moved, &mut it.ones)).unzip();
         let of_rows = [key_starts, in_first_key, in_last_key, &mut self.is_row].into_iter().chain(moved);
         let of_runs = [first_runs].into_iter().chain(&mut self.run_key).chain(ones.into_iter().flatten());
-        let mut pieces = Vec::from_iter(of_rows.chain(&mut self.ranks).map(|wire| (wire, spacing.shape.len)));
+        let mut pieces = Vec::from_iter(of_rows.map(|wire| (wire, spacing.shape.len)));
         pieces.extend(of_runs.map(|wire| (wire, spacing.runs().len)).chain([(has_one_key, 1)]));
         pieces
     }

@@ -99,6 +99,9 @@ pub struct Outputs {
     pub stage: usize,
     /// For each wire of the group, its place among that stage's outputs.
     pub indices: Vec<usize>,
+    /// If the group is a [stored move](crate::rows::StoredMove), the share that has its lists. **Its shares are secrets
+    /// of their holders, so they must be stored as they are, and given to nobody.**
+    pub holder: Option<usize>,
 }
 
 /// A compiled job. A stage reads only from stages before it.

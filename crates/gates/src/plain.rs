@@ -53,7 +53,7 @@ impl Plain {
             Step::FinishRound { .. } => std::mem::take(&mut self.round),
             Step::Rows(step) => {
                 let (controls, planes) = operands.split_at(step.controls.len());
-                if *step.op == RowOp::Open {
+                if step.op.opens() {
                     self.opened.extend(planes.iter().copied().cloned());
                 }
                 if let RowOp::Steer(Steer::Place { len } | Steer::Offset { len }) = *step.op {

@@ -48,6 +48,7 @@ impl Circuit {
     /// one task holds a whole chunk of it.
     pub fn finish(mut self, outputs: &[(Shape, Vec<Wire>)]) -> Graph {
         self.assert_no_shuffle_is_used_twice(outputs.iter().flat_map(|(_, wires)| wires).copied());
+        let holders = Vec::from_iter(outputs.iter().map(|(_, wires)| self.holder_of(wires)));
         let groups: Vec<(usize, Vec<usize>)> = outputs
             .iter()
             .map(|(shape, wires)| {
@@ -76,7 +77,8 @@ impl Circuit {
         let outputs = staging
             .groups
             .into_iter()
-            .map(|(key, indices)| Outputs { stage: numbers[&key], indices })
+            .zip(holders)
+            .map(|((key, indices), holder)| Outputs { stage: numbers[&key], indices, holder })
             .collect();
         Graph { stages, outputs }.with_long_stages_cut().with_thin_rounds_joined(self.costs)
     }

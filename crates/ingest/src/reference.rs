@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trefoil_bits::{Plane, bits_for};
+use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{
     Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, Order, Schema, Selection, SizedSet, Sizes,
     Structure,
 };
+use trefoil_structures::STORED_RANK_BITS;
 
 use crate::{BatchBuilder, Violation, counts};
 
@@ -131,7 +132,7 @@ fn exact_counts(schema: &Schema, builder: &BatchBuilder<'_>, padding: usize) -> 
 
 /// The planes that a merge should store for a structure of this `timeline`, by the numbers of its datasets.
 ///
-/// Switches and clustered indexes have no simpler definition than their circuits, so those are evaluated.
+/// Switches, moves and clustered indexes have no simpler definition than their circuits, so those are evaluated.
 pub fn structure_planes(
     schema: &Schema,
     sizes: &Sizes,
@@ -180,7 +181,7 @@ fn set_planes(schema: &Schema, rows: &SizedSet, planes: &[usize], timeline: &[Pl
     planes.iter().map(|&plane| all[plane].clone()).collect()
 }
 
-/// The ranks and the flags of the order by these `columns`.
+/// The low bits of the ranks, and the flags of the order by these `columns`.
 fn order_planes(layout: &Layout, columns: &[Range<usize>], planes: &[Plane]) -> Vec<Plane> {
     let (rows, first_of_key) =
         (planes[0].len(), &planes[layout.first_of_key.expect("the timeline has a key")]);
@@ -203,7 +204,7 @@ fn order_planes(layout: &Layout, columns: &[Range<usize>], planes: &[Plane]) -> 
         };
         Plane::from_fn(rows, |rank| rank == 0 || seen(rank) != seen(rank - 1))
     };
-    (0..bits_for(rows as u128 - 1)).map(rank_plane).chain((1..=columns.len() + 1).map(firsts)).collect()
+    (0..STORED_RANK_BITS).map(rank_plane).chain((1..=columns.len() + 1).map(firsts)).collect()
 }
 
 /// A table with no index is its batches end to end, so it has padding in the middle too.

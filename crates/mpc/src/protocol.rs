@@ -102,8 +102,10 @@ impl Protocol {
         self.assert_consistent();
         self.confirm()?;
         match op {
-            RowOp::Permute(pass) => self.rows.permute(pass, draw, chunk, planes),
+            RowOp::Permute(pass) => self.rows.permute(pass, draw, chunk, controls, planes),
             RowOp::Open => self.rows.open(self.proofs.finish(arena)?, planes),
+            &RowOp::Reveal { share } => self.rows.reveal(self.proofs.finish(arena)?, share, planes),
+            &RowOp::ByPair { share, rule } => Ok(vec![self.rows.by_pair(share, rule, chunk, controls)?]),
             RowOp::Pick { .. } | RowOp::Steer(_) => crate::rows::alone(op, chunk, controls, planes),
         }
     }

@@ -8,6 +8,7 @@ use trefoil_bits::{Isa, Plane, Prg};
 use trefoil_circuits::clustered_index::Originals;
 use trefoil_circuits::sort::{Rows, placement, sort};
 use trefoil_gates::rows::Shuffles;
+use trefoil_gates::rows::{MoveLayout, StoredMove};
 use trefoil_gates::{Circuit, Graph, Plain, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, SEEDS, World};
 use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, Tape, cost, reconstruct, split};
@@ -177,14 +178,15 @@ fn a_pass_that_serves_several_moves_repeats_no_mask_and_lets_no_false_message_th
     }
 }
 
-/// A merge clusters some planes by two passes. A query then moves one more there, by the stored ranks.
+/// A merge clusters some planes by two passes. A query then moves one more there, by a stored move.
 fn through_an_index(shape: Shape) -> Graph {
     let mut c = Circuit::new();
     let wires = Vec::from_iter((0..70).map(|plane| c.stored(0, plane, shape)));
     let index =
         Originals { shape, key: wires[..7].to_vec(), copied: wires[9..].to_vec(), key_starts: wires[7] };
-    let planes = index.derive(&mut c);
-    let moved = index.load(&mut c, &planes).moved(&mut c, &wires[8..10]);
+    let (planes, ranks) = index.derive(&mut c);
+    let moves = StoredMove::make(&mut c, MoveLayout::in_chunks(index.spacing().shape), 0, &ranks);
+    let moved = index.load(&mut c, &planes, Some(moves)).moved(&mut c, &wires[8..10]);
     c.finish(&[(index.spacing().shape, moved.into_values().collect())])
 }
 

@@ -59,7 +59,7 @@ pub use rule::Rule;
 pub use saved::{Fraction, SavedColumn, SavedTable};
 pub use set::{Set, SizedSet};
 pub use sizes::{Extent, Sizes};
-pub use structure::{Order, STRUCTURES_FORMAT, Selection, Structure};
+pub use structure::{Moves, Order, STRUCTURES_FORMAT, Selection, Structure};
 pub use token_check::TokenCheck;
 pub use unique_key::UniqueKey;
 pub use version::{Definition, SchemaRecord, SchemaVersion};

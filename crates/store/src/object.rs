@@ -1,9 +1,11 @@
 //! The format of a share object: one share of one chunk.
 //!
 //! ```text
-//! header   magic | share | planes | rows | form | salt | a seed, or one hash for each plane
-//! body     plane after plane, unless the header has a seed
+//! header   magic | share | planes | rows | form | salt | a seed, a start, or one hash for each plane
+//! body     plane after plane, unless the header has a seed or a start
 //! ```
+//!
+//! A *start* is the first bytes of the first plane, where all other bits are zero.
 //!
 //! The commitment is the hash of the header, so a reader can check any plane without reading the
 //! others. The plane hashes are unsalted and would give the share away; like the share, they never
@@ -25,6 +27,8 @@ const PREAMBLE_BYTES: usize = 25;
 const FIXED_BYTES: usize = PREAMBLE_BYTES + 1 + 32;
 const FORM_PLANES: u8 = 0;
 const FORM_SEED: u8 = 1;
+const FORM_START: u8 = 2;
+const START_BYTES: usize = 32;
 
 /// A secret of the two holders of a share, which keeps the third party from testing guesses
 /// against the commitment.
@@ -78,12 +82,23 @@ impl Object {
         Self { share, commitment: commit(&bytes), size, bytes: bytes.into() }
     }
 
+    /// An object that holds only the start of these planes. `None` unless all their other bits are zero.
+    pub fn from_start(share: usize, salt: &Salt, planes: &[Plane]) -> Option<Self> {
+        let size = ChunkSize { planes: planes.len(), rows: planes.first()?.len() };
+        let start = planes[0].as_bytes().first_chunk::<START_BYTES>().filter(|_| size.has_start())?;
+        let mut bytes = fixed_header(share, size, FORM_START, salt);
+        bytes.extend_from_slice(start);
+        let object = Self { share, commitment: commit(&bytes), size, bytes: bytes.into() };
+        let header = Header { size, bytes: object.bytes.clone() };
+        (header.implied_planes(&Vec::from_iter(0..size.planes))? == planes).then_some(object)
+    }
+
     /// Checks every byte of an object that came from a disk or from somebody else.
     pub fn verify(id: &ObjectId, bytes: Bytes) -> Option<Self> {
         let (header, &ObjectId { share, commitment, size, .. }) = (Header::verify(id, &bytes)?, id);
-        let sound = match header.seed() {
-            Some(_) => bytes.len() == header.bytes.len(),
-            None => {
+        let sound = match header.has_body() {
+            false => bytes.len() == header.bytes.len(),
+            true => {
                 bytes.len() == size.object_bytes()
                     && (0..size.planes).all(|index| header.matches(index, &bytes[size.plane_range(index)]))
             }
@@ -125,6 +140,7 @@ impl Header {
         let length = match *prefix.get(PREAMBLE_BYTES)? {
             FORM_PLANES => size.header_bytes(),
             FORM_SEED => FIXED_BYTES + SEED_BYTES,
+            FORM_START if size.has_start() => FIXED_BYTES + START_BYTES,
             _ => return None,
         };
         let header = prefix.get(..length)?;
@@ -136,9 +152,27 @@ impl Header {
         *self.bytes[..FIXED_BYTES].last_chunk().expect("a header has a salt")
     }
 
-    pub(crate) fn seed(&self) -> Option<Seed> {
-        let seed = self.bytes[FIXED_BYTES..].first_chunk()?;
-        (self.bytes[PREAMBLE_BYTES] == FORM_SEED).then_some(Seed(*seed))
+    pub(crate) fn has_body(&self) -> bool {
+        self.bytes[PREAMBLE_BYTES] == FORM_PLANES
+    }
+
+    /// The planes with these numbers, if the object has no body.
+    pub(crate) fn implied_planes(&self, numbers: &[usize]) -> Option<Vec<Plane>> {
+        let (rest, rows) = (&self.bytes[FIXED_BYTES..], self.size.rows);
+        match self.bytes[PREAMBLE_BYTES] {
+            FORM_SEED => {
+                let streams = Seed(*rest.first_chunk()?).planes();
+                Some(numbers.iter().map(|&number| streams.plane(number as u64, rows)).collect())
+            }
+            FORM_START => {
+                let (start, zeros) = (Plane::from_bytes(8 * START_BYTES, rest)?, Plane::zeros(rows));
+                let first = || Plane::concat(&[&start, &zeros.slice(0, rows - start.len())]);
+                Some(
+                    numbers.iter().map(|&number| if number == 0 { first() } else { zeros.clone() }).collect(),
+                )
+            }
+            _ => None,
+        }
     }
 
     /// Plane number `index`, if `bytes` is what the header commits to.
@@ -155,6 +189,10 @@ impl ChunkSize {
     /// The length of an object that holds its planes. No object of this size is longer.
     pub fn object_bytes(self) -> usize {
         self.plane_range(self.planes).start
+    }
+
+    fn has_start(self) -> bool {
+        self.planes > 0 && self.rows >= 8 * START_BYTES
     }
 
     pub(crate) fn header_bytes(self) -> usize {

@@ -46,12 +46,8 @@ impl Shares {
         assert!(planes.iter().all(|&plane| plane < id.size.planes), "no such plane in {id}");
         let header = self.header(id).await?;
         let wanted = planes.to_vec();
-        if let Some(seed) = header.seed() {
-            let (streams, rows) = (seed.planes(), id.size.rows);
-            return check(*id, move |_| {
-                Some(wanted.iter().map(|&p| streams.plane(p as u64, rows)).collect())
-            })
-            .await;
+        if !header.has_body() {
+            return check(*id, move |_| header.implied_planes(&wanted)).await;
         }
         let bodies = self.bodies(id, planes).await?;
         check(*id, move |_| wanted.iter().zip(bodies).map(|(&p, body)| header.plane(p, &body)).collect())

@@ -32,7 +32,7 @@ fn sizes_of_format_3_keep_their_bytes_and_their_datasets_and_have_no_structure()
 #[test]
 fn structures_have_numbered_fields() {
     let (rows, order) = (Selection::All { table_group: 0 }, Order::Clustered { key: 3..6 });
-    let structures = vec![Structure { rows, order, planes: vec![7], dataset: 1, switches: None }];
+    let structures = vec![Structure { rows, order, planes: vec![7], dataset: 1, ..Structure::default() }];
     let sizes = Sizes { table_groups: vec![EXTENT], table_rows: vec![9], structures, ..Sizes::default() };
     let (mark, own) = ([0, 0, 0, 0, 5], [1, 1, 9, 2, 8, 1, 2, 1, 9]);
     let bytes = [&mark[..], &own, &[5, 1], &[2, 2, 3, 6], &[3, 1, 7], &[4, 1], &[0, 0]].concat();

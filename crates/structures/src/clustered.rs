@@ -1,7 +1,7 @@
 //! All rows, with each chunk sorted by a code, and copies of the narrow columns: a *clustered index*.
 //!
 //! Markers make its chunks an eighth longer than the timeline's. The dataset has the timeline's shape, and holds the
-//! index's wires end to end.
+//! index's wires end to end. A stored move within each chunk brings any other wire there.
 
 use std::ops::Range;
 
@@ -9,6 +9,7 @@ use trefoil_circuits::clustered_index::{ClusteredIndex, Originals};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Layout, Structure};
 
+use crate::moves::Move;
 use crate::{Building, Stored, Way, first_of_key};
 
 /// A timeline's chunks, each in the order of a code.
@@ -19,6 +20,7 @@ pub struct Clustered {
     key: Range<usize>,
     copied: Vec<usize>,
     dataset: usize,
+    moves: Option<Move>,
 }
 
 impl Clustered {
@@ -32,6 +34,7 @@ impl Clustered {
         let of_timeline = |plane| c.stored(structure.table_group(), plane, shape);
         let originals = originals(layout, shape, key, &structure.planes, of_timeline);
         Clustered {
+            moves: Move::of(structure, shape, [originals.spacing().shape; 2]),
             originals,
             key: key.clone(),
             copied: structure.planes.clone(),
@@ -39,12 +42,18 @@ impl Clustered {
         }
     }
 
-    /// Its runs, its copies and its ranks.
+    /// Whether it can take in wires that do not follow from its copies.
+    pub fn can_move(&self) -> bool {
+        self.moves.is_some_and(Move::is_readable)
+    }
+
+    /// Its runs, its copies and its move.
     pub fn load(&self, c: &mut Circuit) -> ClusteredIndex {
         let planes = (0..self.originals.plane_count())
             .map(|plane| c.stored(self.dataset, plane, self.originals.shape));
         let planes = Vec::from_iter(planes);
-        self.originals.load(c, &planes)
+        let moves = self.moves.and_then(|moves| moves.load(c));
+        self.originals.load(c, &planes, moves)
     }
 }
 
@@ -54,15 +63,15 @@ impl Stored for Clustered {
     }
 
     fn plane_counts(&self) -> Vec<usize> {
-        vec![self.originals.plane_count()]
+        [self.originals.plane_count()].into_iter().chain(self.moves.map(Move::plane_count)).collect()
     }
 
     fn build(&self, c: &mut Circuit, from: &mut Building<'_>) -> Vec<Vec<Wire>> {
         let timeline = from.timeline(c);
-        vec![
+        let (planes, ranks) =
             originals(from.layout, timeline.shape, &self.key, &self.copied, |plane| timeline.planes[&plane])
-                .derive(c),
-        ]
+                .derive(c);
+        [planes].into_iter().chain(self.moves.map(|moves| moves.build(c, &ranks))).collect()
     }
 
     fn copy(&self, c: &mut Circuit, plane: usize) -> Option<Wire> {

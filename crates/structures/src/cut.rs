@@ -64,6 +64,17 @@ impl SetPlanes {
         self.cut_by(c, schema, to, recipe, compact)
     }
 
+    /// Set in the rows that belong to a set.
+    pub(crate) fn has_rows_of(&self, c: &mut Circuit, schema: &Schema, to: &SizedSet) -> Wire {
+        let kept = to
+            .set
+            .0
+            .iter()
+            .map(|(&table, cells)| is_in(c, schema, table, cells, &|plane| self.planes[&plane]));
+        let kept = Vec::from_iter(kept);
+        c.xor_all(&kept)
+    }
+
     /// The same planes, which wait until `other` is made.
     pub(crate) fn after(&self, c: &mut Circuit, other: Wire) -> SetPlanes {
         let start = c.end_of(other, self.shape);
@@ -80,13 +91,7 @@ impl SetPlanes {
         compact: impl FnOnce(&mut Circuit, Wire, &[Wire], Shape) -> Vec<Wire>,
     ) -> Option<SetPlanes> {
         let (layout, shape) = (&schema.table_groups[to.table_group].layout, shape_of(to.extent));
-        let kept = to
-            .set
-            .0
-            .iter()
-            .map(|(&table, cells)| is_in(c, schema, table, cells, &|plane| self.planes[&plane]));
-        let kept = Vec::from_iter(kept);
-        let keep = c.xor_all(&kept);
+        let keep = self.has_rows_of(c, schema, to);
         let mut wires =
             moved.iter().map(|plane| self.planes.get(plane).copied()).collect::<Option<Vec<_>>>()?;
         // A row begins its key unless an earlier one of that key is kept. So does padding, which moves as zeros.

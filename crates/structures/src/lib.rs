@@ -8,6 +8,7 @@ mod calendar;
 mod clustered;
 mod cut;
 mod derived;
+mod moves;
 mod sorted;
 mod subset;
 mod way;
@@ -23,7 +24,7 @@ pub use building::{Building, build_one, finish_timeline};
 pub use clustered::Clustered;
 pub use cut::{SetPlanes, is_in};
 pub use derived::with_derived_planes;
-pub use sorted::Sorted;
+pub use sorted::{STORED_RANK_BITS, Sorted};
 use subset::Subset;
 pub use way::Way;
 
@@ -52,7 +53,7 @@ pub fn open(c: &mut Circuit, schema: &Schema, sizes: &Sizes, structure: &Structu
         (&schema.table_groups[table_group].layout, shape_of(sizes.table_groups[table_group]));
     match (&structure.rows, &structure.order) {
         (Selection::Set(rows), Order::Timeline) => {
-            Arc::new(Subset::new(c, layout, timeline, structure, rows))
+            Arc::new(Subset::new(c, schema, timeline, structure, rows))
         }
         (Selection::All { .. }, Order::Sorted { columns }) => {
             Arc::new(Sorted::new(c, layout, timeline, structure, columns))

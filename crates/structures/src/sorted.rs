@@ -1,22 +1,27 @@
 //! All rows, sorted by some columns: a *stored order*.
 //!
-//! It has no copies. The dataset has each row's rank, and then a flag for each column and one for the timeline's key.
+//! It has no copies. The dataset has the low bits of each row's rank, and then a flag for each column and one for the
+//! timeline's key. A stored move leads there.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use trefoil_circuits::compact::prefix_sum;
-use trefoil_circuits::sort::{Rows, placement, sort_stably, unsort};
+use trefoil_circuits::sort::{Rows, sort_stably, unsort};
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Encoding, Layout, Schema, Sizes, Structure};
 
+use crate::moves::Move;
 use crate::{Building, Stored, Way, first_of_key, shape_of};
 
 /// A party's memory holds the tasks of a sort for about so many rows. More run in waves, each of which waits for all the
 /// rounds, so those count several times. A larger network has more workers.
 const ROWS_PER_WAVE: usize = 1 << 24;
 const MAX_WAVES: usize = 3;
+
+/// So many low bits of each rank are stored. They say where a row lies in a short block of the order.
+pub const STORED_RANK_BITS: usize = 5;
 
 /// A stable sort of a timeline.
 pub struct Sorted {
@@ -27,10 +32,11 @@ pub struct Sorted {
     pub columns: Vec<Vec<Wire>>,
     /// In the timeline, set where a key begins.
     pub first_of_key: Wire,
-    /// In the timeline, each row's place in the order. They are the rows' numbers in some order, whatever the data.
-    pub ranks: Vec<Wire>,
+    /// In the timeline, the low bits of each row's place in the order.
+    pub low_ranks: Vec<Wire>,
     /// In the order, for each column and then for the timeline's key: set where it or an earlier one changes.
     pub firsts: Vec<Wire>,
+    moves: Option<Move>,
 }
 
 impl Sorted {
@@ -41,17 +47,18 @@ impl Sorted {
         structure: &Structure,
         planes: &[Range<usize>],
     ) -> Sorted {
-        let own = 0..bits_for(shape.rows() as u128 - 1) + planes.len() + 1;
-        let mut ranks = Vec::from_iter(own.map(|plane| c.stored(structure.dataset, plane, shape)));
-        let firsts = ranks.split_off(ranks.len() - planes.len() - 1);
+        let own = 0..STORED_RANK_BITS + planes.len() + 1;
+        let mut low_ranks = Vec::from_iter(own.map(|plane| c.stored(structure.dataset, plane, shape)));
+        let firsts = low_ranks.split_off(STORED_RANK_BITS);
         let mut of_timeline = |plane| c.stored(structure.table_group(), plane, shape);
         let first_of_key = of_timeline(first_of_key(layout));
         let columns = planes.iter().map(|planes| planes.clone().map(&mut of_timeline).collect()).collect();
-        Sorted { shape, planes: planes.to_vec(), columns, first_of_key, ranks, firsts }
+        let moves = Move::of(structure, shape, [shape; 2]);
+        Sorted { shape, planes: planes.to_vec(), columns, first_of_key, low_ranks, firsts, moves }
     }
 
-    /// The dataset, from `rows` that have the columns as their key and carry the numbers of the timeline's keys.
-    fn ranks_and_firsts(&self, c: &mut Circuit, rows: &Rows) -> Vec<Wire> {
+    /// The whole ranks and the flags, from `rows` that have the columns as their key and carry the numbers of the timeline's keys.
+    fn ranks_and_firsts(&self, c: &mut Circuit, rows: &Rows) -> [Vec<Wire>; 2] {
         let (shape, (mut sorted, origins)) = (rows.shape, sort_stably(c, rows));
         let columns = self.planes.iter().map(|planes| sorted.key.split_off(sorted.key.len() - planes.len()));
         let (mut is_first, mut firsts) = (c.rows_below(shape, 1), Vec::new());
@@ -61,12 +68,12 @@ impl Sorted {
             firsts.push(is_first);
         }
         // They are public, and would otherwise be made in the job's first stage, and kept.
-        let numbers = (0..self.ranks.len() as u32).map(|bit| {
+        let numbers = (0..bits_for(shape.rows() as u128 - 1) as u32).map(|bit| {
             let number = c.row_index_bit(shape, bit);
             c.after(number, is_first)
         });
         let numbers = Vec::from_iter(numbers);
-        [unsort(c, shape, &origins, &numbers), firsts].concat()
+        [unsort(c, shape, &origins, &numbers), firsts]
     }
 }
 
@@ -76,7 +83,7 @@ impl Stored for Sorted {
     }
 
     fn plane_counts(&self) -> Vec<usize> {
-        vec![self.ranks.len() + self.firsts.len()]
+        [STORED_RANK_BITS + self.firsts.len()].into_iter().chain(self.moves.map(Move::plane_count)).collect()
     }
 
     fn build(&self, c: &mut Circuit, from: &mut Building<'_>) -> Vec<Vec<Wire>> {
@@ -85,9 +92,11 @@ impl Stored for Sorted {
         let key = self.planes.iter().rev().cloned().flatten().map(|plane| timeline[&plane]).collect();
         let starts = timeline[&first_of_key(from.layout)];
         let payload = prefix_sum(c, shape, &[starts], bits_for(shape.rows() as u128)).through;
-        let planes = self.ranks_and_firsts(c, &Rows { shape, key, payload });
+        let [ranks, firsts] = self.ranks_and_firsts(c, &Rows { shape, key, payload });
         c.costs = costs;
-        vec![planes]
+        let low_ranks = (0..STORED_RANK_BITS).map(|bit| ranks.get(bit).copied().unwrap_or(Wire::ZERO));
+        let moves = self.moves.map(|moves| moves.build(c, &ranks));
+        [low_ranks.chain(firsts).collect()].into_iter().chain(moves).collect()
     }
 
     fn copy(&self, _: &mut Circuit, _: usize) -> Option<Wire> {
@@ -95,7 +104,7 @@ impl Stored for Sorted {
     }
 
     fn way(&self, c: &mut Circuit) -> Option<Way> {
-        placement(c, self.shape, &self.ranks).map(Way::Ranks)
+        Some(Way::Stored { moves: self.moves?.load(c)?, marked: Wire::ONE })
     }
 }
 

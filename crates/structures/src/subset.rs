@@ -7,9 +7,10 @@ use trefoil_circuits::packed_planes::{PackedPlanes, PackedRange};
 use trefoil_circuits::sort::compact_in_turns;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{DerivedColumn, Layout, SizedSet, Structure};
+use trefoil_schema::{DerivedColumn, Schema, SizedSet, Structure};
 
-use crate::{Building, Stored, Way, shape_of};
+use crate::moves::Move;
+use crate::{Building, SetPlanes, Stored, Way, shape_of};
 
 /// A merge shuffles at most so many planes at once, which is about as many as the sort for a stored order does.
 const PLANES_A_TURN: usize = 96;
@@ -19,6 +20,8 @@ pub(crate) struct Subset {
     planes: Vec<usize>,
     dataset: usize,
     switches: Option<Switches>,
+    /// With the flag of the timeline's rows that are its own.
+    moves: Option<(Move, Wire)>,
 }
 
 /// The stored switches of the network that takes one table's rows out of the timeline.
@@ -36,11 +39,17 @@ struct Switches {
 impl Subset {
     pub fn new(
         c: &mut Circuit,
-        layout: &Layout,
+        schema: &Schema,
         timeline: Shape,
         structure: &Structure,
         rows: &SizedSet,
     ) -> Subset {
+        let layout = &schema.table_groups[rows.table_group].layout;
+        let moves = Move::of(structure, timeline, [timeline, shape_of(rows.extent)]).map(|moves| {
+            let planes =
+                (0..layout.batch_planes).map(|plane| (plane, c.stored(rows.table_group, plane, timeline)));
+            (moves, SetPlanes { shape: timeline, planes: planes.collect() }.has_rows_of(c, schema, rows))
+        });
         let switches = structure.switches.zip(structure.projected_table()).map(|(dataset, table)| {
             let (network, mut packing) =
                 (CompactionNetwork::new(timeline, shape_of(rows.extent)), PackedPlanes::new(timeline));
@@ -48,12 +57,18 @@ impl Subset {
             let marked = c.stored(rows.table_group, layout.member(table).tag, timeline);
             Switches { network, dataset, timeline, packing, layers, marked }
         });
-        Subset { rows: rows.clone(), planes: structure.planes.clone(), dataset: structure.dataset, switches }
+        Subset {
+            rows: rows.clone(),
+            planes: structure.planes.clone(),
+            dataset: structure.dataset,
+            switches,
+            moves,
+        }
     }
 
     /// Cuts the rows from the smallest earlier set that has all they need, or else from the timeline.
     fn build_by_shuffling(&self, c: &mut Circuit, from: &mut Building<'_>) -> Vec<Wire> {
-        let cut = |c: &mut Circuit, source: crate::SetPlanes| {
+        let cut = |c: &mut Circuit, source: SetPlanes| {
             source.cut_to_store(c, from.schema, &self.rows, &self.planes, |c, keep, wires, shape| {
                 // The first turn has only the places. Whatever went with them would be kept for as long as they are.
                 let even = wires.len().div_ceil(wires.len().div_ceil(PLANES_A_TURN));
@@ -109,14 +124,24 @@ impl Stored for Subset {
     }
 
     fn plane_counts(&self) -> Vec<usize> {
-        [self.planes.len()].into_iter().chain(self.switches.as_ref().map(|it| it.packing.planes())).collect()
+        let switches = self.switches.as_ref().map(|it| it.packing.planes());
+        [self.planes.len()]
+            .into_iter()
+            .chain(switches)
+            .chain(self.moves.map(|it| it.0.plane_count()))
+            .collect()
     }
 
     fn build(&self, c: &mut Circuit, from: &mut Building<'_>) -> Vec<Vec<Wire>> {
-        match &self.switches {
+        let mut datasets = match &self.switches {
             Some(switches) => self.build_by_switches(c, from, switches),
             None => vec![self.build_by_shuffling(c, from)],
-        }
+        };
+        datasets.extend(self.moves.map(|(moves, _)| {
+            let keep = from.timeline(c).has_rows_of(c, from.schema, &self.rows);
+            moves.build_to_front(c, keep)
+        }));
+        datasets
     }
 
     fn copy(&self, c: &mut Circuit, plane: usize) -> Option<Wire> {
@@ -124,8 +149,14 @@ impl Stored for Subset {
     }
 
     fn way(&self, c: &mut Circuit) -> Option<Way> {
-        let &Switches { network, dataset, timeline, ref layers, marked, .. } = self.switches.as_ref()?;
-        let read = |layer: &PackedRange| layer.read(c, |c, plane| c.stored(dataset, plane, timeline));
-        Some(Way::Switches { network, switches: layers.iter().map(read).collect(), marked })
+        let switches = self.switches.as_ref().map(
+            |&Switches { network, dataset, timeline, ref layers, marked, .. }| {
+                let read = |layer: &PackedRange| layer.read(c, |c, plane| c.stored(dataset, plane, timeline));
+                Way::Switches { network, switches: layers.iter().map(read).collect(), marked }
+            },
+        );
+        let stored =
+            self.moves.and_then(|(moves, marked)| Some(Way::Stored { moves: moves.load(c)?, marked }));
+        Way::either(switches, stored)
     }
 }

@@ -1,22 +1,41 @@
 //! Moving wires between a timeline and a structure.
 
 use trefoil_circuits::compaction_network::CompactionNetwork;
-use trefoil_circuits::sort::Placement;
+use trefoil_circuits::word;
+use trefoil_gates::rows::{Shuffles, StoredMove};
 use trefoil_gates::{Circuit, Wire};
+
+/// From so many wires on, a stored move takes less time than switches do. See `journal/stored-moves.md`.
+const LEAST_WIRES_TO_MOVE: usize = 16;
 
 /// The way from a timeline's rows to those of a structure, and back.
 pub enum Way {
-    /// Stored ranks, which this circuit has shuffled and opened. That takes 139 gates a row, and each wire takes four.
-    Ranks(Placement),
+    /// A stored move, which leads from the `marked` rows. Each wire takes about four gates a row, and each call takes
+    /// the processors as long as a hundred more.
+    Stored { moves: StoredMove, marked: Wire },
     /// Stored switches, which lead from the `marked` rows. Each wire takes about 12 gates a row.
     Switches { network: CompactionNetwork, switches: Vec<Wire>, marked: Wire },
+    /// Two ways between the same rows: for a call with few wires, and for one with many.
+    Either(Box<[Way; 2]>),
 }
 
 impl Way {
+    /// The way that takes whichever of these suits each call, if there is any.
+    pub(crate) fn either(switches: Option<Way>, stored: Option<Way>) -> Option<Way> {
+        match (switches, stored) {
+            (Some(narrow), Some(wide)) => Some(Way::Either(Box::new([narrow, wide]))),
+            (switches, stored) => switches.or(stored),
+        }
+    }
+
     /// Wires of the timeline, in the structure's rows.
     pub fn forward(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         match self {
-            Way::Ranks(placement) => placement.forward(c, wires),
+            Way::Either(ways) => ways[usize::from(are_many(c, wires))].forward(c, wires),
+            Way::Stored { moves, marked } => {
+                let own = word::mask(c, *marked, wires);
+                moves.forward(c, &own)
+            }
             Way::Switches { network, switches, marked } => {
                 let narrowed = |&wire: &Wire| {
                     let own = c.and(*marked, wire);
@@ -30,7 +49,11 @@ impl Way {
     /// Wires of the structure, in its rows of the timeline. They are zero in any others.
     pub fn back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         match self {
-            Way::Ranks(placement) => placement.back(c, wires),
+            Way::Either(ways) => ways[usize::from(are_many(c, wires))].back(c, wires),
+            Way::Stored { moves, marked } => {
+                let wide = moves.back(c, wires);
+                word::mask(c, *marked, &wide)
+            }
             Way::Switches { network, switches, marked } => {
                 let widened = |&wire: &Wire| {
                     let wide = network.widen(c, switches, wire);
@@ -40,4 +63,10 @@ impl Way {
             }
         }
     }
+}
+
+/// Where shuffles are forced, two wires are many, so that small tests meet both ways.
+fn are_many(c: &Circuit, wires: &[Wire]) -> bool {
+    let least = if c.shuffles == Shuffles::Always { 2 } else { LEAST_WIRES_TO_MOVE };
+    wires.iter().filter(|wire| wire.as_constant().is_none()).count() >= least
 }

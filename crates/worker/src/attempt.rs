@@ -233,9 +233,8 @@ impl Run<'_> {
         mesh::lower_priority(GATES_NICENESS);
 
         let program = &plan.spec.graph.stages[task.stage].program;
-        let shuffles = program.row_ops().any(|op| matches!(op, RowOp::Permute(_)));
-        if shuffles {
-            // Once the peers have this party's id, two of them may go through a shuffle's proof without it.
+        if program.row_ops().any(|op| matches!(op, RowOp::Permute(_))) {
+            // Once the peers have this party's id, two of them may go through the proof of a move, stored or not, without it.
             attempt.note_challenge();
         }
         // The job's id covers the plan and the snapshot. If a peer was given other inputs, its keys differ too.
@@ -244,10 +243,10 @@ impl Run<'_> {
         let (id, salts) = (session.id(), session.salts());
         let placing = if assignment.placed_late { PLACING_FLIGHTS } else { 0 };
         let mut flights = inputs.flights + placing + cost.rounds;
-        if shuffles {
+        if program.row_ops().any(RowOp::needs_seeds) {
             session.set_seeds(seeds::of_job(self)?);
         }
-        if program.row_ops().any(|op| *op == RowOp::Open) {
+        if program.row_ops().any(RowOp::opens) {
             let settled = SettledInputs::new(&inputs.ids, self.wait(lineages.clone())?)?;
             settled.allow_opening(&mut session);
             flights = flights.max(settled.flights() + cost.rounds);

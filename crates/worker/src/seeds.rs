@@ -15,7 +15,7 @@ use crate::attempt::Run;
 /// Refuses a job that shuffles, and has nothing to derive seeds from. No attempt at it could succeed.
 pub fn check_seeds(spec: &JobSpec) -> Result<(), Fault> {
     let mut row_ops = spec.graph.stages.iter().flat_map(|stage| stage.program.row_ops());
-    if row_ops.any(|op| matches!(op, RowOp::Permute(_))) {
+    if row_ops.any(RowOp::needs_seeds) {
         with_secret_salts(&spec.datasets)?;
     }
     Ok(())

@@ -63,12 +63,18 @@ impl Settled {
         let deliver = |(number, group): (usize, &Outputs)| {
             let planes: Vec<&Shared> = group.indices.iter().map(|&index| &outputs[index]).collect();
             Ok(match run.plan.spec.sink.folder_of(number) {
+                None if group.holder.is_some() => {
+                    return Err(Fault::broken("a stored move is only ever stored"));
+                }
                 None => {
                     Delivery::Shares([0, 1].map(|side| Packed::new(planes.iter().map(|x| x.shares()[side]))))
                 }
                 Some(folder) => {
                     let salts = salts.map(|salt| Digest::of("trefoil stored group", &(salt, number)).0);
-                    let [first, second] = self.objects(run, &planes, salts, task.chunk % PARTIES)?;
+                    let [first, second] = match group.holder {
+                        Some(holder) => objects_of_move(run, &planes, salts, holder)?,
+                        None => self.objects(run, &planes, salts, task.chunk % PARTIES)?,
+                    };
                     Delivery::Stored([store(run, folder, first)?, store(run, folder, second)?])
                 }
             })
@@ -99,6 +105,26 @@ impl Settled {
             _ => Object::from_seed(shares[side], &salts[side], &seeds[side], size),
         }))
     }
+}
+
+/// This party's two objects for a chunk of a stored move. New shares would be other seeds and lists, so these stay as they
+/// are. Only that of the `holder` has more than seeds.
+fn objects_of_move(
+    run: &Run,
+    planes: &[&Shared],
+    salts: [Salt; 2],
+    holder: usize,
+) -> Result<[Object; 2], Fault> {
+    let shares = shares_of(run.worker.endpoint.party());
+    let [first, second] = [0, 1].map(|side| {
+        let planes = Vec::from_iter(planes.iter().map(|plane| plane.shares()[side].clone()));
+        match shares[side] {
+            share if share == holder => Ok(Object::from_planes(share, &salts[side], &planes)),
+            share => Object::from_start(share, &salts[side], &planes)
+                .ok_or_else(|| Fault::broken("a share of a stored move has more than its seeds")),
+        }
+    });
+    Ok([first?, second?])
 }
 
 fn store(run: &Run, folder: Folder, object: Object) -> Result<Commitment, Fault> {

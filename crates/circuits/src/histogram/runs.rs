@@ -244,6 +244,8 @@ mod tests {
     use trefoil_gates::plain::Bench;
 
     use super::*;
+    use trefoil_gates::rows::{MoveLayout, StoredMove};
+
     use crate::clustered_index::Originals;
 
     proptest! {
@@ -274,8 +276,9 @@ mod tests {
 
             let c = &mut bench.circuit;
             let originals = Originals { shape, key: key_wires, copied: value[..2].to_vec(), key_starts: Wire::ZERO };
-            let planes = originals.derive(c);
-            let partition = originals.load(c, &planes);
+            let (planes, ranks) = originals.derive(c);
+            let moves = StoredMove::make(c, MoveLayout::in_chunks(originals.spacing().shape), 0, &ranks);
+            let partition = originals.load(c, &planes, Some(moves));
             let number = [value[0], value[2], c.and(value[1], !value[3]), !value[1]];
             let moved = partition.moved(c, &[&[valid], &code[..], &number].concat());
             let [code, number] = [&code[..], &number].map(|wires| Vec::from_iter(wires.iter().map(|wire| moved[wire])));

@@ -3,16 +3,21 @@
 //! They keep the graph fixed. Where a row goes is known only at run time, but every size is known before, with
 //! room to spare. `docs/shuffle.md` says why they hide the data.
 
+mod lists;
 mod pass;
 mod steer;
+mod stored;
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 
+pub use self::lists::PairRule;
+use self::pass::Source;
 pub use self::pass::{Draw, Pass, Seed};
 pub use self::steer::{PLACE_BITS, Steer, list, places};
+pub use self::stored::{Across, MoveLayout, SEEDS_BITS, StoredMove};
 use crate::circuit::Op;
 use crate::{Circuit, Linear, Shape, Wire};
 
@@ -21,7 +26,11 @@ pub const SURETY: usize = 45;
 
 /// A bound on a binomial or hypergeometric count, by Bernstein's inequality.
 pub fn surely_at_most(mean: usize) -> usize {
-    mean + (2 * mean * SURETY).isqrt() + 1 + 2 * SURETY / 3
+    at_most(mean, SURETY)
+}
+
+fn at_most(mean: usize, surety: usize) -> usize {
+    mean + (2 * mean * surety).isqrt() + 1 + 2 * surety / 3
 }
 
 /// More rows met in one place than it has room for. That depends on the seeds alone, and not on the data.
@@ -51,6 +60,10 @@ pub enum RowOp {
     Pick { offset: u32 },
     /// Works out a list from its controls. It has no planes.
     Steer(Steer),
+    /// The two holders of this share learn the planes. Their share is then the value, and the others are zero.
+    Reveal { share: usize },
+    /// The two holders of this share work out a plane in that form, from controls in that form. It has no planes.
+    ByPair { share: usize, rule: PairRule },
 }
 
 impl RowOp {
@@ -66,12 +79,15 @@ impl RowOp {
         planes: &[&Plane],
     ) -> Result<Vec<Plane>, Overflow> {
         Ok(match self {
-            RowOp::Permute(pass) => trefoil_bits::scatter(
-                planes,
-                &pass.destinations(&pass.draw(&seeds[pass.share])?, chunk),
-                pass.result_len(),
-            ),
-            RowOp::Open => planes.iter().copied().cloned().collect(),
+            RowOp::Permute(pass) => {
+                let destinations = match pass.seed(seeds.get(pass.share), controls) {
+                    Some(seed) => pass.destinations(&pass.draw(&seed)?, chunk),
+                    None => pass.listed(controls[0]),
+                };
+                trefoil_bits::scatter(planes, &destinations, pass.result_len())
+            }
+            RowOp::ByPair { share, rule } => vec![rule.apply(seeds.get(*share), chunk, controls)?],
+            RowOp::Open | RowOp::Reveal { .. } => planes.iter().copied().cloned().collect(),
             RowOp::Pick { offset } => trefoil_bits::gather(planes, places(controls[0]), *offset),
             // It is the commonest rule, and this way saves a copy of the list.
             RowOp::Steer(Steer::Advance { by }) => {
@@ -81,11 +97,26 @@ impl RowOp {
         })
     }
 
+    /// Whether some party learns bits by it, so that all it depends on must be verified first.
+    pub fn opens(&self) -> bool {
+        matches!(self, RowOp::Open | RowOp::Reveal { .. })
+    }
+
+    /// Whether it takes the seeds of its job. The passes of a stored move have their own.
+    pub fn needs_seeds(&self) -> bool {
+        matches!(
+            self,
+            RowOp::Permute(Pass { source: Source::Job(_), .. })
+                | RowOp::ByPair { rule: PairRule::Seed { .. }, .. }
+        )
+    }
+
     /// The length of each result, for controls and then planes of these lengths.
     pub fn result_len(&self, lens: &[usize]) -> usize {
         match self {
             RowOp::Permute(pass) => pass.result_len(),
-            RowOp::Open => lens[0],
+            RowOp::Open | RowOp::Reveal { .. } => lens[0],
+            RowOp::ByPair { rule, .. } => rule.result_len(),
             RowOp::Pick { .. } => lens[0] / PLACE_BITS,
             RowOp::Steer(steer) => steer.places(lens) * PLACE_BITS,
         }
@@ -94,23 +125,24 @@ impl RowOp {
     /// The bits that a party sends for results of so many, on average and proofs aside.
     pub(crate) fn sent_bits(&self, bits: usize) -> usize {
         match self {
-            RowOp::Permute(_) => 2 * bits / 3,
+            RowOp::Permute(_) | RowOp::Reveal { .. } => 2 * bits / 3,
             RowOp::Open => bits,
-            RowOp::Pick { .. } | RowOp::Steer(_) => 0,
+            RowOp::Pick { .. } | RowOp::Steer(_) | RowOp::ByPair { .. } => 0,
         }
     }
 
     pub(crate) fn flights(&self) -> u32 {
         match self {
             RowOp::Permute(_) => Pass::FLIGHTS,
-            RowOp::Open => RowOp::OPENING_FLIGHTS,
-            RowOp::Pick { .. } | RowOp::Steer(_) => 0,
+            RowOp::Open | RowOp::Reveal { .. } => RowOp::OPENING_FLIGHTS,
+            RowOp::Pick { .. } | RowOp::Steer(_) | RowOp::ByPair { .. } => 0,
         }
     }
 
     /// A node's operands as its controls, and its plane if it has one.
     pub(crate) fn split<'a>(&self, operands: &'a [Wire]) -> (&'a [Wire], &'a [Wire]) {
-        operands.split_at(operands.len() - usize::from(!matches!(self, RowOp::Steer(_))))
+        operands
+            .split_at(operands.len() - usize::from(!matches!(self, RowOp::Steer(_) | RowOp::ByPair { .. })))
     }
 }
 
@@ -138,12 +170,24 @@ impl Circuit {
 
     /// Makes a node for each wire, so that those that nothing reads are dropped. The others run as one step.
     fn on_rows(&mut self, op: RowOp, controls: &[(Wire, Shape)], shape: Shape, wires: &[Wire]) -> Vec<Wire> {
+        let controls =
+            Vec::from_iter(self.controls(controls).into_iter().zip(controls.iter().map(|it| it.1)));
+        self.on_rows_under(op, &controls, shape, wires)
+    }
+
+    /// The same under any `controls` that are nodes of their own.
+    fn on_rows_under(
+        &mut self,
+        op: RowOp,
+        controls: &[(Wire, Shape)],
+        shape: Shape,
+        wires: &[Wire],
+    ) -> Vec<Wire> {
         let lens: Vec<usize> = controls.iter().map(|control| control.1.len).chain([shape.len]).collect();
-        let (to, op, controls) =
-            (shape.with_len(op.result_len(&lens)), Arc::new(op), self.controls(controls));
+        let (to, op) = (shape.with_len(op.result_len(&lens)), Arc::new(op));
         let wires: Vec<Wire> = wires.iter().map(|&wire| self.materialise(wire, shape)).collect();
         let node =
-            |wire| self.add(Op::Rows(op.clone()), controls.iter().copied().chain([wire]).collect(), to);
+            |wire| self.add(Op::Rows(op.clone()), controls.iter().map(|it| it.0).chain([wire]).collect(), to);
         wires.into_iter().map(node).collect()
     }
 
@@ -161,7 +205,7 @@ impl Circuit {
             Op::Rows(op) => match **op {
                 RowOp::Open | RowOp::Steer(_) => true,
                 RowOp::Pick { .. } => has_open_operands(),
-                RowOp::Permute(_) => false,
+                RowOp::Permute(_) | RowOp::Reveal { .. } | RowOp::ByPair { .. } => false,
             },
             Op::Linear(Linear::Not | Linear::Slice { .. } | Linear::Concat) | Op::Route(_) => {
                 has_open_operands()

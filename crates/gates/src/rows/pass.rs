@@ -4,8 +4,9 @@
 //! chunk then takes its rows out of them in a random order. Both moves follow from the pair's seed alone.
 
 use serde::{Deserialize, Serialize};
-use trefoil_bits::{Line, Prg, lines, swap_in_turn};
+use trefoil_bits::{Line, Plane, Prg, lines, swap_in_turn};
 
+use super::lists::{Listing, SEED_BITS};
 use super::{Overflow, RowOp, surely_at_most};
 use crate::digest::digest;
 use crate::{Circuit, Route, Shape, Wire};
@@ -18,16 +19,26 @@ pub type Seed = [u8; 32];
 pub struct Pass {
     /// The share whose holders make it.
     pub share: usize,
-    /// Tells the shuffles of a job apart.
-    name: [u8; 32],
+    pub(super) source: Source,
     /// Of the rows that are mixed. If that is one chunk, every chunk is mixed by itself.
-    shape: Shape,
+    pub(super) shape: Shape,
     /// The room for the rows that go from one chunk to one chunk.
-    slot: usize,
+    pub(super) slot: usize,
     /// Whether it fills the slots, or empties them.
-    deals: bool,
+    pub(super) deals: bool,
     /// Whether it takes the rows back from where that move put them.
-    undoes: bool,
+    pub(super) undoes: bool,
+}
+
+/// How the two movers know where the rows go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Source {
+    /// By their seed of the job, and this name, which tells the job's shuffles apart.
+    Job([u8; 32]),
+    /// By the seed of a stored move, which is the one control.
+    Seed,
+    /// By a list of a stored move, which is the one control.
+    List(Listing),
 }
 
 /// What a pass draws for the whole table. It takes several random bits for every row of every chunk, so it is worth keeping.
@@ -55,10 +66,10 @@ impl Circuit {
     fn passes(&mut self, shape: Shape, key: &[Wire], wires: Vec<Wire>, undoes: bool) -> Vec<Wire> {
         assert!(shape.chunks.is_power_of_two());
         let slot = surely_at_most(shape.len.div_ceil(shape.chunks)).next_multiple_of(64).min(shape.len);
-        let (name, route) = (digest(&(shape, key)), Route::exchange(shape.chunks, slot, slot));
+        let (source, route) = (Source::Job(digest(&(shape, key))), Route::exchange(shape.chunks, slot, slot));
         let shares = if undoes { [2, 1, 0] } else { [0, 1, 2] };
         shares.into_iter().fold(wires, |mut wires, share| {
-            let step = |deals| RowOp::Permute(Pass { share, name, shape, slot, deals, undoes });
+            let step = |deals| RowOp::Permute(Pass { share, source, shape, slot, deals, undoes });
             if shape.chunks > 1 {
                 let dealt = self.on_rows(step(!undoes), &[], shape, &wires);
                 wires = dealt.into_iter().map(|wire| self.route(&route, &[wire])).collect();
@@ -79,10 +90,11 @@ impl Circuit {
     }
 
     fn passes_in_chunks(&mut self, shape: Shape, key: &[Wire], wires: Vec<Wire>, undoes: bool) -> Vec<Wire> {
-        let (name, each) = (digest(&("each chunk alone", shape, key)), Shape::single(shape.len));
+        let (source, each) =
+            (Source::Job(digest(&("each chunk alone", shape, key))), Shape::single(shape.len));
         let shares = if undoes { [2, 1, 0] } else { [0, 1, 2] };
         shares.into_iter().fold(wires, |wires, share| {
-            let pass = Pass { share, name, shape: each, slot: shape.len, deals: false, undoes };
+            let pass = Pass { share, source, shape: each, slot: shape.len, deals: false, undoes };
             self.on_rows(RowOp::Permute(pass), &[], shape, &wires)
         })
     }
@@ -96,12 +108,52 @@ impl Pass {
 
     /// The rows in a chunk after the move.
     pub fn result_len(&self) -> usize {
-        if self.deals != self.undoes { self.shape.chunks * self.slot } else { self.shape.len }
+        let to = if let Source::List(listing) = self.source { listing.to } else { self.shape };
+        match (self.deals, self.undoes) {
+            (true, false) => to.chunks * self.slot,
+            (false, false) => to.len,
+            (false, true) => self.shape.chunks * self.slot,
+            (true, true) => self.shape.len,
+        }
     }
 
-    /// What the moves of all chunks have in common.
+    /// The seed to [draw](Pass::draw) from, given the movers' seed `of_job` and their share of the `controls`.
+    /// `None` if the pass is [listed](Pass::listed).
+    pub fn seed(&self, of_job: Option<&Seed>, controls: &[&Plane]) -> Option<Seed> {
+        match self.source {
+            Source::Job(_) => Some(*of_job.expect("a job that shuffles has seeds")),
+            Source::Seed => {
+                let mut seed = Seed::default();
+                seed[..SEED_BITS / 8].copy_from_slice(controls[0].as_bytes());
+                Some(seed)
+            }
+            Source::List(_) => None,
+        }
+    }
+
+    /// As [`Pass::destinations`], for a pass that follows a `list`.
+    pub fn listed(&self, list: &Plane) -> Vec<u32> {
+        let Source::List(listing) = self.source else { unreachable!("the pass has a seed") };
+        let places = if self.deals { listing.dealt(list) } else { listing.collected(list) };
+        if self.undoes { self.origins(places) } else { places }
+    }
+
+    /// The inverse of the `destinations` of the move that this one undoes.
+    fn origins(&self, destinations: Vec<u32>) -> Vec<u32> {
+        let mut origins = vec![u32::MAX; Pass { undoes: false, ..self.clone() }.result_len()];
+        for (place, row) in destinations.into_iter().zip(0..) {
+            if place != u32::MAX {
+                origins[place as usize] = row;
+            }
+        }
+        origins
+    }
+
+    /// What the moves of all chunks have in common. **Snapshots store seeds, so what one stands for changes only with
+    /// [`StoredMove::VERSION`](super::StoredMove::VERSION).**
     pub fn draw(&self, seed: &Seed) -> Result<Draw, Overflow> {
-        let key = blake3::Hasher::new_keyed(seed).update(&self.name).update(&[self.share as u8]).finalize();
+        let name = if let Source::Job(name) = self.source { name } else { [0; 32] };
+        let key = blake3::Hasher::new_keyed(seed).update(&name).update(&[self.share as u8]).finalize();
         let prg = Prg::new(key.as_bytes().first_chunk().expect("a hash is longer than a key"));
         let counts = counts(&mut Dice::new(&prg, 0), self.shape);
         if counts.iter().flatten().any(|&count| count > self.slot) {
@@ -113,14 +165,7 @@ impl Pass {
     /// For each row of a chunk, its place after the move. The padding of slots is made as zeros, and has no place after.
     pub fn destinations(&self, draw: &Draw, chunk: usize) -> Vec<u32> {
         if self.undoes {
-            let done = Pass { undoes: false, ..self.clone() };
-            let mut origins = vec![u32::MAX; done.result_len()];
-            for (place, row) in done.destinations(draw, chunk).into_iter().zip(0..) {
-                if place != u32::MAX {
-                    origins[place as usize] = row;
-                }
-            }
-            return origins;
+            return self.origins(Pass { undoes: false, ..self.clone() }.destinations(draw, chunk));
         }
         let Draw { prg, counts } = draw;
         let mut dice = Dice::new(prg, 1 + 2 * chunk as u64 + u64::from(self.deals));
@@ -148,9 +193,20 @@ impl Pass {
 /// places at random. No step tells one row from another, so all ways to fill the chunks are equally likely.
 fn counts(dice: &mut Dice<'_>, shape: Shape) -> Vec<Vec<usize>> {
     let mut spray = || {
-        (0..shape.chunks.ilog2()).fold(vec![shape.len], |counts, _| {
-            counts.into_iter().map(|rows| (rows, dice.heads(rows))).flat_map(|(n, k)| [k, n - k]).collect()
-        })
+        // Coins choose among a power of two of chunks. The rows that they send beyond the last are sent again.
+        let (mut sent, mut left) = (vec![0; shape.chunks], shape.len);
+        while left > 0 {
+            let counts = (0..shape.chunks.next_power_of_two().ilog2()).fold(vec![left], |counts, _| {
+                counts
+                    .into_iter()
+                    .map(|rows| (rows, dice.heads(rows)))
+                    .flat_map(|(n, k)| [k, n - k])
+                    .collect()
+            });
+            sent.iter_mut().zip(&counts).for_each(|(sent, count)| *sent += count);
+            left = counts[shape.chunks..].iter().sum();
+        }
+        sent
     };
     let mut counts: Vec<Vec<usize>> = (0..shape.chunks).map(|_| spray()).collect();
     let (mut turned_out, mut free) = (Vec::new(), Vec::new());
@@ -259,7 +315,7 @@ mod tests {
     fn permutation(shape: Shape, slot: usize, seed: u32) -> Result<Vec<usize>, Overflow> {
         let seed = *blake3::hash(&seed.to_le_bytes()).as_bytes();
         let moves = |deals| -> Result<Vec<Vec<u32>>, Overflow> {
-            let pass = Pass { share: 0, name: [0; 32], shape, slot, deals, undoes: false };
+            let pass = Pass { share: 0, source: Source::Seed, shape, slot, deals, undoes: false };
             let draw = pass.draw(&seed)?;
             Ok((0..shape.chunks).map(|chunk| pass.destinations(&draw, chunk)).collect())
         };
@@ -273,7 +329,9 @@ mod tests {
 
     #[test]
     fn one_pass_makes_every_order_of_the_whole_table_equally_often() {
-        for (shape, orders) in [(Shape::new(2, 3), 720), (Shape::new(4, 1), 24), (Shape::new(2, 2), 24)] {
+        for (shape, orders) in [(2, 3, 720), (4, 1, 24), (2, 2, 24), (3, 2, 720), (5, 1, 120)]
+            .map(|(chunks, len, orders)| (Shape::new(chunks, len), orders))
+        {
             let mut seen = BTreeMap::<Vec<usize>, f64>::new();
             for seed in 0..40 * 720 {
                 *seen.entry(permutation(shape, shape.len, seed).unwrap()).or_default() += 1.0;

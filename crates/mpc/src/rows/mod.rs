@@ -1,6 +1,7 @@
 //! The operations on whole rows, on shares: the moves of a shuffle, and opening among the parties.
 //! `docs/shuffle.md` has the security argument.
 
+mod pair;
 mod permute;
 mod proof;
 
@@ -30,6 +31,11 @@ pub(crate) struct Rows {
 impl Rows {
     pub fn new(lane: Lane, keys: Arc<Keys>, isa: Isa) -> Rows {
         Rows { seeds: None, inputs_are_verified: false, lane, keys, isa, moves: 0 }
+    }
+
+    /// The job's seed for one of this party's shares.
+    fn seed(&self, side: usize) -> Option<&Seed> {
+        self.seeds.as_ref().map(|seeds| &seeds[side])
     }
 
     /// Gets the share that this party lacks from one of its holders, and a hash of it from the other.
@@ -68,7 +74,7 @@ pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
     let (bytes, rows) = ((planes * to.div_ceil(8)) as u64, from.max(to) as u64);
     match op {
         RowOp::Permute(pass) => {
-            let is_mover = permute::side_of(Party::Zero, pass).is_some();
+            let is_mover = permute::side_of(Party::Zero, pass.share).is_some();
             Cost {
                 bytes: if is_mover { bytes } else { 0 },
                 proof_bytes: if is_mover { proof::MOVER_BYTES } else { proof::witness_bytes(from) },
@@ -79,6 +85,18 @@ pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
             }
         }
         RowOp::Open => Cost { bytes: bytes + blake3::OUT_LEN as u64, rounds: 1, ..Cost::default() },
+        &RowOp::Reveal { share } => {
+            let is_holder = permute::side_of(Party::Zero, share).is_some();
+            Cost {
+                bytes: if is_holder { bytes } else { 2 * blake3::OUT_LEN as u64 },
+                rounds: 1,
+                ..Cost::default()
+            }
+        }
+        // A number for each row, and a copy of the result.
+        RowOp::ByPair { .. } => {
+            Cost { peak_memory_bytes: 8 * from.min(to) as u64 + bytes, ..Cost::default() }
+        }
         RowOp::Pick { .. } => Cost { peak_memory_bytes: 12 * rows, ..Cost::default() },
         RowOp::Steer(_) => Cost { peak_memory_bytes: rows / 2, ..Cost::default() },
     }

@@ -15,6 +15,7 @@ use trefoil_bits::{Plane, scatter};
 use trefoil_gates::rows::{Draw, Overflow, Pass, Seed};
 use zeroize::Zeroizing;
 
+use super::pair::known_to_pair;
 use super::proof::{Checker, FIRST_TABLE_LEN, Prover, SECOND_TABLE_LEN, Secrets, Statement, opening_len};
 use super::{Rows, shares};
 use crate::{Error, Party, Peer, Shared, Tampering};
@@ -22,9 +23,9 @@ use crate::{Error, Party, Peer, Shared, Tampering};
 const ACCEPT: [u8; 1] = [1];
 const REJECT: [u8; 1] = [0];
 
-/// Which of its two shares `party` has in common with the other mover; `None` for the witness.
-pub(super) fn side_of(party: Party, pass: &Pass) -> Option<usize> {
-    (0..2).find(|side| (party.index() + side) % 3 == pass.share)
+/// Which of its two shares `party` has in common with the other holder of `share`; `None` for the witness.
+pub(super) fn side_of(party: Party, share: usize) -> Option<usize> {
+    (0..2).find(|side| (party.index() + side) % 3 == share)
 }
 
 /// The draw of one move, which its first attempt at a worker makes for all. A tape serves one job, and so one seed.
@@ -46,16 +47,20 @@ impl Rows {
         pass: &Pass,
         kept: &KeptDraw,
         chunk: usize,
+        controls: &[&Shared],
         planes: &[&Shared],
     ) -> Result<Vec<Shared>, Error> {
         self.moves += 1;
         let secrets = [&self.keys.first, &self.keys.second].map(|key| Secrets::new(key, self.moves));
         let statement =
             Statement { isa: self.isa, planes: planes.len(), from: planes[0].len(), to: pass.result_len() };
-        let [first, second] = match side_of(self.lane.party, pass) {
+        let [first, second] = match side_of(self.lane.party, pass.share) {
             Some(side) => {
-                let seeds = self.seeds.as_ref().expect("a job that shuffles has seeds");
-                let destinations = pass.destinations(kept.get(pass, &seeds[side])?, chunk);
+                let known = known_to_pair(controls, side);
+                let destinations = match pass.seed(self.seed(side), &known).map(Zeroizing::new) {
+                    Some(seed) => pass.destinations(kept.get(pass, &seed)?, chunk),
+                    None => pass.listed(known[0]),
+                };
                 self.as_mover(statement, &destinations, planes, side, &secrets)?
             }
             None => self.as_witness(statement, planes, &secrets)?,

@@ -292,7 +292,7 @@ impl Lowering {
 
     fn on_rows(&mut self, RowStep { op, controls, planes, to: slots, len, .. }: &RowStep) {
         let (controls, planes) = (self.apart(controls), self.apart(planes));
-        if **op == RowOp::Open {
+        if op.opens() {
             self.draft.cost.rounds += self.finish_proofs();
         }
         let draft = &mut self.draft;

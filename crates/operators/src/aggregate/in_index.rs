@@ -12,7 +12,6 @@ use trefoil_circuits::histogram::{Total, gates_per_row, sums_by_part_and_class};
 use trefoil_circuits::maximum::maxima_by_class;
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::{self, bits_for};
-use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Route, Wire};
 use trefoil_structures::{Clustered, attached};
 
@@ -21,9 +20,9 @@ use super::digit::{Digit, picked, picking};
 use crate::Value;
 use crate::clustered::Clusters;
 
-/// What it takes to shuffle and open the ranks, with the processor's time to move the rows, and to move each wire.
+/// The processor's time to take the rows through the index's three passes, and the gates to move each wire.
 /// Both are for a row of the index, which has an eighth more than the timeline.
-const GATES_TO_OPEN_RANKS: usize = 130;
+const GATES_TO_MOVE_ROWS: usize = 60;
 const GATES_TO_MOVE_A_WIRE: usize = 3;
 /// To find the first row of each of the timeline's keys in one class.
 const GATES_TO_TELL_KEYS: usize = 9;
@@ -84,8 +83,8 @@ impl Fit {
             let gates_to_move = match c.row_by_row(&wanted, &at_hand).iter().filter(|it| it.is_none()).count()
             {
                 0 => 0,
-                _ if c.shuffles == Shuffles::Never => return None,
-                moved => GATES_TO_OPEN_RANKS + moved * GATES_TO_MOVE_A_WIRE,
+                _ if !stored.can_move() => return None,
+                moved => GATES_TO_MOVE_ROWS + moved * GATES_TO_MOVE_A_WIRE,
             };
             let is_key = |key: &Value| key.null == Wire::ZERO && key.ordered(c).0 == originals.key;
             Some(Fit {

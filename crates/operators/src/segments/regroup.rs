@@ -295,9 +295,9 @@ impl Gathered {
     /// In the timeline, so many low `bits` of each row's place among the gathered. The stored ranks spare that a move.
     pub(super) fn places(&self, c: &mut Circuit, bits: u32) -> Vec<Wire> {
         if let Way::Placed { stored: Some(stored), passes } = &self.rows.way
-            && passes.is_empty()
+            && let Some(low) = stored.order.low_ranks.get(..bits as usize).filter(|_| passes.is_empty())
         {
-            return stored.order.ranks[..bits as usize].to_vec();
+            return low.to_vec();
         }
         let places = Vec::from_iter((0..bits).map(|bit| c.row_index_bit(self.table.shape, bit)));
         self.back(c, &places)

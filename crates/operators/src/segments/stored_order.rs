@@ -13,8 +13,8 @@ use super::regroup::MAX_FLAGGED_BITS;
 /// The way into a stored order and back, and the runs there.
 pub(super) struct InOrder {
     pub way: Way,
-    /// In the timeline, each row's place in the order.
-    pub ranks: Vec<Wire>,
+    /// In the timeline, the low bits of each row's place in the order.
+    pub low_ranks: Vec<Wire>,
     /// The rows that agree in the columns that are used.
     pub runs: Segments,
     /// If those are all its columns: the timeline's keys, and the rows of each run that have one key.
@@ -36,11 +36,11 @@ impl InOrder {
             served.is_subset(&wanted).then(|| (order, depth, Vec::from_iter(&wanted - &served)))
         });
         let (order, depth, lacking) = serving.min_by_key(|(_, _, lacking)| lacking.len())?;
-        let (shape, Sorted { columns, first_of_key, ranks, firsts, .. }) = (order.shape(), &**order);
+        let (shape, Sorted { columns, first_of_key, low_ranks, firsts, .. }) = (order.shape(), &**order);
         let keys = (depth == columns.len())
             .then(|| [*first_of_key, firsts[depth]].map(|it| Segments::new(shape, it)));
         let runs = Segments::new(shape, firsts[depth - 1]);
-        Some((InOrder { way: order.way(c)?, ranks: ranks.clone(), runs, keys }, lacking))
+        Some((InOrder { way: order.way(c)?, low_ranks: low_ranks.clone(), runs, keys }, lacking))
     }
 
     /// The bits that it is `lacking`, in the order, and a number that they are below in every row.

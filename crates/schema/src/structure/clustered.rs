@@ -35,11 +35,10 @@ pub(super) fn chosen(schema: &Schema, sizes: &Sizes, choice: Choice) -> Vec<Stru
         }
         for (key, planes) in keys_and_planes(&schema.tables, &group.layout.tables) {
             if extent.len >= LEAST_ROWS_A_VALUE << key.len() {
-                indexes.push(Structure::new(
-                    Selection::All { table_group },
-                    Order::Clustered { key },
-                    planes,
-                ));
+                indexes.push(
+                    Structure::new(Selection::All { table_group }, Order::Clustered { key }, planes)
+                        .with_moves(),
+                );
             }
         }
     }

@@ -6,6 +6,7 @@
 //! The fields are [numbered](mod@crate::numbered), and a new variant of an enum goes last. So every manifest keeps its bytes.
 
 mod clustered;
+mod moves;
 mod projection;
 pub(crate) mod sorted;
 
@@ -13,6 +14,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::moves::Moves;
 use crate::{Extent, Schema, SizedSet, Sizes, numbered};
 
 /// The first stored format whose manifests list structures.
@@ -29,9 +31,11 @@ pub struct Structure {
     pub dataset: usize,
     /// The dataset of the switches that move a plane between the timeline and these rows. It has the timeline's extent.
     pub switches: Option<usize>,
+    /// The stored move from the timeline to these rows.
+    pub moves: Option<Moves>,
 }
 
-numbered!(Structure { 1: rows, 2: order, 3: planes, 4: dataset, 5: switches });
+numbered!(Structure { 1: rows, 2: order, 3: planes, 4: dataset, 5: switches, 6: moves });
 
 /// Which rows a structure has.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -91,7 +95,9 @@ impl Structure {
     pub fn datasets(&self, sizes: &Sizes) -> Vec<(usize, Extent)> {
         let timeline = sizes.table_groups[self.table_group()];
         let own = if let Selection::Set(set) = &self.rows { set.extent } else { timeline };
-        [(self.dataset, own)].into_iter().chain(self.switches.map(|number| (number, timeline))).collect()
+        let switches = self.switches.map(|number| (number, timeline));
+        let moves = self.moves.map(|moves| (moves.dataset, Moves::extent(timeline)));
+        [(self.dataset, own)].into_iter().chain(switches).chain(moves).collect()
     }
 
     /// Whether `other`, of another snapshot, differs only in the numbers of its table group and its datasets.
@@ -108,7 +114,10 @@ impl Structure {
     }
 
     fn dataset_numbers(&mut self) -> impl Iterator<Item = &mut usize> {
-        [&mut self.dataset].into_iter().chain(&mut self.switches)
+        [&mut self.dataset]
+            .into_iter()
+            .chain(&mut self.switches)
+            .chain(self.moves.as_mut().map(|it| &mut it.dataset))
     }
 }
 
@@ -132,6 +141,7 @@ impl Sizes {
             projections,
         ]
         .concat();
+        moves::choose_sizes(&mut self);
         let numbers = self.structures.iter_mut().flat_map(Structure::dataset_numbers);
         numbers.zip(self.table_groups.len()..).for_each(|(dataset, number)| *dataset = number);
         self

@@ -45,7 +45,7 @@ fn projection(schema: &Schema, sizes: &Sizes, table: usize) -> Structure {
     planes.extend(layout.first_of_key.into_iter().chain(layout.first_of_order));
     planes.extend(schema.copied_derived_planes(table));
     planes.sort_unstable();
-    Structure { switches: Some(0), ..Structure::new(rows, Order::Timeline, planes) }
+    Structure { switches: Some(0), ..Structure::new(rows, Order::Timeline, planes) }.with_moves()
 }
 
 impl Structure {

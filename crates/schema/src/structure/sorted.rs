@@ -1,12 +1,12 @@
 //! The *stored orders* of a timeline, which a table's second and later indexes ask for.
 //!
-//! An order is the stable sort of all the timeline's rows by some of its planes. Only each row's rank is stored, and where
-//! the values change. It knows nothing of tables or of NULL, so a sort by those planes can always use it.
+//! An order is the stable sort of all the timeline's rows by some of its planes. Only the move that leads there is stored,
+//! and where the values change. It knows nothing of tables or of NULL, so a sort by those planes can always use it.
 
 use super::{Choice, Order, Selection, Structure};
 use crate::{Schema, Sizes, Table};
 
-/// Each takes a sort in every merge, and about 30 planes.
+/// Each takes a sort in every merge, and about 35 planes.
 pub(crate) const MAX_ORDERS: usize = 8;
 /// A shorter timeline has none. Sorting it takes a query little longer than moving its rows would.
 const LEAST_ROWS: usize = 1 << 18;
@@ -38,7 +38,7 @@ pub(crate) fn asked_for(schema: &Schema) -> Vec<Structure> {
                 sorted.into_iter().map(|column| schema.table_layout(number).columns[column].value.clone());
             let columns = Vec::from_iter(planes.filter(|planes| !planes.is_empty()));
             let (rows, is_empty) = (Selection::All { table_group: table.table_group }, columns.is_empty());
-            let order = Structure::new(rows, Order::Sorted { columns }, Vec::new());
+            let order = Structure::new(rows, Order::Sorted { columns }, Vec::new()).with_moves();
             if !is_empty && !orders.contains(&order) {
                 orders.push(order);
             }
