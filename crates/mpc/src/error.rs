@@ -17,6 +17,9 @@ pub enum Error {
     /// Trying again cannot help, but a new job has new seeds.
     #[error("a sort was given too little room, which has a chance below 2^-40; send the query again")]
     Overflow,
+    /// This party was given the seeds or the lists of a stored move in another sharing than the merge made.
+    #[error("a stored move has been shared anew, which is a bug in trefoil")]
+    ResharedMove,
 }
 
 /// A message could not be sent or received, or the attempt was cancelled.

@@ -108,6 +108,22 @@ impl World {
         graph: &Graph,
         stored: impl Fn(usize, usize, usize) -> Plane,
     ) -> Result<Vec<Vec<Plane>>, Error> {
+        let joined = |chunks: &Vec<[Shared; 3]>| {
+            let chunks =
+                chunks.iter().map(|held| reconstruct(held.each_ref())).collect::<Result<Vec<_>, _>>()?;
+            Ok(Plane::concat(&chunks.iter().collect::<Vec<_>>()))
+        };
+        let groups =
+            self.evaluate_shares(graph, |dataset, plane, chunk| split(&stored(dataset, plane, chunk)))?;
+        groups.iter().map(|group| group.iter().map(joined).collect()).collect()
+    }
+
+    /// The same from given shares to shares: for each group of outputs, each plane and each chunk, those of each party.
+    pub fn evaluate_shares(
+        &self,
+        graph: &Graph,
+        stored: impl Fn(usize, usize, usize) -> [Shared; 3],
+    ) -> Result<Vec<Vec<Vec<[Shared; 3]>>>, Error> {
         let mut held = Held::new();
         for task in graph.tasks() {
             let stage = &graph.stages[task.stage];
@@ -126,15 +142,14 @@ impl World {
             }
         }
         let output = |stage: usize, index: usize| {
-            let chunk = |chunk| reconstruct(held[&(Origin::Output { stage, index }, chunk)].each_ref());
-            let chunks = (0..graph.stages[stage].chunks).map(chunk).collect::<Result<Vec<_>, _>>()?;
-            Ok(Plane::concat(&chunks.iter().collect::<Vec<_>>()))
+            let chunk = |chunk| held[&(Origin::Output { stage, index }, chunk)].clone();
+            (0..graph.stages[stage].chunks).map(chunk).collect()
         };
-        graph
+        Ok(graph
             .outputs
             .iter()
             .map(|group| group.indices.iter().map(|&i| output(group.stage, i)).collect())
-            .collect()
+            .collect())
     }
 }
 
@@ -146,7 +161,7 @@ fn gather(
     task: Task,
     index: usize,
     held: &mut Held,
-    stored: impl Fn(usize, usize, usize) -> Plane,
+    stored: impl Fn(usize, usize, usize) -> [Shared; 3],
 ) -> [Shared; 3] {
     let stage = &graph.stages[task.stage];
     let read = |piece| match piece {
@@ -154,7 +169,7 @@ fn gather(
         Piece::Range { source, chunk, start, len } => {
             let origin = stage.inputs[index].origins[source];
             let whole = held.entry((origin, chunk)).or_insert_with(|| match origin {
-                Origin::Stored { dataset, plane } => split(&stored(dataset, plane, chunk)),
+                Origin::Stored { dataset, plane } => stored(dataset, plane, chunk),
                 Origin::Output { .. } => unreachable!("a task runs after those that it reads"),
             });
             whole.each_ref().map(|shared| shared.slice(start, len))

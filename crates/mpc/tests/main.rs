@@ -4,4 +4,5 @@ mod joined;
 mod overlapping;
 mod protocol;
 mod shuffle;
+mod stored_moves;
 mod tapes;

@@ -7,13 +7,12 @@ use std::time::Duration;
 use trefoil_bits::{Isa, Plane, Prg};
 use trefoil_circuits::clustered_index::Originals;
 use trefoil_circuits::sort::{Rows, placement, sort};
-use trefoil_gates::rows::Shuffles;
-use trefoil_gates::rows::{MoveLayout, StoredMove};
+use trefoil_gates::rows::{MoveLayout, Shuffles, StoredMove};
 use trefoil_gates::{Circuit, Graph, Plain, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, SEEDS, World};
 use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, Tape, cost, reconstruct, split};
 
-fn secret(plane: usize, chunk: usize, len: usize) -> Plane {
+pub fn secret(plane: usize, chunk: usize, len: usize) -> Plane {
     Prg::new(&[chunk as u8; 16]).plane(plane as u64, len)
 }
 
@@ -58,10 +57,10 @@ fn attempt(
     world.attempt(program, 0, |party, index| alter(party, index, inputs[index][party.index()].clone()))
 }
 
-type Log = Arc<Mutex<Vec<(Envelope, Vec<u8>)>>>;
+pub type Log = Arc<Mutex<Vec<(Envelope, Vec<u8>)>>>;
 
 /// A world that records all messages, after `alter` has seen them.
-fn recording(alter: impl Fn(Envelope, &mut Vec<u8>) + Send + Sync + 'static) -> (World, Log) {
+pub fn recording(alter: impl Fn(Envelope, &mut Vec<u8>) + Send + Sync + 'static) -> (World, Log) {
     let log = Log::default();
     let seen = log.clone();
     let hook = move |envelope, bytes: &mut Vec<u8>| {
@@ -81,11 +80,11 @@ fn messages(graph: &Graph) -> Vec<(Envelope, Vec<u8>)> {
     seen
 }
 
-fn others(cheat: Party, outcomes: &[Outcome; 3]) -> impl Iterator<Item = &Outcome> {
+pub fn others(cheat: Party, outcomes: &[Outcome; 3]) -> impl Iterator<Item = &Outcome> {
     Party::ALL.into_iter().filter(move |&party| party != cheat).map(|party| &outcomes[party.index()])
 }
 
-fn is_tampering(outcome: &Outcome) -> bool {
+pub fn is_tampering(outcome: &Outcome) -> bool {
     matches!(outcome, Err(Error::Tampering(_)))
 }
 

@@ -191,7 +191,8 @@ impl From<trefoil_mpc::Error> for Fault {
             trefoil_mpc::Error::Tampering(tampering) => Self::Tampered(tampering.to_string()),
             trefoil_mpc::Error::Link(_)
             | trefoil_mpc::Error::Disagreement(_)
-            | trefoil_mpc::Error::Overflow => Self::broken(error),
+            | trefoil_mpc::Error::Overflow
+            | trefoil_mpc::Error::ResharedMove => Self::broken(error),
         }
     }
 }

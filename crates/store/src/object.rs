@@ -232,6 +232,19 @@ mod tests {
 
     const FOLDER: Folder = Folder::Timelines { snapshot: 1, nonce: 0 };
 
+    #[test]
+    fn a_start_stands_for_planes_that_are_otherwise_zero_and_is_checked_like_any_object() {
+        let planes = |set: [usize; 2]| [0, 1].map(|it| Plane::from_fn(300, |bit| [it, bit] == set));
+        assert!(
+            [[0, 256], [1, 0]].iter().all(|&set| Object::from_start(1, &[1; 32], &planes(set)).is_none())
+        );
+        let object = Object::from_start(1, &[1; 32], &planes([0, 255])).unwrap();
+        let (id, bytes) = (object.id_in(FOLDER), object.bytes.clone());
+        assert!(Header::verify(&id, &bytes).unwrap().implied_planes(&[0, 1]).unwrap() == planes([0, 255]));
+        assert_ne!(Object::from_start(1, &[2; 32], &planes([0, 255])).unwrap().commitment, id.commitment);
+        assert_any_change_is_noticed(&object);
+    }
+
     fn both_forms(salt: &Salt) -> [Object; 2] {
         let seed = Seed([7; SEED_BYTES]);
         let planes: Vec<_> =
@@ -241,16 +254,18 @@ mod tests {
 
     #[test]
     fn any_change_to_an_object_is_noticed() {
-        for object in both_forms(&[1; 32]) {
-            let sound = |bytes: Vec<u8>| Object::verify(&object.id_in(FOLDER), bytes.into()).is_some();
-            assert!(sound(object.bytes.to_vec()));
-            assert!(!sound([&object.bytes[..], &[0]].concat()));
-            for at in 0..object.bytes.len() {
-                let mut altered = object.bytes.to_vec();
-                altered[at] ^= 1;
-                assert!(!sound(altered), "byte {at} altered");
-                assert!(!sound(object.bytes[..at].to_vec()), "cut at {at}");
-            }
+        both_forms(&[1; 32]).iter().for_each(assert_any_change_is_noticed);
+    }
+
+    fn assert_any_change_is_noticed(object: &Object) {
+        let sound = |bytes: Vec<u8>| Object::verify(&object.id_in(FOLDER), bytes.into()).is_some();
+        assert!(sound(object.bytes.to_vec()));
+        assert!(!sound([&object.bytes[..], &[0]].concat()));
+        for at in 0..object.bytes.len() {
+            let mut altered = object.bytes.to_vec();
+            altered[at] ^= 1;
+            assert!(!sound(altered), "byte {at} altered");
+            assert!(!sound(object.bytes[..at].to_vec()), "cut at {at}");
         }
     }
 

@@ -44,6 +44,7 @@ mod scripts;
 mod services;
 mod stewards;
 mod stolen_keys;
+mod stored_moves;
 mod structures;
 mod support;
 mod totals;

@@ -8,14 +8,14 @@ use trefoil_store::{Entry, decode};
 
 use crate::support::{Ended, Network};
 
-const SCHEMA: &str = "
+pub const SCHEMA: &str = "
     CREATE TABLE visits (person INT NOT NULL CHECK (person BETWEEN 0 AND 1023), visit INT NOT NULL CHECK (visit BETWEEN 0 AND 1000000));
     CREATE TABLE fills (person INT NOT NULL CHECK (person BETWEEN 0 AND 1023), visit INT CHECK (visit BETWEEN 0 AND 1000000));
     CREATE INDEX ON visits (person); CREATE INDEX ON fills (person);
     CREATE INDEX ON visits (visit); CREATE INDEX ON fills (visit);";
-const JOIN: &str = "SELECT COUNT(*) AS pairs, COUNT(DISTINCT v.visit) AS visits FROM visits v JOIN fills f ON f.visit = v.visit";
+pub const JOIN: &str = "SELECT COUNT(*) AS pairs, COUNT(DISTINCT v.visit) AS visits FROM visits v JOIN fills f ON f.visit = v.visit";
 
-fn upload(network: &Network, hospital: u32, visits: Range<u32>, fills: Range<u32>) {
+pub fn upload(network: &Network, hospital: u32, visits: Range<u32>, fills: Range<u32>) {
     let file = |visits: Range<u32>, people: u32| {
         "person,visit\n".to_owned()
             + &String::from_iter(visits.map(|visit| format!("{},{visit}\n", visit % people)))

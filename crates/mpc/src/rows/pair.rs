@@ -53,8 +53,11 @@ fn as_share(value: Plane, side: usize) -> Shared {
 
 /// The values of some controls, at a holder. Had they been shared anew, both holders would follow the same false seed,
 /// and no proof would notice. So this checks their form, which the first line of the other share shows.
-pub(super) fn known_to_pair<'a>(controls: &[&'a Shared], side: usize) -> Vec<&'a Plane> {
+pub(super) fn known_to_pair<'a>(controls: &[&'a Shared], side: usize) -> Result<Vec<&'a Plane>, Error> {
     let is_blank = |other: &Plane| other.as_bytes().iter().take(64).all(|&byte| byte == 0);
-    assert!(shares(controls, 1 - side).into_iter().all(is_blank), "a stored move has been shared anew");
-    shares(controls, side)
+    shares(controls, 1 - side)
+        .into_iter()
+        .all(is_blank)
+        .then(|| shares(controls, side))
+        .ok_or(Error::ResharedMove)
 }

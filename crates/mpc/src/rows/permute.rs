@@ -56,7 +56,7 @@ impl Rows {
             Statement { isa: self.isa, planes: planes.len(), from: planes[0].len(), to: pass.result_len() };
         let [first, second] = match side_of(self.lane.party, pass.share) {
             Some(side) => {
-                let known = known_to_pair(controls, side);
+                let known = known_to_pair(controls, side)?;
                 let destinations = match pass.seed(self.seed(side), &known).map(Zeroizing::new) {
                     Some(seed) => pass.destinations(kept.get(pass, &seed)?, chunk),
                     None => pass.listed(known[0]),

@@ -7,6 +7,7 @@ mod puppeteer;
 mod rig;
 mod rogue;
 mod shuffles;
+mod stored_moves;
 mod years;
 
 use futures::future::try_join_all;
