@@ -8,12 +8,14 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::{Index, Range};
+use std::rc::Rc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use trefoil_budget as budget;
 
 use crate::Circuit;
 use crate::circuit::{Definition, Op};
+use crate::order::Order;
 
 /// A route that misses the end of a stage is taken to wait about so many flights for the end of the next.
 const MISSED_STAGE_FLIGHTS: u32 = 20;
@@ -22,7 +24,7 @@ const MISSED_STAGE_FLIGHTS: u32 = 20;
 pub(crate) type StageKey = (u32, usize);
 
 /// A moment in a stage: after so many rounds of gates, and so many operations on rows since the last of them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct Moment {
     round: u32,
     row_ops: u32,
@@ -67,6 +69,7 @@ impl Span {
 pub(crate) struct Placements<'a> {
     circuit: &'a Circuit,
     nodes: Vec<Placement>,
+    pub order: Rc<Order>,
 }
 
 impl Index<usize> for Placements<'_> {
@@ -87,15 +90,39 @@ impl<'a> Placements<'a> {
                 node.definition.operands.iter().for_each(|wire| nodes[wire.node()].uses += 1);
             }
         }
-        let mut placements = Placements { circuit, nodes };
-        let needed: Vec<usize> = placements.needed().collect();
-        placements.place(&needed, 0);
+        let needed = (0..nodes.len()).filter(|&node| nodes[node].uses > 0).collect();
+        Placements::in_order(circuit, nodes, Order::of_calls(circuit, needed))
+    }
+
+    fn in_order(circuit: &'a Circuit, nodes: Vec<Placement>, order: Order) -> Placements<'a> {
+        let order = Rc::new(order);
+        let mut placements = Placements { circuit, nodes, order: order.clone() };
+        placements.place(&order.nodes, 0);
         placements
+    }
+
+    /// Other placements, in which calls that take the same pass wait for each other. `None` unless the passes that this
+    /// saves weigh more than the flights that it adds.
+    pub fn with_passes_joined(&self) -> Option<Placements<'a>> {
+        let order = self.order.with_passes_joined(self.circuit)?;
+        Some(Placements::in_order(self.circuit, self.nodes.clone(), order))
+            .filter(|it| it.weight() < self.weight())
+    }
+
+    /// Of the passes and the flights. Calls that are ready at one moment share their pass anyway.
+    fn weight(&self) -> u64 {
+        let passes = self.needed().filter(|&node| self.definition(node).pass().is_some());
+        let step = |node: usize| {
+            let rows = self.definition(node).shape.rows();
+            (self.circuit.batch_of(node), self[node].level, self[node].moment, rows)
+        };
+        let rows = FxHashSet::from_iter(passes.map(step)).into_iter().map(|step| step.3).sum();
+        self.circuit.costs.weigh(self.circuit.costs.weigh_moves(rows, 1), self.flights().into())
     }
 
     /// The nodes that the outputs need, each after its operands.
     pub fn needed(&self) -> impl DoubleEndedIterator<Item = usize> {
-        (0..self.nodes.len()).filter(|&node| self.nodes[node].uses > 0)
+        self.order.nodes.iter().copied()
     }
 
     /// The stage that makes the node, unless any can.
@@ -110,7 +137,7 @@ impl<'a> Placements<'a> {
         // For each repeatable node, when the stages that it is made from have ended.
         let mut available = vec![0; self.nodes.len()];
         let mut stages = FxHashMap::<StageKey, Span>::default();
-        for batch in batches(self.circuit, &by_level) {
+        for batch in self.order.batches(&by_level) {
             let (node, home) = (batch[0], self.home(batch[0]));
             let of_operand = |operand: usize| match self.definition(operand).op {
                 Op::Stored { .. } => 0,
@@ -143,14 +170,14 @@ impl<'a> Placements<'a> {
         let (mut placements, mut waiting) = (self.clone(), Vec::new());
         for (level, arrivals) in (0..last_level).zip(arrivals.windows(2)) {
             waiting.extend(&arrivals[0]);
-            waiting.sort();
+            waiting.sort_by_key(|&node| self.order.key(node));
             placements.place(&waiting, level);
             let routes = waiting.iter().chain(&arrivals[1]).copied().filter(|&node| self.is_route(node));
             let end = placements.end_of_level(level..last_level, &waiting, routes, &remainders);
             waiting.retain(|&node| placements[node].level > level || placements[node].flights > end);
         }
         waiting.extend(&arrivals[last_level as usize]);
-        waiting.sort();
+        waiting.sort_by_key(|&node| self.order.key(node));
         placements.place(&waiting, last_level);
         placements
     }
@@ -231,7 +258,7 @@ impl<'a> Placements<'a> {
     /// Places `nodes`, which are in order, as early as their operands allow, but no gate below `least_level`.
     fn place(&mut self, nodes: &[usize], least_level: u32) {
         budget::spend(nodes.len());
-        for batch in batches(self.circuit, nodes) {
+        for batch in self.order.clone().batches(nodes) {
             let placement = match &self.definition(batch[0]).op {
                 Op::Route(_) if self.is_route(batch[0]) => Placement {
                     level: self.ready(batch, 0).level + 1,
@@ -258,8 +285,7 @@ impl<'a> Placements<'a> {
 
     fn remainders(&self) -> Vec<Remainder> {
         let mut remainders = vec![Remainder::default(); self.nodes.len()];
-        let needed: Vec<usize> = self.needed().collect();
-        for batch in batches(self.circuit, &needed).rev() {
+        for batch in self.order.batches(&self.order.nodes).rev() {
             let after =
                 batch.iter().fold(Remainder::default(), |longest, &node| longest.max(remainders[node]));
             let before = Remainder {
@@ -275,16 +301,6 @@ impl<'a> Placements<'a> {
         }
         remainders
     }
-}
-
-/// The needed planes of one operation on rows wait for each other. Any other node is a batch by itself.
-fn batches<'n>(circuit: &Circuit, nodes: &'n [usize]) -> impl DoubleEndedIterator<Item = &'n [usize]> {
-    nodes.chunk_by(|&a, &b| {
-        a < b
-            && circuit
-                .batch_of(a)
-                .is_some_and(|batch| (a + 1..=b).all(|node| circuit.batch_of(node) == Some(batch)))
-    })
 }
 
 impl Remainder {

@@ -56,6 +56,9 @@ impl Circuit {
             })
             .collect();
         let earliest = Placements::earliest(&self, groups.iter().flat_map(|group| group.1.iter().copied()));
+        let join =
+            || trefoil_budget::within(trefoil_budget::left() / 2, || earliest.with_passes_joined()).ok();
+        let earliest = self.shortens_stages.then(join).flatten().flatten().unwrap_or(earliest);
         // It only saves rounds, so it must not make a query too large to plan.
         let shorten =
             || trefoil_budget::within(trefoil_budget::left() / 2, || earliest.with_short_stages()).ok();
@@ -193,7 +196,7 @@ impl<'a> Emitter<'a> {
         let duties = &staging.stages[&self.key];
         let round_of = |node: usize| staging.placements[node].moment;
         let mut gates = duties.gates.clone();
-        gates.sort_by_key(|&node| round_of(node));
+        gates.sort_by_key(|&node| (round_of(node), staging.placements.order.key(node)));
         for round in gates.chunk_by(|&a, &b| round_of(a) == round_of(b)) {
             let batch_of = |node: usize| staging.circuit.batch_of(node);
             let (gates, rows): (Vec<_>, Vec<_>) = round.iter().partition(|&&node| batch_of(node).is_none());

@@ -6,7 +6,7 @@ use trefoil_bits::{Plane, bits_for};
 use trefoil_gates::rows::{Across, MoveLayout, SEEDS_BITS, StoredMove};
 use trefoil_gates::{Circuit, Graph, Origin, Shape};
 use trefoil_mpc::testing::{Outcome, World};
-use trefoil_mpc::{Error, Party, Shared, cost, reconstruct, split};
+use trefoil_mpc::{Error, Handshake, Party, Shared, Tape, cost, reconstruct, split};
 
 use crate::shuffle::{is_tampering, others, recording, secret};
 
@@ -158,14 +158,18 @@ fn a_merge_and_a_query_send_what_the_counter_predicts_whatever_the_permutation()
     }
 }
 
-/// The one task of a graph.
-fn attempt(world: &World, graph: &Graph, read: impl Fn(usize, usize) -> [Shared; 3]) -> [Outcome; 3] {
+/// The inputs of a graph's one task.
+fn inputs(graph: &Graph, read: impl Fn(usize, usize) -> [Shared; 3]) -> Vec<[Shared; 3]> {
     let [stage] = &graph.stages[..] else { panic!("it has several stages") };
-    let inputs = Vec::from_iter(stage.inputs.iter().map(|input| match input.origins[..] {
+    Vec::from_iter(stage.inputs.iter().map(|input| match input.origins[..] {
         [Origin::Stored { dataset, plane }] => read(dataset, plane),
         _ => panic!("an input is routed"),
-    }));
-    world.attempt(&stage.program, 0, |party, index| inputs[index][party.index()].clone())
+    }))
+}
+
+fn attempt(world: &World, graph: &Graph, read: impl Fn(usize, usize) -> [Shared; 3]) -> [Outcome; 3] {
+    let inputs = inputs(graph, read);
+    world.attempt(&graph.stages[0].program, 0, |party, index| inputs[index][party.index()].clone())
 }
 
 fn assert_every_false_message_is_caught(attempt: impl Fn(&World) -> [Outcome; 3]) {
@@ -242,7 +246,17 @@ fn a_party_with_the_seeds_or_the_lists_of_another_move_is_caught() {
             .iter_mut()
             .zip(&other)
             .for_each(|(own, other)| own[0][cheat.index()] = other[0][cheat.index()].clone());
-        assert!(matches!(case.ask(&World::default(), &mixed), Err(Error::Tampering(_))), "{cheat}");
+        let (graph, world) = (case.query(), World::default());
+        let inputs = inputs(&graph, |dataset, plane| case.read(&mixed, dataset, plane, 0));
+        // A tape keeps what it has drawn, so each party needs its own.
+        let outcomes = world.each_party(|party, link| {
+            let (session, tape) =
+                (Handshake::exchange(party, link)?.start(b"test")?, Tape::new(&graph.stages[0].program));
+            let (outputs, proving) =
+                session.run(&tape, 0, |index| Ok::<_, Error>(inputs[index][party.index()].clone()))?;
+            Ok((outputs, proving.finish()?))
+        });
+        assert!(outcomes.iter().all(Result::is_err) && others(cheat, &outcomes).any(is_tampering), "{cheat}");
     }
 }
 

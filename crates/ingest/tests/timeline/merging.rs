@@ -1,5 +1,7 @@
 //! Merges against the reference timeline, and the reference against the rows that went in.
 
+use std::any::Any;
+
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
@@ -7,7 +9,8 @@ use trefoil_ingest::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Batch, BatchBuilder, Merge, Origin, Source, Timeline,
     derived_plane, merge_graph, next_part, part_graph, structure_planes,
 };
-use trefoil_schema::{Extent, Schema, Sizes, Structure};
+use trefoil_schema::{Extent, Moves, Schema, Sizes, Structure};
+use trefoil_structures::Clustered;
 
 use crate::decode::{self, Row};
 use crate::{HOSPITALS, Tables, random_batch, schemas};
@@ -117,10 +120,18 @@ impl Snapshot {
         for structure in &self.sizes.structures {
             let timeline = &self.table_groups[structure.table_group()];
             let expected = structure_planes(schema, &self.sizes, structure, timeline);
+            let is_move = |dataset| structure.moves.is_some_and(|moves| moves.dataset == dataset);
             assert!(
-                expected.iter().all(|(&dataset, planes)| self.table_groups[dataset] == *planes),
+                expected
+                    .iter()
+                    .all(|(&dataset, planes)| is_move(dataset) || self.table_groups[dataset] == *planes),
                 "{structure:?}"
             );
+            // Each job has other seeds, so two moves are alike if they take the rows to the same places.
+            if let Some(moves) = structure.moves {
+                let [own, due] = [&self.table_groups[moves.dataset], &expected[&moves.dataset]];
+                assert!(self.origins_by(structure, own) == self.origins_by(structure, due), "{structure:?}");
+            }
             let counts =
                 trefoil_structures::open(&mut Circuit::new(), schema, &self.sizes, structure).plane_counts();
             let stored =
@@ -130,6 +141,27 @@ impl Snapshot {
                 self.assert_switches_lead_there(structure, table);
             }
         }
+    }
+
+    /// The numbers of the timeline's rows, after a structure's move whose dataset has these `planes`.
+    fn origins_by(&self, structure: &Structure, planes: &[Plane]) -> Vec<Vec<Plane>> {
+        let (extent, mut c) = (self.sizes.table_groups[structure.table_group()], Circuit::new());
+        let shape = Shape::new(extent.chunks, extent.len);
+        let numbers = Vec::from_iter((0..shape.rows().ilog2() + 1).map(|bit| c.row_index_bit(shape, bit)));
+        let structure = &Structure { switches: None, ..structure.clone() };
+        let stored = trefoil_structures::open(&mut c, &self.schema, &self.sizes, structure);
+        let moved = match (&*stored as &dyn Any).downcast_ref::<Clustered>() {
+            Some(index) => index.load(&mut c).moved(&mut c, &numbers).into_values().collect(),
+            None => stored.way(&mut c).unwrap().forward(&mut c, &numbers),
+        };
+        let read = |dataset, plane: usize, chunk: usize| match structure.moves {
+            Some(moves) if moves.dataset == dataset => {
+                let len = Moves::extent(extent).len;
+                planes[plane].slice(chunk * len, len)
+            }
+            _ => self.chunk(dataset, plane, chunk),
+        };
+        evaluate(&c.finish(&[(stored.shape(), moved)]), read)
     }
 
     /// A plane that takes the way to a projection arrives as its copy, and comes back in that table's rows alone.
@@ -144,8 +176,14 @@ impl Snapshot {
         let [whole, tag] = [plane, layout.member(table).tag].map(|plane| c.stored(group, plane, wide));
         let (way, copy, own) =
             (stored.way(&mut c).unwrap(), stored.copy(&mut c, plane).unwrap(), c.and(tag, whole));
-        let (there, back) = (way.forward(&mut c, &[whole])[0], way.back(&mut c, &[copy])[0]);
-        let graph = c.finish(&[(stored.shape(), vec![there, copy]), (wide, vec![back, own])]);
+        let mut groups = Vec::new();
+        // One wire takes the switches, and many take the stored move.
+        for count in [1, 64] {
+            let (there, back) =
+                (way.forward(&mut c, &vec![whole; count])[0], way.back(&mut c, &vec![copy; count])[0]);
+            groups.extend([(stored.shape(), vec![there, copy]), (wide, vec![back, own])]);
+        }
+        let graph = c.finish(&groups);
         for pair in evaluate(&graph, |dataset, plane, chunk| self.chunk(dataset, plane, chunk)) {
             assert!(pair[0] == pair[1], "the switches of table {table}");
         }
@@ -286,5 +324,23 @@ fn the_order_of_the_rows_leaves_no_trace() {
             rows.iter().rev().for_each(|row| builder.push(table, row).unwrap());
         }
         assert_eq!(builder.finish().unwrap().planes, batch.planes);
+    }
+}
+
+#[test]
+fn a_move_of_another_version_is_not_taken() {
+    let schema = Schema::parse(include_str!("../../../../workload/schema.sql"), 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    for structure in sizes.structures.iter().filter(|it| it.moves.is_some()) {
+        let can_move = |version| {
+            let moves = structure.moves.map(|moves| Moves { version, ..moves });
+            let (structure, mut c) =
+                (Structure { switches: None, moves, ..structure.clone() }, Circuit::new());
+            let stored = trefoil_structures::open(&mut c, &schema, &sizes, &structure);
+            let index = (&*stored as &dyn Any).downcast_ref::<Clustered>();
+            index.map_or_else(|| stored.way(&mut c).is_some(), Clustered::can_move)
+        };
+        let own = structure.moves.unwrap().version;
+        assert_eq!([own, own + 1].map(can_move), [true, false], "{structure:?}");
     }
 }

@@ -364,8 +364,11 @@ impl Emitter<'_, '_> {
     /// A value of a projection, in its rows of the timeline.
     pub(super) fn widened(&mut self, path: AccessPath, value: &Value) -> Value {
         let c = &mut self.lowering.circuit;
-        let way = self.emitted.way_to(c, path);
-        value.map_wires(|wire| if wire.as_constant().is_some() { wire } else { way.back(c, &[wire])[0] })
+        let secret = Vec::from_iter(value.wires().into_iter().filter(|wire| wire.as_constant().is_none()));
+        let mut moved = self.emitted.way_to(c, path).back(c, &secret).into_iter();
+        value.map_wires(|wire| {
+            if wire.as_constant().is_some() { wire } else { moved.next().expect("each was moved") }
+        })
     }
 
     fn move_from_projection(&mut self, flag: NodeId, targets: Option<TagRange>) -> Planned<Value> {
