@@ -151,3 +151,41 @@ fn a_flag_takes_under_five_gates_a_row_in_four_stages_and_a_move_takes_28_planes
     assert!(graph.cost().gates < 5 * shape.rows() as u64);
     assert_eq!((graph.stages.len(), graph.cost().rounds, layout.plane_count()), (4, 36, 28));
 }
+
+/// Snapshots have such planes. If a digest changes, raise `StoredMove::VERSION`, or their queries will give wrong answers.
+#[test]
+fn stored_moves_keep_their_meaning() {
+    let (small, large) = (Shape::new(5, 1024), Shape::new(3, 1 << 20));
+    let with_slots =
+        |from, to, slots| MoveLayout { across: Some(Across { to, slots }), ..MoveLayout::in_chunks(from) };
+    let layouts = [
+        with_slots(small, small, [384, 512]),
+        MoveLayout { holder: 1, ..with_slots(small, Shape::new(2, 128), [384, 128]) },
+        MoveLayout { holder: 2, ..MoveLayout::in_chunks(Shape::single(9 << 17)) },
+        with_slots(large, large, [355_200, 359_424]),
+    ];
+    let digests = layouts.map(|layout| {
+        let places = Vec::from_iter((0..layout.from.rows()).map(|row| (11 * row + 3) % layout.from.rows()));
+        let stored = run(&merge(layout, &[1]), layout.from, &places, [[1; 32], [2; 32], [3; 32]]).0.remove(0);
+        assert_leads_to(layout, &stored, &places);
+        blake3::hash(Plane::concat(&Vec::from_iter(&stored)).as_bytes()).to_hex()[..12].to_owned()
+    });
+    assert_eq!((StoredMove::VERSION, digests.join(" ")), (1, "PIN".into()));
+}
+
+#[test]
+fn calls_that_do_not_depend_on_each_other_take_each_pass_together() {
+    let moved_rows = |shape: Shape, joins: bool| {
+        let (mut c, layout) = (Circuit::new(), across(shape, shape));
+        c.shortens_stages = joins;
+        let (moves, [a, b]) =
+            (StoredMove::load(&mut c, layout, 1), [0, 1].map(|plane| c.stored(0, plane, shape)));
+        let (early, product) = (moves.forward(&mut c, &[a])[0], c.and(a, b));
+        let late = c.cut(product);
+        let late = moves.forward(&mut c, &[late])[0];
+        let dependent = moves.forward(&mut c, &[early])[0];
+        c.finish(&[(shape, vec![early, late, dependent])]).cost().moves.rows
+    };
+    let shape = Shape::new(72, 1 << 20);
+    assert_eq!(3 * moved_rows(shape, true), 2 * moved_rows(shape, false));
+}

@@ -7,7 +7,7 @@ use trefoil_store::{Dataset, Entry, decode};
 
 use crate::backup::{back_up, reopen, restore, wipe};
 use crate::orders::{JOIN, SCHEMA, upload};
-use crate::support::{Ended, Network, eventually};
+use crate::support::{Ended, Network, eventually, first_of};
 
 const FIRST_ANSWER: &str = "pairs,visits\n139999,139999\n";
 
@@ -97,7 +97,12 @@ fn a_retained_snapshot_keeps_its_own_move_through_a_night_and_a_lost_disk_until_
     for erased in [moves, later] {
         assert!(contents(&network, &erased).iter().flatten().all(Option::is_none));
     }
-    assert_eq!(ask(&network, &in_kept), "pairs,visits\n139859,139859\n");
+    let revision = first_of(|| {
+        let ended = Ended::of(network.client(&format!("query{in_kept}"), "researcher").arg(JOIN));
+        let (_, rest) = ended.stderr.split_once("lives on without them as snapshot ")?;
+        Some(String::from_iter(rest.chars().take_while(char::is_ascii_digit)))
+    });
+    assert_eq!(ask(&network, &format!(" --snapshot {revision}")), "pairs,visits\n139859,139859\n");
 }
 
 #[test]
