@@ -170,7 +170,10 @@ fn stored_moves_keep_their_meaning() {
         assert_leads_to(layout, &stored, &places);
         blake3::hash(Plane::concat(&Vec::from_iter(&stored)).as_bytes()).to_hex()[..12].to_owned()
     });
-    assert_eq!((StoredMove::VERSION, digests.join(" ")), (1, "PIN".into()));
+    assert_eq!(
+        (StoredMove::VERSION, digests.join(" ")),
+        (1, "6f1548079e89 42185cba56ce d0170ab59b18 de1a3fc4a4f1".into())
+    );
 }
 
 #[test]
