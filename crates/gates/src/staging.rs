@@ -48,6 +48,7 @@ impl Circuit {
     /// one task holds a whole chunk of it.
     pub fn finish(mut self, outputs: &[(Shape, Vec<Wire>)]) -> Graph {
         self.assert_no_shuffle_is_used_twice(outputs.iter().flat_map(|(_, wires)| wires).copied());
+        let holders = Vec::from_iter(outputs.iter().map(|(_, wires)| self.holder_of(wires)));
         let groups: Vec<(usize, Vec<usize>)> = outputs
             .iter()
             .map(|(shape, wires)| {
@@ -55,6 +56,9 @@ impl Circuit {
             })
             .collect();
         let earliest = Placements::earliest(&self, groups.iter().flat_map(|group| group.1.iter().copied()));
+        let join =
+            || trefoil_budget::within(trefoil_budget::left() / 2, || earliest.with_passes_joined()).ok();
+        let earliest = self.shortens_stages.then(join).flatten().flatten().unwrap_or(earliest);
         // It only saves rounds, so it must not make a query too large to plan.
         let shorten =
             || trefoil_budget::within(trefoil_budget::left() / 2, || earliest.with_short_stages()).ok();
@@ -76,7 +80,8 @@ impl Circuit {
         let outputs = staging
             .groups
             .into_iter()
-            .map(|(key, indices)| Outputs { stage: numbers[&key], indices })
+            .zip(holders)
+            .map(|((key, indices), holder)| Outputs { stage: numbers[&key], indices, holder })
             .collect();
         Graph { stages, outputs }.with_long_stages_cut().with_thin_rounds_joined(self.costs)
     }
@@ -191,7 +196,7 @@ impl<'a> Emitter<'a> {
         let duties = &staging.stages[&self.key];
         let round_of = |node: usize| staging.placements[node].moment;
         let mut gates = duties.gates.clone();
-        gates.sort_by_key(|&node| round_of(node));
+        gates.sort_by_key(|&node| (round_of(node), staging.placements.order.key(node)));
         for round in gates.chunk_by(|&a, &b| round_of(a) == round_of(b)) {
             let batch_of = |node: usize| staging.circuit.batch_of(node);
             let (gates, rows): (Vec<_>, Vec<_>) = round.iter().partition(|&&node| batch_of(node).is_none());
