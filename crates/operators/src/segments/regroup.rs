@@ -126,14 +126,14 @@ impl Regrouped {
             .unwrap_or_else(|| Regrouped::new(c, shape, key, payload))
     }
 
-    /// For each of the `values`, bits that are equal just where it is. If one has a stored order, it has that order's bits,
+    /// For each of the `values`, bits that are equal just where it is. The widest that has a stored order has that order's bits,
     /// and the others as few as tell their possibilities apart.
     pub fn equality_keys(c: &mut Circuit, values: &[Value]) -> Vec<Vec<Wire>> {
-        let has_order = |value: &Value| {
+        let ordered_bits = |(at, value): (usize, &Value)| {
             let bits = value.with_null(Wire::ZERO).stored_key(c);
-            Regrouped::has_stored_order(c, &bits)
+            Regrouped::has_stored_order(c, &bits).then(|| (Regrouped::class(bits).len(), at))
         };
-        let Some(ordered) = values.iter().position(has_order) else {
+        let Some((_, ordered)) = values.iter().enumerate().filter_map(ordered_bits).max() else {
             return values.iter().map(|value| value.equality_key(c)).collect();
         };
         let mut keys = Vec::from_iter(values.iter().map(|value| value.stored_key(c)));

@@ -1,6 +1,6 @@
 //! Folds and windows by a column that has a stored order, and by others with few values: the encounter and its hospital.
 //!
-//! The rows move only into that order. The other values are told apart there by a fold by kind, and not by a counting sort.
+//! The rows move only into that order, or that of the widest such column. The other values are told apart there by a fold by kind, and not by a counting sort.
 
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::segments::{Kinds, Op, Partitions, Regrouped};
@@ -23,12 +23,12 @@ pub fn scan(
     values: &[Value; 2],
 ) -> Option<Value> {
     let only = |at: usize| Matching { equal: vec![matching.equal[at]], ..matching.clone() };
-    let has_order = |&at: &usize| {
-        emitter
-            .matching(&only(at), *matches_nulls)
-            .is_ok_and(|it| it.has_stored_order(&mut emitter.lowering.circuit))
+    let ordered_bits = |at: usize| {
+        let own = emitter.matching(&only(at), *matches_nulls).ok()?;
+        own.has_stored_order(&mut emitter.lowering.circuit).then_some((own.source.len(), at))
     };
-    let (ordered, mut others) = ((0..matching.equal.len()).find(has_order)?, matching.clone());
+    let ((_, ordered), mut others) =
+        ((0..matching.equal.len()).filter_map(ordered_bits).max()?, matching.clone());
     others.equal.remove(ordered);
     let others = scan::shared_values(emitter, &others).ok()?;
     let grouping = Grouping::new(&mut emitter.lowering.circuit, &others)?;
@@ -67,8 +67,8 @@ pub fn window(
     let key =
         |class: &Value| Vec::from_iter(class.stored_key(c).into_iter().filter(|&bit| bit != class.null));
     let keys = Vec::from_iter(classes.iter().map(key));
-    let (ordered, mut others) =
-        (keys.iter().position(|key| Regrouped::has_stored_order(c, key))?, classes.to_vec());
+    let with_orders = (0..keys.len()).filter(|&at| Regrouped::has_stored_order(c, &keys[at]));
+    let (ordered, mut others) = (with_orders.max_by_key(|&at| keys[at].len())?, classes.to_vec());
     let null = others.remove(ordered).null;
     others.extend((null != Wire::ZERO).then(|| Value::boolean(null)));
     (!others.is_empty()).then_some(())?;
