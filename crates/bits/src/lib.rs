@@ -18,7 +18,7 @@ pub use field::Element;
 pub use plane::{Assembly, Bits, New, Plane, Room, Slab};
 pub use prg::Prg;
 pub use region::Region;
-pub use rows::{RowVector, advance, fold_pieces, gather, scatter, swap_in_turn};
+pub use rows::{NOWHERE, RandomOrder, RowVector, advance, fold_pieces, gather, scatter};
 pub use simd::{Isa, Line};
 
 /// The bits that it takes to write every number up to `greatest`; none for zero.

@@ -22,26 +22,14 @@ impl Prg {
     pub fn fill(&self, stream: u64, first: u64, out: &mut [Line]) {
         for (batch, first) in out.chunks_mut(BATCH_LINES).zip((first..).step_by(BATCH_LINES)) {
             dispatch!(Isa::best(), V => write_counters::<V>(stream, first, batch));
-            let (blocks, _) = Block::slice_as_chunks_mut(bytemuck::cast_slice_mut(batch));
-            self.0.encrypt_blocks(blocks);
+            self.encrypt(batch);
         }
     }
 
-    /// Overwrites `out` with the 64-bit words of stream number `stream` that have these numbers.
-    #[inline(always)]
-    pub(crate) fn words_at(&self, stream: u64, numbers: &[u32], out: &mut [u64]) {
-        const BATCH_BLOCKS: usize = 4 * BATCH_LINES;
-        let mut batch = [Line::ZERO; BATCH_LINES];
-        for (numbers, out) in numbers.chunks(BATCH_BLOCKS).zip(out.chunks_mut(BATCH_BLOCKS)) {
-            let blocks: &mut [[u64; 2]] = bytemuck::cast_slice_mut(&mut batch);
-            for (block, &number) in blocks.iter_mut().zip(numbers) {
-                *block = [u64::from(number / 2), stream];
-            }
-            self.0.encrypt_blocks(Block::slice_as_chunks_mut(bytemuck::cast_slice_mut(blocks)).0);
-            for ((word, &number), [low, high]) in out.iter_mut().zip(numbers).zip(blocks) {
-                *word = *low ^ (*low ^ *high) & u64::from(number & 1).wrapping_neg();
-            }
-        }
+    /// Replaces each block of `counters` with that block of its stream.
+    #[inline]
+    pub(crate) fn encrypt(&self, counters: &mut [Line]) {
+        self.0.encrypt_blocks(Block::slice_as_chunks_mut(bytemuck::cast_slice_mut(counters)).0);
     }
 
     /// The first `len` bits of stream number `stream`.

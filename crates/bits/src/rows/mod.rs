@@ -1,79 +1,33 @@
 //! Planes read as rows: moving them by a list of places, and folding each into a field element.
-//!
-//! Both turn 64 planes into one word for each row. The eight lanes of a line are transposed side by
-//! side, so the words of 512 rows come out in the order of [`word_of`].
 
 mod moves;
+mod order;
 mod vector;
+mod words;
 
-pub use self::moves::{advance, gather, scatter, swap_in_turn};
+pub use self::moves::{advance, gather, scatter};
+pub use self::order::RandomOrder;
 pub use self::vector::{RowVector, fold_pieces};
-use crate::Plane;
-use crate::simd::{Line, Vector, each_of_eight, prefetch, transpose_eight};
 
-/// The words of 512 rows, or one line of each of 64 planes.
-type Block = [Line; 64];
-const EMPTY_BLOCK: Block = [Line::ZERO; 64];
-/// Long planes all begin in one set of the cache, so each is read and written a *strip* of so many lines at a time.
-const STRIP_BLOCKS: usize = 4;
-
-/// Where a row's word lies, among the words of all blocks.
-#[inline(always)]
-fn word_of(row: u32) -> u32 {
-    row & !511 | (row & 63) << 3 | row >> 6 & 7
-}
-
-fn lines_of<'a>(planes: &[&'a Plane]) -> Vec<&'a [Line]> {
-    assert!(planes.iter().all(|plane| plane.len() == planes[0].len() && plane.len() < 1 << 31));
-    planes.iter().map(|plane| plane.lines()).collect()
-}
-
-/// Three of the six steps that transpose each lane's square of 64 by 64 bits, on so many groups of eight lines, which fit
-/// in registers. The steps within bytes need only the groups that hold planes.
-#[inline(always)]
-fn take_three_steps<V: Vector, const STRIDE: usize>(block: &mut Block, groups: usize) {
-    for (group, part) in (0..groups.min(8) * V::PARTS).map(|at| (at / V::PARTS, at % V::PARTS)) {
-        let at = |k: usize| group * (8 / STRIDE) + k * STRIDE;
-        let mut lines = [V::splat(0); 8];
-        each_of_eight!(k => lines[k] = V::load_part(&block[at(k)], part));
-        transpose_eight::<V, STRIDE>(&mut lines);
-        each_of_eight!(k => lines[k].store_part(&mut block[at(k)], part));
-    }
-}
-
-/// The words of the rows of up to 64 planes, from block number `first` on.
-#[inline(always)]
-fn read_words<V: Vector>(planes: &[&[Line]], first: usize, strip: &mut [Block]) {
-    for (number, plane) in planes.iter().enumerate() {
-        for (block, line) in strip.iter_mut().zip(&plane[first..]) {
-            // No processor follows 64 streams by itself.
-            prefetch(std::ptr::from_ref(line).wrapping_add(STRIP_BLOCKS));
-            block[number] = V::load(line).line();
-        }
-    }
-    for block in strip {
-        block[planes.len()..].fill(Line::ZERO);
-        take_three_steps::<V, 1>(block, planes.len().div_ceil(8));
-        take_three_steps::<V, 8>(block, 8);
-    }
-}
+/// The destination of a row that is dropped.
+pub const NOWHERE: u32 = u32::MAX;
 
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Element, Isa, Prg};
+    use crate::{Element, Isa, Line, Plane, Prg};
 
     fn planes(count: u64, len: usize) -> Vec<Plane> {
         (0..count).map(|stream| Prg::new(&[1; 16]).plane(stream, len)).collect()
     }
 
     proptest! {
-        #![proptest_config(ProptestConfig::with_cases(32))]
+        #![proptest_config(ProptestConfig::with_cases(64))]
 
         #[test]
-        fn gathers_bit_by_bit(count in 1..140u64, len in 1..1100usize, places in prop::collection::vec(0..1200u32, 0..2600), offset in 0..3u32) {
+        fn gathers_bit_by_bit(count in prop_oneof![1..34u64, 1..140u64], len in 1..1100usize, places in prop::collection::vec(0..1200u32, 0..2600), offset in 0..3u32) {
             let planes = planes(count, len);
             let source = |i: usize| (places[i] + offset) as usize;
             let expected = |plane: &Plane| {
@@ -86,7 +40,7 @@ mod tests {
         }
 
         #[test]
-        fn scatters_bit_by_bit(count in 1..140u64, len in 1..2700usize, destinations in destinations()) {
+        fn scatters_bit_by_bit(count in prop_oneof![1..34u64, 1..140u64], len in 1..2700usize, destinations in destinations()) {
             let planes = planes(count, destinations.len());
             let mut sources = vec![None; 2700];
             destinations.iter().enumerate().for_each(|(row, &to)| sources[to as usize] = Some(row));
@@ -109,16 +63,17 @@ mod tests {
         }
 
         #[test]
-        fn sending_back_is_the_transpose_of_scattering(count in 1..140u64, destinations in destinations()) {
+        fn sending_back_is_the_transpose_of_scattering(count in prop_oneof![1..34u64, 1..140u64], destinations in destinations()) {
             let (planes, weights, rows) = (planes(count, destinations.len()), &[1 << 63, 77].map(Element), 2300);
             let (planes, prg) = (&Vec::from_iter(&planes), &Prg::new(&[2; 16]));
+            let destinations = Vec::from_iter(destinations.into_iter().map(|to| if to < 2300 { to } else { NOWHERE }));
             let scattered = scatter(planes, &destinations, rows);
             let after = RowVector::Weighed { planes: &Vec::from_iter(&scattered), weights };
-            let (u, v) = (RowVector::SentBack { prg, rows, destinations: &destinations }, RowVector::Weighed { planes, weights });
+            let (u, v) = (RowVector::SentBack { prg, destinations: &destinations }, RowVector::Weighed { planes, weights });
             for isa in Isa::available() {
-                let sum = RowVector::Random { prg, rows }.dot(isa, after);
+                let sum = RowVector::Random { prg, rows }.dots(isa, &[after])[0];
                 prop_assert_ne!(sum, Element::ZERO);
-                prop_assert_eq!(u.dot(isa, v), sum);
+                prop_assert_eq!(u.dots(isa, &[v, v]), [sum; 2]);
 
                 let (table, random) = (u.table(isa, v), prg.lines(9, 2));
                 prop_assert_eq!(table.iter().step_by(RowVector::PIECES + 1).copied().sum::<Element>(), sum);

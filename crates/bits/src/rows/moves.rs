@@ -1,81 +1,104 @@
 //! Moving rows by a list of places.
 
-use bytemuck::{cast_slice, cast_slice_mut};
+use bytemuck::{Pod, cast_slice, cast_slice_mut};
 
-use super::{Block, EMPTY_BLOCK, STRIP_BLOCKS, lines_of, read_words, take_three_steps, word_of};
-use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
+use super::words::{
+    MAX_PLANES, STRIP_BLOCKS, bits, first_places, for_each_row, lines_of, narrowest, read_words, word_of,
+    write_planes,
+};
+use crate::simd::{Isa, Line, dispatch, prefetch};
 use crate::{Assembly, Plane};
 
-/// A longer table of words is unlikely to be in the cache, and is asked for ahead of its use.
-const CACHED_BLOCKS: usize = 64;
+/// A longer table is unlikely to be in the cache, and is asked for ahead of its use.
+const CACHED_BYTES: usize = 256 << 10;
 const AHEAD_WORDS: usize = 32;
 const LANE_BITS: [u32; 16] = [1, 2, 4, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 4096, 8192, 16384, 32768];
 
 /// Bit `i` of each new plane is bit `places[i] + offset` of the old one, or zero if that is past its end.
 pub fn gather(planes: &[&Plane], places: &[u32], offset: u32) -> Vec<Plane> {
-    let len = planes.first().map_or(0, |plane| plane.len());
-    let (blocks, lines) = (len.div_ceil(Line::BITS), lines_of(planes));
-    // The row after the last is there, and is zero.
-    let mut table = vec![EMPTY_BLOCK; len / Line::BITS + 1];
-    let mut gathered = Vec::with_capacity(planes.len());
-    dispatch!(Isa::best(), V => for group in lines.chunks(64) {
-        for (strip, first) in table[..blocks].chunks_mut(STRIP_BLOCKS).zip((0..).step_by(STRIP_BLOCKS)) {
-            read_words::<V>(group, first, strip);
+    let (len, lines) = (planes.first().map_or(0, |plane| plane.len()), lines_of(planes));
+    let gathered = |group: &[_]| narrowest!(group.len(), W => gather_words::<W>(group, len, places, offset));
+    lines.chunks(MAX_PLANES).flat_map(gathered).collect()
+}
+
+fn gather_words<W: Pod>(planes: &[&[Line]], len: usize, places: &[u32], offset: u32) -> Vec<Plane> {
+    let blocks = len.div_ceil(Line::BITS);
+    let mut table = Vec::with_capacity((blocks + 1) * bits::<W>());
+    dispatch!(Isa::best(), V => {
+        for first in (0..blocks).step_by(STRIP_BLOCKS) {
+            table.resize(blocks.min(first + STRIP_BLOCKS) * bits::<W>(), Line::ZERO);
+            read_words::<V, W>(planes, first, &mut table[first * bits::<W>()..]);
         }
-        let (words, is_cached) = (cast_slice::<Block, u64>(&table), table.len() <= CACHED_BLOCKS);
-        gathered.extend(write_planes::<V>(group.len(), places.len(), #[inline(always)] |number, block| {
-            let sources = word_places(&places[number * Line::BITS..], offset, len);
-            for lane in 0..8 {
-                for (line, row) in block.iter_mut().zip(64 * lane..) {
-                    if !is_cached {
-                        prefetch(words.as_ptr().wrapping_add(sources[row + AHEAD_WORDS] as usize).cast());
-                    }
-                    line.0[lane] = words[sources[row] as usize];
-                }
-            }
-        }));
-    });
-    gathered
+        // The row after the last is there, and is zero.
+        table.resize((blocks + 1) * bits::<W>(), Line::ZERO);
+        let words = cast_slice::<Line, W>(&table);
+        write_planes::<V, W>(planes.len(), places.len(), #[inline(always)] |number, block| {
+            let block = &mut cast_slice_mut::<Line, W>(block)[..Line::BITS];
+            let places = &places[number * Line::BITS..];
+            for_each_place(words.as_ptr(), len, places, offset, |own, place| block[own] = words[place]);
+        })
+    })
 }
 
 /// Bit `i` of each old plane becomes bit `destinations[i]` of a new one of `len` bits, or is dropped if that is past
 /// the end. No two rows may have one destination. The other bits are zero.
 pub fn scatter(planes: &[&Plane], destinations: &[u32], len: usize) -> Vec<Plane> {
     assert!(planes.iter().all(|plane| plane.len() == destinations.len()));
-    let (blocks, lines) = (destinations.len().div_ceil(Line::BITS), lines_of(planes));
-    // The row after the last takes those that are dropped.
-    let mut table = vec![EMPTY_BLOCK; len / Line::BITS + 1];
-    let (mut strip, mut scattered) = (vec![EMPTY_BLOCK; STRIP_BLOCKS], Vec::with_capacity(planes.len()));
-    dispatch!(Isa::best(), V => for group in lines.chunks(64) {
-        let words = cast_slice_mut::<Block, u64>(&mut table);
-        for first in (0..blocks).step_by(STRIP_BLOCKS) {
-            let strip = &mut strip[..STRIP_BLOCKS.min(blocks - first)];
-            read_words::<V>(group, first, strip);
-            for (block, number) in strip.iter().zip(first..) {
-                let targets = word_places(&destinations[number * Line::BITS..], 0, len);
-                for lane in 0..8 {
-                    for (line, row) in block.iter().zip(64 * lane..) {
-                        prefetch(words.as_ptr().wrapping_add(targets[row + AHEAD_WORDS] as usize).cast());
-                        words[targets[row] as usize] = line.0[lane];
-                    }
-                }
-            }
-        }
-        scattered.extend(write_planes::<V>(group.len(), len, #[inline(always)] |number, block| *block = table[number]));
-    });
-    scattered
+    let scattered = |group: &[_]| narrowest!(group.len(), W => scatter_words::<W>(group, destinations, len));
+    lines_of(planes).chunks(MAX_PLANES).flat_map(scattered).collect()
 }
 
-/// Swaps item `first + i` with item `places[i]`, for each `i` in turn.
-#[inline]
-pub fn swap_in_turn<T>(items: &mut [T], first: usize, places: &[usize]) {
-    let start = items.as_ptr();
-    let fetch = |&place: &usize| prefetch(start.wrapping_add(place).cast());
-    let mut ahead = places.iter();
-    ahead.by_ref().take(AHEAD_WORDS).for_each(fetch);
-    for (item, &place) in (first..).zip(places) {
-        ahead.next().into_iter().for_each(fetch);
-        items.swap(item, place);
+fn scatter_words<W: Pod>(planes: &[&[Line]], destinations: &[u32], len: usize) -> Vec<Plane> {
+    let blocks = destinations.len().div_ceil(Line::BITS);
+    // The row after the last takes those that are dropped.
+    let mut table = vec![Line::ZERO; (len / Line::BITS + 1) * bits::<W>()];
+    let mut strip = vec![Line::ZERO; STRIP_BLOCKS * bits::<W>()];
+    dispatch!(Isa::best(), V => {
+        let words = cast_slice_mut::<Line, W>(&mut table);
+        for first in (0..blocks).step_by(STRIP_BLOCKS) {
+            let strip = &mut strip[..STRIP_BLOCKS.min(blocks - first) * bits::<W>()];
+            read_words::<V, W>(planes, first, strip);
+            for (block, number) in cast_slice::<Line, W>(strip).chunks_exact(Line::BITS).zip(first..) {
+                let places = &destinations[number * Line::BITS..];
+                for_each_place(words.as_ptr(), len, places, 0, |own, place| words[place] = block[own]);
+            }
+        }
+        write_planes::<V, W>(planes.len(), len, #[inline(always)] |number, block| {
+            block.copy_from_slice(&table[number * bits::<W>()..][..bits::<W>()]);
+        })
+    })
+}
+
+/// For each row of the first block of `places`, calls `visit` with where its own word lies in that block, and where that of
+/// its place lies in a `table` of `len` rows. All places from `len` on count as `len`.
+#[inline(always)]
+fn for_each_place<W>(
+    table: *const W,
+    len: usize,
+    places: &[u32],
+    offset: u32,
+    mut visit: impl FnMut(usize, usize),
+) {
+    const COUNT: usize = Line::BITS + AHEAD_WORDS;
+    let (last, mut padded) = (len as u32, None);
+    let places = first_places::<COUNT>(places, &mut padded);
+    let mut words = [0; COUNT];
+    for (word, &place) in words.iter_mut().zip(places) {
+        *word = word_of::<W>((place.min(last) + offset).min(last));
+    }
+    if len * size_of::<W>() <= CACHED_BYTES {
+        for_each_row::<W>(
+            #[inline(always)]
+            |row, own| visit(own, words[row] as usize),
+        );
+    } else {
+        for_each_row::<W>(
+            #[inline(always)]
+            |row, own| {
+                prefetch(table.wrapping_add(words[row + AHEAD_WORDS] as usize).cast());
+                visit(own, words[row] as usize);
+            },
+        );
     }
 }
 
@@ -95,35 +118,4 @@ pub fn advance(list: &Plane, bits: &[&Plane], by: u32) -> Plane {
         advanced.push_lines::<V>([&bytemuck::cast(places)].into_iter());
     });
     advanced.into_plane(list.len())
-}
-
-/// Where the words of the first block of `places` lie, and a few more. All places from `len` on count as `len`.
-#[inline(always)]
-fn word_places(places: &[u32], offset: u32, len: usize) -> [u32; Line::BITS + AHEAD_WORDS] {
-    let last = len as u32;
-    let mut words = [word_of(last); Line::BITS + AHEAD_WORDS];
-    for (word, &place) in words.iter_mut().zip(places) {
-        *word = word_of((place.min(last) + offset).min(last));
-    }
-    words
-}
-
-/// Makes `count` planes of `len` bits from their rows' words, which `fill(number, block)` gives a block at a time.
-#[inline(always)]
-fn write_planes<V: Vector>(count: usize, len: usize, mut fill: impl FnMut(usize, &mut Block)) -> Vec<Plane> {
-    let blocks = len.div_ceil(Line::BITS);
-    let mut planes: Vec<_> = (0..count).map(|_| Assembly::new(blocks * size_of::<Line>())).collect();
-    let mut strip = vec![EMPTY_BLOCK; STRIP_BLOCKS.min(blocks)];
-    for first in (0..blocks).step_by(STRIP_BLOCKS) {
-        let strip = &mut strip[..STRIP_BLOCKS.min(blocks - first)];
-        for (block, number) in strip.iter_mut().zip(first..) {
-            fill(number, block);
-            take_three_steps::<V, 8>(block, 8);
-            take_three_steps::<V, 1>(block, count.div_ceil(8));
-        }
-        for (number, plane) in planes.iter_mut().enumerate() {
-            plane.push_lines::<V>(strip.iter().map(|block| &block[number]));
-        }
-    }
-    planes.into_iter().map(|plane| plane.into_plane(len)).collect()
 }

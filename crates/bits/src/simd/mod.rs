@@ -223,9 +223,21 @@ pub(crate) trait Vector: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
 /// In each run of eight pieces of `BITS` bits, moves piece `i` of line `j` to piece `j` of line `i`.
 #[inline(always)]
 pub(crate) fn transpose_eight<V: Vector, const BITS: usize>(lines: &mut [V; 8]) {
-    swap_pieces::<V, BITS, 1>(lines);
-    swap_pieces::<V, BITS, 2>(lines);
-    swap_pieces::<V, BITS, 4>(lines);
+    transpose_runs::<V, BITS>(lines, 8);
+}
+
+/// The same for runs of 1, 2, 4 or 8 pieces, in so many lines.
+#[inline(always)]
+pub(crate) fn transpose_runs<V: Vector, const BITS: usize>(lines: &mut [V; 8], run: usize) {
+    if run > 1 {
+        swap_pieces::<V, BITS, 1>(lines);
+    }
+    if run > 2 {
+        swap_pieces::<V, BITS, 2>(lines);
+    }
+    if run > 4 {
+        swap_pieces::<V, BITS, 4>(lines);
+    }
 }
 
 #[inline(always)]

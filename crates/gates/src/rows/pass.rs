@@ -3,8 +3,10 @@
 //! A pass deals each chunk's rows into one padded slot for every chunk. A route carries the slots there, and each
 //! chunk then takes its rows out of them in a random order. Both moves follow from the pair's seed alone.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
-use trefoil_bits::{Line, Prg, lines, swap_in_turn};
+use trefoil_bits::{Line, NOWHERE, Prg, RandomOrder, lines};
 
 use super::{Overflow, RowOp, surely_at_most};
 use crate::digest::digest;
@@ -112,34 +114,84 @@ impl Pass {
 
     /// For each row of a chunk, its place after the move. The padding of slots is made as zeros, and has no place after.
     pub fn destinations(&self, draw: &Draw, chunk: usize) -> Vec<u32> {
-        if self.undoes {
-            let done = Pass { undoes: false, ..self.clone() };
-            let mut origins = vec![u32::MAX; done.result_len()];
-            for (place, row) in done.destinations(draw, chunk).into_iter().zip(0..) {
-                if place != u32::MAX {
-                    origins[place as usize] = row;
-                }
-            }
-            return origins;
-        }
-        let Draw { prg, counts } = draw;
-        let mut dice = Dice::new(prg, 1 + 2 * chunk as u64 + u64::from(self.deals));
-        let rows_of = |(slot, count): (usize, usize)| slot * self.slot..slot * self.slot + count;
+        let (Draw { prg, counts }, Shape { chunks, len }) = (draw, self.shape);
+        let stream = 1 + 2 * chunk as u64 + u64::from(self.deals);
+        let count =
+            |other: usize| if self.deals { counts[chunk][other] } else { counts[other][chunk % chunks] };
+        let filled = Vec::from_iter((0..chunks).map(|at| at * self.slot..at * self.slot + count(at)));
         if self.deals {
-            let mut places = Vec::with_capacity(self.shape.len);
-            for rows in counts[chunk].iter().copied().enumerate().map(rows_of) {
-                places.extend(rows.start as u32..rows.end as u32);
-            }
-            return dice.shuffled(places);
+            let slots = slots_of_rows(prg, stream, &filled);
+            let starts = filled.iter().map(|places| places.start as u32).collect();
+            return if self.undoes {
+                undealt(&slots, starts, chunks * self.slot)
+            } else {
+                dealt(&slots, starts)
+            };
         }
-        let places = dice.shuffled((0..self.shape.len as u32).collect());
-        let (mut destinations, mut rest) = (vec![u32::MAX; self.shape.chunks * self.slot], &places[..]);
-        for rows in counts.iter().map(|to| to[chunk % to.len()]).enumerate().map(rows_of) {
-            let count = rows.len();
-            destinations[rows].copy_from_slice(rest.split_off(..count).expect("the counts add up"));
+        let (order, mut list) = (RandomOrder { prg, stream }, Vec::with_capacity(chunks * self.slot));
+        if self.undoes {
+            filled.iter().for_each(|places| list.extend(places.start as u32..places.end as u32));
+            order.undo(&mut list);
+            return list;
         }
-        destinations
+        order.numbers(len, &mut list);
+        list.resize(chunks * self.slot, NOWHERE);
+        filled.iter().rfold(len, |end, places| {
+            list.copy_within(end - places.len()..end, places.start);
+            list[places.end..places.start + self.slot].fill(NOWHERE);
+            end - places.len()
+        });
+        list
     }
+}
+
+/// For each row, the next place in its slot, of which `next` has the first.
+fn dealt(slots: &[u16], mut next: Vec<u32>) -> Vec<u32> {
+    let next = &mut next[..];
+    let place = |&slot: &u16| {
+        let next = &mut next[usize::from(slot)];
+        std::mem::replace(next, next.wrapping_add(1))
+    };
+    slots.iter().map(place).collect()
+}
+
+/// The inverse list, of `len` places.
+fn undealt(slots: &[u16], mut next: Vec<u32>, len: usize) -> Vec<u32> {
+    let mut origins = vec![NOWHERE; len];
+    for (row, &slot) in slots.iter().enumerate() {
+        let next = &mut next[usize::from(slot)];
+        origins[std::mem::replace(next, next.wrapping_add(1)) as usize] = row as u32;
+    }
+    origins
+}
+
+/// A slot for each row of a chunk, so that each slot has just the rows for its `filled` places.
+///
+/// Every row first gets a random slot, about uniformly. Rows are then drawn at random, and each whose slot has too many goes to one with too
+/// few. No step tells one row from another, so all ways to fill the slots are equally likely.
+fn slots_of_rows(prg: &Prg, stream: u64, filled: &[Range<usize>]) -> Vec<u16> {
+    let (len, mut dice) = (filled.iter().map(Range::len).sum(), Dice::new(prg, stream));
+    assert!(filled.len() <= 1 << 16, "a slot's number has 16 bits");
+    let (mut slots, mut held) = (Vec::<u16>::with_capacity(len), vec![0; filled.len()]);
+    while slots.len() < len {
+        let drawn: &[u16] = bytemuck::cast_slice(dice.words(len - slots.len()));
+        let held = &mut held[..];
+        slots.extend(drawn.iter().take(len - slots.len()).map(|&bits| {
+            let slot = (usize::from(bits) * held.len()) >> 16;
+            held[slot] = usize::wrapping_add(held[slot], 1);
+            slot as u16
+        }));
+    }
+    for (slot, places) in filled.iter().enumerate() {
+        while held[slot] < places.len() {
+            let own = &mut slots[dice.below(len)];
+            if held[usize::from(*own)] > filled[usize::from(*own)].len() {
+                held[usize::from(*own)] -= 1;
+                (*own, held[slot]) = (slot as u16, held[slot] + 1);
+            }
+        }
+    }
+    slots
 }
 
 /// How many rows a uniform permutation takes from each chunk to each chunk.
@@ -220,20 +272,9 @@ impl<'a> Dice<'a> {
         heads
     }
 
-    /// Fisher and Yates's method. Many places are drawn before their swaps, so that the waits for memory overlap.
+    /// Fisher and Yates's method.
     fn shuffled<T>(&mut self, mut items: Vec<T>) -> Vec<T> {
-        let (mut first, mut places) = (1, [0; 8 * Dice::LINES]);
-        while first < items.len() {
-            let mut drawn = 0;
-            for &word in self.words(items.len() - first) {
-                if let Some(place) = scaled_below(word, first + drawn + 1) {
-                    places[drawn] = place;
-                    drawn += 1;
-                }
-            }
-            swap_in_turn(&mut items, first, &places[..drawn]);
-            first += drawn;
-        }
+        (1..items.len()).for_each(|last| items.swap(last, self.below(last + 1)));
         items
     }
 }
@@ -286,14 +327,19 @@ mod tests {
     }
 
     #[test]
-    fn drawing_many_places_at_once_gives_the_same_order_as_one_by_one() {
-        let prg = Prg::new(&[5; 16]);
-        for len in [0, 1, 2, 512, 513, 5000] {
-            let (mut dice, mut expected) = ([(); 2].map(|()| Dice::new(&prg, 1)), Vec::from_iter(0..len));
-            assert_eq!(dice[0].word(), dice[1].word());
-            (1..len).for_each(|last| expected.swap(last, dice[0].below(last + 1)));
-            assert_eq!(dice[1].shuffled(Vec::from_iter(0..len)), expected);
-            assert_eq!(dice[0].word(), dice[1].word());
+    fn each_move_is_undone_by_its_inverse() {
+        let (shape, slot) = (Shape::new(8, 5000), surely_at_most(625));
+        for deals in [true, false] {
+            let [there, back] = [false, true].map(|undoes| {
+                let pass = Pass { share: 0, name: [0; 32], shape, slot, deals, undoes };
+                pass.destinations(&pass.draw(&[7; 32]).unwrap(), 3)
+            });
+            for (one, other) in [(&there, &back), (&back, &there)] {
+                let moved = Vec::from_iter(one.iter().zip(0..).filter(|(to, _)| **to != NOWHERE));
+                assert!(
+                    moved.len() == shape.len && moved.iter().all(|&(&to, row)| other[to as usize] == row)
+                );
+            }
         }
     }
 

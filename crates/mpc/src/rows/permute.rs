@@ -15,7 +15,7 @@ use trefoil_bits::{Plane, scatter};
 use trefoil_gates::rows::{Draw, Overflow, Pass, Seed};
 use zeroize::Zeroizing;
 
-use super::proof::{Checker, FIRST_TABLE_LEN, Prover, SECOND_TABLE_LEN, Secrets, Statement, opening_len};
+use super::proof::{self, FIRST_TABLE_LEN, Mover, SECOND_TABLE_LEN, Secrets, Statement, opening_len};
 use super::{Rows, shares};
 use crate::{Error, Party, Peer, Shared, Tampering};
 
@@ -77,27 +77,26 @@ impl Rows {
         let masks = with_witness.new_share(statement);
         let mut moved = scatter(&[&own[..], &shares(planes, side)].concat(), destinations, statement.to);
         let common = moved.split_off(planes.len());
-        let sent = xor(moved, &masks);
+        let sent = Vec::from_iter(moved.into_iter().zip(&masks).map(|(plane, mask)| &plane ^ mask));
         lane.send_planes(partner, &Vec::from_iter(&sent))?;
-        let common = xor(common, &sent);
-        drop(sent);
         let received = lane.recv_planes(partner, &vec![statement.to; planes.len()])?;
 
         // The partner is bound now, and only now may it learn the weights; and likewise for the challenge.
         lane.send(partner, with_witness.seed())?;
-        let checker = Checker::partner(statement, with_witness, destinations, &received);
-        let prover = Prover::new(statement, lane.recv_array(partner)?, destinations, &own, with_witness);
-        lane.send_elements(partner, &prover.first_table())?;
+        let sums = common.into_iter().zip(sent).zip(&received);
+        let common =
+            Vec::from_iter(sums.map(|((own, sent), received)| Plane::xor_all(&[&own, &sent, received])));
+        let mover = Mover::new(statement, lane.recv_array(partner)?, destinations, &own, with_witness);
+        lane.send_elements(partner, &mover.first_table())?;
+        let claim = mover.claim(&received);
         let first = lane.recv_elements(partner, FIRST_TABLE_LEN)?;
         lane.send(partner, with_witness.first_challenge())?;
-        lane.send_elements(
-            partner,
-            &prover.second_table(lane.recv_array(partner)?, with_partner, lane.party),
-        )?;
+        let (table, checker) = mover.second_table(lane.recv_array(partner)?, claim, with_partner, lane.party);
+        lane.send_elements(partner, &table)?;
         let second = lane.recv_elements(partner, SECOND_TABLE_LEN)?;
 
         // The second challenge is never released.
-        let ours = checker.open([first, second], with_partner, lane.party.peer(partner));
+        let ours = checker.open([first, second], with_witness, with_partner, lane.party.peer(partner));
         let is_accepted = ours.fits(&lane.recv_elements(witness, opening_len(statement.from))?);
 
         let told = Peer::BOTH.map(|peer| lane.send(peer, if is_accepted { ACCEPT } else { REJECT }));
@@ -106,7 +105,6 @@ impl Rows {
         }
         self.hear_verdict(partner)?;
         told.into_iter().collect::<Result<(), Error>>()?;
-        let common = xor(common, &received);
         Ok(if side == 0 { [common, masks] } else { [masks, common] })
     }
 
@@ -117,12 +115,11 @@ impl Rows {
         secrets: &[Secrets; 2],
     ) -> Result<[Vec<Plane>; 2], Error> {
         let masks = secrets.each_ref().map(|secrets| secrets.new_share(statement));
-        for side in 0..2 {
-            let (with_prover, with_checker) = (&secrets[side], &secrets[1 - side]);
-            let (old, pads) = (shares(planes, side), with_prover.true_pads(with_checker));
-            let checker = Checker::witness(statement, with_checker, &old, &masks[side]);
-            let opening = checker.open(pads, with_prover, self.lane.party.peer(Peer::BOTH[side]));
-            self.lane.send_elements(Peer::BOTH[1 - side], &opening.into_message())?;
+        let (old, movers) =
+            ([0, 1].map(|side| shares(planes, side)), Peer::BOTH.map(|peer| self.lane.party.peer(peer)));
+        let openings = proof::witness(statement, secrets, [&old[0], &old[1]], [&masks[0], &masks[1]], movers);
+        for (opening, checker) in openings.into_iter().zip(Peer::BOTH.into_iter().rev()) {
+            self.lane.send_elements(checker, &opening.into_message())?;
         }
         // A rejection outranks a broken link, so hear both movers out.
         match Peer::BOTH.map(|mover| self.hear_verdict(mover)) {
@@ -137,8 +134,4 @@ impl Rows {
             _ => Err(Tampering::Rejected(self.lane.party.peer(from)).into()),
         }
     }
-}
-
-fn xor(planes: Vec<Plane>, others: &[Plane]) -> Vec<Plane> {
-    planes.into_iter().zip(others).map(|(plane, other)| &plane ^ other).collect()
 }

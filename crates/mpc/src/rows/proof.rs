@@ -16,6 +16,8 @@
 //! ```
 //!
 //! In the second round each vector has one more piece, a random mask, whose coefficient is 1.
+//!
+//! The two movers' proofs have the same `r` and the same first coefficients, so a mover folds `u` once for both.
 
 use bytemuck::cast_slice;
 use trefoil_bits::{Element, Isa, Line, Plane, Prg, RowVector, fold_pieces};
@@ -26,6 +28,11 @@ use crate::keys::{Key, Purpose};
 
 /// Seeds the weights and `r`, or the coefficients of one round.
 pub(super) type Seed = [u8; 16];
+
+/// The seed that both proofs use, from the part that each mover has with the witness.
+pub(super) fn coin(one: Seed, other: Seed) -> Seed {
+    std::array::from_fn(|at| one[at] ^ other[at])
+}
 
 /// The pieces of data in the second round. More would shorten the opening, and cost the prover a product a row for every eight.
 const SECOND_PIECES: usize = 16;
@@ -84,17 +91,20 @@ impl Weights {
 
     /// `u = M' r`.
     fn sent_back<'a>(&'a self, destinations: &'a [u32]) -> RowVector<'a> {
-        RowVector::SentBack { prg: &self.prg, rows: self.statement.to, destinations }
+        RowVector::SentBack { prg: &self.prg, destinations }
     }
 
     fn weigh<'a>(&'a self, planes: &'a [&'a Plane]) -> RowVector<'a> {
         RowVector::Weighed { planes, weights: &self.of_words }
     }
 
-    /// `<r, m>`, or `<r, y>`.
-    fn claim(&self, planes: &[Plane]) -> Element {
-        let r = RowVector::Random { prg: &self.prg, rows: self.statement.to };
-        r.dot(self.statement.isa, self.weigh(&Vec::from_iter(planes)))
+    /// `<r, m>` for each `m`.
+    fn claims(&self, moved: &[&[Plane]]) -> Vec<Element> {
+        let (r, moved) = (
+            RowVector::Random { prg: &self.prg, rows: self.statement.to },
+            Vec::from_iter(moved.iter().copied().map(Vec::from_iter)),
+        );
+        r.dots(self.statement.isa, &Vec::from_iter(moved.iter().map(|planes| self.weigh(planes))))
     }
 }
 
@@ -144,6 +154,7 @@ enum Label {
     SecondChallenge,
     Pad,
     Mask,
+    Agreement,
 }
 
 impl Secrets {
@@ -162,7 +173,7 @@ impl Secrets {
         (0..statement.planes as u64).map(|plane| prg.plane(plane, statement.to)).collect()
     }
 
-    /// Of the weights, for the proof that the two parties check.
+    /// Their part of the coin for the weights.
     pub fn seed(&self) -> Seed {
         self.derive(Label::Seed, &[])
     }
@@ -172,16 +183,10 @@ impl Secrets {
         self.derive(Label::FirstChallenge, &[])
     }
 
-    /// The witness's share of a table. It depends on all that the partner has `released`, so a partner that lies gets
-    /// tables under pads that the witness never uses.
-    fn pad(&self, released: &[Seed], len: usize) -> Vec<Element> {
-        random_elements(&Prg::new(&self.derive(Label::Pad, released.as_flattened())), 0, len)
-    }
-
-    /// The witness's shares of both tables, given the secrets that it has with the other checker.
-    pub fn true_pads(&self, checkers: &Secrets) -> [Vec<Element>; 2] {
-        let released = [checkers.seed(), checkers.first_challenge()];
-        [self.pad(&released[..1], FIRST_TABLE_LEN), self.pad(&released, SECOND_TABLE_LEN)]
+    /// The witness's share of a table. It depends on all `coins` so far, so a partner that lies about one gets tables under
+    /// pads that the witness never uses.
+    fn pad(&self, coins: &[Seed], len: usize) -> Vec<Element> {
+        random_elements(&Prg::new(&self.derive(Label::Pad, coins.as_flattened())), 0, len)
     }
 
     /// The pieces of the second round: those of a `folded` vector, and then a mask.
@@ -193,25 +198,26 @@ impl Secrets {
     }
 }
 
-/// Knows both vectors.
-pub(super) struct Prover<'a> {
+/// A mover as the prover of its own message, and as a checker of its partner's.
+pub(super) struct Mover<'a> {
     with_witness: &'a Secrets,
-    /// As the partner gave it.
+    /// By what the partner has released.
     seed: Seed,
     weights: Weights,
     destinations: &'a [u32],
     own: &'a [&'a Plane],
 }
 
-impl<'a> Prover<'a> {
+impl<'a> Mover<'a> {
     pub fn new(
         statement: Statement,
-        seed: Seed,
+        released: Seed,
         destinations: &'a [u32],
         own: &'a [&'a Plane],
         with_witness: &'a Secrets,
     ) -> Self {
-        Prover { with_witness, seed, weights: Weights::new(statement, &seed), destinations, own }
+        let seed = coin(released, with_witness.seed());
+        Mover { with_witness, seed, weights: Weights::new(statement, &seed), destinations, own }
     }
 
     /// The partner's share of the first table.
@@ -220,33 +226,66 @@ impl<'a> Prover<'a> {
         self.padded(&u.table(self.weights.statement.isa, v), &[self.seed])
     }
 
-    /// The partner's share of the second table.
-    pub fn second_table(self, first_challenge: Seed, with_partner: &Secrets, me: Party) -> Vec<Element> {
+    /// This mover's share of the first claim about what it has `received`.
+    pub fn claim(&self, received: &[Plane]) -> Element {
+        self.weights.claims(&[received])[0]
+    }
+
+    /// The partner's share of the second table, and what checks the partner's proof of a `claim`.
+    pub fn second_table(
+        self,
+        released: Seed,
+        claim: Element,
+        with_partner: &Secrets,
+        me: Party,
+    ) -> (Vec<Element>, Checker) {
         let (statement, [u, v]) = (self.weights.statement, self.vectors());
-        let [alpha, beta] = Challenge::first(&first_challenge).coefficients;
-        let u = with_partner.with_mask(u.fold(statement.isa, &alpha), statement, me);
+        let coins = [self.seed, coin(released, self.with_witness.first_challenge())];
+        let [alpha, beta] = Challenge::first(&coins[1]).coefficients;
+        let folded = u.fold(statement.isa, &alpha);
+        let u = with_partner.with_mask(folded.clone(), statement, me);
         let v = self.with_witness.with_mask(v.fold(statement.isa, &beta), statement, me);
         let piece_lines = piece_lines(statement.from);
         let row = |u| v.chunks(piece_lines).map(move |v| Element::dot_lines(statement.isa, u, v));
         let table: Vec<Element> = u.chunks(piece_lines).flat_map(row).collect();
-        self.padded(&table, &[self.seed, first_challenge])
+        (self.padded(&table, &coins), Checker { statement, coins, side: 0, folded, claim })
     }
 
     fn vectors(&self) -> [RowVector<'_>; 2] {
         [self.weights.sent_back(self.destinations), self.weights.weigh(self.own)]
     }
 
-    fn padded(&self, table: &[Element], released: &[Seed]) -> Vec<Element> {
-        let pad = self.with_witness.pad(released, table.len() - 1);
+    fn padded(&self, table: &[Element], coins: &[Seed]) -> Vec<Element> {
+        let pad = self.with_witness.pad(coins, table.len() - 1);
         table[1..].iter().zip(pad).map(|(&entry, pad)| entry + pad).collect()
     }
 }
 
-/// The partner or the witness: it knows one vector, and a share of the claim.
-pub(super) struct Checker<'a> {
+/// The witness's part in the proof of each mover in turn. It has `secrets`, `old` shares and `new` ones with each.
+pub(super) fn witness(
     statement: Statement,
-    /// What the two checkers know, and the prover does not.
-    secrets: &'a Secrets,
+    secrets: &[Secrets; 2],
+    old: [&[&Plane]; 2],
+    new: [&[Plane]; 2],
+    movers: [Party; 2],
+) -> [Opening; 2] {
+    let coins =
+        [Secrets::seed, Secrets::first_challenge].map(|part| coin(part(&secrets[0]), part(&secrets[1])));
+    let (weights, [_, beta]) = (Weights::new(statement, &coins[0]), Challenge::first(&coins[1]).coefficients);
+    let claims = weights.claims(&new);
+    [0, 1].map(|at| {
+        let (with_prover, folded) = (&secrets[at], weights.weigh(old[at]).fold(statement.isa, &beta));
+        let pads = [with_prover.pad(&coins[..1], FIRST_TABLE_LEN), with_prover.pad(&coins, SECOND_TABLE_LEN)];
+        let checker = Checker { statement, coins, side: 1, folded, claim: claims[at] };
+        checker.open(pads, &secrets[1 - at], with_prover, movers[at])
+    })
+}
+
+/// The partner or the witness: it knows one vector, and a share of the claim.
+pub(super) struct Checker {
+    statement: Statement,
+    /// Of the weights and of the first round, as this checker has them.
+    coins: [Seed; 2],
     /// 0 for `u`, and 1 for `v`.
     side: usize,
     /// Its vector after the first round.
@@ -254,42 +293,24 @@ pub(super) struct Checker<'a> {
     claim: Element,
 }
 
-impl<'a> Checker<'a> {
-    pub fn partner(
-        statement: Statement,
-        secrets: &'a Secrets,
-        destinations: &[u32],
-        received: &[Plane],
-    ) -> Self {
-        let weights = Weights::new(statement, &secrets.seed());
-        Checker::new(statement, secrets, 0, weights.sent_back(destinations), weights.claim(received))
-    }
-
-    pub fn witness(statement: Statement, secrets: &'a Secrets, old: &[&Plane], new: &[Plane]) -> Self {
-        let weights = Weights::new(statement, &secrets.seed());
-        Checker::new(statement, secrets, 1, weights.weigh(old), weights.claim(new))
-    }
-
-    fn new(
-        statement: Statement,
-        secrets: &'a Secrets,
-        side: usize,
-        vector: RowVector<'_>,
-        claim: Element,
-    ) -> Self {
-        let folded =
-            vector.fold(statement.isa, &Challenge::first(&secrets.first_challenge()).coefficients[side]);
-        Checker { statement, secrets, side, folded, claim }
-    }
-
-    /// Takes in this checker's shares of both tables.
-    pub fn open(self, [first, second]: [Vec<Element>; 2], with_prover: &Secrets, prover: Party) -> Opening {
-        let Checker { statement, secrets, side, folded, claim } = self;
-        let claim = Challenge::first(&secrets.first_challenge()).next_claim(claim, &first);
-        let challenge = Challenge::second(&secrets.derive(Label::SecondChallenge, &[]));
+impl Checker {
+    /// Takes in this checker's shares of both tables. The prover lacks the secrets `with_checker`.
+    pub fn open(
+        self,
+        [first, second]: [Vec<Element>; 2],
+        with_checker: &Secrets,
+        with_prover: &Secrets,
+        prover: Party,
+    ) -> Opening {
+        let Checker { statement, coins, side, folded, claim } = self;
+        let claim = Challenge::first(&coins[1]).next_claim(claim, &first);
+        let challenge = Challenge::second(&with_checker.derive(Label::SecondChallenge, &[]));
         let pieces = with_prover.with_mask(folded, statement, prover);
         let vector = fold_pieces(statement.isa, &pieces, &challenge.coefficients[side]);
-        Opening { vector: cast_slice(&vector).to_vec(), claim: challenge.next_claim(claim, &second) }
+        // The two checkers' terms cancel only if the prover has given its partner the true parts of both coins.
+        let agreement = Prg::new(&with_checker.derive(Label::Agreement, coins.as_flattened()));
+        let claim = challenge.next_claim(claim, &second) + random_elements(&agreement, 0, 1)[0];
+        Opening { vector: cast_slice(&vector).to_vec(), claim }
     }
 }
 
@@ -328,41 +349,81 @@ mod tests {
         // The rows are zero, so an entry of two pieces of data is its pad.
         let [usual, false_seed, false_challenge] = [(0, 1), (9, 1), (0, 9)].map(|(seed, challenge)| {
             let (with_witness, own) = (secrets(0), [&zeros]);
-            let prover = Prover::new(statement, [seed; 16], &destinations, &own, &with_witness);
-            [prover.first_table()[0], prover.second_table([challenge; 16], &secrets(1), Party::Zero)[0]]
+            let mover = Mover::new(statement, [seed; 16], &destinations, &own, &with_witness);
+            let first = mover.first_table();
+            [first[0], mover.second_table([challenge; 16], Element::ZERO, &secrets(1), Party::Zero).0[0]]
         });
         assert!(usual[0] != false_seed[0] && usual[1] != false_seed[1] && usual[1] != false_challenge[1]);
+    }
+
+    const STATEMENT_ROWS: usize = 9000;
+
+    /// Whether party 0's move of `old` is accepted. It adds an `error`, adds `lies` to its parts of the two coins, and
+    /// may `alter` its tables, which it makes for the coins that its partner has.
+    fn is_accepted(
+        old: &Plane,
+        error: &Plane,
+        lies: [Seed; 2],
+        alter: impl Fn(&mut [Vec<Element>; 2]),
+    ) -> bool {
+        let rows = STATEMENT_ROWS;
+        let statement = Statement { isa: Isa::best(), planes: 1, from: rows, to: rows };
+        let (of_movers, with_witness) = (secrets(0), [secrets(1), secrets(2)]);
+        let (destinations, own) = (Vec::from_iter((0..rows as u32).rev()), [old]);
+        let masks = with_witness[0].new_share(statement);
+        let sent = [Plane::xor_all(&[&old.bits().reverse(trefoil_bits::New(rows)), &masks[0], error])];
+        let [(mut tables, _), (_, checker)] = [0, 1].map(|at| {
+            let other = &with_witness[1 - at];
+            let mover =
+                Mover::new(statement, coin(other.seed(), lies[0]), &destinations, &own, &with_witness[at]);
+            let (first, claim) = (mover.first_table(), mover.claim(&sent));
+            let released = coin(other.first_challenge(), lies[1]);
+            let (second, checker) = mover.second_table(released, claim, &of_movers, Party::ALL[at]);
+            ([first, second], checker)
+        });
+        // The prover knows the pads that the witness uses.
+        let true_coins = [0, 1].map(|at| coin(checker.coins[at], lies[at]));
+        for (known, table) in (1..).zip(&mut tables) {
+            let [used, due] =
+                [checker.coins, true_coins].map(|coins| with_witness[0].pad(&coins[..known], table.len()));
+            (0..table.len()).for_each(|at| table[at] = table[at] + used[at] + due[at]);
+        }
+        alter(&mut tables);
+        let [theirs, _] =
+            witness(statement, &with_witness, [&own; 2], [&masks; 2], [Party::ALL[0], Party::ALL[1]]);
+        checker.open(tables, &with_witness[1], &of_movers, Party::Zero).fits(&theirs.into_message())
     }
 
     /// A cheat can make a table's diagonal fit a false claim. The error must then go on to the last claim.
     #[test]
     fn a_false_move_is_rejected_whichever_entry_of_a_table_hides_it() {
-        let statement = Statement { isa: Isa::best(), planes: 1, from: 9000, to: 9000 };
-        let (of_movers, with_witness, of_checkers) = (secrets(0), secrets(1), secrets(2));
-        let (destinations, old) = (Vec::from_iter((0..9000).rev()), Prg::new(&[3; 16]).plane(0, 9000));
-        let (own, masks) = ([&old], with_witness.new_share(statement));
-        let is_accepted = |error: &Plane, alter: &dyn Fn(&mut [Vec<Element>; 2])| {
-            let sent = [Plane::xor_all(&[&old.bits().reverse(trefoil_bits::New(9000)), &masks[0], error])];
-            let prover = Prover::new(statement, of_checkers.seed(), &destinations, &own, &with_witness);
-            let mut tables = [
-                prover.first_table(),
-                prover.second_table(of_checkers.first_challenge(), &of_movers, Party::Zero),
-            ];
-            alter(&mut tables);
-            let partner = Checker::partner(statement, &of_checkers, &destinations, &sent);
-            let witness = Checker::witness(statement, &of_checkers, &own, &masks);
-            let theirs = witness.open(with_witness.true_pads(&of_checkers), &with_witness, Party::Zero);
-            partner.open(tables, &of_movers, Party::Zero).fits(&theirs.into_message())
-        };
-        let (none, error) = (Plane::zeros(9000), Plane::from_fn(9000, |row| row == 4321));
-        assert!(is_accepted(&none, &|_| {}));
-        let false_by = Weights::new(statement, &of_checkers.seed()).claim(std::slice::from_ref(&error));
+        let rows = STATEMENT_ROWS;
+        let (old, truth) = (Prg::new(&[3; 16]).plane(0, rows), [[0; 16]; 2]);
+        let (none, error) = (Plane::zeros(rows), Plane::from_fn(rows, |row| row == 4321));
+        assert!(is_accepted(&old, &none, truth, |_| {}));
+        let statement = Statement { isa: Isa::best(), planes: 1, from: rows, to: rows };
+        let weights = Weights::new(statement, &coin(secrets(1).seed(), secrets(2).seed()));
+        let false_by = weights.claims(&[std::slice::from_ref(&error)])[0];
         for (table, len) in [FIRST_TABLE_LEN, SECOND_TABLE_LEN].into_iter().enumerate() {
             for entry in 0..len {
                 let alter =
                     |tables: &mut [Vec<Element>; 2]| tables[table][entry] = tables[table][entry] + false_by;
-                assert!(!is_accepted(&error, &alter) && !is_accepted(&none, &alter), "{table}, {entry}");
+                assert!(
+                    [&error, &none].iter().all(|error| !is_accepted(&old, error, truth, alter)),
+                    "{table}, {entry}"
+                );
             }
+        }
+    }
+
+    /// A mover hears its partner's part of a coin first, and so could choose the coin that the partner uses. Its rows are
+    /// zeros here, so that the witness's vector is the same under any coin.
+    #[test]
+    fn a_mover_that_chooses_a_coin_is_rejected() {
+        let zeros = Plane::zeros(STATEMENT_ROWS);
+        assert!(is_accepted(&zeros, &zeros, [[0; 16]; 2], |_| {}));
+        for lies in [[[1; 16], [0; 16]], [[0; 16], [1; 16]]] {
+            assert!(!is_accepted(&zeros, &zeros, lies, |_| {}));
         }
     }
 }
