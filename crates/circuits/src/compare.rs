@@ -26,16 +26,19 @@ pub fn less(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Wire {
 /// `a < b`, or `if_equal` where they are equal.
 pub fn less_or(c: &mut Circuit, a: &[Wire], b: &[Wire], if_equal: Wire) -> Wire {
     let (width, rows) = (a.len().max(b.len()), rows(c, a.iter().chain(b).copied()));
-    let depth = tree_depth(c, width, rows);
-    // A tree has two products a bit to prove, and a ripple one.
-    let tree = Cost {
-        gates: rows * carry_gates(width, depth) as u64,
-        products: 2 * rows * width as u64,
-        rounds: depth as u32,
-        ..Cost::default()
-    };
-    let is_rippled = c.costs.weigh(rows * width as u64, width as u64) <= c.costs.weigh_counted(tree);
-    carry_out(c, &borrow_pairs(a, b), if_equal, if is_rippled { width } else { depth })
+    let cheapest = forms(width, rows).min_by_key(|&form| c.costs.weigh_counted(form));
+    carry_out(c, &borrow_pairs(a, b), if_equal, cheapest.map_or(width, |form| form.rounds as usize))
+}
+
+/// The costs of some ways in which [`less_within`] can compare so many `rows`: a ripple, a few long blocks, and trees.
+pub(crate) fn forms(width: usize, rows: u64) -> impl Iterator<Item = Cost> {
+    let chained = (1..=width).find(|&depth| is_chained(width, depth)).unwrap_or(0);
+    let in_blocks = (1..=3).map(move |blocks| (width + blocks * (blocks - 1) / 2).div_ceil(blocks));
+    let depths = in_blocks.filter(move |&depth| depth > chained).chain((least_depth(width).min(chained)..=chained).rev());
+    depths.map(move |depth| {
+        let (gates, products) = carry_cost(width, depth);
+        Cost { gates: rows * gates as u64, products: rows * products as u64, rounds: depth as u32, ..Cost::default() }
+    })
 }
 
 /// `a < b` in a few more rounds than the fewest, and only if they pay. For hundreds in a row.
@@ -46,12 +49,12 @@ pub fn less_shallow(c: &mut Circuit, a: &[Wire], b: &[Wire]) -> Wire {
 
 /// The best depth for a tree. Past three times the least, it saves next to nothing.
 fn tree_depth(c: &Circuit, width: usize, rows: u64) -> usize {
-    let cost_at = |&depth: &usize| c.costs.weigh(rows * carry_gates(width, depth) as u64, depth as u64);
+    let cost_at = |&depth: &usize| c.costs.weigh(rows * carry_cost(width, depth).0 as u64, depth as u64);
     (least_depth(width)..=width.min(3 * least_depth(width))).min_by_key(cost_at).unwrap_or(0)
 }
 
-/// `a < b` in at most `depth` rounds, or as few as can be. From one gate a bit, when `depth` is the
-/// width, to nearly two.
+/// `a < b` in at most `depth` rounds, or as few as can be. From one gate a bit, when `depth` is about the
+/// root of twice the width or more, to nearly two.
 pub fn less_within(c: &mut Circuit, a: &[Wire], b: &[Wire], depth: usize) -> Wire {
     let pairs = borrow_pairs(a, b);
     carry_out(c, &pairs, Wire::ZERO, depth.max(least_depth(pairs.len())))
@@ -94,23 +97,53 @@ fn block_width(places: usize, depth: usize) -> usize {
     (2..=places).take_while(fits).last().unwrap_or(2)
 }
 
-/// About the gates that [`carry_out`] takes.
-fn carry_gates(width: usize, depth: usize) -> usize {
+/// Whether so many bits fit in a chain of blocks, each of which has one bit more than the one below it.
+fn is_chained(width: usize, depth: usize) -> bool {
+    width <= depth * (depth + 1) / 2
+}
+
+/// The bits below the top block of such a chain.
+fn below_top_block(width: usize, depth: usize) -> usize {
+    (width - depth).max(depth - 1)
+}
+
+/// About the gates and the products that [`carry_out`] takes.
+fn carry_cost(width: usize, depth: usize) -> (usize, usize) {
+    if width <= depth {
+        return (width, width);
+    }
+    if is_chained(width, depth) {
+        let below = below_top_block(width, depth);
+        return (width, carry_cost(below, depth - 1).1 + 2 * (width - below) - 1);
+    }
+    (tree_gates(width, depth), 2 * width)
+}
+
+fn tree_gates(width: usize, depth: usize) -> usize {
     if width <= depth {
         return width;
     }
     let block = block_width(width + 1, depth);
-    width + carry_gates(width / block, depth + 1 - block)
+    width + tree_gates(width / block, depth + 1 - block)
 }
 
 /// The carry out of adding the pairs: the bit of the highest pair that does not pass a carry on.
-fn carry_out(c: &mut Circuit, pairs: &[(Wire, Wire)], carry_in: Wire, mut depth: usize) -> Wire {
+fn carry_out(c: &mut Circuit, pairs: &[(Wire, Wire)], mut carry_in: Wire, mut depth: usize) -> Wire {
     if pairs.len() <= depth {
         return ripple(c, pairs, carry_in);
+    }
+    // A block needs the carry from below only in its last round, so a chain of them sends no more than a ripple.
+    let (mut pairs, is_chained) = (pairs, is_chained(pairs.len(), depth));
+    if is_chained {
+        let below = pairs.split_off(..below_top_block(pairs.len(), depth)).expect("they are fewer");
+        carry_in = carry_out(c, below, carry_in, depth - 1);
     }
     // Where the two bits are equal either will do, and the lesser wire may be a constant.
     let mut places = vec![Place { passes: Wire::ZERO, carry: carry_in }];
     places.extend(pairs.iter().map(|&(a, b)| Place { passes: c.xor(a, b), carry: a.min(b) }));
+    if is_chained {
+        return Place::of_block(c, &places).carry;
+    }
     while places.len() > 1 {
         let block = block_width(places.len(), depth);
         places = places.rchunks(block).rev().map(|block| Place::of_block(c, block)).collect();

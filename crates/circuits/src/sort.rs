@@ -26,6 +26,10 @@ const MAX_RANKING_GATES: usize = 1 << 28;
 const MAX_TASK_GATES: usize = 1 << 31;
 /// In smaller tasks, too much of a shuffle's slots and buckets is padding.
 const LEAST_SHUFFLED_ROWS: usize = 1 << 18;
+/// A splitter's rank strays by as many rows however many buckets there are. With more than so many, the room for that is
+/// most of what the buckets hand on, so tasks first grow to so many times their usual size.
+const MANY_BUCKETS: usize = 64;
+const MAX_BUCKET_GROWTH: usize = 2;
 /// A table that shrinks by more than this is compacted before it is sorted.
 const MAX_THINNING: usize = 2;
 /// Stands in for the payload of a sort that may be asked to move several.
@@ -268,6 +272,7 @@ fn shuffled_sort(
     // A forced shuffle spans tasks if its table does, so that small tests meet all of it.
     let is_forced = c.shuffles == Shuffles::Always;
     let tasks = rows.div_ceil(Tiling::usual(rows, width).rows.max(LEAST_SHUFFLED_ROWS));
+    let tasks = tasks.min(MANY_BUCKETS.max(tasks.div_ceil(MAX_BUCKET_GROWTH)));
     let tasks = if is_forced { tasks.max(shape.chunks.min(4)) } else { tasks };
     let sizes = sample::Sizes::new(c.costs, rows, tasks.next_power_of_two(), key_bits, width);
     let passes = (key_bits <= if is_forced { FORCED_COUNTED_BITS } else { MAX_COUNTED_BITS })

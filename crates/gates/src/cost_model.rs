@@ -14,7 +14,7 @@ const BITS_IN_A_WAVE: u64 = 1 << 31;
 ///
 /// A round is worth millions of gates. So circuits over whole large tables are lean and deep, and those over a few
 /// rows are wide and shallow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CostModel {
     /// The delay between two parties, each way.
     pub delay_us: u64,

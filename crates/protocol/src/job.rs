@@ -113,12 +113,8 @@ pub struct Packed {
 impl Packed {
     /// Lays `planes` end to end, each from a whole byte.
     pub fn new<'a>(planes: impl IntoIterator<Item = &'a Plane>) -> Self {
-        let (mut lens, mut bytes) = (Vec::new(), Vec::new());
-        for plane in planes {
-            lens.push(plane.len());
-            bytes.extend_from_slice(plane.as_ref());
-        }
-        Self { lens, bytes: bytes.into() }
+        let (lens, bytes): (_, Vec<&[u8]>) = planes.into_iter().map(|plane| (plane.len(), plane.as_bytes())).unzip();
+        Self { lens, bytes: bytes.concat().into() }
     }
 
     /// The planes, or `None` if the sender's lengths do not fit its bytes.

@@ -1,4 +1,6 @@
 //! Outputs on their way between the workers of one party. A reader may ask before they exist, and waits.
+//!
+//! A task of an exchange reads a little from every task before it, so one request names many attempts.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -17,7 +19,7 @@ use trefoil_protocol::work::{Fault, Lineage};
 use trefoil_wire::{Channel, Endpoint, Peer, Role, Service, rpc, stretched};
 
 use crate::Worker;
-use crate::attempt::{Attempt, Computed};
+use crate::attempt::Attempt;
 use crate::inputs::{Fetched, Span};
 use crate::link::TIMEOUT;
 
@@ -25,29 +27,43 @@ use crate::link::TIMEOUT;
 const START_TIMEOUT: Duration = Duration::from_secs(5);
 /// The most bits of spans in one answer, unless one span is longer.
 const BATCH_BITS: usize = 16 << 20;
+/// A shorter span counts as so long, which bounds the number of spans in a request.
+const LEAST_SPAN_BITS: usize = 256;
 /// Fewer bits than this are packed without a change of thread.
 const INLINE_BITS: usize = 1 << 18;
 /// Answers this long have a connection of their own, so that a query's carries never wait behind a merge's rows.
 const BULK_BITS: usize = 1 << 16;
 
+/// Some spans of one attempt's outputs.
+pub type Wanted = (AttemptName, Vec<Span>);
+
 #[derive(Serialize, Deserialize)]
-struct Request {
-    job: JobId,
-    name: AttemptName,
-    /// `None` asks for the lineage.
-    spans: Option<Vec<Span>>,
+enum Request {
+    Outputs(JobId, Vec<Wanted>),
+    Lineages(JobId, Vec<AttemptName>),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    /// Both shares of each span in turn.
-    Outputs {
-        id: AttemptId,
-        flights: u32,
-        shares: Packed,
-    },
-    Lineage(Lineage),
-    Gone,
+    /// The id and the flights of each attempt, and both shares of each span in turn.
+    Outputs(Vec<(AttemptId, u32)>, Packed),
+    Lineages(Vec<Lineage>),
+    /// An attempt whose outputs the worker does not have.
+    Gone(AttemptName),
+}
+
+impl Request {
+    fn first_name(&self) -> AttemptName {
+        match self {
+            Request::Outputs(_, wanted) => wanted[0].0,
+            Request::Lineages(_, names) => names[0],
+        }
+    }
+
+    fn bits(&self) -> usize {
+        let Request::Outputs(_, wanted) = self else { return 0 };
+        wanted.iter().flat_map(|(_, spans)| spans).map(|span| span.len).sum()
+    }
 }
 
 /// Connections to the party's other workers.
@@ -79,7 +95,7 @@ impl Siblings {
         self.known.lock().get(&address).is_some_and(|sibling| Arc::strong_count(sibling) > 1)
     }
 
-    async fn ask(&self, holder: SocketAddr, request: Request) -> Result<Answer, Fault> {
+    async fn ask(&self, holder: SocketAddr, request: &Request) -> Result<Answer, Fault> {
         let connect = || {
             let peer = Peer { party: self.endpoint.party(), role: Role::Worker };
             let client =
@@ -87,12 +103,12 @@ impl Siblings {
             Arc::new(Sibling { clients: std::array::from_fn(client), forgotten: CancellationToken::new() })
         };
         let sibling = self.known.lock().entry(holder).or_insert_with(connect).clone();
-        let bits: usize = request.spans.iter().flatten().map(|span| span.len).sum();
-        let client = &sibling.clients[usize::from(bits >= BULK_BITS)];
-        let answer = sibling.forgotten.run_until_cancelled(client.call(&request, TIMEOUT)).await;
-        answer
-            .ok_or_else(|| gone(request.name))?
-            .map_err(|error| Fault::InputLost(request.name, error.to_string()))
+        let (client, name) = (&sibling.clients[usize::from(request.bits() >= BULK_BITS)], request.first_name());
+        match sibling.forgotten.run_until_cancelled(client.call(request, TIMEOUT)).await {
+            None => Err(gone(name)),
+            Some(Ok(Answer::Gone(name))) => Err(gone(name)),
+            Some(answer) => answer.map_err(|error| Fault::InputLost(name, error.to_string())),
+        }
     }
 }
 
@@ -100,48 +116,83 @@ fn gone(name: AttemptName) -> Fault {
     Fault::InputLost(name, "its worker does not have them".into())
 }
 
-/// Reads spans of an attempt's outputs from the worker at `holder`, which may be this one.
+/// Reads spans of some attempts' outputs from the worker at `holder`, which may be this one. It calls `moved` whenever
+/// some have come.
 pub async fn outputs(
     worker: &Worker,
     holder: SocketAddr,
     job: JobId,
-    name: AttemptName,
-    spans: &[Span],
-) -> Result<Fetched, Fault> {
+    wanted: &[Wanted],
+    moved: impl Fn(),
+) -> Result<Vec<Fetched>, Fault> {
     if holder == worker.fetch_address {
-        let attempt = find(worker, job, name).await.ok_or_else(|| gone(name))?;
-        let computed = attempt.computed().await.ok_or_else(|| gone(name))?;
-        return Ok(Fetched { id: computed.id, flights: computed.flights, spans: cut(computed, spans) });
+        let read = async |(name, spans): &Wanted| {
+            let attempt = find(worker, job, *name).await.map_err(gone)?;
+            let computed = attempt.computed().await.ok_or_else(|| gone(*name))?;
+            moved();
+            let spans = spans.iter().map(|span| computed.outputs[span.plane].slice(span.start, span.len));
+            Ok(Fetched { id: computed.id, flights: computed.flights, spans: spans.collect() })
+        };
+        return try_join_all(wanted.iter().map(read)).await;
     }
-    let longest = spans.iter().map(|span| span.len).max().unwrap_or(0);
-    let batch = async |spans: &[Span]| {
-        let answer = worker.siblings.ask(holder, Request { job, name, spans: Some(spans.to_vec()) }).await?;
-        let Answer::Outputs { id, flights, shares } = answer else { return Err(gone(name)) };
-        let planes = shares.planes().ok_or_else(|| gone(name))?;
-        Ok(Fetched { id, flights, spans: planes.as_chunks().0.iter().cloned().map(Shared::new).collect() })
+    let read = async |batch: Vec<Wanted>| {
+        let counts = Vec::from_iter(batch.iter().map(|(name, spans)| (*name, spans.len())));
+        let (lost, request) = (|| gone(counts[0].0), Request::Outputs(job, batch));
+        let Answer::Outputs(attempts, shares) = worker.siblings.ask(holder, &request).await? else {
+            return Err(lost());
+        };
+        moved();
+        let mut shares = shares.planes().ok_or_else(lost)?.into_iter();
+        let mut spans = std::iter::from_fn(|| Some(Shared::new([shares.next()?, shares.next()?])));
+        let fetched = |(&(name, count), (id, flights))| {
+            (name, Fetched { id, flights, spans: spans.by_ref().take(count).collect() })
+        };
+        Ok(Vec::from_iter(counts.iter().zip(attempts).map(fetched)))
     };
-    let mut batches =
-        try_join_all(spans.chunks(BATCH_BITS / (longest + 1) + 1).map(batch)).await?.into_iter();
-    let first = batches.next().ok_or_else(|| gone(name))?;
-    batches.try_fold(first, |mut all, batch| {
-        all.spans.extend(batch.spans);
-        if batch.id == all.id { Ok(all) } else { Err(gone(name)) }
-    })
+    let mut all: Vec<(AttemptName, Fetched)> = Vec::with_capacity(wanted.len());
+    for (name, more) in try_join_all(batches(wanted).into_iter().map(read)).await?.into_iter().flatten() {
+        match all.last_mut().filter(|(last, _)| *last == name) {
+            Some((_, fetched)) if fetched.id == more.id => fetched.spans.extend(more.spans),
+            Some(_) => return Err(gone(name)),
+            None => all.push((name, more)),
+        }
+    }
+    Ok(all.into_iter().map(|(_, fetched)| fetched).collect())
 }
 
-/// Waits for the word of the worker at `holder` that an attempt is settled.
-pub async fn lineage(
+/// The same spans in the same order, for one request each.
+fn batches(wanted: &[Wanted]) -> Vec<Vec<Wanted>> {
+    let (mut batches, mut room) = (Vec::<Vec<Wanted>>::new(), 0);
+    for (name, span) in wanted.iter().flat_map(|(name, spans)| spans.iter().map(|span| (*name, *span))) {
+        let bits = span.len.max(LEAST_SPAN_BITS);
+        if room < bits {
+            batches.push(Vec::new());
+            room = BATCH_BITS;
+        }
+        room = room.saturating_sub(bits);
+        let batch = batches.last_mut().expect("one has been begun");
+        match batch.last_mut().filter(|(last, _)| *last == name) {
+            Some((_, spans)) => spans.push(span),
+            None => batch.push((name, vec![span])),
+        }
+    }
+    batches
+}
+
+/// Waits for the word of the worker at `holder` that some attempts are settled.
+pub async fn lineages(
     worker: &Worker,
     holder: SocketAddr,
     job: JobId,
-    name: AttemptName,
-) -> Result<Lineage, Fault> {
-    let request = Request { job, name, spans: None };
-    let answer = match holder == worker.fetch_address {
-        true => answer(worker, request).await,
-        false => Some(worker.siblings.ask(holder, request).await?),
-    };
-    if let Some(Answer::Lineage(lineage)) = answer { Ok(lineage) } else { Err(gone(name)) }
+    names: &[AttemptName],
+) -> Result<Vec<Lineage>, Fault> {
+    if holder == worker.fetch_address {
+        return own_lineages(worker, job, names).await.map_err(gone);
+    }
+    match worker.siblings.ask(holder, &Request::Lineages(job, names.to_vec())).await? {
+        Answer::Lineages(lineages) => Ok(lineages),
+        _ => Err(gone(names[0])),
+    }
 }
 
 /// Answers the party's other workers for ever.
@@ -151,7 +202,7 @@ pub async fn serve(worker: &Arc<Worker>, listener: TcpListener) {
         let worker = own.clone();
         let handle = move |request| {
             let worker = worker.clone();
-            async move { answer(&worker, request).await.unwrap_or(Answer::Gone) }
+            async move { answer(&worker, request).await.unwrap_or_else(Answer::Gone) }
         };
         async move {
             match service {
@@ -163,26 +214,33 @@ pub async fn serve(worker: &Arc<Worker>, listener: TcpListener) {
     worker.endpoint.listen(listener, connection).await;
 }
 
-async fn answer(worker: &Worker, request: Request) -> Option<Answer> {
-    let attempt = find(worker, request.job, request.name).await?;
-    let Some(spans) = request.spans else { return attempt.lineage().await.map(Answer::Lineage) };
-    let computed = attempt.computed().await?;
-    let (id, flights, bits) =
-        (computed.id, computed.flights, spans.iter().map(|span| span.len).sum::<usize>());
-    let whole: Vec<_> = spans.iter().map(|span| computed.outputs[span.plane].clone()).collect();
-    let pack = move || {
-        let pieces: Vec<_> =
-            spans.iter().zip(whole).map(|(span, whole)| whole.slice(span.start, span.len)).collect();
-        Answer::Outputs { id, flights, shares: Packed::new(pieces.iter().flat_map(Shared::shares)) }
+async fn answer(worker: &Worker, request: Request) -> Result<Answer, AttemptName> {
+    let (bits, first) = (request.bits(), request.first_name());
+    let (job, wanted) = match request {
+        Request::Outputs(job, wanted) => (job, wanted),
+        Request::Lineages(job, names) => return own_lineages(worker, job, &names).await.map(Answer::Lineages),
     };
-    if bits < INLINE_BITS { Some(pack()) } else { tokio::task::spawn_blocking(pack).await.ok() }
+    let whole = async |(name, spans): &Wanted| {
+        let attempt = find(worker, job, *name).await?;
+        let computed = attempt.computed().await.ok_or(*name)?;
+        let planes = Vec::from_iter(spans.iter().map(|span| computed.outputs[span.plane].clone()));
+        Ok(((computed.id, computed.flights), planes))
+    };
+    let (attempts, whole): (Vec<_>, Vec<_>) = try_join_all(wanted.iter().map(whole)).await?.into_iter().unzip();
+    let pack = move || {
+        let spans = wanted.iter().flat_map(|(_, spans)| spans).zip(whole.into_iter().flatten());
+        let pieces = Vec::from_iter(spans.map(|(span, whole)| whole.slice(span.start, span.len)));
+        Answer::Outputs(attempts, Packed::new(pieces.iter().flat_map(Shared::shares)))
+    };
+    if bits < INLINE_BITS { Ok(pack()) } else { tokio::task::spawn_blocking(pack).await.map_err(|_| first) }
 }
 
-fn cut(computed: &Computed, spans: &[Span]) -> Vec<Shared> {
-    spans.iter().map(|span| computed.outputs[span.plane].slice(span.start, span.len)).collect()
+async fn own_lineages(worker: &Worker, job: JobId, names: &[AttemptName]) -> Result<Vec<Lineage>, AttemptName> {
+    let lineage = async |&name: &AttemptName| find(worker, job, name).await?.lineage().await.ok_or(name);
+    try_join_all(names.iter().map(lineage)).await
 }
 
-async fn find(worker: &Worker, job: JobId, name: AttemptName) -> Option<Arc<Attempt>> {
+async fn find(worker: &Worker, job: JobId, name: AttemptName) -> Result<Arc<Attempt>, AttemptName> {
     let appear = async {
         loop {
             let started = worker.started.notified();
@@ -192,5 +250,25 @@ async fn find(worker: &Worker, job: JobId, name: AttemptName) -> Option<Arc<Atte
             started.await;
         }
     };
-    tokio::time::timeout(stretched(START_TIMEOUT), appear).await.ok()
+    tokio::time::timeout(stretched(START_TIMEOUT), appear).await.map_err(|_| name)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_keep_the_order_of_spans_and_are_bounded() {
+        let lens = [vec![5; 100_000], vec![3 * BATCH_BITS], vec![BATCH_BITS / 3; 7], vec![1]];
+        let spans = |lens: &Vec<usize>| Vec::from_iter(lens.iter().zip(0..).map(|(&len, plane)| Span { plane, start: 0, len }));
+        let wanted = Vec::from_iter(lens.iter().zip(0..).map(|(lens, task)| (AttemptName { task, serial: 0 }, spans(lens))));
+        let flat = |wanted: &[Wanted]| {
+            Vec::from_iter(wanted.iter().flat_map(|(name, spans)| spans.iter().map(|span| (*name, span.plane, span.len))))
+        };
+        let batches = batches(&wanted);
+        assert!(flat(&batches.concat()) == flat(&wanted) && batches.len() == 6);
+        for spans in batches.iter().map(|batch| flat(batch)) {
+            assert!(spans.len() == 1 || spans.iter().map(|span| span.2.max(LEAST_SPAN_BITS)).sum::<usize>() <= BATCH_BITS);
+        }
+    }
 }

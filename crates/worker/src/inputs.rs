@@ -1,8 +1,8 @@
 //! Gathers a task's inputs from the store, from checkpoints, and from the memory of this party's workers.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
 
-use futures::TryFutureExt;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
@@ -15,6 +15,7 @@ use trefoil_protocol::work::{Fault, Lineage, Source};
 
 use crate::attempt::Run;
 use crate::cache::Keep;
+use crate::fetch::Wanted;
 use crate::{Worker, checkpoint, fetch};
 
 /// Some places of one plane of a chunk, or of one output of a task.
@@ -118,29 +119,36 @@ impl<'a> Inputs<'a> {
             Parts { summary: &plan.summary, stage: &plan.spec.graph.stages[task.stage], chunk: task.chunk };
         let mut spans = parts.by_chunk();
 
-        let (mut made, mut lineages) = (Vec::new(), Vec::new());
+        // What one worker has in memory alone is asked for together. A checkpoint is read by itself.
+        let mut groups = BTreeMap::<Result<SocketAddr, TaskIndex>, (Source, Vec<Wanted>)>::new();
         for (&name, &source) in placement.inputs.iter().zip(&run.assignment.sources) {
             let spans = spans.remove(&Chunk::Made(name.task)).expect("the coordinator checked the inputs");
+            let group = if let Source::Worker(holder) = source { Ok(holder) } else { Err(name.task) };
+            groups.entry(group).or_insert((source, Vec::new())).1.push((name, spans));
+        }
+        let (mut tasks, mut made, mut lineages) = (Vec::new(), Vec::new(), Vec::new());
+        for (source, wanted) in groups.into_values() {
             let (worker, job) = (run.worker.clone(), run.attempt.job);
-            made.push(read_made(run, source, name, spans));
+            let names = Vec::from_iter(wanted.iter().map(|(name, _)| *name));
+            tasks.extend(names.iter().map(|name| name.task));
+            made.push(read_made(run, source, wanted));
             // Asked for at once, so that it is here even if the input's worker dies after settling.
-            lineages.push(run.spawn(async move { read_lineage(&worker, source, job, name).await }));
+            lineages.push(run.spawn(async move { read_lineages(&worker, source, job, &names).await }));
         }
         let stored = try_join_all(spans.into_iter().map(|(chunk, spans)| read_stored(run, chunk, spans)));
 
+        let of_lineages = tasks.clone();
         let inputs = async move {
             let (stored, made) = try_join(stored, try_join_all(made)).await?;
-            let ids = made.iter().map(|fetched| fetched.id).collect();
-            let flights = made.iter().map(|fetched| fetched.flights).max().unwrap_or(0);
-            let made = placement
-                .inputs
-                .iter()
-                .zip(made)
-                .map(|(name, fetched)| (Chunk::Made(name.task), fetched.spans));
+            let made = by_task(&tasks, made);
+            let ids = made.values().map(|fetched| fetched.id).collect();
+            let flights = made.values().map(|fetched| fetched.flights).max().unwrap_or(0);
+            let made = made.into_iter().map(|(task, fetched)| (Chunk::Made(task), fetched.spans));
             let pieces = made.chain(stored).map(|(chunk, pieces)| (chunk, pieces.into())).collect();
             Ok(Self { ids, flights, parts, pieces })
         };
-        (inputs, try_join_all(lineages))
+        let lineages = try_join_all(lineages);
+        (inputs, async move { Ok(by_task(&of_lineages, lineages.await?).into_values().collect()) })
     }
 
     /// Puts one input together. Each must be taken once, in order.
@@ -158,37 +166,36 @@ impl<'a> Inputs<'a> {
     }
 }
 
-async fn read_made(
-    run: &Run<'_>,
-    source: Source,
-    name: AttemptName,
-    spans: Vec<Span>,
-) -> Result<Fetched, Fault> {
-    let fetch_from = |holder| {
-        fetch::outputs(run.worker, holder, run.attempt.job, name, &spans)
-            .inspect_ok(|_| run.attempt.note_move())
-    };
+/// What was read in groups, for these `tasks` in turn.
+fn by_task<T>(tasks: &[TaskIndex], groups: Vec<Vec<T>>) -> BTreeMap<TaskIndex, T> {
+    assert_eq!(groups.iter().map(Vec::len).sum::<usize>(), tasks.len(), "every input was read");
+    tasks.iter().copied().zip(groups.into_iter().flatten()).collect()
+}
+
+async fn read_made(run: &Run<'_>, source: Source, wanted: Vec<Wanted>) -> Result<Vec<Fetched>, Fault> {
+    let fetch_from =
+        |holder| fetch::outputs(run.worker, holder, run.attempt.job, &wanted, || run.attempt.note_move());
     match source {
         Source::Worker(holder) => fetch_from(holder).await,
         Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
             Some(Ok(fetched)) => Ok(fetched),
-            _ => checkpoint::read(run, name, &spans).await,
+            _ => try_join_all(wanted.iter().map(|(name, spans)| checkpoint::read(run, *name, spans))).await,
         },
     }
 }
 
-async fn read_lineage(
+async fn read_lineages(
     worker: &Worker,
     source: Source,
     job: JobId,
-    name: AttemptName,
-) -> Result<Lineage, Fault> {
-    let fetch_from = |holder| fetch::lineage(worker, holder, job, name);
+    names: &[AttemptName],
+) -> Result<Vec<Lineage>, Fault> {
+    let fetch_from = |holder| fetch::lineages(worker, holder, job, names);
     match source {
         Source::Worker(holder) => fetch_from(holder).await,
         Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
-            Some(Ok(lineage)) => Ok(lineage),
-            _ => checkpoint::lineage(worker, job, name).await,
+            Some(Ok(lineages)) => Ok(lineages),
+            _ => try_join_all(names.iter().map(|&name| checkpoint::lineage(worker, job, name))).await,
         },
     }
 }

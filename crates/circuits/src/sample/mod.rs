@@ -11,6 +11,7 @@
 //! Only the shuffle and the comparisons send anything. `docs/shuffle.md` has the security argument.
 
 mod placement;
+mod prices;
 mod segments;
 mod sizes;
 mod sorting;
@@ -25,12 +26,13 @@ use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
 
 pub use self::placement::Placement;
 pub(crate) use self::placement::unless_constant;
+use self::prices::Prices;
 use self::sizes::{Buckets, Level};
 pub(crate) use self::sizes::{Sifting, Sizes};
 pub(crate) use self::sorting::Sorting;
 use crate::add::subtract;
 use crate::compact::prefix_sum;
-use crate::compare::less;
+use crate::compare::{less, less_within};
 use crate::network::Lanes;
 use crate::word::{self, constant};
 pub(crate) use segments::ROUNDING_BITS;
@@ -194,11 +196,12 @@ impl Ordered {
         let (rows, bounds, dealing) = match &sizes.buckets {
             None => (rows.clone(), all_rows(c, 1, sizes.shape.len), None),
             Some(buckets) => {
-                let (dealt, bounds, dealing) = deal(c, rows, buckets);
+                let (dealt, bounds, dealing) = deal(c, rows, buckets, sizes.prices);
                 (dealt, bounds, Some(dealing))
             }
         };
-        Ordered { shape: sizes.shape, order: order(c, &rows, bounds, &sizes.levels), rows, bounds, dealing }
+        let order = order(c, &rows, bounds, &sizes.levels, sizes.prices);
+        Ordered { shape: sizes.shape, order, rows, bounds, dealing }
     }
 
     /// The sorted wires, tags and all, in the shape `to`.
@@ -236,10 +239,10 @@ pub(crate) fn sift(c: &mut Circuit, rows: &Lanes, sifting: &Sifting) -> Lanes {
     let rows = Lanes { shape, wires: c.shuffle_chunks(shape, &tagged, payload), key_bits: tagged.len() };
     let (sample, bounds) =
         (keys(&rows).resized(c, sifting.sampled), all_rows(c, shape.chunks, sifting.sampled));
-    let order = order(c, &sample, bounds, &sifting.levels);
+    let order = order(c, &sample, bounds, &sifting.levels, sifting.prices);
     let last = sifting.count as isize - 1;
     let limit = pick(c, &sample, order, 0).window(c, last..last + 1);
-    let gaps = search(c, &keys(&rows), &limit);
+    let gaps = search(c, &keys(&rows), &limit, sifting.prices);
     let kept = c.steer(Steer::Front { room: sifting.room }, &[gaps]);
     pick(c, &rows, kept, 0)
 }
@@ -263,12 +266,12 @@ fn shuffle(c: &mut Circuit, rows: &Lanes, marks: &[Wire], shape: Shape) -> (Lane
 }
 
 /// Each bucket in a chunk of its own, still shuffled; and the buckets' bounds.
-fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> (Lanes, List, Dealing) {
+fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets, prices: Prices) -> (Lanes, List, Dealing) {
     let (count, slot) = (rows.shape.chunks, buckets.slot);
     let splitters = splitters(c, rows, buckets);
     let to = Shape::new(count, count - 1);
     let pivots = Lanes { shape: to, ..keys(&splitters).map(to.len, |wire| c.replicate(wire, to)) };
-    let gaps = search(c, &keys(rows), &pivots);
+    let gaps = search(c, &keys(rows), &pivots, prices);
     let (places, starts) = (
         c.steer(Steer::Deal { gaps: count, slot }, &[gaps]),
         c.steer(Steer::Starts { gaps: count }, &[gaps]),
@@ -298,8 +301,8 @@ fn splitters(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> Lanes {
 ///
 /// Each level takes some more rows. They search for their gaps among those that are sorted, and then every two
 /// that share a gap are compared.
-fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List {
-    let name = (rows.key().to_vec(), bounds, levels.to_vec());
+fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level], prices: Prices) -> List {
+    let name = (rows.key().to_vec(), bounds, levels.to_vec(), prices);
     if let Some(&order) = c.notes::<KnownOrders>().0.get(&name) {
         return order;
     }
@@ -307,11 +310,11 @@ fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List 
     for &Level { sorted, new, pairs: room } in levels {
         let (new_rows, pivots) =
             (rows.window(c, sorted as isize..(sorted + new) as isize), pick(c, &rows, order, 0));
-        let gaps = if sorted == 0 { zeros(new_rows.shape) } else { search(c, &new_rows, &pivots) };
+        let gaps = if sorted == 0 { zeros(new_rows.shape) } else { search(c, &new_rows, &pivots, prices) };
         let pairs = c.steer(Steer::Pairs { sorted, room }, &[bounds, gaps]);
         let (both, room) = (pick(c, &new_rows, pairs, 0), room as isize);
         let (firsts, seconds) = (both.window(c, 0..room), both.window(c, room..2 * room));
-        let is_less = compare(c, &firsts, &seconds);
+        let is_less = compare(c, &firsts, &seconds, prices);
         order = c.steer(Steer::Insert { sorted }, &[bounds, gaps, order, is_less]);
     }
     c.notes::<KnownOrders>().0.insert(name, order);
@@ -320,20 +323,26 @@ fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level]) -> List 
 
 /// What [`order`] has made. A sort that moves other wires has the same gates, but to find them again takes long.
 #[derive(Default)]
-struct KnownOrders(BTreeMap<(Vec<Wire>, List, Vec<Level>), List>);
+struct KnownOrders(BTreeMap<(Vec<Wire>, List, Vec<Level>, Prices), List>);
 
 /// For each row, how many of the `pivots` are less. They are sorted, and one fewer than a power of two.
 ///
 /// Each step settles some bits of the count, by comparing a row with evenly spaced pivots side by side.
-fn search(c: &mut Circuit, rows: &Lanes, pivots: &Lanes) -> List {
-    let (mut gaps, mut bits_left) = (zeros(rows.shape), (pivots.shape.len + 1).ilog2());
-    while bits_left > 0 {
-        let bits = sizes::bits_a_step(c.costs, rows.shape, rows.key_bits, bits_left);
+fn search(c: &mut Circuit, rows: &Lanes, pivots: &Lanes, prices: Prices) -> List {
+    let (shape, mut gaps, mut bits_left) = (rows.shape, zeros(rows.shape), (pivots.shape.len + 1).ilog2());
+    for bits in prices.steps(shape.len, bits_left) {
         bits_left -= bits;
-        let (before, by) = (gaps, 1 << bits_left);
-        for number in 1..1 << bits {
-            let pivot = pick(c, pivots, before, number * by - 1);
-            let is_past = compare(c, &pivot, rows);
+        let (count, by) = ((1 << bits) - 1, 1 << bits_left);
+        let further = |number: usize| match number {
+            0 => (gaps.0, gaps.1.len),
+            _ => (c.steer(Steer::Advance { by: number * by }, &[gaps, (Wire::ONE, shape)]).0, gaps.1.len),
+        };
+        let places = Vec::from_iter((0..count).map(further));
+        let places = (c.concat(shape.chunks, &places), gaps.1.with_len(count * gaps.1.len));
+        let (pivots, rows) = (pick(c, pivots, places, by - 1), rows.map(count * shape.len, |wire| c.tile(wire, count)));
+        let (is_past, _) = compare(c, &pivots, &rows, prices);
+        for number in 0..count {
+            let is_past = (c.slice(is_past, number * shape.len, shape.len), shape);
             gaps = c.steer(Steer::Advance { by }, &[gaps, is_past]);
         }
     }
@@ -342,8 +351,8 @@ fn search(c: &mut Circuit, rows: &Lanes, pivots: &Lanes) -> List {
 
 /// Whether each of `a` is less than its row of `b`, in the clear. Both sides must be
 /// whole keys of one shuffle, and nothing else: not even zeros.
-fn compare(c: &mut Circuit, a: &Lanes, b: &Lanes) -> List {
-    let is_less = less(c, a.key(), b.key());
+fn compare(c: &mut Circuit, a: &Lanes, b: &Lanes, prices: Prices) -> List {
+    let is_less = less_within(c, a.key(), b.key(), prices.depth(a.shape.len));
     (c.open(a.shape, is_less), a.shape)
 }
 

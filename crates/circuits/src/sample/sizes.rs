@@ -2,9 +2,10 @@
 //!
 //! They are worked out in integers, so that all parties get the same. `docs/shuffle.md` derives them.
 
-use trefoil_gates::rows::{Pass, RowOp, SURETY, surely_at_most};
+use trefoil_gates::rows::{Pass, SURETY, surely_at_most};
 use trefoil_gates::{CostModel, Shape};
 
+use super::prices::{COMPARISON_FLIGHTS, Prices};
 use crate::word::bits_for;
 
 /// The sample is this part of the table, or else about [`SAMPLE_ROWS`] rows: all other work waits until it is sorted.
@@ -14,15 +15,6 @@ const SAMPLE_ROWS: usize = 1 << 20;
 const SAMPLE_BUCKETS: usize = 16;
 /// With fewer sampled rows for each bucket, the buckets need over a quarter more room than they use.
 const LEAST_SAMPLED: usize = 2048;
-/// A level compares at most so many pairs for each row, or else [`FEW_PAIRS`]. That bounds its memory.
-const MAX_PAIRS_PER_ROW: usize = 3;
-const FEW_PAIRS: usize = 1 << 20;
-/// More would save few rounds, and make the circuit much longer.
-const MAX_BITS_A_STEP: u32 = 3;
-/// A sort's gates count so many times over against its rounds: they hold up other queries, and its rounds do not.
-const THRIFT: u64 = 4;
-/// The flights of one comparison in the clear, with its proof.
-const COMPARISON_FLIGHTS: u64 = 12 + RowOp::OPENING_FLIGHTS as u64;
 
 /// How a table is cut up and sorted.
 pub(crate) struct Sizes {
@@ -32,6 +24,7 @@ pub(crate) struct Sizes {
     pub(super) buckets: Option<Buckets>,
     /// For each bucket.
     pub(super) levels: Vec<Level>,
+    pub(super) prices: Prices,
     /// About what the sort costs, as the cost model weighs it.
     pub cost: u64,
 }
@@ -78,6 +71,7 @@ impl Sizes {
     /// The same for a table that has been shuffled into this `shape`, and whose key has the rows' numbers.
     pub(super) fn once_shuffled(costs: CostModel, shape: Shape, key_bits: u64) -> Sizes {
         let (chunks, rows, mut total) = (shape.chunks, shape.rows() as u64, 0);
+        let prices = Prices::new(costs, shape, key_bits);
         let buckets = (chunks > 1).then(|| {
             let sampled = (shape.len / SAMPLED_PART).clamp(1, LEAST_SAMPLED.max(SAMPLE_ROWS / chunks));
             let tasks = if chunks * sampled < SAMPLE_ROWS { 1 } else { SAMPLE_BUCKETS.min(chunks) };
@@ -87,8 +81,8 @@ impl Sizes {
             Buckets::new(shape, sampled, sample)
         });
         let room = buckets.as_ref().map_or(shape.len, |buckets| buckets.room);
-        let (levels, buckets_cost) = levels(costs, room, chunks as u64 * key_bits);
-        Sizes { shape, buckets, levels, cost: total + buckets_cost }
+        let (levels, buckets_cost) = prices.levels(room);
+        Sizes { shape, buckets, levels, prices, cost: total + buckets_cost }
     }
 }
 
@@ -119,6 +113,7 @@ pub(crate) struct Sifting {
     pub(super) count: usize,
     pub(super) sampled: usize,
     pub(super) levels: Vec<Level>,
+    pub(super) prices: Prices,
     /// The rows that are left of each chunk.
     pub room: usize,
     /// About what it costs, as the cost model weighs it.
@@ -137,51 +132,13 @@ impl Sifting {
         let sampled = (surely_at_most(count) * shape.len).isqrt().clamp(1, shape.len);
         let (room, tag_bits) = (rows_with(count, sampled, shape.len), tag_bits(shape));
         (room < shape.len).then(|| {
-            let (levels, sorting) = levels(costs, sampled, (shape.chunks * (key_bits + tag_bits)) as u64);
+            let prices = Prices::new(costs, shape.with_len(sampled), (key_bits + tag_bits) as u64);
+            let (levels, sorting) = prices.levels(sampled);
             let gates = shape.rows() * (3 * (width + tag_bits) + key_bits + tag_bits);
             let cost = sorting + costs.weigh(gates as u64, 3 * u64::from(Pass::FLIGHTS) + COMPARISON_FLIGHTS);
-            Sifting { count, sampled, levels, room, cost }
+            Sifting { count, sampled, levels, prices, room, cost }
         })
     }
-}
-
-/// How many of the `bits` of each row's gap one step of a search settles. `n` of them take `2^n - 1` comparisons.
-pub(super) fn bits_a_step(costs: CostModel, rows: Shape, key_bits: usize, bits: u32) -> u32 {
-    let comparisons = |step: u32| (1 << step) - 1;
-    let price = |&step: &u32| {
-        let gates = (comparisons(step) * rows.rows() * key_bits) as u64;
-        u64::from(bits.div_ceil(step)) * costs.weigh(THRIFT * gates, COMPARISON_FLIGHTS)
-    };
-    let fitting = (1..=MAX_BITS_A_STEP).filter(|&step| comparisons(step) * rows.len <= FEW_PAIRS);
-    fitting.min_by_key(price).unwrap_or(1)
-}
-
-/// The cheapest levels that sort `rows` rows, if one comparison takes `gates`; and their price.
-fn levels(costs: CostModel, rows: usize, gates: u64) -> (Vec<Level>, u64) {
-    let cost_of = |levels: &[Level], gates: u64| -> u64 {
-        let own = |level: &Level| {
-            let steps = (level.sorted + 1).ilog2() as usize;
-            costs.weigh(
-                (steps * level.new + level.pairs) as u64 * gates,
-                (steps as u64 + 1) * COMPARISON_FLIGHTS,
-            )
-        };
-        levels.iter().map(own).sum()
-    };
-    // For each power of two, the cheapest way to have one row fewer than that sorted.
-    let mut best = vec![Vec::new()];
-    for target in (1..=bits_for(rows as u128)).map(|power| rows.min((1 << power) - 1)) {
-        let way = |(power, before): (usize, &Vec<Level>)| {
-            let level = Level::new((1 << power) - 1, target + 1 - (1 << power));
-            let fits = level.pairs <= FEW_PAIRS.max(MAX_PAIRS_PER_ROW * rows);
-            (fits || level.new <= level.sorted + 1).then(|| [&before[..], &[level]].concat())
-        };
-        let cheapest = best.iter().enumerate().filter_map(way).min_by_key(|way| cost_of(way, THRIFT * gates));
-        best.push(cheapest.expect("doubling always fits"));
-    }
-    let levels = best.pop().expect("it is never empty");
-    let cost = cost_of(&levels, gates);
-    (levels, cost)
 }
 
 impl Level {
