@@ -34,10 +34,17 @@ pub fn less_or(c: &mut Circuit, a: &[Wire], b: &[Wire], if_equal: Wire) -> Wire 
 pub(crate) fn forms(width: usize, rows: u64) -> impl Iterator<Item = Cost> {
     let chained = (1..=width).find(|&depth| is_chained(width, depth)).unwrap_or(0);
     let in_blocks = (1..=3).map(move |blocks| (width + blocks * (blocks - 1) / 2).div_ceil(blocks));
-    let depths = in_blocks.filter(move |&depth| depth > chained).chain((least_depth(width).min(chained)..=chained).rev());
+    let depths = in_blocks
+        .filter(move |&depth| depth > chained)
+        .chain((least_depth(width).min(chained)..=chained).rev());
     depths.map(move |depth| {
         let (gates, products) = carry_cost(width, depth);
-        Cost { gates: rows * gates as u64, products: rows * products as u64, rounds: depth as u32, ..Cost::default() }
+        Cost {
+            gates: rows * gates as u64,
+            products: rows * products as u64,
+            rounds: depth as u32,
+            ..Cost::default()
+        }
     })
 }
 

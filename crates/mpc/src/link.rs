@@ -9,7 +9,7 @@ use trefoil_bits::{Element, Plane};
 
 use crate::{Error, LinkError, Party, Peer, Tampering};
 
-/// The number of lanes: one for the gates, and one for their proofs.
+/// The number of lanes: one for the gates and moves, and one for their proofs.
 pub const LANES: usize = 2;
 /// No message is longer.
 pub const MAX_MESSAGE_BYTES: usize = 1 << 20;
@@ -52,7 +52,7 @@ impl Lane {
         Lane { party, link, number: 0, sent_bytes: Arc::default() }
     }
 
-    /// The other lane of the same link. Whatever may hold a challenge of the gates' proofs goes there.
+    /// The other lane of the same link. Whatever may hold a challenge of a proof goes there.
     pub fn for_proofs(&self) -> Lane {
         Lane { number: 1, ..self.clone() }
     }

@@ -41,7 +41,7 @@ impl Protocol {
         }
     }
 
-    /// Returns once every gate is verified.
+    /// Returns once every gate and move is verified.
     pub fn finish(mut self, arena: &Arena) -> Result<Lane, Error> {
         self.confirm()?;
         self.proofs.finish(arena)?;
@@ -102,7 +102,11 @@ impl Protocol {
         self.assert_consistent();
         self.confirm()?;
         match op {
-            RowOp::Permute(pass) => self.rows.permute(pass, draw, chunk, planes),
+            RowOp::Permute(pass) => {
+                let (moved, proof) = self.rows.permute(pass, draw, chunk, planes)?;
+                self.proofs.begin_move(proof);
+                Ok(moved)
+            }
             RowOp::Open => self.rows.open(self.proofs.finish(arena)?, planes),
             RowOp::Pick { .. } | RowOp::Steer(_) => crate::rows::alone(op, chunk, controls, planes),
         }

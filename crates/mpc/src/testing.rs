@@ -169,7 +169,7 @@ type InFlight = (Instant, Bytes);
 
 /// One lane in one direction.
 struct Pipe {
-    /// `None` once either end has hung up. The number counts the messages sent.
+    /// `None` once the sender has hung up. The number counts the messages sent.
     sender: Mutex<Option<(Sender<InFlight>, usize)>>,
     receiver: Mutex<Receiver<InFlight>>,
 }
@@ -189,9 +189,9 @@ struct MemoryLink {
 }
 
 impl MemoryLink {
+    /// As on the mesh, the peers notice when they wait for this party, and not when they send to it.
     fn hang_up(&self) {
-        let me = self.party.index();
-        for pipe in (0..3).flat_map(|other| self.pipes[me][other].iter().chain(&self.pipes[other][me])) {
+        for pipe in self.pipes[self.party.index()].as_flattened() {
             pipe.sender.lock().expect("no holder panics").take();
         }
     }

@@ -70,12 +70,16 @@ fn recording(alter: impl Fn(Envelope, &mut Vec<u8>) + Send + Sync + 'static) -> 
     (World::with_hook(hook), log)
 }
 
+fn follows_handshake(at: &Envelope) -> bool {
+    at.lane > 0 || at.index >= 2
+}
+
 /// Every message of an honest attempt after the handshake, in a fixed order.
 fn messages(graph: &Graph) -> Vec<(Envelope, Vec<u8>)> {
     let (world, log) = recording(|_, _| {});
     assert!(attempt(graph, &world, |_, _, shared| shared).iter().all(Result::is_ok));
     let mut seen = log.lock().unwrap().clone();
-    seen.retain(|(envelope, _)| envelope.lane > 0 || envelope.index >= 2);
+    seen.retain(|(at, _)| follows_handshake(at));
     seen.sort();
     seen
 }
@@ -170,7 +174,7 @@ fn a_pass_that_serves_several_moves_repeats_no_mask_and_lets_no_false_message_th
     let (world, log) = recording(|_, _| {});
     assert!(graph.stages.len() == 1 && attempt(&world).iter().all(Result::is_ok));
     let mut seen = HashSet::from([[0; 8]]);
-    for (target, bytes) in log.lock().unwrap().clone().into_iter().filter(|(at, _)| at.index >= 2) {
+    for (target, bytes) in log.lock().unwrap().clone().into_iter().filter(|(at, _)| follows_handshake(at)) {
         assert!(bytes.as_chunks().0.iter().all(|&word| seen.insert(word)), "{target:?}");
         let outcomes = attempt(&World::with_hook(move |at, bytes| bytes[0] ^= u8::from(at == target)));
         assert!(others(target.from, &outcomes).any(is_tampering), "{target:?}");
@@ -212,8 +216,7 @@ fn no_false_message_gets_through_a_clustered_index() {
     let attempt = |world: &World| world.attempt(&graph.stages[0].program, 0, input);
     let (world, log) = recording(|_, _| {});
     assert!(graph.stages.len() == 1 && attempt(&world).iter().all(Result::is_ok));
-    let mut targets =
-        Vec::from_iter(log.lock().unwrap().iter().map(|(at, _)| *at).filter(|at| at.index >= 2));
+    let mut targets = Vec::from_iter(log.lock().unwrap().iter().map(|(at, _)| *at).filter(follows_handshake));
     targets.sort();
     for target in targets.into_iter().step_by(5) {
         let outcomes = attempt(&World::with_hook(move |at, bytes| bytes[0] ^= u8::from(at == target)));
@@ -239,7 +242,7 @@ fn every_word_of_a_move_is_masked_and_no_two_moves_share_a_mask() {
     let outcomes = attempt(&two, &world, |_, _, shared| Shared::public(Plane::zeros(shared.len())));
     assert!(outcomes.iter().all(Result::is_ok));
     let mut seen = HashSet::from([[0; 8]]);
-    for (envelope, bytes) in log.lock().unwrap().iter().filter(|(envelope, _)| envelope.index >= 2) {
+    for (envelope, bytes) in log.lock().unwrap().iter().filter(|(at, _)| follows_handshake(at)) {
         assert!(bytes.as_chunks().0.iter().all(|&word| seen.insert(word)), "{envelope:?}");
     }
 }
@@ -247,11 +250,12 @@ fn every_word_of_a_move_is_masked_and_no_two_moves_share_a_mask() {
 /// A mover that knew the weights, or a challenge, before its message had arrived could fit its errors to them.
 #[test]
 fn a_mover_is_told_the_weights_and_each_challenge_only_once_it_is_bound() {
-    let graph = shuffling();
-    // In the first move parties 0 and 2 swap rows, the seed of the weights, the first table, and its challenge.
-    for index in [2, 4] {
-        let slow = Envelope { from: Party::Zero, to: Party::Two, lane: 0, index };
-        let release = Envelope { from: slow.to, to: slow.from, lane: 0, index: index + 1 };
+    let graph =
+        graph(Shape::new(2, ONE_TASK.len), 70, |c, wires| c.shuffle(Shape::new(2, ONE_TASK.len), wires, &[]));
+    // In its first stage parties 0 and 2 swap rows, and then the seed of the weights, the first table, and its challenge.
+    for ((lane, index), released) in [((0, 2), 0), ((1, 1), 2)] {
+        let slow = Envelope { from: Party::Zero, to: Party::Two, lane, index };
+        let release = Envelope { from: slow.to, to: slow.from, lane: 1, index: released };
         let (world, log) = recording(move |envelope, _| {
             std::thread::sleep(Duration::from_millis(if envelope == slow { 100 } else { 0 }));
         });
@@ -347,5 +351,45 @@ fn after_a_false_gate_no_honest_party_sends_its_part_of_an_opening() {
         assert!(others(cheat, &attempt(&graph, &world, |_, _, shared| shared)).all(Result::is_err));
         let log = log.lock().unwrap();
         assert!(log.iter().all(|(at, _)| at.from == cheat || at.lane > 0 || at.index < 2 || is_gate(at)));
+    }
+}
+
+/// The proofs of the moves are still under way when the opening is due.
+#[test]
+fn after_a_false_move_no_honest_party_sends_its_part_of_an_opening() {
+    let graph = graph(ONE_TASK, 1, |c, wires| {
+        let shuffled = c.shuffle(ONE_TASK, wires, &[])[0];
+        vec![c.open(ONE_TASK, shuffled)]
+    });
+    assert_eq!(cost(&graph.stages[0].program).rounds, 3 + 5 + 1);
+    // A party's first message of gates or moves to each peer is a move, and its second is the opening.
+    let on_first_lane =
+        Vec::from_iter(messages(&graph).into_iter().map(|(at, _)| at).filter(|at| at.lane == 0));
+    assert_eq!(on_first_lane.len(), 12);
+    for target in on_first_lane.into_iter().filter(|at| at.index == 2) {
+        // The cheat also says that it accepts.
+        let (world, log) = recording(move |at, bytes| match bytes.len() {
+            1 if at.from == target.from => bytes[0] = 1,
+            _ => bytes[0] ^= u8::from(at == target),
+        });
+        assert!(others(target.from, &attempt(&graph, &world, |_, _, shared| shared)).all(Result::is_err));
+        assert!(
+            log.lock().unwrap().iter().all(|(at, _)| at.from == target.from || at.lane > 0 || at.index <= 2)
+        );
+    }
+}
+
+#[test]
+fn moves_wait_for_earlier_proofs_only_if_those_hold_much_memory() {
+    for (planes, rounds) in [(1, 3), (130, 1 + 4 + 4)] {
+        let shape = Shape::single(1 << 20);
+        let graph = graph(shape, planes, |c, wires| c.shuffle(shape, wires, &[]));
+        assert_eq!(cost(&graph.stages[0].program).rounds, rounds);
+        let mut plain = Plain::default();
+        plain.seeds = SEEDS;
+        let stored = |_, plane, chunk| secret(plane, chunk, shape.len);
+        assert!(
+            World::default().evaluate(&graph, stored) == Ok(plain::evaluate_on(&mut plain, &graph, stored))
+        );
     }
 }

@@ -113,7 +113,8 @@ pub struct Packed {
 impl Packed {
     /// Lays `planes` end to end, each from a whole byte.
     pub fn new<'a>(planes: impl IntoIterator<Item = &'a Plane>) -> Self {
-        let (lens, bytes): (_, Vec<&[u8]>) = planes.into_iter().map(|plane| (plane.len(), plane.as_bytes())).unzip();
+        let (lens, bytes): (_, Vec<&[u8]>) =
+            planes.into_iter().map(|plane| (plane.len(), plane.as_bytes())).unzip();
         Self { lens, bytes: bytes.concat().into() }
     }
 

@@ -103,7 +103,8 @@ impl Siblings {
             Arc::new(Sibling { clients: std::array::from_fn(client), forgotten: CancellationToken::new() })
         };
         let sibling = self.known.lock().entry(holder).or_insert_with(connect).clone();
-        let (client, name) = (&sibling.clients[usize::from(request.bits() >= BULK_BITS)], request.first_name());
+        let (client, name) =
+            (&sibling.clients[usize::from(request.bits() >= BULK_BITS)], request.first_name());
         match sibling.forgotten.run_until_cancelled(client.call(request, TIMEOUT)).await {
             None => Err(gone(name)),
             Some(Ok(Answer::Gone(name))) => Err(gone(name)),
@@ -218,7 +219,9 @@ async fn answer(worker: &Worker, request: Request) -> Result<Answer, AttemptName
     let (bits, first) = (request.bits(), request.first_name());
     let (job, wanted) = match request {
         Request::Outputs(job, wanted) => (job, wanted),
-        Request::Lineages(job, names) => return own_lineages(worker, job, &names).await.map(Answer::Lineages),
+        Request::Lineages(job, names) => {
+            return own_lineages(worker, job, &names).await.map(Answer::Lineages);
+        }
     };
     let whole = async |(name, spans): &Wanted| {
         let attempt = find(worker, job, *name).await?;
@@ -226,7 +229,8 @@ async fn answer(worker: &Worker, request: Request) -> Result<Answer, AttemptName
         let planes = Vec::from_iter(spans.iter().map(|span| computed.outputs[span.plane].clone()));
         Ok(((computed.id, computed.flights), planes))
     };
-    let (attempts, whole): (Vec<_>, Vec<_>) = try_join_all(wanted.iter().map(whole)).await?.into_iter().unzip();
+    let (attempts, whole): (Vec<_>, Vec<_>) =
+        try_join_all(wanted.iter().map(whole)).await?.into_iter().unzip();
     let pack = move || {
         let spans = wanted.iter().flat_map(|(_, spans)| spans).zip(whole.into_iter().flatten());
         let pieces = Vec::from_iter(spans.map(|(span, whole)| whole.slice(span.start, span.len)));
@@ -235,7 +239,11 @@ async fn answer(worker: &Worker, request: Request) -> Result<Answer, AttemptName
     if bits < INLINE_BITS { Ok(pack()) } else { tokio::task::spawn_blocking(pack).await.map_err(|_| first) }
 }
 
-async fn own_lineages(worker: &Worker, job: JobId, names: &[AttemptName]) -> Result<Vec<Lineage>, AttemptName> {
+async fn own_lineages(
+    worker: &Worker,
+    job: JobId,
+    names: &[AttemptName],
+) -> Result<Vec<Lineage>, AttemptName> {
     let lineage = async |&name: &AttemptName| find(worker, job, name).await?.lineage().await.ok_or(name);
     try_join_all(names.iter().map(lineage)).await
 }
@@ -260,15 +268,26 @@ mod tests {
     #[test]
     fn batches_keep_the_order_of_spans_and_are_bounded() {
         let lens = [vec![5; 100_000], vec![3 * BATCH_BITS], vec![BATCH_BITS / 3; 7], vec![1]];
-        let spans = |lens: &Vec<usize>| Vec::from_iter(lens.iter().zip(0..).map(|(&len, plane)| Span { plane, start: 0, len }));
-        let wanted = Vec::from_iter(lens.iter().zip(0..).map(|(lens, task)| (AttemptName { task, serial: 0 }, spans(lens))));
+        let spans = |lens: &Vec<usize>| {
+            Vec::from_iter(lens.iter().zip(0..).map(|(&len, plane)| Span { plane, start: 0, len }))
+        };
+        let wanted = Vec::from_iter(
+            lens.iter().zip(0..).map(|(lens, task)| (AttemptName { task, serial: 0 }, spans(lens))),
+        );
         let flat = |wanted: &[Wanted]| {
-            Vec::from_iter(wanted.iter().flat_map(|(name, spans)| spans.iter().map(|span| (*name, span.plane, span.len))))
+            Vec::from_iter(
+                wanted
+                    .iter()
+                    .flat_map(|(name, spans)| spans.iter().map(|span| (*name, span.plane, span.len))),
+            )
         };
         let batches = batches(&wanted);
         assert!(flat(&batches.concat()) == flat(&wanted) && batches.len() == 6);
         for spans in batches.iter().map(|batch| flat(batch)) {
-            assert!(spans.len() == 1 || spans.iter().map(|span| span.2.max(LEAST_SPAN_BITS)).sum::<usize>() <= BATCH_BITS);
+            assert!(
+                spans.len() == 1
+                    || spans.iter().map(|span| span.2.max(LEAST_SPAN_BITS)).sum::<usize>() <= BATCH_BITS
+            );
         }
     }
 }

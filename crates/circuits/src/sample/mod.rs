@@ -5,7 +5,7 @@
 //!
 //! 1. The first rows are sorted, by one task or else by these same steps. Evenly spaced *splitters* are taken from them.
 //! 2. Every row finds its *bucket* by a binary search of the splitters, and is dealt into a slot for it.
-//! 3. One task sorts each bucket.
+//! 3. One task sorts each bucket. Its first rows are from the sample, and their order is known.
 //! 4. Each bucket lays its rows out by their ranks, and neighbours are added up, which closes the gaps.
 //!
 //! Only the shuffle and the comparisons send anything. `docs/shuffle.md` has the security argument.
@@ -193,14 +193,14 @@ struct Dealing {
 
 impl Ordered {
     fn new(c: &mut Circuit, rows: &Lanes, sizes: &Sizes) -> Ordered {
-        let (rows, bounds, dealing) = match &sizes.buckets {
-            None => (rows.clone(), all_rows(c, 1, sizes.shape.len), None),
+        let (rows, [bounds, known], dealing) = match &sizes.buckets {
+            None => (rows.clone(), [all_rows(c, 1, sizes.shape.len), zeros(Shape::single(1))], None),
             Some(buckets) => {
-                let (dealt, bounds, dealing) = deal(c, rows, buckets, sizes.prices);
-                (dealt, bounds, Some(dealing))
+                let (dealt, lists, dealing) = deal(c, rows, buckets, sizes.prices);
+                (dealt, lists, Some(dealing))
             }
         };
-        let order = order(c, &rows, bounds, &sizes.levels, sizes.prices);
+        let order = order(c, &rows, [bounds, known], &sizes.levels, sizes.prices);
         Ordered { shape: sizes.shape, order, rows, bounds, dealing }
     }
 
@@ -239,7 +239,7 @@ pub(crate) fn sift(c: &mut Circuit, rows: &Lanes, sifting: &Sifting) -> Lanes {
     let rows = Lanes { shape, wires: c.shuffle_chunks(shape, &tagged, payload), key_bits: tagged.len() };
     let (sample, bounds) =
         (keys(&rows).resized(c, sifting.sampled), all_rows(c, shape.chunks, sifting.sampled));
-    let order = order(c, &sample, bounds, &sifting.levels, sifting.prices);
+    let order = order(c, &sample, [bounds, zeros(shape.with_len(1))], &sifting.levels, sifting.prices);
     let last = sifting.count as isize - 1;
     let limit = pick(c, &sample, order, 0).window(c, last..last + 1);
     let gaps = search(c, &keys(&rows), &limit, sifting.prices);
@@ -265,10 +265,10 @@ fn shuffle(c: &mut Circuit, rows: &Lanes, marks: &[Wire], shape: Shape) -> (Lane
     (Lanes { shape, wires: c.shuffle(shape, &name, &payload), key_bits: tagged.len() }, name)
 }
 
-/// Each bucket in a chunk of its own, still shuffled; and the buckets' bounds.
-fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets, prices: Prices) -> (Lanes, List, Dealing) {
+/// Each bucket in a chunk of its own, still shuffled; the buckets' bounds; and the order of their rows of the sample.
+fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets, prices: Prices) -> (Lanes, [List; 2], Dealing) {
     let (count, slot) = (rows.shape.chunks, buckets.slot);
-    let splitters = splitters(c, rows, buckets);
+    let (splitters, known) = sorted_sample(c, rows, buckets);
     let to = Shape::new(count, count - 1);
     let pivots = Lanes { shape: to, ..keys(&splitters).map(to.len, |wire| c.replicate(wire, to)) };
     let gaps = search(c, &keys(rows), &pivots, prices);
@@ -282,31 +282,45 @@ fn deal(c: &mut Circuit, rows: &Lanes, buckets: &Buckets, prices: Prices) -> (La
     let slots = pick(c, rows, places, 0).map(count * slot, |wire| c.route(&of_rows, &[wire]));
     let bounds = (c.route(&of_bounds, &[starts.0]), of_bounds.shape());
     let taken = c.steer(Steer::Collect { slot, room: buckets.room }, &[bounds]);
-    (pick(c, &slots, taken, 0), bounds, Dealing { gaps, slot, margin: buckets.margin, splitters })
+    (pick(c, &slots, taken, 0), [bounds, known], Dealing { gaps, slot, margin: buckets.margin, splitters })
 }
 
-/// See [`Dealing::splitters`].
-fn splitters(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> Lanes {
+/// Sorts the first rows. Gives [`Dealing::splitters`], and for each bucket the order of those that it gets.
+fn sorted_sample(c: &mut Circuit, rows: &Lanes, buckets: &Buckets) -> (Lanes, List) {
     let (count, each) = (rows.shape.chunks, buckets.sampled);
-    let (shape, all) = (buckets.sample.shape, Shape::single(count * each));
+    let (shape, all, by_bucket) =
+        (buckets.sample.shape, Shape::single(count * each), Shape::new(count, each));
     let route = Route::append(&[rows.shape], shape);
-    let sample = Lanes { shape, ..rows.map(shape.len, |wire| c.route(&route, &[wire])) };
-    let wires = Ordered::new(c, &sample, &buckets.sample).laid_out(c, all);
+    let mut sample = Lanes { shape, ..rows.map(shape.len, |wire| c.route(&route, &[wire])) };
+    // These number the rows after the shuffle. They are public, and so is where the opened comparisons take them.
+    sample.wires.extend(tags(c, shape));
+    let mut wires = Ordered::new(c, &sample, &buckets.sample).laid_out(c, all);
+    let numbers = placement::routed(c, &Route::append(&[all], by_bucket), &wires.split_off(rows.wires.len()));
+    let numbers = as_numbers(c, by_bucket, &numbers);
+
     let sorted = Lanes { shape: all, wires, ..sample };
     let ends = fixed_list(c, 1, &(1..count).map(|bucket| (bucket * each - 1) as u32).collect::<Vec<_>>());
-    pick(c, &sorted, ends, 0)
+    // Rows keep their order on the way to a bucket, so these come first there, in the order of their numbers.
+    (pick(c, &sorted, ends, 0), c.steer(Steer::Ranks, &[numbers]))
 }
 
-/// For each chunk, the places of its rows in ascending order. `bounds` says how many of them count.
+/// For each chunk, the places of its rows in ascending order. `bounds` says how many of them count, and
+/// `known` is the order of those that the first level takes as sorted.
 ///
 /// Each level takes some more rows. They search for their gaps among those that are sorted, and then every two
 /// that share a gap are compared.
-fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level], prices: Prices) -> List {
-    let name = (rows.key().to_vec(), bounds, levels.to_vec(), prices);
+fn order(
+    c: &mut Circuit,
+    rows: &Lanes,
+    [bounds, known]: [List; 2],
+    levels: &[Level],
+    prices: Prices,
+) -> List {
+    let name = (rows.key().to_vec(), [bounds, known], levels.to_vec(), prices);
     if let Some(&order) = c.notes::<KnownOrders>().0.get(&name) {
         return order;
     }
-    let (rows, mut order) = (keys(rows), zeros(rows.shape.with_len(1)));
+    let (rows, mut order) = (keys(rows), known);
     for &Level { sorted, new, pairs: room } in levels {
         let (new_rows, pivots) =
             (rows.window(c, sorted as isize..(sorted + new) as isize), pick(c, &rows, order, 0));
@@ -323,7 +337,9 @@ fn order(c: &mut Circuit, rows: &Lanes, bounds: List, levels: &[Level], prices: 
 
 /// What [`order`] has made. A sort that moves other wires has the same gates, but to find them again takes long.
 #[derive(Default)]
-struct KnownOrders(BTreeMap<(Vec<Wire>, List, Vec<Level>, Prices), List>);
+struct KnownOrders(BTreeMap<OrderName, List>);
+
+type OrderName = (Vec<Wire>, [List; 2], Vec<Level>, Prices);
 
 /// For each row, how many of the `pivots` are less. They are sorted, and one fewer than a power of two.
 ///
@@ -339,7 +355,8 @@ fn search(c: &mut Circuit, rows: &Lanes, pivots: &Lanes, prices: Prices) -> List
         };
         let places = Vec::from_iter((0..count).map(further));
         let places = (c.concat(shape.chunks, &places), gaps.1.with_len(count * gaps.1.len));
-        let (pivots, rows) = (pick(c, pivots, places, by - 1), rows.map(count * shape.len, |wire| c.tile(wire, count)));
+        let (pivots, rows) =
+            (pick(c, pivots, places, by - 1), rows.map(count * shape.len, |wire| c.tile(wire, count)));
         let (is_past, _) = compare(c, &pivots, &rows, prices);
         for number in 0..count {
             let is_past = (c.slice(is_past, number * shape.len, shape.len), shape);

@@ -15,6 +15,8 @@ const MAX_PAIRS_PER_ROW: usize = 3;
 const FEW_PAIRS: usize = 1 << 20;
 /// A step of a search that settles `n` bits of a row's gap takes `2^n - 1` comparisons.
 const MAX_BITS_A_STEP: u32 = 5;
+/// A sort's flight counts so many times, since the whole table waits for it in memory. See `journal/shorter-sorts.md`.
+const FLIGHT_WEIGHT: u32 = 2;
 /// Fewer tasks leave processors idle, and so take longer for each gate than the cost model says.
 const BUSY_TASKS: usize = 4;
 /// A bit of a key takes this part of the memory that it would take in a move.
@@ -51,8 +53,7 @@ impl Tally {
 
 impl Prices {
     /// For a table of this `shape`, whose key has the rows' numbers.
-    pub fn new(mut costs: CostModel, shape: Shape, key_bits: u64) -> Prices {
-        costs.delay_us = costs.delay_us * std::env::var("W").map_or(100, |w| w.parse().unwrap()) / 100;
+    pub fn new(costs: CostModel, shape: Shape, key_bits: u64) -> Prices {
         Prices { costs, chunks: shape.chunks, len: shape.len, key_bits }
     }
 
@@ -66,7 +67,8 @@ impl Prices {
         let most_bits = (self.chunks * self.len) as u64 * self.key_bits / COMPARED_BITS_PER_MOVED;
         let price = |form: Cost| {
             let gates = if pairs < SHORTEST_SUM { form.products } else { form.gates };
-            let (rounds, moves) = (form.rounds + RowOp::OPENING_FLIGHTS, Moves { rows: 0, most_bits });
+            let (rounds, moves) =
+                (FLIGHT_WEIGHT * (form.rounds + RowOp::OPENING_FLIGHTS), Moves { rows: 0, most_bits });
             (self.costs.weigh_counted(Cost { gates, rounds, moves, ..form }), form.rounds as usize)
         };
         let forms = forms(self.key_bits as usize, (self.chunks.max(BUSY_TASKS) * pairs) as u64);
@@ -98,22 +100,27 @@ impl Prices {
         counts.map(in_steps).min_by_key(|tally| tally.price).unwrap_or_default()
     }
 
-    /// The cheapest levels that sort so many `rows` of each chunk, and about what the cost model makes of them.
-    pub fn levels(self, rows: usize) -> (Vec<Level>, u64) {
-        // For each power of two, the cheapest way to have one row fewer than that sorted.
-        let mut best = vec![(Vec::new(), Tally::default())];
-        for target in (1..=bits_for(rows as u128)).map(|power| rows.min((1 << power) - 1)) {
+    /// The cheapest levels that sort so many `rows` of each chunk, and about what the cost model makes of them. The order
+    /// of the first rows is `known`, which are one fewer than a power of two.
+    pub fn levels(self, known: usize, rows: usize) -> (Vec<Level>, u64) {
+        // For each power of two from there on, the cheapest way to have one row fewer than that sorted.
+        let (least, mut best) = (bits_for(known as u128), vec![(Vec::new(), Tally::default())]);
+        for target in (least + 1..=bits_for(rows as u128)).map(|power| rows.min((1 << power) - 1)) {
             let way = |(power, (before, tally)): (usize, &(Vec<Level>, Tally))| {
                 let level = Level::new((1 << power) - 1, target + 1 - (1 << power));
                 (self.fits(level.pairs) || level.new <= level.sorted + 1).then(|| {
-                    let tally = tally.plus(self.search(level.new, power as u32), 1).plus(self.step(level.pairs).1, 1);
+                    let tally =
+                        tally.plus(self.search(level.new, power as u32), 1).plus(self.step(level.pairs).1, 1);
                     ([&before[..], &[level]].concat(), tally)
                 })
             };
-            let cheapest = best.iter().enumerate().filter_map(way).min_by_key(|(_, tally)| tally.price);
+            let cheapest = (least..).zip(&best).filter_map(way).min_by_key(|(_, tally)| tally.price);
             best.push(cheapest.expect("doubling always fits"));
         }
         let (levels, Tally { comparisons, steps, .. }) = best.pop().expect("it is never empty");
-        (levels, self.costs.weigh(comparisons * self.chunks as u64 * self.key_bits, steps * COMPARISON_FLIGHTS))
+        (
+            levels,
+            self.costs.weigh(comparisons * self.chunks as u64 * self.key_bits, steps * COMPARISON_FLIGHTS),
+        )
     }
 }

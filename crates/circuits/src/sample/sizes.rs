@@ -2,6 +2,8 @@
 //!
 //! They are worked out in integers, so that all parties get the same. `docs/shuffle.md` derives them.
 
+use std::ops::RangeInclusive;
+
 use trefoil_gates::rows::{Pass, SURETY, surely_at_most};
 use trefoil_gates::{CostModel, Shape};
 
@@ -11,8 +13,9 @@ use crate::word::bits_for;
 /// The sample is this part of the table, or else about [`SAMPLE_ROWS`] rows: all other work waits until it is sorted.
 const SAMPLED_PART: usize = 32;
 const SAMPLE_ROWS: usize = 1 << 20;
-/// One task would take seconds of gates to sort so many, so they are dealt into buckets too.
-const SAMPLE_BUCKETS: usize = 16;
+/// One task would take seconds of gates to sort a large sample, so that is dealt into so many buckets too.
+const SAMPLE_BUCKETS: RangeInclusive<usize> = 4..=16;
+const LEAST_SAMPLE_BUCKET_ROWS: usize = 1 << 15;
 /// With fewer sampled rows for each bucket, the buckets need over a quarter more room than they use.
 const LEAST_SAMPLED: usize = 2048;
 
@@ -22,7 +25,7 @@ pub(crate) struct Sizes {
     pub shape: Shape,
     /// `None` if one task sorts all.
     pub(super) buckets: Option<Buckets>,
-    /// For each bucket.
+    /// For each bucket. They begin with its rows of the sample, whose order is known.
     pub(super) levels: Vec<Level>,
     pub(super) prices: Prices,
     /// About what the sort costs, as the cost model weighs it.
@@ -30,7 +33,7 @@ pub(crate) struct Sizes {
 }
 
 pub(super) struct Buckets {
-    /// The rows of the sample that each bucket has.
+    /// The rows of the sample that each bucket has: one fewer than a power of two.
     pub sampled: usize,
     /// For just the rows of the sample.
     pub sample: Box<Sizes>,
@@ -73,15 +76,19 @@ impl Sizes {
         let (chunks, rows, mut total) = (shape.chunks, shape.rows() as u64, 0);
         let prices = Prices::new(costs, shape, key_bits);
         let buckets = (chunks > 1).then(|| {
-            let sampled = (shape.len / SAMPLED_PART).clamp(1, LEAST_SAMPLED.max(SAMPLE_ROWS / chunks));
-            let tasks = if chunks * sampled < SAMPLE_ROWS { 1 } else { SAMPLE_BUCKETS.min(chunks) };
+            let about = (shape.len / SAMPLED_PART).clamp(2, LEAST_SAMPLED.max(SAMPLE_ROWS / chunks));
+            let sampled = (1 << (about + about / 2).ilog2()) - 1;
+            let tasks =
+                (chunks * (sampled + 1) / LEAST_SAMPLE_BUCKET_ROWS).min(chunks).min(*SAMPLE_BUCKETS.end());
+            let tasks = if SAMPLE_BUCKETS.contains(&tasks) { tasks } else { 1 };
             let sample = Sizes::once_shuffled(costs, Shape::new(tasks, chunks / tasks * sampled), key_bits);
             let steps = u64::from(chunks.ilog2());
             total += sample.cost + costs.weigh(steps * rows * key_bits, steps * COMPARISON_FLIGHTS);
             Buckets::new(shape, sampled, sample)
         });
-        let room = buckets.as_ref().map_or(shape.len, |buckets| buckets.room);
-        let (levels, buckets_cost) = prices.levels(room);
+        let (known, room) =
+            buckets.as_ref().map_or((0, shape.len), |buckets| (buckets.sampled, buckets.room));
+        let (levels, buckets_cost) = prices.levels(known, room);
         Sizes { shape, buckets, levels, prices, cost: total + buckets_cost }
     }
 }
@@ -133,7 +140,7 @@ impl Sifting {
         let (room, tag_bits) = (rows_with(count, sampled, shape.len), tag_bits(shape));
         (room < shape.len).then(|| {
             let prices = Prices::new(costs, shape.with_len(sampled), (key_bits + tag_bits) as u64);
-            let (levels, sorting) = prices.levels(sampled);
+            let (levels, sorting) = prices.levels(0, sampled);
             let gates = shape.rows() * (3 * (width + tag_bits) + key_bits + tag_bits);
             let cost = sorting + costs.weigh(gates as u64, 3 * u64::from(Pass::FLIGHTS) + COMPARISON_FLIGHTS);
             Sifting { count, sampled, levels, prices, room, cost }

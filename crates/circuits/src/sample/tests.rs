@@ -43,8 +43,10 @@ fn rows_go_to_their_places_and_back() {
 }
 
 /// Levels that double, which only far larger tables would be given.
-fn doubling(rows: usize) -> Vec<Level> {
-    let sorted = (0..).map(|power| (1 << power) - 1).take_while(|&sorted| sorted < rows);
+fn doubling(sizes: &Sizes) -> Vec<Level> {
+    let (known, rows) = sizes.buckets.as_ref().map_or((0, sizes.shape.len), |it| (it.sampled, it.room));
+    let sorted =
+        std::iter::successors(Some(known), |sorted| Some(2 * sorted + 1)).take_while(|&sorted| sorted < rows);
     sorted.map(|sorted| Level::new(sorted, (sorted + 1).min(rows - sorted))).collect()
 }
 
@@ -59,7 +61,7 @@ proptest! {
         let shape = Shape::new(chunks, len);
         let mut sizes = Sizes::new(Default::default(), shape.rows(), 1 << buckets, 12, 32);
         if doubles {
-            sizes.levels = doubling(sizes.levels.iter().map(|level| level.new).sum());
+            sizes.levels = doubling(&sizes);
         }
         check(shape, &sizes, |row| keys[row]);
     }
@@ -116,7 +118,7 @@ fn what_is_opened_is_equally_likely_whatever_the_data() {
     let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
     let rows = lanes(&mut c, shape, 2);
     let mut sizes = Sizes::new(Default::default(), 4, 2, 2, 2);
-    sizes.levels = doubling(4);
+    sizes.levels = doubling(&sizes);
     let sorted = sort(&mut c, &rows, &sizes);
     assert_opens_alike(
         &c.finish(&[(shape, sorted.wires)]),
@@ -238,12 +240,25 @@ fn log_chance_of_overflow(Level { sorted, new, pairs }: Level) -> f64 {
 #[test]
 fn the_room_for_pairs_is_passed_with_a_chance_below_2_to_the_minus_64() {
     for sorted in (1..=24).map(|power| (1usize << power) - 1) {
-        for sixteenths in [1, 4, 9, 16, 23, 32, 48, 80, 112, 240, 496, 1008] {
-            let level = Level::new(sorted, (sorted * sixteenths).div_ceil(16));
+        for sixteenths in [1, 4, 9, 16, 23, 32, 48, 80, 112, 240, 496, 1008, 2032, 4080, 16_368] {
+            let level = Level::new(sorted, (sorted * sixteenths).div_ceil(16).min(1 << 30));
             let is_worst_case = level.pairs >= level.new * (level.new - 1) / 2;
             assert!(is_worst_case || log_chance_of_overflow(level) < -44.4, "{level:?}");
         }
     }
+}
+
+#[test]
+fn a_sort_takes_fewer_flights_where_flights_are_long_or_its_tasks_run_in_waves() {
+    let rounds = |delay_us, rows, chunks| {
+        let (shape, mut c) = (Shape::new(chunks, rows / chunks), Circuit::new());
+        c.costs.delay_us = delay_us;
+        let (rows, sizes) = (lanes(&mut c, shape, 32), Sizes::new(c.costs, rows, chunks, 32, 32));
+        let sorted = sort(&mut c, &rows, &sizes);
+        c.finish(&[(shape, sorted.wires)]).cost().rounds
+    };
+    assert!(rounds(5000, 1 << 26, 32) < 2000 && rounds(500, 1 << 26, 32) > 3000);
+    assert!(rounds(5000, 1 << 30, 1024) < 2500);
 }
 
 #[test]

@@ -163,7 +163,7 @@ impl Circuit {
                 RowOp::Pick { .. } => has_open_operands(),
                 RowOp::Permute(_) => false,
             },
-            Op::Linear(Linear::Not | Linear::Slice { .. } | Linear::Concat) | Op::Route(_) => {
+            Op::Linear(Linear::Xor | Linear::Not | Linear::Slice { .. } | Linear::Concat) | Op::Route(_) => {
                 has_open_operands()
             }
             _ => false,

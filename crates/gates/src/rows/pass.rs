@@ -93,8 +93,8 @@ impl Circuit {
 impl Pass {
     /// The passes of a shuffle that spans chunks.
     pub const IN_A_SHUFFLE: u64 = 6;
-    /// The rows, the seed of the weights, the proof's first table, its challenge, the second table, and the verdict.
-    pub const FLIGHTS: u32 = 6;
+    /// Of one move. Its proofs take their steps in later flights.
+    pub const FLIGHTS: u32 = 1;
 
     /// The rows in a chunk after the move.
     pub fn result_len(&self) -> usize {

@@ -57,6 +57,8 @@ pub enum Steer {
     Offset { len: usize },
     /// From gaps: the place that [`Steer::Deal`] gives each row.
     Undeal { gaps: usize, slot: usize },
+    /// From distinct numbers: for each, how many of them are less.
+    Ranks,
 }
 
 impl Steer {
@@ -71,7 +73,9 @@ impl Steer {
             Steer::Insert { sorted } => sorted + lens[1] / PLACE_BITS,
             Steer::Lay { stride, margin } => stride + 2 * margin,
             Steer::Unlay { slot, .. } => lens[0] / PLACE_BITS / 2 * slot,
-            Steer::Chunk { .. } | Steer::Offset { .. } | Steer::Undeal { .. } => lens[0] / PLACE_BITS,
+            Steer::Chunk { .. } | Steer::Offset { .. } | Steer::Undeal { .. } | Steer::Ranks => {
+                lens[0] / PLACE_BITS
+            }
             Steer::Place { len } => len,
         }
     }
@@ -89,9 +93,11 @@ impl Steer {
                 Ok(places(&trefoil_bits::advance(controls[0], &controls[1..], by as u32)).to_vec())
             }
             Steer::Deal { gaps, slot } => {
-                let groups = Groups::new(first, gaps);
-                let slots = groups.iter().map(|rows| padded(rows.to_vec(), slot));
-                Ok(slots.collect::<Result<Vec<_>, _>>()?.concat())
+                let (mut rows, mut free) = (vec![0; len], free_places(gaps, slot));
+                for (row, &gap) in first.iter().enumerate() {
+                    rows[free[gap as usize].next().ok_or(Overflow)? as usize] = row as u32;
+                }
+                Ok(rows)
             }
             Steer::Front { room } => {
                 let Groups { starts, rows } = Groups::new(first, 2);
@@ -131,20 +137,33 @@ impl Steer {
             Steer::Chunk { len } => Ok(first.iter().map(|number| number / len as u32).collect()),
             Steer::Offset { len } => Ok(first.iter().map(|number| number % len as u32).collect()),
             Steer::Undeal { gaps, slot } => {
-                let mut slots = Vec::from_iter((0..gaps).map(|gap| gap * slot..(gap + 1) * slot));
-                first.iter().map(|&gap| Ok(slots[gap as usize].next().ok_or(Overflow)? as u32)).collect()
+                let (mut places, mut free) = (vec![0; len], free_places(gaps, slot));
+                for (place, &gap) in places.iter_mut().zip(first) {
+                    *place = free[gap as usize].next().ok_or(Overflow)?;
+                }
+                Ok(places)
+            }
+            Steer::Ranks => {
+                let mut sorted = first.to_vec();
+                sorted.sort_unstable();
+                Ok(first.iter().map(|number| sorted.partition_point(|other| other < number) as u32).collect())
             }
             Steer::Place { len } => {
                 let mut places = vec![0; len];
-                for (&number, row) in first.iter().zip(0..) {
-                    if number as usize / len == chunk {
-                        places[number as usize % len] = row;
+                for (row, &number) in first.iter().enumerate() {
+                    if let Some(place) = places.get_mut((number as usize).wrapping_sub(chunk * len)) {
+                        *place = row as u32;
                     }
                 }
                 Ok(places)
             }
         }
     }
+}
+
+/// The places of so many empty slots.
+fn free_places(slots: usize, len: usize) -> Vec<Range<u32>> {
+    (0..slots as u32).map(|slot| slot * len as u32..(slot + 1) * len as u32).collect()
 }
 
 fn padded(mut places: Vec<u32>, room: usize) -> Result<Vec<u32>, Overflow> {

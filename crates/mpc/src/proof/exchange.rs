@@ -60,7 +60,7 @@ impl Exchange<'_> {
             }
             State::FirstChallenge(transcript, coin) => self.prove_second(transcript, coin)?,
             State::SecondMessage(transcript, rows) => self.judge(*transcript, &rows)?,
-            State::Verdicts(sent) => return self.hear_verdicts(sent).map(|()| None),
+            State::Verdicts(sent) => return hear_verdicts(self.lane, &Peer::BOTH, sent).map(|()| None),
         }))
     }
 
@@ -117,19 +117,23 @@ impl Exchange<'_> {
         }
         Ok(State::Verdicts(sent.into_iter().collect()))
     }
+}
 
-    /// A rejection outranks a broken link, so this hears both peers out.
-    fn hear_verdicts(&self, mut outcome: Result<(), Error>) -> Result<(), Error> {
-        for peer in Peer::BOTH {
-            match self.lane.recv_array(peer) {
-                Ok(ACCEPT) => {}
-                Ok(_) => return Err(Tampering::Rejected(self.lane.party.peer(peer)).into()),
-                Err(error @ Error::Tampering(_)) => return Err(error),
-                Err(error) => outcome = Err(error),
-            }
+/// Hears the verdicts of some `peers`, after an `outcome` so far. A rejection outranks a broken link, so this hears all out.
+pub(crate) fn hear_verdicts(
+    lane: &Lane,
+    peers: &[Peer],
+    mut outcome: Result<(), Error>,
+) -> Result<(), Error> {
+    for &peer in peers {
+        match lane.recv_array(peer) {
+            Ok(ACCEPT) => {}
+            Ok(_) => return Err(Tampering::Rejected(lane.party.peer(peer)).into()),
+            Err(error @ Error::Tampering(_)) => return Err(error),
+            Err(error) => outcome = Err(error),
         }
-        outcome
     }
+    outcome
 }
 
 /// The sum of `u v` over the three parties, given the rows of two. The third's are the sum of those.

@@ -18,13 +18,14 @@ mod queue;
 mod secrets;
 mod segment;
 
+pub(crate) use exchange::hear_verdicts;
 pub(crate) use plan::Plan;
 pub(crate) use queue::{Proofs, Proved};
 pub(crate) use segment::{OpenSegment, Segment};
 
 /// The verdicts. No other message of a proof is one byte long.
-const ACCEPT: [u8; 1] = [1];
-const REJECT: [u8; 1] = [0];
+pub(crate) const ACCEPT: [u8; 1] = [1];
+pub(crate) const REJECT: [u8; 1] = [0];
 
 /// The most attempts that one job may make, over all its tasks and tries.
 ///

@@ -1,4 +1,4 @@
-//! The proofs of one attempt. They take a step in each round of the later gates, on the same thread.
+//! The proofs of one attempt. They take a step in each flight of the later gates and moves, on the same thread.
 
 use std::mem::take;
 use std::sync::Arc;
@@ -11,11 +11,17 @@ use super::segment::Segment;
 use crate::Error;
 use crate::keys::Keys;
 use crate::link::Lane;
+use crate::rows::MoveProof;
 use crate::tape::arena::Arena;
 
-/// Every gate of this attempt so far is verified: by this party's own verdict, and both peers' accepts.
-/// The moves of a shuffle need no token, since none returns before it is verified.
+/// Every gate and every move of this attempt so far is verified: by this party's own verdicts, and its peers' accepts.
 pub(crate) struct Proved(());
+
+enum Proof {
+    /// With the segment's number.
+    Gates(u64, Arc<Segment>, State),
+    Move(MoveProof),
+}
 
 pub(crate) struct Proofs {
     lane: Lane,
@@ -25,8 +31,8 @@ pub(crate) struct Proofs {
     /// can leave one unproved, or release a coin early.
     loose_gates: usize,
     begun: u64,
-    /// Oldest first, each with its number.
-    under_way: Vec<(u64, Arc<Segment>, State)>,
+    /// Oldest first.
+    under_way: Vec<Proof>,
     accepted: u64,
 }
 
@@ -47,18 +53,31 @@ impl Proofs {
             segment.gates,
             "a segment is the gates received since the last"
         );
-        self.under_way.push((self.begun, segment, State::Bound));
+        self.under_way.push(Proof::Gates(self.begun, segment, State::Bound));
+        self.begun += 1;
+    }
+
+    /// Adds the proofs of a move.
+    pub fn begin_move(&mut self, proof: MoveProof) {
+        self.under_way.push(Proof::Move(proof));
         self.begun += 1;
     }
 
     /// Takes one step of each proof, oldest first. A step reads just what the peers sent in their step before, so
     /// all proofs can share a lane.
     pub fn advance(&mut self, arena: &Arena) -> Result<(), Error> {
-        for (number, segment, state) in take(&mut self.under_way) {
-            let secrets = Secrets { party: self.lane.party, keys: &self.keys, segment: number };
-            let exchange = Exchange { isa: self.isa, lane: &self.lane, secrets, segment: &segment, arena };
-            match exchange.step(state)? {
-                Some(state) => self.under_way.push((number, segment, state)),
+        for proof in take(&mut self.under_way) {
+            let next = match proof {
+                Proof::Gates(number, segment, state) => {
+                    let (isa, lane) = (self.isa, &self.lane);
+                    let secrets = Secrets { party: lane.party, keys: &self.keys, segment: number };
+                    let state = Exchange { isa, lane, secrets, segment: &segment, arena }.step(state)?;
+                    state.map(|state| Proof::Gates(number, segment, state))
+                }
+                Proof::Move(proof) => proof.step(&self.lane)?.map(Proof::Move),
+            };
+            match next {
+                Some(proof) => self.under_way.push(proof),
                 None => self.accepted += 1,
             }
         }
@@ -70,7 +89,7 @@ impl Proofs {
         while !self.under_way.is_empty() {
             self.advance(arena)?;
         }
-        assert!(self.loose_gates == 0 && self.accepted == self.begun, "every gate is proved");
+        assert!(self.loose_gates == 0 && self.accepted == self.begun, "every gate and move is proved");
         Ok(Proved(()))
     }
 }

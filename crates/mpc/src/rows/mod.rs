@@ -1,15 +1,17 @@
 //! The operations on whole rows, on shares: the moves of a shuffle, and opening among the parties.
 //! `docs/shuffle.md` has the security argument.
 
+mod exchange;
 mod permute;
 mod proof;
 
 use std::sync::Arc;
 
 use trefoil_bits::{Isa, Plane};
-use trefoil_gates::rows::{Pass, RowOp, Seed};
+use trefoil_gates::rows::{RowOp, Seed};
 use zeroize::Zeroizing;
 
+pub(crate) use self::exchange::MoveProof;
 pub(crate) use self::permute::KeptDraw;
 use crate::keys::Keys;
 use crate::link::Lane;
@@ -62,7 +64,7 @@ pub(crate) fn alone(
     })
 }
 
-/// What party 0 spends on `op` for so many `planes`. `lens` are those of the controls, and then of the planes.
+/// What party 0 spends on `op` for so many `planes`, beside the flight of a move. `lens` are those of the controls, and then of the planes.
 pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
     let (from, to) = (lens[lens.len() - 1], op.result_len(lens));
     let (bytes, rows) = ((planes * to.div_ceil(8)) as u64, from.max(to) as u64);
@@ -72,9 +74,8 @@ pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
             Cost {
                 bytes: if is_mover { bytes } else { 0 },
                 proof_bytes: if is_mover { proof::MOVER_BYTES } else { proof::witness_bytes(from) },
-                rounds: Pass::FLIGHTS,
-                // The masks, both messages, and two sums; the places, a word for each row, and the proof's vectors.
-                peak_memory_bytes: 5 * bytes + 16 * rows,
+                // Both messages, and a word for each row.
+                peak_memory_bytes: 2 * bytes + 8 * rows,
                 ..Cost::default()
             }
         }
@@ -82,6 +83,11 @@ pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
         RowOp::Pick { .. } => Cost { peak_memory_bytes: 12 * rows, ..Cost::default() },
         RowOp::Steer(_) => Cost { peak_memory_bytes: rows / 2, ..Cost::default() },
     }
+}
+
+/// What the proofs of a move keep: a share of the old planes, the partner's message, the places, and the folded vectors.
+pub(crate) fn proving_bytes(from: usize, to: usize, planes: usize) -> u64 {
+    (planes * (from + to).div_ceil(8) + 7 * from) as u64
 }
 
 fn shares<'a>(planes: &[&'a Shared], side: usize) -> Vec<&'a Plane> {

@@ -1,4 +1,4 @@
-//! One move of a shuffle, and the order of the messages of its proofs.
+//! One move of a shuffle. It takes one flight, and [its proofs](super::exchange) follow among later steps.
 //!
 //! The two *movers* have one share `x` in common, and know the move `M`. Each has one other share, `a` or `b`, in
 //! common with the *witness*. Those two shares are replaced by fresh masks `y` and `z`, and `x` takes up the rest:
@@ -7,7 +7,7 @@
 //! x' = M x + (M a + y) + (M b + z)
 //! ```
 //!
-//! Each mover sends the bracket that it knows to the other, and proves it. The order of these lines is the security.
+//! Each mover sends the bracket that it knows to the other, and proves it.
 
 use std::sync::OnceLock;
 
@@ -15,12 +15,10 @@ use trefoil_bits::{Plane, scatter};
 use trefoil_gates::rows::{Draw, Overflow, Pass, Seed};
 use zeroize::Zeroizing;
 
-use super::proof::{self, FIRST_TABLE_LEN, Mover, SECOND_TABLE_LEN, Secrets, Statement, opening_len};
+use super::exchange::MoveProof;
+use super::proof::{self, Secrets, Statement};
 use super::{Rows, shares};
-use crate::{Error, Party, Peer, Shared, Tampering};
-
-const ACCEPT: [u8; 1] = [1];
-const REJECT: [u8; 1] = [0];
+use crate::{Error, Party, Peer, Shared};
 
 /// Which of its two shares `party` has in common with the other mover; `None` for the witness.
 pub(super) fn side_of(party: Party, pass: &Pass) -> Option<usize> {
@@ -40,72 +38,50 @@ impl KeptDraw {
 }
 
 impl Rows {
-    /// The moved planes, once the proofs of both movers are accepted.
+    /// The moved planes, which are not verified until the proofs have passed.
     pub fn permute(
         &mut self,
         pass: &Pass,
         kept: &KeptDraw,
         chunk: usize,
         planes: &[&Shared],
-    ) -> Result<Vec<Shared>, Error> {
+    ) -> Result<(Vec<Shared>, MoveProof), Error> {
         self.moves += 1;
         let secrets = [&self.keys.first, &self.keys.second].map(|key| Secrets::new(key, self.moves));
         let statement =
             Statement { isa: self.isa, planes: planes.len(), from: planes[0].len(), to: pass.result_len() };
-        let [first, second] = match side_of(self.lane.party, pass) {
+        let ([first, second], proof) = match side_of(self.lane.party, pass) {
             Some(side) => {
                 let seeds = self.seeds.as_ref().expect("a job that shuffles has seeds");
                 let destinations = pass.destinations(kept.get(pass, &seeds[side])?, chunk);
-                self.as_mover(statement, &destinations, planes, side, &secrets)?
+                self.as_mover(statement, destinations, planes, side, secrets)?
             }
-            None => self.as_witness(statement, planes, &secrets)?,
+            None => self.as_witness(statement, planes, &secrets),
         };
-        Ok(first.into_iter().zip(second).map(|shares| Shared::new(shares.into())).collect())
+        Ok((first.into_iter().zip(second).map(|shares| Shared::new(shares.into())).collect(), proof))
     }
 
     fn as_mover(
         &self,
         statement: Statement,
-        destinations: &[u32],
+        destinations: Vec<u32>,
         planes: &[&Shared],
         side: usize,
-        secrets: &[Secrets; 2],
-    ) -> Result<[Vec<Plane>; 2], Error> {
-        let (lane, partner, witness) = (&self.lane, Peer::BOTH[side], Peer::BOTH[1 - side]);
-        let (with_partner, with_witness, own) =
-            (&secrets[side], &secrets[1 - side], shares(planes, 1 - side));
-        let masks = with_witness.new_share(statement);
-        let mut moved = scatter(&[&own[..], &shares(planes, side)].concat(), destinations, statement.to);
+        secrets: [Secrets; 2],
+    ) -> Result<([Vec<Plane>; 2], MoveProof), Error> {
+        let (partner, own) = (Peer::BOTH[side], shares(planes, 1 - side));
+        let masks = secrets[1 - side].new_share(statement);
+        let mut moved = scatter(&[&own[..], &shares(planes, side)].concat(), &destinations, statement.to);
         let common = moved.split_off(planes.len());
         let sent = Vec::from_iter(moved.into_iter().zip(&masks).map(|(plane, mask)| &plane ^ mask));
-        lane.send_planes(partner, &Vec::from_iter(&sent))?;
-        let received = lane.recv_planes(partner, &vec![statement.to; planes.len()])?;
+        self.lane.send_planes(partner, &Vec::from_iter(&sent))?;
+        let received = self.lane.recv_planes(partner, &vec![statement.to; planes.len()])?;
 
-        // The partner is bound now, and only now may it learn the weights; and likewise for the challenge.
-        lane.send(partner, with_witness.seed())?;
         let sums = common.into_iter().zip(sent).zip(&received);
-        let common =
-            Vec::from_iter(sums.map(|((own, sent), received)| Plane::xor_all(&[&own, &sent, received])));
-        let mover = Mover::new(statement, lane.recv_array(partner)?, destinations, &own, with_witness);
-        lane.send_elements(partner, &mover.first_table())?;
-        let claim = mover.claim(&received);
-        let first = lane.recv_elements(partner, FIRST_TABLE_LEN)?;
-        lane.send(partner, with_witness.first_challenge())?;
-        let (table, checker) = mover.second_table(lane.recv_array(partner)?, claim, with_partner, lane.party);
-        lane.send_elements(partner, &table)?;
-        let second = lane.recv_elements(partner, SECOND_TABLE_LEN)?;
-
-        // The second challenge is never released.
-        let ours = checker.open([first, second], with_witness, with_partner, lane.party.peer(partner));
-        let is_accepted = ours.fits(&lane.recv_elements(witness, opening_len(statement.from))?);
-
-        let told = Peer::BOTH.map(|peer| lane.send(peer, if is_accepted { ACCEPT } else { REJECT }));
-        if !is_accepted {
-            return Err(Tampering::FalseShuffle(lane.party.peer(partner)).into());
-        }
-        self.hear_verdict(partner)?;
-        told.into_iter().collect::<Result<(), Error>>()?;
-        Ok(if side == 0 { [common, masks] } else { [masks, common] })
+        let common = sums.map(|((own, sent), received)| Plane::xor_all(&[&own, &sent, received])).collect();
+        let own = own.into_iter().cloned().collect();
+        let proof = MoveProof::of_mover(statement, side, secrets, destinations, own, received);
+        Ok((if side == 0 { [common, masks] } else { [masks, common] }, proof))
     }
 
     fn as_witness(
@@ -113,25 +89,11 @@ impl Rows {
         statement: Statement,
         planes: &[&Shared],
         secrets: &[Secrets; 2],
-    ) -> Result<[Vec<Plane>; 2], Error> {
+    ) -> ([Vec<Plane>; 2], MoveProof) {
         let masks = secrets.each_ref().map(|secrets| secrets.new_share(statement));
         let (old, movers) =
             ([0, 1].map(|side| shares(planes, side)), Peer::BOTH.map(|peer| self.lane.party.peer(peer)));
         let openings = proof::witness(statement, secrets, [&old[0], &old[1]], [&masks[0], &masks[1]], movers);
-        for (opening, checker) in openings.into_iter().zip(Peer::BOTH.into_iter().rev()) {
-            self.lane.send_elements(checker, &opening.into_message())?;
-        }
-        // A rejection outranks a broken link, so hear both movers out.
-        match Peer::BOTH.map(|mover| self.hear_verdict(mover)) {
-            [_, Err(error @ Error::Tampering(_))] | [Err(error), _] | [_, Err(error)] => Err(error),
-            [Ok(()), Ok(())] => Ok(masks),
-        }
-    }
-
-    fn hear_verdict(&self, from: Peer) -> Result<(), Error> {
-        match self.lane.recv_array(from)? {
-            ACCEPT => Ok(()),
-            _ => Err(Tampering::Rejected(self.lane.party.peer(from)).into()),
-        }
+        (masks, MoveProof::of_witness(openings))
     }
 }

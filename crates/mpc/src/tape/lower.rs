@@ -21,6 +21,18 @@ use crate::session::SETUP_BYTES;
 /// That bounds the arena.
 const BACKLOG_PAGES: usize = 4096;
 
+/// A move waits while the proofs of earlier ones would hold so much. Moves of such wide rows take far longer than a flight.
+const BACKLOG_MOVED_BYTES: u64 = 32 << 20;
+
+/// A proof that is under way.
+struct Proving {
+    /// `None` for those of a move.
+    segment: Option<Arc<Segment>>,
+    memory_bytes: u64,
+    /// The steps that it has taken.
+    steps: u32,
+}
+
 /// Where the result of a program's gate will be.
 enum Pending {
     Alone(Value),
@@ -62,8 +74,8 @@ struct Lowering {
     /// If the present round is joined, the one before has yet to be received.
     masks: Option<Masks>,
     open: OpenSegment,
-    /// The proofs under way, oldest first, each with the number of steps that it has taken.
-    proving: VecDeque<(Arc<Segment>, u32)>,
+    /// Oldest first.
+    proving: VecDeque<Proving>,
 }
 
 pub(super) fn lower(program: &Program) -> Draft {
@@ -259,27 +271,49 @@ impl Lowering {
         let cost = &mut self.draft.cost;
         cost.proofs += 1;
         cost.proof_bytes += segment.plan.bytes();
-        self.proving.push_back((segment, 0));
-        let memory_bytes = self.proving.iter().map(|(segment, _)| segment.plan.memory_bytes()).sum();
-        cost.peak_memory_bytes = cost.peak_memory_bytes.max(memory_bytes);
+        self.begin_proof(segment.plan.memory_bytes(), Some(segment));
     }
 
-    /// The segments whose proofs have a pass over the gates to come.
+    fn begin_proof(&mut self, memory_bytes: u64, segment: Option<Arc<Segment>>) {
+        self.proving.push_back(Proving { segment, memory_bytes, steps: 0 });
+        let of_gates = self.proving.iter().filter(|proof| proof.segment.is_some());
+        let memory_bytes = of_gates.map(|proof| proof.memory_bytes).sum::<u64>() + self.unread_moved_bytes();
+        self.draft.cost.peak_memory_bytes = self.draft.cost.peak_memory_bytes.max(memory_bytes);
+    }
+
+    /// The proofs that have a pass over their gates or rows to come.
+    fn reading(&self) -> impl Iterator<Item = &Proving> {
+        self.proving.iter().filter(|proof| proof.steps < Plan::READING_STEPS)
+    }
+
     fn unread(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.proving.iter().filter(|(_, steps)| *steps < Plan::READING_STEPS).map(|(segment, _)| segment)
+        self.reading().filter_map(|proof| proof.segment.as_ref())
+    }
+
+    fn unread_moved_bytes(&self) -> u64 {
+        self.reading().filter(|proof| proof.segment.is_none()).map(|proof| proof.memory_bytes).sum()
     }
 
     /// One flight, in which every proof takes a step.
     fn fly(&mut self) {
         self.draft.cost.rounds += 1;
-        for (segment, steps) in &mut self.proving {
+        for Proving { segment, steps, .. } in &mut self.proving {
             *steps += 1;
-            if *steps == Plan::READING_STEPS {
+            if let Some(segment) = segment.as_ref().filter(|_| *steps == Plan::READING_STEPS) {
                 segment.values().for_each(|value| self.draft.keep(value));
             }
         }
         self.draft.instructions.push(Instruction::Prove);
-        self.proving.retain(|(_, steps)| *steps <= Plan::FLIGHTS);
+        self.proving.retain(|proof| proof.steps <= Plan::FLIGHTS);
+    }
+
+    /// The flight of a move of so many `planes`, which is the next instruction.
+    fn fly_with_move(&mut self, from: usize, to: usize, planes: usize) {
+        self.fly();
+        while self.unread_moved_bytes() > BACKLOG_MOVED_BYTES {
+            self.fly();
+        }
+        self.begin_proof(crate::rows::proving_bytes(from, to, planes), None);
     }
 
     /// The next instruction, or the end of the attempt, waits for all proofs. Returns the flights of that.
@@ -287,13 +321,15 @@ impl Lowering {
         self.close();
         let unread: Vec<Value> = self.unread().flat_map(|segment| segment.values()).collect();
         unread.into_iter().for_each(|value| self.draft.keep(value));
-        take(&mut self.proving).back().map_or(0, |(_, steps)| Plan::FLIGHTS - steps)
+        take(&mut self.proving).back().map_or(0, |proof| Plan::FLIGHTS - proof.steps)
     }
 
     fn on_rows(&mut self, RowStep { op, controls, planes, to: slots, len, .. }: &RowStep) {
         let (controls, planes) = (self.apart(controls), self.apart(planes));
         if **op == RowOp::Open {
             self.draft.cost.rounds += self.finish_proofs();
+        } else if let RowOp::Permute(_) = **op {
+            self.fly_with_move(self.draft.life(planes[0]).len, *len, planes.len());
         }
         let draft = &mut self.draft;
         let lens: Vec<usize> = controls.iter().chain(&planes).map(|&value| draft.life(value).len).collect();
