@@ -149,7 +149,7 @@ fn a_flag_takes_under_five_gates_a_row_in_four_stages_and_a_move_takes_28_planes
     let moved = StoredMove::load(&mut c, layout, 1).forward(&mut c, &[flag]);
     let graph = c.finish(&[(shape, moved)]);
     assert!(graph.cost().gates < 5 * shape.rows() as u64);
-    assert_eq!((graph.stages.len(), graph.cost().rounds, layout.plane_count()), (4, 36, 28));
+    assert_eq!((graph.stages.len(), graph.cost().rounds, layout.plane_count()), (4, 6, 28));
 }
 
 /// Snapshots have such planes. If a digest changes, raise `StoredMove::VERSION`, or their queries will give wrong answers.
