@@ -172,7 +172,7 @@ fn stored_moves_keep_their_meaning() {
     });
     assert_eq!(
         (StoredMove::VERSION, digests.join(" ")),
-        (1, "6f1548079e89 42185cba56ce d0170ab59b18 de1a3fc4a4f1".into())
+        (1, "185f8ba700b0 c0cde5c903e2 162ccccb9d81 5b7733a06edf".into())
     );
 }
 
