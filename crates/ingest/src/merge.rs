@@ -10,7 +10,7 @@ use trefoil_circuits::sort::{Rows, sort};
 use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
-use trefoil_schema::{Counts, Extent, Layout, Schema, Sizes, Structure, Table, TableGroup};
+use trefoil_schema::{Extent, Layout, Schema, Sizes, Structure, Table, TableGroup};
 use trefoil_structures::{finish_timeline, with_derived_planes};
 
 use crate::convert::{Run, Source};
@@ -190,8 +190,7 @@ pub(crate) fn sizes_after(
     let kept = if corrections.leaving.is_empty() { old.as_slice() } else { &corrections.staying };
     let table_rows = Vec::from_iter(schema.tables.iter().map(rows_of));
     let counted = Vec::from_iter(kept.iter().chain(batches).map(|it| (it.schema, it.sizes)));
-    let counts = Counts::sum(schema, &table_rows, &counted);
-    Sizes::new(schema, table_rows).with_counts(schema, counts)
+    Sizes::sum(schema, table_rows, &counted)
 }
 
 /// Whether a table group's rows are stored before anything is derived from them.

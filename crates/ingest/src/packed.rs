@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use rayon::prelude::*;
 use trefoil_bits::Plane;
-use trefoil_schema::{Extent, Layout};
+use trefoil_schema::{Extent, Field, Layout};
 
 use crate::stored::sort_planes;
 
@@ -16,6 +16,8 @@ pub struct RowFormat {
     planes: usize,
     /// The sort key as runs of at most 64 planes, most significant first: where each starts, and its length.
     digits: Vec<(usize, usize)>,
+    /// The table group's key alone, in the same form.
+    key_digits: Vec<(usize, usize)>,
 }
 
 /// The real rows of one table group.
@@ -49,8 +51,17 @@ impl RowFormat {
         // A later table has a higher tag plane, so the tags, read as a number, sort by table.
         let key: Vec<usize> =
             layout.tables.iter().map(|table| table.tag).chain(sort_planes(layout)).collect();
-        let runs = key.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(64));
-        RowFormat { planes: layout.batch_planes, digits: runs.map(|run| (run[0], run.len())).rev().collect() }
+        let digits = |planes: &[usize]| {
+            let runs = planes.chunk_by(|a, b| a + 1 == *b).flat_map(|run| run.chunks(64));
+            runs.map(|run| (run[0], run.len())).rev().collect()
+        };
+        let key_digits = digits(&Vec::from_iter(layout.key.iter().flat_map(Field::sort_planes)));
+        RowFormat { planes: layout.batch_planes, digits: digits(&key), key_digits }
+    }
+
+    /// Whether two rows have the same value of the table group's key, or both have NULL.
+    pub fn have_one_key(&self, a: &[u64], b: &[u64]) -> bool {
+        self.key_digits.iter().all(|&(first, bits)| get(a, first, bits) == get(b, first, bits))
     }
 
     /// The length of a row.
@@ -128,6 +139,11 @@ impl PackedRows {
             heads.then_with(|| self.format.compare(self.row(a as u32), self.row(b as u32)))
         });
         entries.into_iter().map(|entry| self.row(entry as u32))
+    }
+
+    /// The number of distinct keys among the rows.
+    pub(crate) fn distinct_keys(&self) -> usize {
+        Vec::from_iter(self.sorted()).chunk_by(|a, b| self.format.have_one_key(a, b)).count()
     }
 
     /// The planes of each chunk: the rows in the table group's order, and then padding.

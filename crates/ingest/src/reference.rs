@@ -23,7 +23,7 @@ pub struct Timeline {
 impl Timeline {
     /// The timeline of these rows of each table, from any hospitals. Each table adds `padding`
     /// padding rows, and `chunk_len` is a power of two. It has every structure that can be built at these sizes.
-    /// Each year's count of each partition is exact.
+    /// Each year's count of each partition is exact, and so is the bound on its keys.
     pub fn from_rows(
         schema: &Schema,
         tables: &[Vec<Vec<Datum>>],
@@ -36,8 +36,14 @@ impl Timeline {
         }
         let table_rows = tables.iter().map(|rows| rows.len() + padding).collect();
         let counts = exact_counts(schema, &builder, padding);
-        let batch =
-            builder.finish_as(Sizes { counts, ..Sizes::with_chunk_len(schema, table_rows, |_| chunk_len) });
+        let is_keyed = |&(number, _): &(usize, _)| schema.table_groups[number].layout.key.is_some();
+        let keyed = builder.held().iter().enumerate().filter(is_keyed);
+        let keys = keyed.map(|(number, rows)| (number, rows.distinct_keys())).collect();
+        let batch = builder.finish_as(Sizes {
+            counts,
+            keys,
+            ..Sizes::with_chunk_len(schema, table_rows, |_| chunk_len)
+        });
 
         let table_group = |(layout, chunks): (&Layout, &Vec<Vec<Plane>>)| {
             let joined =

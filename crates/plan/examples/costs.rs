@@ -17,7 +17,7 @@ use std::time::Instant;
 
 use rayon::prelude::*;
 use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
-use trefoil_schema::{Counts, Schema, Sizes};
+use trefoil_schema::{Schema, Sizes};
 
 /// As in `trefoil`, so that planning takes as long as it does there.
 #[global_allocator]
@@ -48,7 +48,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let number = |name: &str| option(name).map(str::parse::<u64>).transpose();
     let encounters = number("--encounters=")?.unwrap_or(60_000_000) as usize;
     let table_rows = TABLE_SHARES.map(|share| encounters * share / 100);
-    let sizes = Sizes::new(&schema, table_rows.to_vec()).with_counts(&schema, counts(&schema, table_rows));
+    let sizes = sizes(&schema, table_rows);
     let per_row = |count: u64| count as f64 / table_rows.iter().sum::<usize>() as f64;
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
@@ -109,9 +109,9 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 /// What 18 hospitals of equal size would declare.
-fn counts(schema: &Schema, table_rows: [usize; 3]) -> Vec<Counts> {
+fn sizes(schema: &Schema, table_rows: [usize; 3]) -> Sizes {
     let batch = tidewater::batch(schema, table_rows.map(|rows| rows.div_ceil(18)).to_vec());
-    Counts::sum(schema, &table_rows, &[(schema, &batch); 18])
+    Sizes::sum(schema, table_rows.to_vec(), &[(schema, &batch); 18])
 }
 
 fn weight(text: &str) -> f64 {

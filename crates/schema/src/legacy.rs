@@ -116,10 +116,10 @@ fn write_numbered<S: Serializer>(
 
 impl From<Sizes> for EncodedSizes {
     fn from(sizes: Sizes) -> Self {
-        if !sizes.structures.is_empty() {
+        if !sizes.structures.is_empty() || !sizes.keys.is_empty() {
             return Self { packing: PackingOrOrders::Numbered(Numbered(sizes)), ..Self::default() };
         }
-        let Sizes { table_groups, table_rows, counts, structures: _, unread } = sizes;
+        let Sizes { table_groups, table_rows, counts, keys: _, structures: _, unread } = sizes;
         let Unread { projections, indexed, packing, orders, sets } = unread;
         let packing = match packing {
             _ if !counts.is_empty() || !sets.is_empty() => PackingOrOrders::Sets(orders, counts, sets),
@@ -144,6 +144,6 @@ impl From<EncodedSizes> for Sizes {
             PackingOrOrders::Sets(orders, counts, sets) => (counts, Unread { orders, sets, ..common }),
             PackingOrOrders::Numbered(Numbered(sizes)) => return sizes,
         };
-        Self { table_groups, table_rows, counts, structures: Vec::new(), unread }
+        Self { table_groups, table_rows, counts, unread, ..Self::default() }
     }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::legacy::{EncodedSizes, Unread};
 use crate::numbered::each;
 use crate::structure::Choice;
-use crate::{Counts, Layout, Schema, Structure, numbered};
+use crate::{Counts, KeyBounds, Layout, Schema, Structure, keys, numbered};
 
 /// How much is stored, and which structures. A merge chooses all of it from the batches' padded row counts, and records
 /// it in the manifest, where readers find it.
@@ -20,13 +20,15 @@ pub struct Sizes {
     pub table_rows: Vec<usize>,
     /// What batches have declared of their partitions. If a table has any, they are about all its rows.
     pub counts: Vec<Counts>,
+    /// What batches have proved of their distinct keys. [`Sizes::most_keys`] reads it.
+    pub keys: KeyBounds,
     /// Their datasets follow those of the table groups.
     pub structures: Vec<Structure>,
     /// Without effect, but part of the digest of a snapshot that an earlier release made.
     pub unread: Unread,
 }
 
-numbered!(Sizes { 1: table_groups, 2: table_rows, 3: counts, 4: unread, 5: structures as each });
+numbered!(Sizes { 1: table_groups, 2: table_rows, 3: counts, 4: unread, 5: structures as each, 6: keys });
 
 /// The size of one table group's dataset. With no rows it has no chunks, and nothing is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -67,6 +69,14 @@ impl Sizes {
         };
         let table_groups = schema.table_groups.iter().map(extent).collect();
         Sizes { table_groups, table_rows, ..Sizes::default() }.with_counts(schema, Vec::new())
+    }
+
+    /// The sizes of a snapshot with so many rows of each table. Among those are all rows of the `sources`, which are
+    /// batches or a snapshot, each with its own schema. It has the sums of their bounds, and any other rows count in full.
+    pub fn sum(schema: &Schema, table_rows: Vec<usize>, sources: &[(&Schema, &Sizes)]) -> Sizes {
+        let (counts, keys) =
+            (Counts::sum(schema, &table_rows, sources), keys::sum(schema, &table_rows, sources));
+        Sizes { keys, ..Sizes::new(schema, table_rows) }.with_counts(schema, counts)
     }
 
     /// The same with these counts, and with the structures that are worth storing by them.

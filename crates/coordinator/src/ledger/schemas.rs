@@ -97,8 +97,7 @@ impl Targets {
     pub(super) fn wanted(&self, sizes: &Sizes) -> Option<SchemaId> {
         let lacks_structures = || {
             let schema = &self.unchanged.version.schema;
-            let rebuilt =
-                Sizes::new(schema, sizes.table_rows.clone()).with_counts(schema, sizes.counts.clone());
+            let rebuilt = Sizes::sum(schema, sizes.table_rows.clone(), &[(schema, sizes)]);
             sizes.structures.is_empty() && !rebuilt.structures.is_empty()
         };
         let same = (self.unchanged.id != self.current && lacks_structures()).then_some(&self.unchanged);

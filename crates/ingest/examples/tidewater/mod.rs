@@ -9,6 +9,8 @@ const YEARS: [f64; 17] = [
     0.1178, 0.1431, 0.1785, 0.0035,
 ];
 const LAST_YEAR: i32 = 2026;
+/// Its distinct patients, padded, for each of its rows.
+const KEYS_PER_ROW: f64 = 0.084;
 
 /// A batch with so many rows of each table.
 pub fn batch(schema: &Schema, table_rows: Vec<usize>) -> Sizes {
@@ -24,5 +26,6 @@ pub fn batch(schema: &Schema, table_rows: Vec<usize>) -> Sizes {
         };
         batch.counts.extend(trefoil_ingest::declared_counts(schema, table, rows, LAST_YEAR + 1, &count));
     }
+    batch.keys.insert(0, (KEYS_PER_ROW * batch.table_groups[0].rows as f64) as usize);
     batch
 }
