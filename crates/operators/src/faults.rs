@@ -9,6 +9,10 @@ use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::Table;
 
+/// What a query fails with if a merge has left rows out of a structure that it reads.
+const FALSE_BOUND: &str =
+    "a stored bound on this snapshot's rows is false, so the answer could lack some; tell the operators";
+
 /// The errors that a query can end in, each with the rows that raise it.
 #[derive(Clone, Debug, Default)]
 pub struct Faults {
@@ -31,6 +35,13 @@ impl Faults {
         self.raise(Shape::single(1), !less_than_constant(c, &count, u128::from(rows) + 1), message);
     }
 
+    /// Fails the query if a structure's plane `has_overflowed` is set. It is the same in all rows.
+    pub fn raise_false_bound(&mut self, c: &mut Circuit, has_overflowed: Wire) {
+        let (row, shape) = (c.slice(has_overflowed, 0, 1), Shape::single(1));
+        let flag = c.shape(row).map_or(row, |from| c.rechunk(from, row, shape));
+        self.raise(shape, flag, FALSE_BOUND);
+    }
+
     /// Adds other faults.
     pub fn add(&mut self, faults: Faults) {
         for (message, shapes) in faults.raised {
@@ -42,7 +53,8 @@ impl Faults {
 
     /// Says that these are the faults of an aggregate and of all that it reads.
     pub fn mark_as_of_aggregate(&mut self) {
-        self.in_aggregates.extend(self.raised.keys().cloned());
+        // No row can raise a false bound, since each batch has proved its own.
+        self.in_aggregates.extend(self.raised.keys().filter(|message| *message != FALSE_BOUND).cloned());
     }
 
     /// The rows that raise them.
