@@ -5,7 +5,7 @@ use trefoil_schema::{Column, Datum, Encoding, Field, HOSPITAL_COLUMN, Rule, Sche
 
 use crate::counts::{self, CellCounts};
 use crate::packed::{PackedRows, put};
-use crate::{BadSizes, TableTally, batch_sizes, padded};
+use crate::{BadSizes, Extra, Padding, TableTally, batch_sizes, bounds, padded};
 
 /// A batch in the clear, ready to be shared. The same rows always give the same planes.
 pub struct Batch {
@@ -105,18 +105,43 @@ impl<'a> BatchBuilder<'a> {
 
     /// The padded sizes of all the rows so far, held or not.
     pub fn sizes(&self) -> Result<Sizes, BadSizes> {
-        batch_sizes(self.schema, &self.tables.iter().map(|table| padded(table.rows)).collect::<Vec<_>>())
+        batch_sizes(self.schema, &self.padded_rows())
     }
 
-    /// The same, with the counts of partitions that an upload in this year declares.
+    /// The same, with the counts of partitions that an upload in this year declares. They claim no other bound.
     pub fn sizes_in(&self, year: i32) -> Result<Sizes, BadSizes> {
-        let sizes = self.sizes()?;
+        Ok(self.with_counts(self.sizes()?, year, Padding::Plain))
+    }
+
+    /// The further padding that the rows so far need for their bounds. `distinct_keys` counts those of a table group.
+    pub fn extra_padding<E>(
+        &self,
+        distinct_keys: impl FnMut(usize) -> Result<usize, E>,
+    ) -> Result<Vec<Extra>, E> {
+        let counted = Vec::from_iter(self.cells.iter().map(|(_, counted)| counted));
+        bounds::extra_padding(self.schema, &self.padded_rows(), &counted, distinct_keys)
+    }
+
+    /// As [`Self::sizes_in`], but with that `extra` padding and with the bounds that it pays for.
+    pub fn bounded_sizes_in(&self, year: i32, extra: &[Extra]) -> Result<Sizes, BadSizes> {
+        let mut rows = self.padded_rows();
+        extra.iter().for_each(|extra| rows[extra.table] = extra.rows);
+        let sizes = batch_sizes(self.schema, &rows)?;
+        let keys = bounds::claimed_keys(self.schema, &rows);
+        Ok(self.with_counts(Sizes { keys, ..sizes }, year, Padding::ToBounds))
+    }
+
+    fn padded_rows(&self) -> Vec<usize> {
+        self.tables.iter().map(|table| padded(table.rows)).collect()
+    }
+
+    fn with_counts(&self, sizes: Sizes, year: i32, padding: Padding) -> Sizes {
         let declared = self.cells.iter().enumerate().filter_map(|(table, (_, counted))| {
-            counts::declared_counts(self.schema, table, sizes.table_rows[table], year, &|cells| {
+            counts::declared_counts(self.schema, table, sizes.table_rows[table], year, padding, &|cells| {
                 counts::rows_in(counted, cells)
             })
         });
-        Ok(Sizes { counts: declared.collect(), ..sizes })
+        Sizes { counts: declared.collect(), ..sizes }
     }
 
     /// Sorts and pads the rows, all in memory.

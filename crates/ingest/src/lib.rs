@@ -12,6 +12,7 @@
 //! arrive at, made in the clear, for tests.
 
 mod batch;
+mod bounds;
 mod calendar;
 mod check;
 mod convert;
@@ -27,13 +28,14 @@ mod stored;
 mod tally;
 
 pub use batch::{Batch, BatchBuilder, Violation, rows_in};
+pub use bounds::{Cause, Extra, Padding, claimed_keys};
 pub use check::check_graph;
 pub use convert::Source;
 pub use corrections::{
     Corrections, KeyCheck, Stamp, UniqueKeys, batch_schema, can_correct_timelines, erasure_graph,
     keyed_tables, named_columns, ownerless_tables,
 };
-pub use counts::{declared_counts, declared_year, with_declared};
+pub use counts::{declared_counts, declared_padding, declared_year, with_declared};
 pub use merge::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph, merge_graph,
     next_part, part_graph,

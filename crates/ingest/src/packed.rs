@@ -142,7 +142,7 @@ impl PackedRows {
     }
 
     /// The number of distinct keys among the rows.
-    pub(crate) fn distinct_keys(&self) -> usize {
+    pub fn distinct_keys(&self) -> usize {
         Vec::from_iter(self.sorted()).chunk_by(|a, b| self.format.have_one_key(a, b)).count()
     }
 

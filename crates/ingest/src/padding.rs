@@ -18,6 +18,8 @@ pub enum BadSizes {
     TooLarge,
     #[error("the batch declares counts of its partitions that are not padded as they must be")]
     Counts,
+    #[error("the batch declares a bound on its keys that does not follow from its padded rows")]
+    Keys,
 }
 
 /// A row count rounded up as by Padmé (Nikitin et al., PETS 2019). It keeps only

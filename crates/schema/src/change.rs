@@ -144,7 +144,7 @@ impl Comparison {
     /// Whoever signs must see what becomes public.
     fn partitions(&mut self, old: Option<&Table>, new: &Table) {
         let names = |table: &Table| {
-            let columns = table.partitioning.listed.into_iter().chain(table.partitioning.date);
+            let columns = table.partitioning.counted().into_iter().chain(table.partitioning.date);
             Vec::from_iter(columns.map(|column| format!("{}.{}", table.name, table.columns[column].name)))
         };
         let (before, now) = (old.map(names).unwrap_or_default(), names(new));
@@ -156,6 +156,14 @@ impl Comparison {
                 name,
                 "becomes a partition: the parties will learn each later batch's rough counts by it",
             );
+        }
+        match (old.and_then(Table::describe_caps), new.describe_caps()) {
+            (before, now) if before == now => {}
+            (_, None) => self.allow(&new.name, "loses its caps"),
+            (_, Some(now)) => {
+                let effect = "later batches are padded to them, and a cap that binds shows its count";
+                self.allow(&new.name, format!("now has the caps {now}: {effect}"));
+            }
         }
     }
 

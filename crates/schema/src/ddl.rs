@@ -224,6 +224,7 @@ fn table(create: &CreateTable, hospitals: u32) -> Result<Table, String> {
         order_column: None,
         further_indexes: Vec::new(),
         partitioning: Default::default(),
+        caps: Vec::new(),
         privacy: TablePrivacy::Undeclared,
     };
     for definition in &create.columns {

@@ -31,9 +31,15 @@ impl Schema {
 /// Any others count in full.
 pub(crate) fn sum(schema: &Schema, table_rows: &[usize], sources: &[(&Schema, &Sizes)]) -> KeyBounds {
     let bound = |(number, group): (usize, &crate::TableGroup)| {
-        let rows: usize = group.layout.tables.iter().map(|member| table_rows[member.table]).sum();
-        let saved: usize = sources.iter().map(|&source| surplus_rows(schema, number, source)).sum();
-        (saved > 0).then(|| (number, rows - saved))
+        let tables = || group.layout.tables.iter().map(|member| member.table);
+        let rows_of = |table: usize| {
+            let of_source = |(earlier, sizes): &(&Schema, &Sizes)| {
+                earlier.table_number(&schema.tables[table].name).map_or(0, |was| sizes.table_rows[was])
+            };
+            table_rows[table].max(sources.iter().map(of_source).sum())
+        };
+        let surplus: usize = sources.iter().map(|&source| surplus_rows(schema, number, source)).sum();
+        (surplus > 0).then(|| (number, tables().map(rows_of).sum::<usize>() - surplus))
     };
     schema.table_groups.iter().enumerate().filter_map(bound).collect()
 }
@@ -53,6 +59,8 @@ fn surplus_rows(schema: &Schema, table_group: usize, (earlier, sizes): (&Schema,
 
 /// Whether rows of `old` keep their keys in `new`. Rows of several such tables that had one key then still have one.
 fn keeps_key(old: &Table, new: &Table) -> bool {
-    let is_kept = |old: &Column, new: &Column| old.name == new.name && !old.loses_padding_in(new);
+    let is_kept = |old: &Column, new: &Column| {
+        old.name == new.name && old.is_padded == new.is_padded && !old.loses_padding_in(new)
+    };
     old.key_column.zip(new.key_column).is_some_and(|(was, is)| is_kept(&old.columns[was], &new.columns[is]))
 }

@@ -10,6 +10,7 @@
 
 mod alter;
 pub mod calendar;
+mod cap;
 mod change;
 mod check;
 mod clauses;
@@ -44,6 +45,7 @@ use serde::{Deserialize, Serialize};
 
 use structure::sorted;
 
+pub use cap::Cap;
 pub use change::Change;
 pub use column::{Column, Domain, Encoding};
 pub use counts::{Counts, Grid};
@@ -126,6 +128,9 @@ pub struct Table {
     pub further_indexes: Vec<Vec<usize>>,
     /// The columns by which batches declare their counts.
     pub partitioning: Partitioning,
+    /// The caps on the listed one of those. A planner goes by what batches have proved, so it is not sent them.
+    #[serde(skip)]
+    pub caps: Vec<Cap>,
     /// What the disclosure policy takes the whole table for.
     pub privacy: TablePrivacy,
 }
@@ -165,6 +170,11 @@ impl Schema {
     /// No query may read such a table.
     pub fn why_unknown(&self, table: &str) -> Option<&String> {
         self.misread.get(table).or_else(|| self.reference(table)?.unknown.as_ref())
+    }
+
+    /// Whether its stored format lets a batch claim caps, and a bound on its keys.
+    pub fn records_bounds(&self) -> bool {
+        self.stores_structures
     }
 
     /// The number of the table with exactly this name.

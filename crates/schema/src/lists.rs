@@ -176,8 +176,9 @@ impl Schema {
 
     fn with(&self, lists: impl IntoIterator<Item = List>) -> Schema {
         let (tables, table_groups) = (self.tables.clone(), self.table_groups.clone());
+        let (token_check, stores_structures) = (self.token_check, self.stores_structures);
         let mut schema =
-            Schema { tables, table_groups, token_check: self.token_check, ..Schema::of_nothing() };
+            Schema { tables, table_groups, token_check, stores_structures, ..Schema::of_nothing() };
         for list in lists {
             let (columns, List { name, targets, .. }) = (list.columns(self), list);
             schema.add_list(name, columns);
@@ -241,6 +242,7 @@ impl Schema {
             order_column: None,
             further_indexes: Vec::new(),
             partitioning: Default::default(),
+            caps: Vec::new(),
             privacy: TablePrivacy::Undeclared,
         });
         self.table_groups.push(TableGroup { name, layout });

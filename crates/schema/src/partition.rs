@@ -18,6 +18,15 @@ const MAX_VALUES: usize = 16;
 pub struct Partitioning {
     pub listed: Option<usize>,
     pub date: Option<usize>,
+    /// True if the listed column has only [caps](crate::Cap), and batches declare no counts by it.
+    pub is_only_capped: bool,
+}
+
+impl Partitioning {
+    /// The listed column, if batches declare their counts by it.
+    pub fn counted(self) -> Option<usize> {
+        self.listed.filter(|_| !self.is_only_capped)
+    }
 }
 
 /// The years from `first` to `last`. A NULL date counts as the year `i32::MIN`.
@@ -155,20 +164,26 @@ fn values(column: &Column) -> Vec<Datum> {
     }
 }
 
+/// Whether a column can be the listed one.
+pub(crate) fn is_listed(column: &Column) -> bool {
+    let has_type = matches!(column.ty, Type::Boolean | Type::SmallInt | Type::Integer | Type::BigInt)
+        || matches!(column.ty, Type::Text { .. }) && !column.is_padded;
+    has_type && (1..=MAX_VALUES).contains(&values(column).len())
+}
+
+/// Which columns can be, for a message.
+pub(crate) fn listed_columns() -> String {
+    format!("a VARCHAR or whole number whose CHECK allows at most {MAX_VALUES} values")
+}
+
 /// Applies a comment that declares a column a partition.
 pub(crate) fn declare(name: &ObjectName, tables: &mut [Table]) -> Result<(), String> {
     let (table, number) = privacy::commented_column(name, tables)?;
     let column = &table.columns[number];
-    let is_listed = matches!(column.ty, Type::Boolean | Type::SmallInt | Type::Integer | Type::BigInt)
-        || matches!(column.ty, Type::Text { .. }) && !column.is_padded;
     let place = match column.ty {
         Type::Date => &mut table.partitioning.date,
-        _ if is_listed && (1..=MAX_VALUES).contains(&values(column).len()) => &mut table.partitioning.listed,
-        _ => {
-            return Err(format!(
-                "a partition is a DATE, or a VARCHAR or whole number whose CHECK allows at most {MAX_VALUES} values"
-            ));
-        }
+        _ if is_listed(column) => &mut table.partitioning.listed,
+        _ => return Err(format!("a partition is a DATE, or {}", listed_columns())),
     };
     match place.replace(number) {
         Some(_) => Err("a table can be partitioned by one listed column and one date".to_owned()),
@@ -179,7 +194,7 @@ pub(crate) fn declare(name: &ObjectName, tables: &mut [Table]) -> Result<(), Str
 /// Why each partition that would publish the counts of a restricted column may not be in a new schema.
 pub(crate) fn restricted(tables: &[Table]) -> impl Iterator<Item = String> {
     tables.iter().flat_map(|table| {
-        let Partitioning { listed, date } = table.partitioning;
+        let Partitioning { listed, date, .. } = table.partitioning;
         let is_restricted = |column: &&Column| {
             table.privacy == TablePrivacy::Sensitive
                 || column.is_sensitive
@@ -187,16 +202,14 @@ pub(crate) fn restricted(tables: &[Table]) -> impl Iterator<Item = String> {
         };
         let why = "its counts become public, so it must be neither sensitive nor an identifier";
         let columns = listed.into_iter().chain(date).map(|column| &table.columns[column]);
-        columns
-            .filter(is_restricted)
-            .map(move |it| format!("{}.{} cannot be a partition: {why}", table.name, it.name))
+        columns.filter(is_restricted).map(move |it| refusal(table, it, why))
     })
 }
 
 /// What can be said of the declarations only once the tables are laid out.
 pub(crate) fn check(schema: &Schema) -> Result<(), String> {
     for (number, table) in schema.tables.iter().enumerate() {
-        let Partitioning { listed, date } = table.partitioning;
+        let Partitioning { listed, date, .. } = table.partitioning;
         for column in listed.into_iter().chain(date) {
             let why = if Some(column) == date && schema.table_layout(number).columns[column].year.is_none() {
                 "give it, and the dates that it is indexed with, a CHECK of at most 256 years"
@@ -205,11 +218,14 @@ pub(crate) fn check(schema: &Schema) -> Result<(), String> {
             } else {
                 continue;
             };
-            return Err(format!(
-                "{}.{} cannot be a partition: {why}",
-                table.name, table.columns[column].name
-            ));
+            return Err(refusal(table, &table.columns[column], why));
         }
     }
     Ok(())
+}
+
+fn refusal(table: &Table, column: &Column, why: &str) -> String {
+    let is_capped = table.partitioning.is_only_capped && is_listed(column);
+    let what = if is_capped { "have caps" } else { "be a partition" };
+    format!("{}.{} cannot {what}: {why}", table.name, column.name)
 }

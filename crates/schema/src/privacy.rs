@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sqlparser::ast::{CommentObject, ObjectName, Statement};
 
 use crate::alter::Declared;
-use crate::{Column, Domain, Reference, Schema, SchemaError, Table, Type, ddl, set};
+use crate::{Column, Domain, Reference, Schema, SchemaError, Table, Type, cap, ddl, set};
 
 pub(crate) const PREFIX: &str = "trefoil:";
 pub(crate) const SENSITIVE: &str = "sensitive";
@@ -196,6 +196,7 @@ pub(crate) fn declare_tables(
                 let table = tables.iter_mut().find(|table| Some(&table.name) == meant.as_ref());
                 let outcome = declared_word(comment).and_then(|word| match (object_type, table) {
                     (CommentObject::Table, Some(table)) if word == "key" => table.declare_row_key(comment),
+                    (CommentObject::Table, Some(table)) if word == cap::WORD => table.declare_caps(comment),
                     (_, table) => heed(object_type, table, &word),
                 });
                 (meant, outcome.map_err(|why| format!("the comment on {object_name}: {why}")))
@@ -237,7 +238,7 @@ fn heed(object: &CommentObject, table: Option<&mut Table>, word: &str) -> Result
             }
             table.privacy = TablePrivacy::Public;
         }
-        _ => return Err(format!("on a table, write public, sensitive or key after `{PREFIX}`")),
+        _ => return Err(format!("on a table, write public, sensitive, key or cap after `{PREFIX}`")),
     }
     Ok(())
 }

@@ -322,6 +322,9 @@ pub struct LostSharing {
     /// The year that the counts of its partitions go by, as those of the new one must.
     #[n(3)]
     pub year: i32,
+    /// True if it was padded to its caps and its keys, as the new one must be. It is left out otherwise.
+    #[n(4)]
+    pub claims_bounds: Option<bool>,
 }
 
 /// Why something was not done. The three kinds are the command line's exit codes 2, 3 and 4.

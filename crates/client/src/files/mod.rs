@@ -40,11 +40,12 @@ pub use postgresql::Database;
 pub use problem::{Problem, RowPlace};
 use sink::{Reading, Sink};
 pub use times::{DateFormat, TimeZone};
-use trefoil_ingest::{BatchBuilder, PackedRows};
+use trefoil_ingest::BatchBuilder;
 use trefoil_schema::{Column, Schema, Table, WITHDRAWN_PATIENTS};
 use trefoil_store::BatchKind;
 
 use crate::upload::Workspace;
+use crate::upload::sorting::Runs;
 
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 /// How the files begin that are often taken for an export, and what to do with them.
@@ -157,26 +158,32 @@ pub(crate) fn read_export<'schema>(
     read_sources(&export.sources, &mut reading).map(|()| Portion::all(reading.portions))
 }
 
-/// Reports every problem that would make an upload refuse, and returns the number of rows that are good by themselves.
+/// What [`check_export`] finds, besides problems.
+pub struct Checked {
+    /// The rows that are good by themselves.
+    pub good_rows: u64,
+    /// A sentence for each table that a bound would pad.
+    pub extra_padding: Vec<String>,
+}
+
+/// Reports every problem that would make an upload refuse.
 pub fn check_export(
     schema: &Schema,
     hospital: u32,
     export: &Export,
     workspace: &Workspace,
     mut report: impl FnMut(Problem),
-) -> u64 {
+) -> Checked {
     let schema = &*export.batch_schema(&Arc::new(schema.clone()));
     let mut carry_on = |problem| {
         report(problem);
         Ok(())
     };
-    let mut forget = |builder: &mut BatchBuilder| {
-        builder.held().iter_mut().for_each(PackedRows::clear);
-        Ok(())
-    };
+    let mut runs = Runs::new(workspace.spool(), schema.table_groups.len());
+    let mut relief = |builder: &mut BatchBuilder| workspace.relieve(builder, &mut runs);
     let (mut builder, mut keys) = (BatchBuilder::new(schema, hospital), Keys::new(workspace.spool()));
     let mut reading =
-        Reading::new(schema, &export.dialect, &mut builder, &mut keys, &mut forget, &mut carry_on);
+        Reading::new(schema, &export.dialect, &mut builder, &mut keys, &mut relief, &mut carry_on);
     let (read, good_rows) = (read_sources(&export.sources, &mut reading), reading.good_rows);
     let adds_patients = |portion: &Portion| {
         let columns = schema.table(&portion.destination).map_or(&[][..], |table| &table.columns);
@@ -188,7 +195,15 @@ pub fn check_export(
     if needs_key && let Err(why) = export.dialect.check_key(schema) {
         report(Problem::of_source("the export", why));
     }
-    good_rows
+    let extra = runs.extra_padding(schema, &mut builder).unwrap_or_else(|error| {
+        report(Problem::of_source("the export", error.to_string()));
+        Vec::new()
+    });
+    // No size depends on the year.
+    if let Err(why) = builder.bounded_sizes_in(1, &extra) {
+        report(Problem::of_source("the export", why.to_string()));
+    }
+    Checked { good_rows, extra_padding: extra.iter().map(|extra| extra.describe(schema)).collect() }
 }
 
 fn read_sources(sources: &Sources, reading: &mut Reading<'_, '_>) -> Result<(), Problem> {

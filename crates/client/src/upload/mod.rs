@@ -9,7 +9,7 @@ mod recovery;
 mod refresh;
 mod resume_token;
 mod sharing;
-mod sorting;
+pub(crate) mod sorting;
 pub(crate) mod spool;
 mod stale;
 #[cfg(test)]

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trefoil_bits::Plane;
-use trefoil_ingest::{BatchBuilder, PackedRows, RowFormat, TableTally, rows_in};
+use trefoil_ingest::{BatchBuilder, PackedRows, Padding, RowFormat, TableTally, rows_in};
 use trefoil_schema::{Column, Datum, Schema, Sizes, Table};
 use trefoil_store::upload::LostSharing;
 use trefoil_store::{
@@ -207,7 +207,10 @@ impl SharedBatch {
         input: &Input,
         earlier: &Input,
     ) -> io::Result<Option<Self>> {
-        let Some((runs, sizes, tallies)) = self.plain.runs_under(&input.schema, earlier, lost.year)? else {
+        let padding = if lost.claims_bounds == Some(true) { Padding::ToBounds } else { Padding::Plain };
+        let Some((runs, sizes, tallies)) =
+            self.plain.runs_under(&input.schema, earlier, lost.year, padding)?
+        else {
             return Ok(None);
         };
         let chunks = Chunks::merge(earlier, runs, sizes, &mut || ())?;
@@ -248,7 +251,7 @@ impl Workspace {
     }
 
     /// Takes the builder's rows as a run, once they fill their part of the memory.
-    fn relieve(&self, builder: &mut BatchBuilder, runs: &mut Runs) -> io::Result<()> {
+    pub(crate) fn relieve(&self, builder: &mut BatchBuilder, runs: &mut Runs) -> io::Result<()> {
         let held_bytes: usize = builder.held().iter().map(PackedRows::sorting_bytes).sum();
         if held_bytes > self.memory_bytes / 4 { runs.take(builder.held()) } else { Ok(()) }
     }
@@ -268,8 +271,10 @@ fn read_runs(
         workspace.relieve(builder, &mut runs)
     };
     let portions = read_export(schema, export, &mut builder, keys, &mut relief)?;
-    let sizes = builder.sizes_in(this_year()).map_err(refused)?;
-    runs.take(builder.held()).map_err(refused)?;
+    let extra = runs.extra_padding(schema, &mut builder).map_err(refused)?;
+    let sizes = builder.bounded_sizes_in(this_year(), &extra).map_err(|why| {
+        refused(extra.iter().fold(why.to_string(), |text, extra| text + "\n" + &extra.describe(schema)))
+    })?;
     Ok(((runs, sizes, builder.tallies().to_vec()), portions))
 }
 
@@ -296,18 +301,29 @@ impl Chunks {
         Ok(Self { spool, table_groups, sizes, contents })
     }
 
+    /// The MAC covers the padding, and an earlier release did not pad to bounds.
     fn has_content(&self, content: Digest, input: &Input, earlier: &Input) -> io::Result<bool> {
-        if earlier.schema_id == input.schema_id {
-            return Ok(self.contents.contains(&content));
-        }
-        let Some((runs, sizes, _)) = self.runs_under(&input.schema, earlier, this_year())? else {
-            return Ok(false);
+        let has = |padding| -> io::Result<bool> {
+            if (earlier.schema_id, padding) == (input.schema_id, Padding::ToBounds) {
+                return Ok(self.contents.contains(&content));
+            }
+            let Some((runs, sizes, _)) = self.runs_under(&input.schema, earlier, this_year(), padding)?
+            else {
+                return Ok(false);
+            };
+            Ok(Self::merge(earlier, runs, sizes, &mut || ())?.contents.contains(&content))
         };
-        Ok(Self::merge(earlier, runs, sizes, &mut || ())?.contents.contains(&content))
+        Ok(has(Padding::ToBounds)? || has(Padding::Plain)?)
     }
 
     /// These rows of `schema` as the schema of `earlier` encodes them, or `None` if it has no place for one.
-    fn runs_under(&self, schema: &Schema, earlier: &Input, year: i32) -> io::Result<Option<Rows>> {
+    fn runs_under(
+        &self,
+        schema: &Schema,
+        earlier: &Input,
+        year: i32,
+        padding: Padding,
+    ) -> io::Result<Option<Rows>> {
         let mut runs = Runs::new(earlier.workspace.spool(), earlier.schema.table_groups.len());
         let mut builder = BatchBuilder::new(&earlier.schema, earlier.name.hospital);
         for (number, table) in schema.tables.iter().enumerate() {
@@ -325,9 +341,12 @@ impl Chunks {
                 earlier.workspace.relieve(&mut builder, &mut runs)?;
             }
         }
-        let Ok(sizes) = builder.sizes_in(year) else { return Ok(None) };
-        runs.take(builder.held())?;
-        Ok(Some((runs, sizes, builder.tallies().to_vec())))
+        let extra = runs.extra_padding(&earlier.schema, &mut builder)?;
+        let sizes = match padding {
+            Padding::Plain => builder.sizes_in(year),
+            Padding::ToBounds => builder.bounded_sizes_in(year, &extra),
+        };
+        Ok(sizes.ok().map(|sizes| (runs, sizes, builder.tallies().to_vec())))
     }
 }
 

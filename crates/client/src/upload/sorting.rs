@@ -6,7 +6,8 @@ use std::collections::binary_heap::PeekMut;
 use std::io;
 
 use trefoil_bits::Plane;
-use trefoil_ingest::{PackedRows, RowFormat};
+use trefoil_ingest::{BatchBuilder, Extra, PackedRows, RowFormat};
+use trefoil_schema::Schema;
 
 use super::spool::{Slot, Spool};
 
@@ -17,13 +18,13 @@ const BLOCK_WORDS: usize = 8 << 10;
 type Run = Vec<Slot>;
 
 /// The runs of all table groups.
-pub(super) struct Runs {
+pub(crate) struct Runs {
     spool: Spool,
     table_groups: Vec<Vec<Run>>,
 }
 
 impl Runs {
-    pub(super) fn new(spool: Spool, table_groups: usize) -> Self {
+    pub(crate) fn new(spool: Spool, table_groups: usize) -> Self {
         Self { spool, table_groups: std::iter::repeat_with(Vec::new).take(table_groups).collect() }
     }
 
@@ -34,6 +35,18 @@ impl Runs {
             rows.clear();
         }
         Ok(())
+    }
+
+    /// Takes the `builder`'s last rows. Returns the padding that all of its rows need for their bounds.
+    pub(crate) fn extra_padding(
+        &mut self,
+        schema: &Schema,
+        builder: &mut BatchBuilder,
+    ) -> io::Result<Vec<Extra>> {
+        self.take(builder.held())?;
+        builder.extra_padding(|group| {
+            self.merge(group, &RowFormat::new(&schema.table_groups[group].layout))?.distinct_keys()
+        })
     }
 
     /// Begins to read all the rows of a table group, in order.
@@ -72,14 +85,32 @@ impl Merge<'_> {
     pub(super) fn next_chunk(&mut self, len: usize) -> io::Result<Vec<Plane>> {
         let mut rows = Vec::with_capacity(len * self.format.row_words());
         for _ in 0..len {
-            let Some(mut least) = self.cursors.peek_mut() else { break };
-            rows.extend_from_slice(least.row());
-            least.at += self.format.row_words();
-            if !least.refill(self.spool)? {
-                PeekMut::pop(least);
+            if !self.append_next(&mut rows)? {
+                break;
             }
         }
         Ok(self.format.planes(&rows, len))
+    }
+
+    fn distinct_keys(mut self) -> io::Result<usize> {
+        let (mut keys, mut previous, mut row) = (0, Vec::new(), Vec::new());
+        while self.append_next(&mut row)? {
+            keys += usize::from(keys == 0 || !self.format.have_one_key(&previous, &row));
+            std::mem::swap(&mut previous, &mut row);
+            row.clear();
+        }
+        Ok(keys)
+    }
+
+    /// Returns whether there was a row.
+    fn append_next(&mut self, rows: &mut Vec<u64>) -> io::Result<bool> {
+        let Some(mut least) = self.cursors.peek_mut() else { return Ok(false) };
+        rows.extend_from_slice(least.row());
+        least.at += self.format.row_words();
+        if !least.refill(self.spool)? {
+            PeekMut::pop(least);
+        }
+        Ok(true)
     }
 }
 

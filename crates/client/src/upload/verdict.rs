@@ -195,8 +195,13 @@ mod tests {
     fn one_party_s_word_that_a_batch_is_lost_sends_no_rows_again() {
         let (folder, schema) =
             (trefoil_store::Folder::Upload(Default::default()), trefoil_store::Manifest::default().schema);
-        let lost =
-            |content| LostSharing { folder, schema, content: trefoil_store::Digest([content; 32]), year: 1 };
+        let lost = |content| LostSharing {
+            folder,
+            schema,
+            content: trefoil_store::Digest([content; 32]),
+            year: 1,
+            claims_bounds: None,
+        };
         assert_eq!(lost_sharing(&[1, 2, 2].map(|it| Outcome::Lost(lost(it)))), Some(lost(2)));
         assert_eq!(lost_sharing(&[Outcome::Lost(lost(1))]), None);
     }

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
+use trefoil_ingest::Padding;
 use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
 use trefoil_store::recovery::{LOSSES_PER_REPORT, Loss, Lost, StatedChange};
 use trefoil_store::upload::{
@@ -403,11 +404,14 @@ impl UploadSession {
             (receipt_for(&history, batch, fate), batch.clone(), history.last_change_of(name))
         };
         ledger.prepare_receipts(listed_in).await?;
+        let (schema, sizes) = (ledger.schema_of(&batch.manifest).await?, &batch.manifest.sizes);
+        let padding = trefoil_ingest::declared_padding(&schema.version.schema, sizes);
         let sharing = LostSharing {
             folder: batch.folder(),
             schema: batch.manifest.schema,
             content: batch.content,
-            year: trefoil_ingest::declared_year(&batch.manifest.sizes.counts),
+            year: trefoil_ingest::declared_year(&sizes.counts),
+            claims_bounds: (padding == Padding::ToBounds).then_some(true),
         };
         if receipt.fate.withdrawn.is_none() {
             match self.inspect(batch.manifest.datasets).await? {
@@ -616,8 +620,7 @@ impl Ledger {
 pub(crate) fn check_manifest(schema: &Schema, batch: &Batch) -> Result<(), Failure> {
     let schema = &*trefoil_ingest::batch_schema(schema, &batch.manifest.sizes);
     let sizes = trefoil_ingest::batch_sizes(schema, &batch.manifest.sizes.table_rows);
-    let sizes =
-        sizes.and_then(|sizes| trefoil_ingest::with_declared(schema, sizes, &batch.manifest.sizes.counts));
+    let sizes = sizes.and_then(|sizes| trefoil_ingest::with_declared(schema, sizes, &batch.manifest.sizes));
     let sizes = sizes.map_err(|error| Failure::Refused(error.to_string()))?;
     let expected = schema.table_groups.iter().zip(&sizes.table_groups).map(|(table_group, extent)| {
         (

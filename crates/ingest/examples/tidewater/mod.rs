@@ -1,5 +1,6 @@
 //! What a hospital of `workload/analysts/generate.sql` declares of its partitions.
 
+use trefoil_ingest::Padding;
 use trefoil_schema::{Cells, Schema, Sizes};
 
 /// The shares of the values of a listed partition, and those of the years up to `LAST_YEAR`.
@@ -24,7 +25,14 @@ pub fn batch(schema: &Schema, table_rows: Vec<usize>) -> Sizes {
             };
             ((0..values.len()).flat_map(of_value).sum::<f64>() * rows as f64) as usize
         };
-        batch.counts.extend(trefoil_ingest::declared_counts(schema, table, rows, LAST_YEAR + 1, &count));
+        batch.counts.extend(trefoil_ingest::declared_counts(
+            schema,
+            table,
+            rows,
+            LAST_YEAR + 1,
+            Padding::ToBounds,
+            &count,
+        ));
     }
     batch.keys.insert(0, (KEYS_PER_ROW * batch.table_groups[0].rows as f64) as usize);
     batch

@@ -8,7 +8,7 @@
 mod text;
 mod value;
 
-use trefoil_circuits::compare::{less, less_than_constant};
+use trefoil_circuits::compare::{equal, less, less_than_constant};
 use trefoil_circuits::reduce::{any_row, count_rows};
 use trefoil_circuits::word::{all, any};
 use trefoil_gates::{Circuit, Graph, Shape, Wire};
@@ -33,7 +33,7 @@ pub fn check_graph(schema: &Schema, hospital: u32, sizes: &Sizes) -> Graph {
         ];
         let is_bad_row = any(c, &row_faults);
         faults.push(any_row(c, batch.shape, &[is_bad_row]));
-        faults.extend(passed_bounds(c, schema, &batch, sizes));
+        faults.extend(passed_bounds(c, schema, &batch, sizes, table_group));
     }
     let is_good = !any(c, &faults);
     circuit.finish(&[(Shape::single(1), vec![is_good])])
@@ -86,9 +86,24 @@ fn is_out_of_order(c: &mut Circuit, batch: &Stored<'_>) -> Wire {
     less(c, &own, &previous)
 }
 
-/// For each table, and each box of its partitions, whether it has more rows than was declared. Queries size their counters
-/// and their sets by that.
-fn passed_bounds(c: &mut Circuit, schema: &Schema, batch: &Stored<'_>, sizes: &Sizes) -> Vec<Wire> {
+/// The real rows whose key is not that of the row before. Among rows in order, there is one for each distinct key.
+fn begins_key(c: &mut Circuit, batch: &Stored<'_>) -> Wire {
+    let own = batch.wires(batch.layout.key.iter().flat_map(Field::sort_planes));
+    let previous: Vec<Wire> = own.iter().map(|&wire| c.shift_rows(batch.shape, wire, 1)).collect();
+    let (is_same, is_row_zero) = (equal(c, &own, &previous), c.rows_below(batch.shape, 1));
+    let (is_first, is_real) = (c.or(is_row_zero, !is_same), c.xor_all(&batch.tags()));
+    c.and(is_real, is_first)
+}
+
+/// For each table, each box of its partitions and the distinct keys, whether there are more than was declared. Queries
+/// size their counters and their sets by that.
+fn passed_bounds(
+    c: &mut Circuit,
+    schema: &Schema,
+    batch: &Stored<'_>,
+    sizes: &Sizes,
+    table_group: usize,
+) -> Vec<Wire> {
     let mut flags = batch.tags();
     let mut bounds = Vec::from_iter(batch.layout.tables.iter().map(|member| sizes.table_rows[member.table]));
     for member in &batch.layout.tables {
@@ -99,6 +114,10 @@ fn passed_bounds(c: &mut Circuit, schema: &Schema, batch: &Stored<'_>, sizes: &S
                 bounds.push(bound);
             }
         }
+    }
+    if let Some(&keys) = sizes.keys.get(&table_group) {
+        flags.push(begins_key(c, batch));
+        bounds.push(keys);
     }
     let counts = count_rows(c, batch.shape, &flags);
     let passes = |(place, bound): (usize, usize)| {

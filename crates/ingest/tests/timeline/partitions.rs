@@ -104,7 +104,8 @@ fn only_counts_that_an_uploader_could_declare_are_taken() {
     for rows in [2000, 120_000] {
         let honest = batch(&schema, &[(rows, Some("AV"), Some(2020))]).sizes;
         let taken = |counts: &[Counts]| {
-            with_declared(&schema, batch_sizes(&schema, &honest.table_rows).unwrap(), counts)
+            let declared = Sizes { counts: counts.to_vec(), ..honest.clone() };
+            with_declared(&schema, batch_sizes(&schema, &honest.table_rows).unwrap(), &declared)
         };
         assert_eq!(taken(&honest.counts).as_ref(), Ok(&honest));
         assert!(taken(&[]).is_ok());

@@ -241,9 +241,11 @@ async fn check(profile: &Profile, exports: &[&Export], workspace: &Workspace) ->
         println!("{problem}");
         outage = problem.is_transient.then_some(problem);
     };
-    let good_rows: u64 = tokio::task::block_in_place(|| {
-        exports.iter().map(|export| check_export(&schema, hospital, export, workspace, &mut report)).sum()
+    let checked: Vec<_> = tokio::task::block_in_place(|| {
+        exports.iter().map(|export| check_export(&schema, hospital, export, workspace, &mut report)).collect()
     });
+    let good_rows: u64 = checked.iter().map(|export| export.good_rows).sum();
+    checked.iter().flat_map(|export| &export.extra_padding).for_each(|sentence| warn(sentence));
     if let Some(problem) = outage {
         return Err(upload::Failure::from(problem).into());
     }
