@@ -65,6 +65,11 @@ impl Timeline {
         Timeline { sizes: self.sizes.without_derived_structures(), ..self }
     }
 
+    /// The same rows under other `counts`, which may be false.
+    pub fn with_counts(self, schema: &Schema, counts: Vec<Counts>) -> Timeline {
+        Timeline { sizes: Sizes { counts, ..self.sizes }, ..self }.with_every_structure(schema)
+    }
+
     fn with_every_structure(self, schema: &Schema) -> Timeline {
         let Timeline { sizes, mut table_groups } = self.without_structures();
         let sizes = sizes.with_every_structure(schema);
@@ -178,11 +183,14 @@ fn set_planes(schema: &Schema, rows: &SizedSet, planes: &[usize], timeline: &[Pl
         kept.extend(rows.filter(|(_, row)| cells.has(table.cell_of(&listed, row))).map(|(place, _)| place));
     }
     kept.sort_unstable();
-    assert!(kept.len() <= extent.rows, "the set has more rows than its bound");
     let moved = |plane: &Plane| {
         Plane::from_fn(extent.chunks * extent.len, |row| kept.get(row).is_some_and(|&row| plane.get(row)))
     };
-    let all = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect());
+    let mut all = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect());
+    all.insert(
+        layout.overflow_plane(),
+        Plane::from_fn(extent.chunks * extent.len, |_| kept.len() > extent.rows),
+    );
     planes.iter().map(|&plane| all[plane].clone()).collect()
 }
 

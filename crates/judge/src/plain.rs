@@ -81,6 +81,11 @@ impl Plain {
         &self.timeline.sizes
     }
 
+    /// The same, as if batches had declared these `counts`, which may be false.
+    pub fn with_counts(self, counts: Vec<trefoil_schema::Counts>) -> Plain {
+        Plain { timeline: self.timeline.with_counts(&self.schema, counts), ..self }
+    }
+
     /// The same, under a disclosure policy with this least cell, if there is one.
     pub fn guarded(mut self, min_cell: Option<u32>) -> Plain {
         self.options.disclosure = min_cell.map(Disclosure::approved);

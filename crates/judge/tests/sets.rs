@@ -150,6 +150,34 @@ fn generated_queries_are_right_on_sets_of_awkward_partitions() {
     check(&awkward(), 12..20);
 }
 
+#[test]
+fn a_query_on_a_set_fails_if_its_bound_is_false() {
+    let ddl = format!(
+        "{} COMMENT ON INDEX any IS 'trefoil: store encounters WHERE enc_type IN (''ED'', ''IP'')';",
+        trefoil_judge::SCHEMA.split("COMMENT ON INDEX").next().unwrap()
+    );
+    let schema = trefoil_schema::Schema::parse(&ddl, 18).unwrap();
+    let plain = || Plain::new(&schema, &Data::hostile(&schema, 1, 2)).unwrap();
+    let mut counts = plain().sizes().counts.clone();
+    // One stay has no room.
+    counts[0].grids[0].bounds[2] -= 1;
+    let (honest, false_bound) = (plain(), plain().with_counts(counts));
+    let count = |kinds| format!("SELECT COUNT(*) AS n FROM encounters WHERE enc_type IN ({kinds})");
+    let beside_all =
+        format!("SELECT n, m FROM ({}) a, (SELECT COUNT(*) AS m FROM encounters) b", count("'IP'"));
+    // The emergency visits fit their own set, which is cut from one that has lost a row.
+    for sql in [count("'IP'"), count("'ED'"), count("'ED', 'IP'"), beside_all] {
+        for sets in [Sets::Stored, Sets::Working] {
+            for disclosure in [None, Some(Disclosure { suppresses: true, ..Disclosure::approved(1) })] {
+                let options = Options { sets, disclosure, ..honest.options.clone() };
+                honest.run_with(&sql, &options).unwrap();
+                let failure = false_bound.run_with(&sql, &options).err().map(|error| error.to_string());
+                assert!(failure.is_some_and(|it| it.starts_with("a stored bound")), "{sets:?}: {sql}");
+            }
+        }
+    }
+}
+
 /// Self-service also counts those whom a filter leaves out.
 #[test]
 fn the_policy_gives_the_same_on_a_set_as_on_the_timeline() {

@@ -18,8 +18,8 @@ use sqlparser::tokenizer::Token;
 
 use crate::structure::Choice;
 use crate::{
-    Cells, DerivedColumn, Domain, Extent, Field, Order, Schema, Selection, Sizes, Structure, Years, check,
-    ddl, privacy,
+    Cells, DerivedColumn, Domain, Extent, Field, Layout, Order, Schema, Selection, Sizes, Structure, Years,
+    check, ddl, privacy,
 };
 
 /// The word that declares a set.
@@ -53,6 +53,13 @@ pub struct SizedSet {
     /// A bound on the real rows of each of its tables.
     pub table_rows: BTreeMap<usize, usize>,
     pub extent: Extent,
+}
+
+impl Layout {
+    /// The number of a plane that only sets have. It is set in all rows if a false bound has made a cut lose some.
+    pub fn overflow_plane(&self) -> usize {
+        self.planes
+    }
 }
 
 impl Set {
@@ -161,6 +168,7 @@ impl Wanted {
             BTreeSet::from_iter(fields.chain(&layout.key).chain(&layout.order).flat_map(Field::planes));
         planes.extend(self.set.0.keys().map(|&table| layout.member(table).tag));
         planes.extend(layout.first_of_key.into_iter().chain(layout.first_of_order));
+        planes.insert(layout.overflow_plane());
         for (derived, plane) in layout.derived_planes() {
             let is_wanted = match derived {
                 DerivedColumn::Record { table, column, .. } => self.columns.contains(&(table, column)),

@@ -6,12 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::compaction_network::compact_in_strips;
-use trefoil_circuits::compare::{equal_constant, in_range};
+use trefoil_circuits::compare::{equal_constant, in_range, less_than_constant};
+use trefoil_circuits::reduce::{any_row, count_rows};
 use trefoil_circuits::scan::{Direction, any_so_far};
 use trefoil_circuits::sort::compact;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Cells, Datum, DerivedColumn, Encoding, Field, Schema, SizedSet, Sizes, Years};
+use trefoil_schema::{Cells, Datum, DerivedColumn, Encoding, Field, Layout, Schema, SizedSet, Sizes, Years};
 
 use crate::derived::Rows;
 use crate::shape_of;
@@ -96,14 +97,31 @@ impl SetPlanes {
         );
         let wires = compact(c, keep, &wires, shape);
 
-        let mut planes = vec![Wire::ZERO; layout.planes];
+        let mut planes = vec![Wire::ZERO; layout.overflow_plane() + 1];
         for (plane, wire) in moved.into_iter().chain(layout.first_of_key).zip(wires) {
             planes[plane] = wire.inverted_if(Some(plane) == layout.first_of_key);
         }
         let mut rows = Rows { c, layout, shape, planes: &mut planes };
         rows.cut_keys_into_days();
         derived.into_iter().for_each(|(derived, plane)| rows.derive(derived, plane));
+        if wanted.contains(&layout.overflow_plane()) {
+            planes[layout.overflow_plane()] = self.overflow(c, layout, to, keep);
+        }
         Some(SetPlanes { shape, planes: wanted.iter().map(|&plane| (plane, planes[plane])).collect() })
+    }
+
+    /// The [overflow plane](Layout::overflow_plane) of a set that is to `keep` these rows. A set that is cut from one
+    /// which has lost rows may lack them too.
+    fn overflow(&self, c: &mut Circuit, layout: &Layout, to: &SizedSet, keep: Wire) -> Wire {
+        let count = count_rows(c, self.shape, &[keep]);
+        let mut has_overflowed = !less_than_constant(c, &count, to.extent.rows as u128 + 1);
+        if let Some(&earlier) = self.planes.get(&layout.overflow_plane()) {
+            let in_chunks = c.slice(earlier, 0, 1);
+            let earlier = any_row(c, self.shape.with_len(1), &[in_chunks]);
+            has_overflowed = c.or(has_overflowed, earlier);
+        }
+        let in_chunks = c.replicate(has_overflowed, shape_of(to.extent).with_len(1));
+        c.spread(in_chunks, to.extent.len)
     }
 }
 

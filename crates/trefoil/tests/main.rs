@@ -5,6 +5,7 @@ mod alter;
 mod backup;
 mod breakages;
 mod canaries;
+mod caps;
 mod claims;
 mod commands;
 mod console;

@@ -72,7 +72,7 @@ fn totals(visits: Range<u64>, group: fn([u64; 5]) -> u64) -> String {
         .fold("k,n,cost\n".into(), |text, (key, (count, cost))| text + &format!("{key},{count},{cost}\n"))
 }
 
-fn newest_sizes(network: &Network) -> Sizes {
+pub fn newest_sizes(network: &Network) -> Sizes {
     let entries = std::fs::read_dir(network.path().join("party-0/store/log")).unwrap().flatten();
     let newest =
         entries.filter_map(|it| Some((it.path(), decode::<Entry>(&std::fs::read(it.path()).ok()?)?)));

@@ -1,5 +1,6 @@
 //! Batches are encoded, checked and merged on plain bits, over schemas that use every kind of plane.
 
+mod bounds;
 mod changing;
 mod cheating;
 mod correcting;

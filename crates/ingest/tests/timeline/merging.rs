@@ -1,5 +1,7 @@
 //! Merges against the reference timeline, and the reference against the rows that went in.
 
+use std::collections::BTreeSet;
+
 use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
@@ -93,6 +95,8 @@ impl Snapshot {
             assert_eq!(rows.len(), extent.chunks * extent.len);
             assert!(rows[extent.rows..].iter().all(Option::is_none));
             assert!(layout.key.is_none() || decode::is_in_order(&rows));
+            let keys = BTreeSet::from_iter(rows.iter().flatten().map(|row| &row.key));
+            assert!(keys.len() <= self.sizes.most_keys(schema.tables[layout.tables[0].table].table_group));
             let mut previous: Option<&Row> = None;
             for (place, row) in rows.iter().enumerate() {
                 let pair = row.as_ref().zip(std::mem::replace(&mut previous, row.as_ref()));
@@ -114,6 +118,11 @@ impl Snapshot {
         let mut expected = tables.clone();
         expected.iter_mut().chain(&mut found).for_each(|rows| rows.sort());
         assert!(found == expected, "the rows differ");
+        for (set, rows) in (0..schema.table_groups.len()).flat_map(|group| self.sizes.sets_of(group)) {
+            let plane =
+                set.planes.binary_search(&schema.table_groups[rows.table_group].layout.overflow_plane());
+            assert!(!self.table_groups[set.dataset][plane.unwrap()].get(0), "the set has lost rows");
+        }
         for structure in &self.sizes.structures {
             let timeline = &self.table_groups[structure.table_group()];
             let expected = structure_planes(schema, &self.sizes, structure, timeline);

@@ -155,6 +155,8 @@ impl<'a> Search<'a> {
         let ((wires, made), effects, steps) = self.apart(|search| {
             let Lowering { circuit, faults, options, .. } = &mut search.lowering;
             *faults = options.tables.faults(circuit);
+            let overflows = search.overflows(search.at);
+            search.lowering.faults.add(overflows);
             ending(search)
         });
         let table = Table { shape: Shape::single(1), valid: Wire::ONE, columns: BTreeMap::new() };

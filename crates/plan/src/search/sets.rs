@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use trefoil_gates::{Cost, Wire};
+use trefoil_gates::{Cost, Shape, Wire};
+use trefoil_operators::Faults;
 use trefoil_schema::{Set, SizedSet, Sizes};
 use trefoil_sql::Rel;
 use trefoil_structures::SetPlanes;
@@ -16,7 +17,7 @@ use super::contest::Contest;
 use super::{Basis, Method, Part, Search};
 use crate::explain::StepId;
 use crate::general::Orders;
-use crate::lower::Lowering;
+use crate::lower::{Effects, Lowering};
 use crate::reads::{Reads, reads};
 use crate::timeline::{Obstacle, Planned};
 use crate::{Purpose, key_numbers};
@@ -173,8 +174,10 @@ impl<'a> Search<'a> {
         self.go_to(outer);
         let input = input?;
 
+        let mut effects = Effects::default();
+        effects.faults = self.overflows(basis);
         let mut wires = input.wires.clone();
-        wires.extend(input.all_effects(&mut Default::default()).wires());
+        wires.extend(input.all_effects(&mut Default::default()).wires().chain(effects.wires()));
         let (mut planes, mut names) = (Vec::new(), Vec::new());
         for (source, stand_in) in self.sources_of(basis) {
             let wanted = self.lowering.circuit.planes_read(&wires, stand_in);
@@ -184,7 +187,19 @@ impl<'a> Search<'a> {
         self.lowering.orders.note(&input.table, &input.order);
         let (table, wires) = (input.table.clone(), input.wires.clone());
         let method = Method::OnSets { basis, planes, description: names.join(", ") };
-        Ok(self.add(Part { wires, ..Part::new(method, vec![input], table) }))
+        Ok(self.add(Part { wires, effects, ..Part::new(method, vec![input], table) }))
+    }
+
+    /// The fault of a query on this basis if one of its sets has lost rows.
+    pub(super) fn overflows(&mut self, basis: usize) -> Faults {
+        let mut faults = Faults::default();
+        for (Source { rows: SizedSet { table_group, extent, .. }, .. }, stand_in) in self.sources_of(basis) {
+            let Lowering { circuit: c, schema, .. } = &mut self.lowering;
+            let plane = schema.table_groups[table_group].layout.overflow_plane();
+            let has_overflowed = c.stored(stand_in, plane, Shape::new(extent.chunks, extent.len));
+            faults.raise_false_bound(c, has_overflowed);
+        }
+        faults
     }
 
     /// The `wanted` planes of a source, in order to count their cost.
