@@ -56,6 +56,13 @@ COMMENT ON TABLE patients    IS 'trefoil: key (patient_id)';
 COMMENT ON TABLE encounters  IS 'trefoil: key (encounter_id)';
 COMMENT ON TABLE medications IS 'trefoil: key (patient_id, start_date, drug_id)';
 
+-- Caps: no setting has more than its share of a batch's padded rows. A hospital that has more pads its batch until that holds.
+-- So a query about some settings pays only for their share. These fit both generators without further padding.
+COMMENT ON TABLE encounters IS 'trefoil: cap enc_type (ED 24%, IP 17%, OS 11%, TH 14%)';
+
+-- Each merge also keeps these rows as a shorter timeline, on which a query about stays alone runs as it is.
+COMMENT ON INDEX encounters_by_patient IS 'trefoil: store patients, encounters WHERE enc_type = ''IP''';
+
 -- The rest is all that this file has beyond schema.sql.
 --
 -- Partitions make more public: each batch's rough counts by setting and year. docs/security.md says how rough.
@@ -63,6 +70,3 @@ COMMENT ON TABLE medications IS 'trefoil: key (patient_id, start_date, drug_id)'
 COMMENT ON COLUMN encounters.enc_type    IS 'trefoil: partition';
 COMMENT ON COLUMN encounters.admit_date  IS 'trefoil: partition';
 COMMENT ON COLUMN medications.start_date IS 'trefoil: partition';
-
--- Each merge also keeps these rows as a shorter timeline, on which a query about stays alone runs as it is.
-COMMENT ON INDEX encounters_by_patient IS 'trefoil: store patients, encounters WHERE enc_type = ''IP''';

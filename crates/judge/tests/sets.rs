@@ -3,15 +3,18 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use trefoil_judge::{Choices, Class, Data, Oracle, Plain, Verdict, query};
+use trefoil_judge::{Choices, Class, Data, Oracle, Plain, SCHEMA, Verdict, query};
 use trefoil_plan::{Disclosure, Options, Sets, Shuffles};
 
 const PARTITIONED: &str = include_str!("../../../workload/partitioned.sql");
 
+fn without_sets(ddl: &str) -> String {
+    String::from_iter(ddl.split_inclusive('\n').filter(|line| !line.starts_with("COMMENT ON INDEX")))
+}
+
 /// Partitions that can be NULL, of a table with no date, and sets with years and with few columns.
 fn awkward() -> String {
-    let tables = PARTITIONED.split("COMMENT ON INDEX").next().unwrap();
-    let tables = tables
+    let tables = without_sets(PARTITIONED)
         .replace("NOT NULL CHECK (enc_type", "CHECK (enc_type")
         .replace("NOT NULL CHECK (admit_date", "CHECK (admit_date");
     tables + "COMMENT ON COLUMN patients.sex IS 'trefoil: partition';
@@ -145,6 +148,12 @@ fn generated_queries_are_right_on_sets() {
     check(&format!("{PARTITIONED}{more}"), 0..6);
 }
 
+/// The judge's bounds are exact at any size, so each cap is full.
+#[test]
+fn generated_queries_are_right_under_caps_alone() {
+    check(SCHEMA, 20..28);
+}
+
 #[test]
 fn generated_queries_are_right_on_sets_of_awkward_partitions() {
     check(&awkward(), 12..20);
@@ -154,7 +163,7 @@ fn generated_queries_are_right_on_sets_of_awkward_partitions() {
 fn a_query_on_a_set_fails_if_its_bound_is_false() {
     let ddl = format!(
         "{} COMMENT ON INDEX any IS 'trefoil: store encounters WHERE enc_type IN (''ED'', ''IP'')';",
-        trefoil_judge::SCHEMA.split("COMMENT ON INDEX").next().unwrap()
+        without_sets(SCHEMA)
     );
     let schema = trefoil_schema::Schema::parse(&ddl, 18).unwrap();
     let plain = || Plain::new(&schema, &Data::hostile(&schema, 1, 2)).unwrap();
