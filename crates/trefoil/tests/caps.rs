@@ -77,8 +77,8 @@ fn bounds_hold_through_corrections_replacements_refreshes_and_withdrawals() {
     act(&network, 1, "withdraw --batch stays", 0..0, 0).succeeds();
     assert_eq!(stays_and_bounds(&network), [12_200 - 2 - 6, 12_083 + 204, 2048 + 2048]);
 
-    act(&network, 2, "upload --batch anew --refresh visits=visits.csv", 0..4000, 300).succeeds();
-    assert_eq!(stays_and_bounds(&network), [12_300 - 2 - 6, 12_083 + 409, 2048 + 4096]);
+    act(&network, 2, &format!("upload --batch anew --refresh {BOTH}"), 0..4000, 300).succeeds();
+    assert_eq!(stays_and_bounds(&network), [12_300 - 2 - 6, 12_083 + 409, 2048 + 112 + 4096]);
 }
 
 #[test]

@@ -17,7 +17,7 @@ fn file_of(cluster: &Cluster, party: usize, id: &ObjectId) -> std::path::PathBuf
 }
 
 /// Flips the last bit of an object at both its holders.
-fn spoil(cluster: &Cluster, id: &ObjectId) {
+pub(super) fn spoil(cluster: &Cluster, id: &ObjectId) {
     cluster.harm(|| {
         for file in holders_of(id.share).map(|party| file_of(cluster, party, id)) {
             let mut bytes = fs::read(&file).unwrap();

@@ -1,5 +1,6 @@
 //! The ledger of three real parties, under honest and cheating callers and failing disks.
 
+mod bounds;
 pub mod cluster;
 mod corrections;
 mod deletion;
@@ -226,13 +227,28 @@ async fn send_ones_to(
     name: u64,
 ) -> Failure {
     let (submit, objects) = batch_of_ones(cluster, hospital, name);
+    submit_to(parties, cluster, sender, &submit, &objects).await.unwrap_err()
+}
+
+/// Repeats `submit` and sends what is missing of the `objects`, until all these parties have given their receipts.
+async fn submit_to(
+    parties: &[usize],
+    cluster: &Cluster,
+    sender: u32,
+    submit: &upload::Request,
+    objects: &[Object],
+) -> Result<(), Failure> {
     let endpoint = Endpoint::client(&cluster.hospitals[&sender]).unwrap();
     let converse = async |party| -> Result<(), Failure> {
         let client =
             rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, party, Service::Storage);
         loop {
-            let Ok(reply) = client.call(&submit, LONG).await else { continue };
-            let Reply::Missing(missing) = reply? else { continue };
+            let Ok(reply) = client.call(submit, LONG).await else { continue };
+            let missing = match reply? {
+                Reply::Missing(missing) => missing,
+                Reply::Done(_) => return Ok(()),
+                _ => continue,
+            };
             for object in missing {
                 let found = objects.iter().find(|it| it.commitment() == object.commitment);
                 let bytes = found.map(|it| it.bytes().clone()).unwrap_or_default();
@@ -242,7 +258,7 @@ async fn send_ones_to(
             }
         }
     };
-    try_join_all(parties.iter().copied().map(converse)).await.unwrap_err()
+    try_join_all(parties.iter().copied().map(converse)).await.map(drop)
 }
 
 #[tokio::test]
