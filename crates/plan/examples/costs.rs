@@ -1,10 +1,11 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--encounters=N] [--mbit=N] [--delay-ms=N] [--guarded] [--query-bits=N] [--sets=none|stored|working] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--encounters=N] [--nights=N] [--mbit=N] [--delay-ms=N] [--guarded] [--query-bits=N] [--sets=none|stored|working] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
 //! If the schema has partitions, 18 hospitals declare the shares that `workload/analysts/generate.sql` gives them.
+//! `--nights` adds so many small batches of each hospital to the first load. The figures are for each row of them all.
 //! `--obstacles` ranks the causes of sorts by their part of the weighted mean.
 
 #[path = "../../ingest/examples/tidewater/mod.rs"]
@@ -25,6 +26,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Patients, encounters and medications, for each hundred encounters.
 const TABLE_SHARES: [usize; 3] = [10, 100, 15];
+/// A night's rows for each of the first load's: 44,000 for 75 million.
+const NIGHTLY_SHARE: f64 = 44_000.0 / 75_000_000.0;
 
 /// As much as a party's planner has.
 const STACK_BYTES: usize = 256 << 20;
@@ -47,9 +50,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     let schema = Schema::parse(ddl.as_deref().unwrap_or(include_str!("../../../workload/schema.sql")), 18)?;
     let number = |name: &str| option(name).map(str::parse::<u64>).transpose();
     let encounters = number("--encounters=")?.unwrap_or(60_000_000) as usize;
-    let table_rows = TABLE_SHARES.map(|share| encounters * share / 100);
-    let sizes = sizes(&schema, table_rows);
-    let per_row = |count: u64| count as f64 / table_rows.iter().sum::<usize>() as f64;
+    let sizes = sizes(&schema, encounters, number("--nights=")?.unwrap_or(0) as usize);
+    let per_row = |count: u64| count as f64 / sizes.table_rows.iter().sum::<usize>() as f64;
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
         (_, true) => Some(Disclosure { suppresses: true, ..Disclosure::self_service(11) }),
@@ -108,10 +110,22 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// What 18 hospitals of equal size would declare.
-fn sizes(schema: &Schema, table_rows: [usize; 3]) -> Sizes {
-    let batch = tidewater::batch(schema, table_rows.map(|rows| rows.div_ceil(18)).to_vec());
-    Sizes::sum(schema, table_rows.to_vec(), &[(schema, &batch); 18])
+/// A first load from 18 hospitals of equal size, and then some `nights`. In those the largest sends nine times what the
+/// smallest does, so some are too small to claim their caps.
+fn sizes(schema: &Schema, encounters: usize, nights: usize) -> Sizes {
+    let rows = |encounters: usize| TABLE_SHARES.map(|share| encounters * share / 100);
+    let first = tidewater::batch(schema, rows(encounters).map(|rows| rows.div_ceil(18)).to_vec());
+    let weights = || (2..=19).map(|rank| 1.0 / f64::from(rank));
+    let of_night = |weight: f64| {
+        let own = encounters as f64 * NIGHTLY_SHARE * weight / weights().sum::<f64>();
+        tidewater::batch(schema, rows(own as usize).map(trefoil_ingest::padded).to_vec())
+    };
+    let night = Vec::from_iter(weights().map(of_night));
+    let later = || night.iter().cycle().take(nights * night.len());
+    let total =
+        |table: usize| rows(encounters)[table] + later().map(|it| it.table_rows[table]).sum::<usize>();
+    let batches = Vec::from_iter([&first; 18].into_iter().chain(later()).map(|batch| (schema, batch)));
+    Sizes::sum(schema, (0..TABLE_SHARES.len()).map(total).collect(), &batches)
 }
 
 fn weight(text: &str) -> f64 {

@@ -107,3 +107,13 @@ fn whoever_signs_is_told_of_each_change_of_the_caps() {
     assert_eq!(told("IP 8%", ""), ["encounters loses its caps"]);
     assert_eq!(told("IP 8%, ED 20%", "''ED'' 20%, IP 8%"), [""; 0]);
 }
+
+#[test]
+fn the_table_of_patients_lists_the_keys_without_a_declaration() {
+    let omop = include_str!("../../../presets/omop/schema.sql");
+    let lean = format!("{omop}{}", include_str!("../../../presets/omop/lean.sql"));
+    for (ddl, name) in [(WORKLOAD, "patients"), (omop, "person"), (&lean, "person")] {
+        let schema = Schema::parse(ddl, 18).unwrap();
+        assert_eq!(schema.key_table(schema.table(name).unwrap().table_group), schema.table_number(name));
+    }
+}

@@ -10,10 +10,10 @@ const YEARS: [f64; 17] = [
     0.1178, 0.1431, 0.1785, 0.0035,
 ];
 const LAST_YEAR: i32 = 2026;
-/// Its distinct patients, padded, for each of its rows.
-const KEYS_PER_ROW: f64 = 0.084;
+/// For so many rows of `patients`, it pads that table by one.
+const ROWS_PER_UNLISTED_KEY: usize = 20;
 
-/// A batch with so many rows of each table.
+/// A batch with so many rows of each table. No cap binds.
 pub fn batch(schema: &Schema, table_rows: Vec<usize>) -> Sizes {
     let mut batch = Sizes::new(schema, table_rows).without_derived_structures();
     for (table, &rows) in batch.table_rows.iter().enumerate() {
@@ -34,6 +34,7 @@ pub fn batch(schema: &Schema, table_rows: Vec<usize>) -> Sizes {
             &count,
         ));
     }
-    batch.keys.insert(0, (KEYS_PER_ROW * batch.table_groups[0].rows as f64) as usize);
+    batch.keys = trefoil_ingest::claimed_keys(schema, &batch.table_rows);
+    batch.keys.values_mut().for_each(|keys| *keys += *keys / ROWS_PER_UNLISTED_KEY);
     batch
 }

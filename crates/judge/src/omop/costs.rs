@@ -54,7 +54,10 @@ impl Costs {
         let preset = Preset::new(self.concepts, &more)?;
         let sample: Vec<usize> = preset.records(500, self.rows_each, 1).iter().map(Vec::len).collect();
         let total: usize = sample.iter().sum();
-        let sizes = Sizes::new(&preset.schema, sample.iter().map(|rows| rows * self.rows / total).collect());
+        let table_rows = Vec::from_iter(sample.iter().map(|rows| rows * self.rows / total));
+        let keys = trefoil_ingest::claimed_keys(&preset.schema, &table_rows);
+        let sizes =
+            Sizes { keys, ..Sizes::new(&preset.schema, table_rows) }.with_counts(&preset.schema, Vec::new());
         if self.night {
             self.count_night(&preset.schema, &sizes);
         }

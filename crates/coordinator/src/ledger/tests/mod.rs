@@ -246,7 +246,7 @@ async fn submit_to(
             let Ok(reply) = client.call(submit, LONG).await else { continue };
             let missing = match reply? {
                 Reply::Missing(missing) => missing,
-                Reply::Done(_) => return Ok(()),
+                Reply::Added(..) => return Ok(()),
                 _ => continue,
             };
             for object in missing {
