@@ -24,7 +24,7 @@ pub struct Timeline {
 impl Timeline {
     /// The timeline of these rows of each table, from any hospitals. Each table adds `padding`
     /// padding rows, and `chunk_len` is a power of two. It has every structure that can be built at these sizes.
-    /// Each year's count of each partition is exact.
+    /// Each year's count of each partition is exact, and so is the bound on its keys.
     pub fn from_rows(
         schema: &Schema,
         tables: &[Vec<Vec<Datum>>],
@@ -37,8 +37,14 @@ impl Timeline {
         }
         let table_rows = tables.iter().map(|rows| rows.len() + padding).collect();
         let counts = exact_counts(schema, &builder, padding);
-        let batch =
-            builder.finish_as(Sizes { counts, ..Sizes::with_chunk_len(schema, table_rows, |_| chunk_len) });
+        let is_keyed = |&(number, _): &(usize, _)| schema.table_groups[number].layout.key.is_some();
+        let keyed = builder.held().iter().enumerate().filter(is_keyed);
+        let keys = keyed.map(|(number, rows)| (number, rows.distinct_keys())).collect();
+        let batch = builder.finish_as(Sizes {
+            counts,
+            keys,
+            ..Sizes::with_chunk_len(schema, table_rows, |_| chunk_len)
+        });
 
         let table_group = |(layout, chunks): (&Layout, &Vec<Vec<Plane>>)| {
             let joined =
@@ -58,6 +64,11 @@ impl Timeline {
     pub fn without_structures(mut self) -> Timeline {
         self.table_groups.truncate(self.sizes.table_groups.len());
         Timeline { sizes: self.sizes.without_derived_structures(), ..self }
+    }
+
+    /// The same rows under other `counts`, which may be false.
+    pub fn with_counts(self, schema: &Schema, counts: Vec<Counts>) -> Timeline {
+        Timeline { sizes: Sizes { counts, ..self.sizes }, ..self }.with_every_structure(schema)
     }
 
     fn with_every_structure(self, schema: &Schema) -> Timeline {
@@ -173,11 +184,14 @@ fn set_planes(schema: &Schema, rows: &SizedSet, planes: &[usize], timeline: &[Pl
         kept.extend(rows.filter(|(_, row)| cells.has(table.cell_of(&listed, row))).map(|(place, _)| place));
     }
     kept.sort_unstable();
-    assert!(kept.len() <= extent.rows, "the set has more rows than its bound");
     let moved = |plane: &Plane| {
         Plane::from_fn(extent.chunks * extent.len, |row| kept.get(row).is_some_and(|&row| plane.get(row)))
     };
-    let all = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect());
+    let mut all = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect());
+    all.insert(
+        layout.overflow_plane(),
+        Plane::from_fn(extent.chunks * extent.len, |_| kept.len() > extent.rows),
+    );
     planes.iter().map(|&plane| all[plane].clone()).collect()
 }
 
