@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trefoil_bits::{Plane, bits_for};
+use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{
     Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, Order, Schema, Selection, SizedSet, Sizes,
     Structure,
 };
+use trefoil_structures::STORED_RANK_BITS;
 
 use crate::{BatchBuilder, Violation, counts};
 
@@ -23,7 +24,7 @@ pub struct Timeline {
 impl Timeline {
     /// The timeline of these rows of each table, from any hospitals. Each table adds `padding`
     /// padding rows, and `chunk_len` is a power of two. It has every structure that can be built at these sizes.
-    /// Each year's count of each partition is exact.
+    /// Each year's count of each partition is exact, and so is the bound on its keys.
     pub fn from_rows(
         schema: &Schema,
         tables: &[Vec<Vec<Datum>>],
@@ -36,8 +37,14 @@ impl Timeline {
         }
         let table_rows = tables.iter().map(|rows| rows.len() + padding).collect();
         let counts = exact_counts(schema, &builder, padding);
-        let batch =
-            builder.finish_as(Sizes { counts, ..Sizes::with_chunk_len(schema, table_rows, |_| chunk_len) });
+        let is_keyed = |&(number, _): &(usize, _)| schema.table_groups[number].layout.key.is_some();
+        let keyed = builder.held().iter().enumerate().filter(is_keyed);
+        let keys = keyed.map(|(number, rows)| (number, rows.distinct_keys())).collect();
+        let batch = builder.finish_as(Sizes {
+            counts,
+            keys,
+            ..Sizes::with_chunk_len(schema, table_rows, |_| chunk_len)
+        });
 
         let table_group = |(layout, chunks): (&Layout, &Vec<Vec<Plane>>)| {
             let joined =
@@ -57,6 +64,11 @@ impl Timeline {
     pub fn without_structures(mut self) -> Timeline {
         self.table_groups.truncate(self.sizes.table_groups.len());
         Timeline { sizes: self.sizes.without_derived_structures(), ..self }
+    }
+
+    /// The same rows under other `counts`, which may be false.
+    pub fn with_counts(self, schema: &Schema, counts: Vec<Counts>) -> Timeline {
+        Timeline { sizes: Sizes { counts, ..self.sizes }, ..self }.with_every_structure(schema)
     }
 
     fn with_every_structure(self, schema: &Schema) -> Timeline {
@@ -131,7 +143,7 @@ fn exact_counts(schema: &Schema, builder: &BatchBuilder<'_>, padding: usize) -> 
 
 /// The planes that a merge should store for a structure of this `timeline`, by the numbers of its datasets.
 ///
-/// Switches and clustered indexes have no simpler definition than their circuits, so those are evaluated.
+/// Switches, moves and clustered indexes have no simpler definition than their circuits, so those are evaluated.
 pub fn structure_planes(
     schema: &Schema,
     sizes: &Sizes,
@@ -172,15 +184,18 @@ fn set_planes(schema: &Schema, rows: &SizedSet, planes: &[usize], timeline: &[Pl
         kept.extend(rows.filter(|(_, row)| cells.has(table.cell_of(&listed, row))).map(|(place, _)| place));
     }
     kept.sort_unstable();
-    assert!(kept.len() <= extent.rows, "the set has more rows than its bound");
     let moved = |plane: &Plane| {
         Plane::from_fn(extent.chunks * extent.len, |row| kept.get(row).is_some_and(|&row| plane.get(row)))
     };
-    let all = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect());
+    let mut all = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect());
+    all.insert(
+        layout.overflow_plane(),
+        Plane::from_fn(extent.chunks * extent.len, |_| kept.len() > extent.rows),
+    );
     planes.iter().map(|&plane| all[plane].clone()).collect()
 }
 
-/// The ranks and the flags of the order by these `columns`.
+/// The low bits of the ranks, and the flags of the order by these `columns`.
 fn order_planes(layout: &Layout, columns: &[Range<usize>], planes: &[Plane]) -> Vec<Plane> {
     let (rows, first_of_key) =
         (planes[0].len(), &planes[layout.first_of_key.expect("the timeline has a key")]);
@@ -203,7 +218,7 @@ fn order_planes(layout: &Layout, columns: &[Range<usize>], planes: &[Plane]) -> 
         };
         Plane::from_fn(rows, |rank| rank == 0 || seen(rank) != seen(rank - 1))
     };
-    (0..bits_for(rows as u128 - 1)).map(rank_plane).chain((1..=columns.len() + 1).map(firsts)).collect()
+    (0..STORED_RANK_BITS).map(rank_plane).chain((1..=columns.len() + 1).map(firsts)).collect()
 }
 
 /// A table with no index is its batches end to end, so it has padding in the middle too.

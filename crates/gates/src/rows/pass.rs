@@ -3,9 +3,12 @@
 //! A pass deals each chunk's rows into one padded slot for every chunk. A route carries the slots there, and each
 //! chunk then takes its rows out of them in a random order. Both moves follow from the pair's seed alone.
 
-use serde::{Deserialize, Serialize};
-use trefoil_bits::{Line, Prg, lines, swap_in_turn};
+use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+use trefoil_bits::{Line, NOWHERE, Plane, Prg, RandomOrder, lines};
+
+use super::lists::{Listing, SEED_BITS};
 use super::{Overflow, RowOp, surely_at_most};
 use crate::digest::digest;
 use crate::{Circuit, Route, Shape, Wire};
@@ -18,16 +21,26 @@ pub type Seed = [u8; 32];
 pub struct Pass {
     /// The share whose holders make it.
     pub share: usize,
-    /// Tells the shuffles of a job apart.
-    name: [u8; 32],
+    pub(super) source: Source,
     /// Of the rows that are mixed. If that is one chunk, every chunk is mixed by itself.
-    shape: Shape,
+    pub(super) shape: Shape,
     /// The room for the rows that go from one chunk to one chunk.
-    slot: usize,
+    pub(super) slot: usize,
     /// Whether it fills the slots, or empties them.
-    deals: bool,
+    pub(super) deals: bool,
     /// Whether it takes the rows back from where that move put them.
-    undoes: bool,
+    pub(super) undoes: bool,
+}
+
+/// How the two movers know where the rows go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Source {
+    /// By their seed of the job, and this name, which tells the job's shuffles apart.
+    Job([u8; 32]),
+    /// By the seed of a stored move, which is the one control.
+    Seed,
+    /// By a list of a stored move, which is the one control.
+    List(Listing),
 }
 
 /// What a pass draws for the whole table. It takes several random bits for every row of every chunk, so it is worth keeping.
@@ -55,10 +68,10 @@ impl Circuit {
     fn passes(&mut self, shape: Shape, key: &[Wire], wires: Vec<Wire>, undoes: bool) -> Vec<Wire> {
         assert!(shape.chunks.is_power_of_two());
         let slot = surely_at_most(shape.len.div_ceil(shape.chunks)).next_multiple_of(64).min(shape.len);
-        let (name, route) = (digest(&(shape, key)), Route::exchange(shape.chunks, slot, slot));
+        let (source, route) = (Source::Job(digest(&(shape, key))), Route::exchange(shape.chunks, slot, slot));
         let shares = if undoes { [2, 1, 0] } else { [0, 1, 2] };
         shares.into_iter().fold(wires, |mut wires, share| {
-            let step = |deals| RowOp::Permute(Pass { share, name, shape, slot, deals, undoes });
+            let step = |deals| RowOp::Permute(Pass { share, source, shape, slot, deals, undoes });
             if shape.chunks > 1 {
                 let dealt = self.on_rows(step(!undoes), &[], shape, &wires);
                 wires = dealt.into_iter().map(|wire| self.route(&route, &[wire])).collect();
@@ -79,10 +92,11 @@ impl Circuit {
     }
 
     fn passes_in_chunks(&mut self, shape: Shape, key: &[Wire], wires: Vec<Wire>, undoes: bool) -> Vec<Wire> {
-        let (name, each) = (digest(&("each chunk alone", shape, key)), Shape::single(shape.len));
+        let (source, each) =
+            (Source::Job(digest(&("each chunk alone", shape, key))), Shape::single(shape.len));
         let shares = if undoes { [2, 1, 0] } else { [0, 1, 2] };
         shares.into_iter().fold(wires, |wires, share| {
-            let pass = Pass { share, name, shape: each, slot: shape.len, deals: false, undoes };
+            let pass = Pass { share, source, shape: each, slot: shape.len, deals: false, undoes };
             self.on_rows(RowOp::Permute(pass), &[], shape, &wires)
         })
     }
@@ -91,17 +105,57 @@ impl Circuit {
 impl Pass {
     /// The passes of a shuffle that spans chunks.
     pub const IN_A_SHUFFLE: u64 = 6;
-    /// The rows, the seed of the weights, the proof's first table, its challenge, the second table, and the verdict.
-    pub const FLIGHTS: u32 = 6;
+    /// Of one move. Its proofs take their steps in later flights.
+    pub const FLIGHTS: u32 = 1;
 
     /// The rows in a chunk after the move.
     pub fn result_len(&self) -> usize {
-        if self.deals != self.undoes { self.shape.chunks * self.slot } else { self.shape.len }
+        let to = if let Source::List(listing) = self.source { listing.to } else { self.shape };
+        match (self.deals, self.undoes) {
+            (true, false) => to.chunks * self.slot,
+            (false, false) => to.len,
+            (false, true) => self.shape.chunks * self.slot,
+            (true, true) => self.shape.len,
+        }
     }
 
-    /// What the moves of all chunks have in common.
+    /// The seed to [draw](Pass::draw) from, given the movers' seed `of_job` and their share of the `controls`.
+    /// `None` if the pass is [listed](Pass::listed).
+    pub fn seed(&self, of_job: Option<&Seed>, controls: &[&Plane]) -> Option<Seed> {
+        match self.source {
+            Source::Job(_) => Some(*of_job.expect("a job that shuffles has seeds")),
+            Source::Seed => {
+                let mut seed = Seed::default();
+                seed[..SEED_BITS / 8].copy_from_slice(controls[0].as_bytes());
+                Some(seed)
+            }
+            Source::List(_) => None,
+        }
+    }
+
+    /// As [`Pass::destinations`], for a pass that follows a `list`.
+    pub fn listed(&self, list: &Plane) -> Vec<u32> {
+        let Source::List(listing) = self.source else { unreachable!("the pass has a seed") };
+        let places = if self.deals { listing.dealt(list) } else { listing.collected(list) };
+        if self.undoes { self.origins(places) } else { places }
+    }
+
+    /// The inverse of the `destinations` of the move that this one undoes.
+    fn origins(&self, destinations: Vec<u32>) -> Vec<u32> {
+        let mut origins = vec![NOWHERE; Pass { undoes: false, ..self.clone() }.result_len()];
+        for (place, row) in destinations.into_iter().zip(0..) {
+            if place != NOWHERE {
+                origins[place as usize] = row;
+            }
+        }
+        origins
+    }
+
+    /// What the moves of all chunks have in common. **Snapshots store seeds, so what one stands for changes only with
+    /// [`StoredMove::VERSION`](super::StoredMove::VERSION).**
     pub fn draw(&self, seed: &Seed) -> Result<Draw, Overflow> {
-        let key = blake3::Hasher::new_keyed(seed).update(&self.name).update(&[self.share as u8]).finalize();
+        let name = if let Source::Job(name) = self.source { name } else { [0; 32] };
+        let key = blake3::Hasher::new_keyed(seed).update(&name).update(&[self.share as u8]).finalize();
         let prg = Prg::new(key.as_bytes().first_chunk().expect("a hash is longer than a key"));
         let counts = counts(&mut Dice::new(&prg, 0), self.shape);
         if counts.iter().flatten().any(|&count| count > self.slot) {
@@ -112,34 +166,84 @@ impl Pass {
 
     /// For each row of a chunk, its place after the move. The padding of slots is made as zeros, and has no place after.
     pub fn destinations(&self, draw: &Draw, chunk: usize) -> Vec<u32> {
-        if self.undoes {
-            let done = Pass { undoes: false, ..self.clone() };
-            let mut origins = vec![u32::MAX; done.result_len()];
-            for (place, row) in done.destinations(draw, chunk).into_iter().zip(0..) {
-                if place != u32::MAX {
-                    origins[place as usize] = row;
-                }
-            }
-            return origins;
-        }
-        let Draw { prg, counts } = draw;
-        let mut dice = Dice::new(prg, 1 + 2 * chunk as u64 + u64::from(self.deals));
-        let rows_of = |(slot, count): (usize, usize)| slot * self.slot..slot * self.slot + count;
+        let (Draw { prg, counts }, Shape { chunks, len }) = (draw, self.shape);
+        let stream = 1 + 2 * chunk as u64 + u64::from(self.deals);
+        let count =
+            |other: usize| if self.deals { counts[chunk][other] } else { counts[other][chunk % chunks] };
+        let filled = Vec::from_iter((0..chunks).map(|at| at * self.slot..at * self.slot + count(at)));
         if self.deals {
-            let mut places = Vec::with_capacity(self.shape.len);
-            for rows in counts[chunk].iter().copied().enumerate().map(rows_of) {
-                places.extend(rows.start as u32..rows.end as u32);
-            }
-            return dice.shuffled(places);
+            let slots = slots_of_rows(prg, stream, &filled);
+            let starts = filled.iter().map(|places| places.start as u32).collect();
+            return if self.undoes {
+                undealt(&slots, starts, chunks * self.slot)
+            } else {
+                dealt(&slots, starts)
+            };
         }
-        let places = dice.shuffled((0..self.shape.len as u32).collect());
-        let (mut destinations, mut rest) = (vec![u32::MAX; self.shape.chunks * self.slot], &places[..]);
-        for rows in counts.iter().map(|to| to[chunk % to.len()]).enumerate().map(rows_of) {
-            let count = rows.len();
-            destinations[rows].copy_from_slice(rest.split_off(..count).expect("the counts add up"));
+        let (order, mut list) = (RandomOrder { prg, stream }, Vec::with_capacity(chunks * self.slot));
+        if self.undoes {
+            filled.iter().for_each(|places| list.extend(places.start as u32..places.end as u32));
+            order.undo(&mut list);
+            return list;
         }
-        destinations
+        order.numbers(len, &mut list);
+        list.resize(chunks * self.slot, NOWHERE);
+        filled.iter().rfold(len, |end, places| {
+            list.copy_within(end - places.len()..end, places.start);
+            list[places.end..places.start + self.slot].fill(NOWHERE);
+            end - places.len()
+        });
+        list
     }
+}
+
+/// For each row, the next place in its slot, of which `next` has the first.
+fn dealt(slots: &[u16], mut next: Vec<u32>) -> Vec<u32> {
+    let next = &mut next[..];
+    let place = |&slot: &u16| {
+        let next = &mut next[usize::from(slot)];
+        std::mem::replace(next, next.wrapping_add(1))
+    };
+    slots.iter().map(place).collect()
+}
+
+/// The inverse list, of `len` places.
+fn undealt(slots: &[u16], mut next: Vec<u32>, len: usize) -> Vec<u32> {
+    let mut origins = vec![NOWHERE; len];
+    for (row, &slot) in slots.iter().enumerate() {
+        let next = &mut next[usize::from(slot)];
+        origins[std::mem::replace(next, next.wrapping_add(1)) as usize] = row as u32;
+    }
+    origins
+}
+
+/// A slot for each row of a chunk, so that each slot has just the rows for its `filled` places.
+///
+/// Every row first gets a random slot, about uniformly. Rows are then drawn at random, and each whose slot has too many goes to one with too
+/// few. No step tells one row from another, so all ways to fill the slots are equally likely.
+fn slots_of_rows(prg: &Prg, stream: u64, filled: &[Range<usize>]) -> Vec<u16> {
+    let (len, mut dice) = (filled.iter().map(Range::len).sum(), Dice::new(prg, stream));
+    assert!(filled.len() <= 1 << 16, "a slot's number has 16 bits");
+    let (mut slots, mut held) = (Vec::<u16>::with_capacity(len), vec![0; filled.len()]);
+    while slots.len() < len {
+        let drawn: &[u16] = bytemuck::cast_slice(dice.words(len - slots.len()));
+        let held = &mut held[..];
+        slots.extend(drawn.iter().take(len - slots.len()).map(|&bits| {
+            let slot = (usize::from(bits) * held.len()) >> 16;
+            held[slot] = usize::wrapping_add(held[slot], 1);
+            slot as u16
+        }));
+    }
+    for (slot, places) in filled.iter().enumerate() {
+        while held[slot] < places.len() {
+            let own = &mut slots[dice.below(len)];
+            if held[usize::from(*own)] > filled[usize::from(*own)].len() {
+                held[usize::from(*own)] -= 1;
+                (*own, held[slot]) = (slot as u16, held[slot] + 1);
+            }
+        }
+    }
+    slots
 }
 
 /// How many rows a uniform permutation takes from each chunk to each chunk.
@@ -148,9 +252,20 @@ impl Pass {
 /// places at random. No step tells one row from another, so all ways to fill the chunks are equally likely.
 fn counts(dice: &mut Dice<'_>, shape: Shape) -> Vec<Vec<usize>> {
     let mut spray = || {
-        (0..shape.chunks.ilog2()).fold(vec![shape.len], |counts, _| {
-            counts.into_iter().map(|rows| (rows, dice.heads(rows))).flat_map(|(n, k)| [k, n - k]).collect()
-        })
+        // Coins choose among a power of two of chunks. The rows that they send beyond the last are sent again.
+        let (mut sent, mut left) = (vec![0; shape.chunks], shape.len);
+        while left > 0 {
+            let counts = (0..shape.chunks.next_power_of_two().ilog2()).fold(vec![left], |counts, _| {
+                counts
+                    .into_iter()
+                    .map(|rows| (rows, dice.heads(rows)))
+                    .flat_map(|(n, k)| [k, n - k])
+                    .collect()
+            });
+            sent.iter_mut().zip(&counts).for_each(|(sent, count)| *sent += count);
+            left = counts[shape.chunks..].iter().sum();
+        }
+        sent
     };
     let mut counts: Vec<Vec<usize>> = (0..shape.chunks).map(|_| spray()).collect();
     let (mut turned_out, mut free) = (Vec::new(), Vec::new());
@@ -220,20 +335,9 @@ impl<'a> Dice<'a> {
         heads
     }
 
-    /// Fisher and Yates's method. Many places are drawn before their swaps, so that the waits for memory overlap.
+    /// Fisher and Yates's method.
     fn shuffled<T>(&mut self, mut items: Vec<T>) -> Vec<T> {
-        let (mut first, mut places) = (1, [0; 8 * Dice::LINES]);
-        while first < items.len() {
-            let mut drawn = 0;
-            for &word in self.words(items.len() - first) {
-                if let Some(place) = scaled_below(word, first + drawn + 1) {
-                    places[drawn] = place;
-                    drawn += 1;
-                }
-            }
-            swap_in_turn(&mut items, first, &places[..drawn]);
-            first += drawn;
-        }
+        (1..items.len()).for_each(|last| items.swap(last, self.below(last + 1)));
         items
     }
 }
@@ -259,7 +363,7 @@ mod tests {
     fn permutation(shape: Shape, slot: usize, seed: u32) -> Result<Vec<usize>, Overflow> {
         let seed = *blake3::hash(&seed.to_le_bytes()).as_bytes();
         let moves = |deals| -> Result<Vec<Vec<u32>>, Overflow> {
-            let pass = Pass { share: 0, name: [0; 32], shape, slot, deals, undoes: false };
+            let pass = Pass { share: 0, source: Source::Seed, shape, slot, deals, undoes: false };
             let draw = pass.draw(&seed)?;
             Ok((0..shape.chunks).map(|chunk| pass.destinations(&draw, chunk)).collect())
         };
@@ -273,7 +377,9 @@ mod tests {
 
     #[test]
     fn one_pass_makes_every_order_of_the_whole_table_equally_often() {
-        for (shape, orders) in [(Shape::new(2, 3), 720), (Shape::new(4, 1), 24), (Shape::new(2, 2), 24)] {
+        for (shape, orders) in [(2, 3, 720), (4, 1, 24), (2, 2, 24), (3, 2, 720), (5, 1, 120)]
+            .map(|(chunks, len, orders)| (Shape::new(chunks, len), orders))
+        {
             let mut seen = BTreeMap::<Vec<usize>, f64>::new();
             for seed in 0..40 * 720 {
                 *seen.entry(permutation(shape, shape.len, seed).unwrap()).or_default() += 1.0;
@@ -286,14 +392,19 @@ mod tests {
     }
 
     #[test]
-    fn drawing_many_places_at_once_gives_the_same_order_as_one_by_one() {
-        let prg = Prg::new(&[5; 16]);
-        for len in [0, 1, 2, 512, 513, 5000] {
-            let (mut dice, mut expected) = ([(); 2].map(|()| Dice::new(&prg, 1)), Vec::from_iter(0..len));
-            assert_eq!(dice[0].word(), dice[1].word());
-            (1..len).for_each(|last| expected.swap(last, dice[0].below(last + 1)));
-            assert_eq!(dice[1].shuffled(Vec::from_iter(0..len)), expected);
-            assert_eq!(dice[0].word(), dice[1].word());
+    fn each_move_is_undone_by_its_inverse() {
+        let (shape, slot) = (Shape::new(8, 5000), surely_at_most(625));
+        for deals in [true, false] {
+            let [there, back] = [false, true].map(|undoes| {
+                let pass = Pass { share: 0, source: Source::Seed, shape, slot, deals, undoes };
+                pass.destinations(&pass.draw(&[7; 32]).unwrap(), 3)
+            });
+            for (one, other) in [(&there, &back), (&back, &there)] {
+                let moved = Vec::from_iter(one.iter().zip(0..).filter(|(to, _)| **to != NOWHERE));
+                assert!(
+                    moved.len() == shape.len && moved.iter().all(|&(&to, row)| other[to as usize] == row)
+                );
+            }
         }
     }
 
