@@ -4,7 +4,7 @@ use crate::{Cost, Moves};
 
 /// To take a row through one pass of a shuffle, and to prove that, is as much work as so many products. It was measured
 /// on narrow rows: 19 ns a row, and 0.43 ns for half of a gate. See `journal/one-search.md`.
-const PRODUCTS_PER_MOVED_ROW: u128 = 44;
+pub const PRODUCTS_PER_MOVED_ROW: u64 = 44;
 
 /// A party of the default size has memory for tasks that move so many bits at once: 3 bytes for each, and 6 GB beside the
 /// outputs that wait.
@@ -75,7 +75,7 @@ impl CostModel {
 
     /// A counted cost as one number.
     pub fn weigh_counted(self, cost: Cost) -> u64 {
-        let products = u128::from(cost.products) + u128::from(cost.moves.rows) * PRODUCTS_PER_MOVED_ROW;
+        let products = u128::from(cost.products) + u128::from(cost.moves.rows) * u128::from(PRODUCTS_PER_MOVED_ROW);
         let time_ps =
             u128::from(cost.gates) * u128::from(self.bit_ps) + products * u128::from(self.product_ps);
         self.weigh(

@@ -197,7 +197,7 @@ impl Program {
     }
 
     /// The rows and the planes of each pass of a shuffle.
-    pub(crate) fn passes(&self) -> impl Iterator<Item = (usize, usize)> {
+    pub fn passes(&self) -> impl Iterator<Item = (usize, usize)> {
         self.steps.iter().filter_map(|step| match step {
             Step::Rows(step) if matches!(*step.op, RowOp::Permute(_)) => Some((step.len, step.to.len())),
             _ => None,

@@ -122,6 +122,41 @@ pub struct Progress {
     /// Whether some of its work is in the store, so that it can go on after an outage of up to [`MAX_OUTAGE`].
     #[n(3)]
     pub has_checkpoints: bool,
+    /// While it waits to begin: why. An older coordinator does not say.
+    #[n(4)]
+    pub waits_for: Option<Wait>,
+}
+
+impl Progress {
+    /// Why the query has not begun, if it is in the queue.
+    pub fn queue_notice(&self) -> Option<String> {
+        let reason = match self.waits_for {
+            None | Some(Wait::Workers) => "",
+            Some(Wait::Room) => ", for memory or scratch space",
+            Some(Wait::Lane) => ", since expensive queries run one at a time",
+            Some(Wait::Lull) => ", for a quiet moment, since it needs most of the memory",
+        };
+        self.queued_behind.map(|ahead| format!("behind {ahead} other jobs{reason}"))
+    }
+}
+
+/// What a job waits for before it begins. It follows from public sizes alone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(index_only)]
+pub enum Wait {
+    /// More urgent jobs keep the workers busy.
+    #[default]
+    #[n(0)]
+    Workers,
+    /// Other jobs have the memory or the scratch space that it needs.
+    #[n(1)]
+    Room,
+    /// It is expensive, and another expensive query comes first.
+    #[n(2)]
+    Lane,
+    /// It needs more than the lane's part of the memory, and cheaper queries keep coming.
+    #[n(3)]
+    Lull,
 }
 
 /// Why a party gives no result.

@@ -7,6 +7,7 @@ use trefoil_wire::{PARTIES, mesh};
 
 use crate::job::JobId;
 use crate::links::ImpairedLink;
+use crate::query::Wait;
 use crate::summary::TaskIndex;
 
 /// One run of one worker.
@@ -106,8 +107,8 @@ pub struct Priority {
     pub is_long: bool,
     /// Whether it should leave cores idle rather than slow a short job.
     pub stands_back: bool,
-    /// Whether it has yet to be admitted.
-    pub is_queued: bool,
+    /// What it waits for, if it has yet to be admitted.
+    pub waits_for: Option<Wait>,
 }
 
 /// How far a job's threads lower their priority with the operating system. That lasts until their attempts end.

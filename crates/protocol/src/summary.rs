@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use trefoil_gates::{Graph, Stage, Task};
+use trefoil_gates::{Graph, PRODUCTS_PER_MOVED_ROW, Stage, Task};
 
 use crate::job::Class;
 
@@ -24,6 +24,8 @@ pub struct GraphSummary {
     pub is_merge: bool,
     /// The memory that its programs take at each worker that runs any of its tasks.
     pub plan_bytes: u64,
+    /// The rows of the largest stored table that it could read. They say what a cheap job costs on this network.
+    pub table_rows: u64,
 }
 
 /// The tasks of one stage, and what each of them costs.
@@ -75,10 +77,11 @@ impl TaskCost {
         // Before its gates, a merge's task holds whole stored planes: both shares, and one as it came from the store.
         let cut_bits = if *class == Class::Background { stage.stored_bits_cut(stage.chunks / 2) } else { 0 };
         let loading_bytes = 3 * cut_bits.div_ceil(8) as u64;
+        let moved_rows: u64 = program.passes().map(|(rows, _)| rows as u64).sum();
         Self {
             working_bytes: Self::FIXED_BYTES + copied_bytes + cost.peak_memory_bytes.max(loading_bytes),
             output_bytes,
-            work: program.products() + input_bytes + output_bytes,
+            work: program.products() + moved_rows * PRODUCTS_PER_MOVED_ROW + input_bytes + output_bytes,
             sent_bytes: cost.bytes,
             rounds: cost.rounds,
             proof_flights: cost.proof_flights,
@@ -176,12 +179,18 @@ impl GraphSummary {
         self.waiting_bytes().into_iter().max().unwrap_or(0)
     }
 
-    /// Those bytes at the end of each stage. What a merge stores, and no task reads, does not wait.
-    pub fn waiting_bytes(&self) -> Vec<u64> {
+    /// For each stage, the last that reads from it; or itself, if none does.
+    pub fn last_readers(&self) -> Vec<usize> {
         let mut last_read_in: Vec<usize> = (0..self.stages.len()).collect();
         for task in &self.tasks {
             task.inputs.iter().for_each(|&input| last_read_in[self.tasks[input].stage] = task.stage);
         }
+        last_read_in
+    }
+
+    /// The bytes of outputs that wait at the end of each stage. What a merge stores, and no task reads, does not wait.
+    pub fn waiting_bytes(&self) -> Vec<u64> {
+        let last_read_in = self.last_readers();
         let bytes = |stage: usize| {
             let StageSummary { tasks, cost } = &self.stages[stage];
             let waits = |&task: &TaskIndex| !self.is_merge || self.tasks[task].first_reader.is_some();

@@ -151,9 +151,10 @@ impl Queries {
                 _ = &mut cancel => return Err(Error::new(CANCELLED, "canceling statement due to user request")),
                 () = tokio::time::sleep(NOTICE_EVERY) => {}
             }
-            let text = match *self.progress.borrow() {
-                Progress { queued_behind: Some(ahead), .. } => format!("waiting behind {ahead} other jobs"),
-                Progress { done, total, .. } => format!("{done} of {total} tasks are done"),
+            let progress @ Progress { done, total, .. } = *self.progress.borrow();
+            let text = match progress.queue_notice() {
+                Some(queue) => format!("waiting {queue}"),
+                None => format!("{done} of {total} tasks are done"),
             };
             client.send(notice(text)).await.map_err(gone)?;
         }

@@ -1,11 +1,17 @@
-//! Whether a job may begin, and where it keeps the outputs that wait for their readers.
+//! Whether a job may begin or grow, and where it keeps the outputs that wait for their readers.
+//!
+//! Outputs wait in the workers' memory, and only those that do not fit there go to the store. A job is *promised* the most
+//! that it will yet hold. A promise binds the larger jobs, and no smaller one: that may take any room which is not in use.
+//! So the smallest job that has begun can always finish, and then the next, and nobody waits for a large job's later peak.
 
 use std::time::Duration;
 
-use crate::fleet::{Fleet, WORKING_BYTES_PER_CORE};
+use trefoil_protocol::summary::{GraphSummary, TaskIndex};
+
+use crate::fleet::Fleet;
 use crate::job::{Job, Size};
 
-/// The bounds of [`time_at_risk`].
+/// A shorter job is not worth checkpointing, and any job is once it has run for the longer time.
 const MIN_TIME_AT_RISK: Duration = Duration::from_secs(10);
 const MAX_TIME_AT_RISK: Duration = Duration::from_secs(60);
 /// Laying a byte out, hashing, writing and reading it is as much work as so many products.
@@ -15,71 +21,150 @@ const CHECKPOINT_PAYBACK: u32 = 25;
 /// A merge whose outputs are smaller than this checkpoints them, since that costs next to nothing. Otherwise faults
 /// that come faster than a whole merge would keep uploads waiting for as long as they last.
 const SMALL_MERGE_BYTES: u64 = 32 << 20;
-/// The shares of the workers' memory for the outputs of short jobs, and of long ones, that do not checkpoint.
-const SHORT_OUTPUTS_SHARE: f64 = 0.5;
-const LONG_OUTPUTS_SHARE: f64 = 0.2;
-
+/// A check or a merge whose outputs would take more of the memory than this checkpoints them all.
+const BACKGROUND_OUTPUTS_SHARE: f64 = 0.2;
 /// The share of the smallest worker's memory for the plans of short queries, and again for those of long ones.
 const PLANS_SHARE: f64 = 0.125;
 
-/// Where a job's outputs wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Storage {
-    Memory,
-    Checkpoints,
+/// Bytes of outputs, in the workers' memory and in the store.
+#[derive(Clone, Copy, Default)]
+pub struct Space {
+    pub memory: u64,
+    pub store: u64,
 }
 
-/// Where `job` should keep its outputs, or `None` if it has to wait until some of the `others` have ended.
-pub fn admit<'a>(job: &Job, others: impl Iterator<Item = &'a Job> + Clone, fleet: &Fleet) -> Option<Storage> {
-    let needed = job.size.peak_output_bytes;
-    let in_memory =
-        promised_bytes(others.clone().filter(|it| it.is_long() == job.is_long()), Storage::Memory);
-    let in_store = promised_bytes(others, Storage::Checkpoints);
-    let memory_room = room_for_outputs(job, fleet);
+impl Space {
+    fn total(self) -> u64 {
+        self.memory.saturating_add(self.store)
+    }
 
-    let has_memory = in_memory + needed <= memory_room;
-    // A coordinator refuses a query that its store could never hold, and a merge has to be tried in any case.
-    let has_store = in_store + needed <= fleet.store_room_bytes() || job.is_background();
-    let prefers_store = fleet.time_alone(&job.size) > time_at_risk(job, fleet)
-        || job.summary().is_merge && needed < SMALL_MERGE_BYTES
-        || !has_memory && (job.is_long() || job.is_background() || needed > memory_room);
-    if prefers_store && has_store {
-        Some(Storage::Checkpoints)
-    } else if has_memory {
-        Some(Storage::Memory)
-    } else if in_memory + in_store > 0 {
-        None
-    } else if needed <= fleet.memory_bytes() / 2 {
-        Some(Storage::Memory)
-    } else {
-        Some(Storage::Checkpoints)
+    fn less(self, taken: Self) -> Self {
+        Self { memory: self.memory.saturating_sub(taken.memory), store: self.store.saturating_sub(taken.store) }
     }
 }
 
-/// The memory for the outputs of `job`, with those of the others of its kind.
-fn room_for_outputs(job: &Job, fleet: &Fleet) -> u64 {
-    let share = |share: f64| (share * fleet.memory_bytes() as f64) as u64;
-    // Such a query is long as soon as cheaper ones arrive.
-    let is_dear = fleet.time_alone(&job.size) > MIN_TIME_AT_RISK;
-    match (job.is_background(), job.is_long() || is_dear) {
-        (true, _) => share(LONG_OUTPUTS_SHARE),
-        (false, true) => {
-            let working_bytes = WORKING_BYTES_PER_CORE.saturating_mul(fleet.cores());
-            share(LONG_OUTPUTS_SHARE).max(fleet.long_jobs_bytes().saturating_sub(working_bytes))
+/// How much of a job's outputs wait at each of its stages, if those run in order.
+#[derive(Default)]
+pub struct Profile {
+    waiting_bytes: Vec<u64>,
+    /// For each stage, the most that waits at any time from then on.
+    later_peak_bytes: Vec<u64>,
+    /// For each stage, the most that waits while its own outputs do.
+    lifetime_peak_bytes: Vec<u64>,
+}
+
+impl Profile {
+    pub fn of(summary: &GraphSummary) -> Self {
+        let waiting_bytes = summary.waiting_bytes();
+        let peak = |(first, last): (usize, usize)| waiting_bytes[first..=last].iter().copied().fold(0, u64::max);
+        let stages = 0..waiting_bytes.len();
+        Self {
+            later_peak_bytes: stages.clone().map(|stage| peak((stage, stages.end - 1))).collect(),
+            lifetime_peak_bytes: summary.last_readers().into_iter().enumerate().map(peak).collect(),
+            waiting_bytes,
         }
-        (false, false) => share(SHORT_OUTPUTS_SHARE),
+    }
+
+    pub fn peak_bytes_from(&self, stage: usize) -> u64 {
+        self.later_peak_bytes.get(stage).copied().unwrap_or(0)
     }
 }
 
-/// A job that would take longer than this alone, rounds and bandwidth included, checkpoints every task. A shorter one
-/// makes again what a fault has lost.
-fn time_at_risk(job: &Job, fleet: &Fleet) -> Duration {
+/// Where a job that has been admitted keeps its outputs. It is worked out afresh in each pass.
+#[derive(Clone, Copy)]
+pub struct Grant {
+    /// Outputs beyond so many bytes go to the store.
+    memory_bytes: u64,
+    /// Whether they all do, so that a fault costs little.
+    pub checkpoints_all: bool,
+    /// No task is placed in a stage at which more than this would wait.
+    max_waiting_bytes: u64,
+    /// Whether its peak fits beside the others.
+    pub fits: bool,
+    /// Whether it needs more than the lane has, and waits until nobody else needs that.
+    pub awaits_lull: bool,
+}
+
+impl Grant {
+    /// `is_ahead` says which other jobs' promises bind it, beside those of the smaller ones.
+    pub fn of<'a>(
+        job: &Job,
+        others: impl Iterator<Item = &'a Job> + Clone,
+        is_ahead: impl Fn(&Job) -> bool,
+        fleet: &Fleet,
+    ) -> Self {
+        let others = others.filter(|other| other.grant.is_some() && !other.finished && !std::ptr::eq(job, *other));
+        let binds = |other: &&Job| other.turn_for_room() < job.turn_for_room() || is_ahead(other);
+        let all = Space { memory: fleet.outputs_bytes(job.is_long()), store: fleet.store_room_bytes() };
+        // It waits for the jobs that bind it, and makes do with what the others leave.
+        let in_the_end = others.clone().filter(|other| !binds(other)).map(|other| other.held).fold(all, Space::less);
+        let now = others.clone().filter(binds).map(promise).fold(in_the_end, Space::less);
+
+        let peak_bytes = job.peak_bytes_left();
+        let own_bytes = if job.is_confined { fleet.lane_outputs_bytes() } else { u64::MAX };
+        let checkpoints_all = job.grant.is_some_and(|grant| grant.checkpoints_all)
+            || must_checkpoint(job, now.memory, fleet) && (peak_bytes <= now.store || job.is_background());
+        let memory_bytes = match checkpoints_all {
+            true => 0,
+            false => in_the_end.memory.min(own_bytes.max(peak_bytes.saturating_sub(in_the_end.store))),
+        };
+        let store_bytes = if job.is_background() { u64::MAX } else { now.store };
+        let mut room_bytes = if memory_bytes <= now.memory { memory_bytes.saturating_add(store_bytes) } else { now.memory };
+        if others.clone().all(|other| job.has_begun() && !binds(&other)) {
+            // Nothing would come of waiting. A coordinator refuses a query that could never fit.
+            room_bytes = u64::MAX;
+        }
+        // One that has already been lent more than its own is best got over with.
+        let lane_bytes = own_bytes.saturating_add(in_the_end.store);
+        let awaits_lull = !job.is_background()
+            && !job.is_overdue
+            && peak_bytes > lane_bytes
+            && job.held.total() <= lane_bytes;
+        let max_waiting_bytes = if awaits_lull { room_bytes.min(lane_bytes) } else { room_bytes };
+        Self {
+            memory_bytes,
+            checkpoints_all,
+            max_waiting_bytes: max_waiting_bytes.max(job.held.total()),
+            fits: peak_bytes <= room_bytes,
+            awaits_lull,
+        }
+    }
+
+    /// Whether there is room for the outputs that will wait at the stage of `task`.
+    pub fn allows(&self, job: &Job, task: TaskIndex) -> bool {
+        job.profile.waiting_bytes[job.summary().tasks[task].stage] <= self.max_waiting_bytes
+    }
+
+    /// Whether the outputs of `task` go to the store. All stages that wait at a peak give up the same part of their tasks.
+    pub fn checkpoints(&self, job: &Job, task: TaskIndex) -> bool {
+        let (summary, place) = (job.summary(), job.summary().task(task));
+        let peak_bytes = job.profile.lifetime_peak_bytes[place.stage];
+        let stored_share = peak_bytes.saturating_sub(self.memory_bytes) as f64 / peak_bytes.max(1) as f64;
+        self.checkpoints_all || (place.chunk as f64) < stored_share * summary.stage_of(task).tasks.len() as f64
+    }
+}
+
+/// The most that a job will yet hold.
+fn promise(job: &Job) -> Space {
+    let peak_bytes = job.peak_bytes_left();
+    let memory = job.grant.map_or(0, |grant| grant.memory_bytes.min(peak_bytes));
+    Space { memory: memory.max(job.held.memory), store: (peak_bytes - memory).max(job.held.store) }
+}
+
+/// Whether a job should checkpoint every task from now on. One that does not makes again what a fault has lost.
+fn must_checkpoint(job: &Job, free_memory_bytes: u64, fleet: &Fleet) -> bool {
+    let (needed, alone) = (job.size.peak_output_bytes, fleet.time_alone(&job.size));
+    let is_resumed = job.grant.is_none() && job.has_checkpoints();
     if job.is_background() {
-        return MIN_TIME_AT_RISK;
+        let most = free_memory_bytes.min((BACKGROUND_OUTPUTS_SHARE * fleet.memory_bytes() as f64) as u64);
+        return is_resumed
+            || alone.max(job.own_time()) > MIN_TIME_AT_RISK
+            || job.summary().is_merge && needed < SMALL_MERGE_BYTES
+            || job.grant.is_none() && needed > most;
     }
     let work = job.size.output_bytes.saturating_mul(CHECKPOINT_WORK_PER_BYTE);
-    let checkpoints = fleet.time_busy(&Size { work, ..Size::default() });
-    (checkpoints * CHECKPOINT_PAYBACK).clamp(MIN_TIME_AT_RISK, MAX_TIME_AT_RISK)
+    let pays_from = (fleet.time_busy(&Size { work, ..Size::default() }) * CHECKPOINT_PAYBACK).max(MIN_TIME_AT_RISK);
+    is_resumed || alone > pays_from || job.own_time() > pays_from.min(MAX_TIME_AT_RISK)
 }
 
 /// Whether the workers have room for the plan of `job`, beside those of the `others` that run. Any worker may have to
@@ -97,18 +182,4 @@ pub fn has_room_for_plan<'a>(
     let sizes = running.map(|other| other.summary().plan_bytes).chain([job.summary().plan_bytes]);
     let counted = sizes.clone().sum::<u64>() - sizes.max().unwrap_or(0);
     counted as f64 <= PLANS_SHARE * fleet.smallest_worker_bytes() as f64
-}
-
-/// Whether a job that keeps its outputs in memory has run so much longer than was expected that it should checkpoint
-/// from now on.
-pub fn has_outgrown_memory<'a>(job: &Job, others: impl Iterator<Item = &'a Job>, fleet: &Fleet) -> bool {
-    job.storage == Some(Storage::Memory)
-        && job.own_time() > time_at_risk(job, fleet)
-        && promised_bytes(others, Storage::Checkpoints) + job.size.peak_output_bytes
-            <= fleet.store_room_bytes()
-}
-
-fn promised_bytes<'a>(jobs: impl Iterator<Item = &'a Job>, storage: Storage) -> u64 {
-    let running = jobs.filter(|job| job.storage == Some(storage) && !job.finished);
-    running.map(|job| job.size.peak_output_bytes).sum()
 }

@@ -5,7 +5,6 @@
 
 use trefoil_protocol::summary::GraphSummary;
 
-use crate::admission::Storage;
 use crate::fleet::Fleet;
 use crate::job::Job;
 
@@ -53,7 +52,7 @@ impl CacheRoom {
         }
         let taken: u64 = all.clone().map(Job::cached_bytes).sum();
         let in_s3 = all.filter(|job| {
-            fleet.has_remote_store() && job.storage == Some(Storage::Checkpoints) && !job.finished
+            fleet.has_remote_store() && job.checkpoints_all() && !job.finished
         });
         let awaited: u64 =
             in_s3.map(|job| job.pieces.scattered_bytes.saturating_sub(job.cached_scattered_bytes())).sum();
@@ -81,10 +80,13 @@ impl CacheRoom {
 /// there it gets most of the room, unless it could hold only a small part of the job's checkpoints.
 fn cache_bytes(job: &Job, fleet: &Fleet) -> u64 {
     let spare = fleet.long_jobs_bytes().saturating_sub(job.size.peak_working_bytes);
-    match job.storage {
-        Some(Storage::Checkpoints) if job.size.peak_output_bytes > fleet.memory_bytes() => 0,
-        Some(Storage::Checkpoints) if fleet.has_remote_store() => spare.max(fleet.memory_bytes() / 12 * 5),
-        Some(Storage::Checkpoints) => spare,
-        Some(Storage::Memory) | None => 0,
+    if !job.checkpoints_all() || job.size.peak_output_bytes > fleet.memory_bytes() {
+        0
+    } else if fleet.has_remote_store() {
+        spare.max(fleet.memory_bytes() / 12 * 5)
+    } else if job.is_confined {
+        spare.min(fleet.lane_outputs_bytes())
+    } else {
+        spare
     }
 }

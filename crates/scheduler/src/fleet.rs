@@ -15,10 +15,13 @@ use crate::{STAGES_AHEAD, Time};
 /// The most attempts of short jobs, and of long ones, for each core. Each is a thread, with up to three for its proofs.
 const MAX_ATTEMPTS_PER_CORE: [u32; 2] = [64, 16];
 /// With this much memory, the tasks of queries keep a core busy.
-pub const WORKING_BYTES_PER_CORE: u64 = 224 << 20;
+const WORKING_BYTES_PER_CORE: u64 = 224 << 20;
 /// The bounds of [`long_share`].
 const MIN_LONG_SHARE: f64 = 0.6;
-const MAX_LONG_SHARE: f64 = 0.8;
+const MAX_LONG_SHARE: f64 = 0.9;
+/// The lane's shares of the memory, for the outputs that wait and for the tasks that run.
+const LANE_OUTPUTS_SHARE: f64 = 0.25;
+const LANE_WORKING_SHARE: f64 = 0.15;
 /// The share of a worker's memory and threads up to which attempts are placed before their inputs exist.
 const EARLY_SHARE: f64 = 0.8;
 /// The time of a flight is the least of those that were seen lately: it rises by this part of the way to a longer one.
@@ -42,6 +45,21 @@ fn long_share(cores: u64, memory_bytes: u64) -> f64 {
     (1.0 - for_short_jobs).clamp(MIN_LONG_SHARE, MAX_LONG_SHARE)
 }
 
+/// The part of that memory which their outputs may take. The rest keeps their own tasks going.
+fn long_outputs_bytes(cores: u64, memory_bytes: u64) -> u64 {
+    let long_bytes = (long_share(cores, memory_bytes) * memory_bytes as f64) as u64;
+    long_bytes.saturating_sub(WORKING_BYTES_PER_CORE.saturating_mul(cores)).max(memory_bytes / 2)
+}
+
+/// The memory that one party's workers have for the outputs of a query that runs alone.
+pub fn memory_for_outputs(workers: impl Iterator<Item = Capacity>) -> u64 {
+    let add = |(cores, bytes): (u64, u64), worker: Capacity| {
+        (cores + u64::from(worker.cores), bytes.saturating_add(worker.memory_bytes))
+    };
+    let (cores, memory_bytes) = workers.fold((0, 0), add);
+    long_outputs_bytes(cores, memory_bytes)
+}
+
 /// What an attempt takes of each of its workers while it runs, or waits for its inputs.
 #[derive(Clone, Copy)]
 pub struct Claim {
@@ -51,6 +69,8 @@ pub struct Claim {
     /// What it keeps.
     pub output_bytes: u64,
     pub is_long: bool,
+    /// Whether its job keeps to the lane's part of the memory.
+    pub is_confined: bool,
     /// How many stages of gates it waits for.
     pub ahead: u32,
 }
@@ -104,10 +124,15 @@ impl Load {
         claim.ahead.min(STAGES_AHEAD) as usize
     }
 
+    /// The memory of the attempts that would run together with `claim`, and its own, beside their outputs.
+    fn level_bytes(&self, claim: &Claim) -> u64 {
+        self.levels.get(&claim.job).map_or(0, |levels| levels[Self::level(claim)]) + claim.bytes
+    }
+
     /// The memory that `claim` would add, beside its outputs.
     fn extra_bytes(&self, claim: &Claim) -> u64 {
-        let levels = self.levels.get(&claim.job).copied().unwrap_or_default();
-        (levels[Self::level(claim)] + claim.bytes).saturating_sub(levels.into_iter().fold(0, u64::max))
+        let most = self.levels.get(&claim.job).into_iter().flatten().copied().fold(0, u64::max);
+        self.level_bytes(claim).saturating_sub(most)
     }
 
     fn add(&mut self, charge: &Charge) {
@@ -146,15 +171,15 @@ impl Worker {
         self.homes.get(&chunks).map_or(0.0, |&count| count.into())
     }
 
-    fn has_room(&self, need: &Need) -> bool {
+    fn has_room(&self, need: &Need, is_contended: bool) -> bool {
         let (load, claim) = (&self.load, &need.claim);
         // One attempt of each kind is always taken, so that too little memory means slow and never stuck.
         let is_first = load.attempts[usize::from(claim.is_long)] == 0
             || need.is_protected && !load.levels.contains_key(&claim.job);
-        is_first && claim.ahead == 0 || self.can_hold(claim, need.reserved_share)
+        is_first && claim.ahead == 0 || self.can_hold(claim, need.reserved_share, is_contended)
     }
 
-    fn can_hold(&self, claim: &Claim, reserved_share: f64) -> bool {
+    fn can_hold(&self, claim: &Claim, reserved_share: f64, is_contended: bool) -> bool {
         let (load, capacity, extra_bytes) = (&self.load, self.member.capacity, self.load.extra_bytes(claim));
         let within = |bytes: u64, share: f64| {
             (bytes + extra_bytes + claim.output_bytes) as f64 <= share * capacity.memory_bytes as f64
@@ -165,9 +190,12 @@ impl Worker {
             f64::from(load.attempts[kind]) < max_attempts * if is_early { EARLY_SHARE } else { 1.0 };
         let has_memory = match claim.is_long {
             true => {
-                let share = long_share(capacity.cores.into(), capacity.memory_bytes);
+                let share = if is_contended { long_share(capacity.cores.into(), capacity.memory_bytes) } else { 1.0 };
+                let is_within_lane = load.level_bytes(claim) as f64 <= LANE_WORKING_SHARE * capacity.memory_bytes as f64;
                 // Half of the rest stays free for short jobs that are yet to come.
-                within(load.bytes, share.midpoint(1.0)) && within(load.long_bytes, share - reserved_share)
+                within(load.bytes, share.midpoint(1.0))
+                    && within(load.long_bytes, share - reserved_share)
+                    && (is_within_lane || !claim.is_confined)
             }
             false => within(load.bytes, if is_early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 }),
         };
@@ -197,7 +225,7 @@ impl Crew {
 
     /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are. Other tasks
     /// go to the worker at the place `partner` if they can: each new pair of workers costs a dozen connections.
-    fn choose(&mut self, need: &Need, partner: Option<usize>) -> Option<WorkerId> {
+    fn choose(&mut self, need: &Need, partner: Option<usize>, is_contended: bool) -> Option<WorkerId> {
         let home = if need.has_home { self.home(need.chunk, need.chunks) } else { None };
         let avoided = |worker: &Worker| need.avoid.iter().filter(|&&id| id == worker.member.id).count();
         // If none is large enough, the party's coordinator refuses the task, and says why.
@@ -218,7 +246,7 @@ impl Crew {
                 && !crowded(home)
                 && !is_too_small(home)
         }) {
-            match (home.has_room(need), home.load.has_stuck) {
+            match (home.has_room(need, is_contended), home.load.has_stuck) {
                 (true, _) => return Some(home.member.id),
                 (false, false) => return None,
                 // Its room may be long in coming.
@@ -226,7 +254,7 @@ impl Crew {
             }
         }
         let busy = |worker: &Worker| f64::from(worker.load.attempts.iter().sum::<u32>() + 1) / worker.speed();
-        let candidates = self.available().filter(|worker| worker.has_room(need) && !is_too_small(worker));
+        let candidates = self.available().filter(|worker| worker.has_room(need, is_contended) && !is_too_small(worker));
         let partner = partner.and_then(|place| self.workers.keys().nth(place % self.workers.len().max(1)));
         let cost = |worker: &Worker| {
             busy(worker) / if Some(&worker.member.id) == partner { PARTNER_SLACK } else { 1.0 }
@@ -259,6 +287,8 @@ impl Crew {
 pub struct Fleet {
     crews: [Crew; PARTIES],
     last_pass: Time,
+    /// Whether queries have lately had to share the workers. If not, any job may borrow all of the memory.
+    pub is_contended: bool,
     /// What the party with least has: cores, bytes of memory, and megabits a second.
     cores: u64,
     memory_bytes: u64,
@@ -335,6 +365,18 @@ impl Fleet {
         (long_share(self.cores, self.memory_bytes) * self.memory_bytes as f64) as u64
     }
 
+    /// The memory up to which long jobs, or short ones, may add to all the outputs that wait.
+    pub fn outputs_bytes(&self, is_long: bool) -> u64 {
+        match is_long {
+            true => long_outputs_bytes(self.cores, self.memory_bytes),
+            false => self.long_jobs_bytes().midpoint(self.memory_bytes),
+        }
+    }
+
+    pub fn lane_outputs_bytes(&self) -> u64 {
+        (LANE_OUTPUTS_SHARE * self.memory_bytes as f64) as u64
+    }
+
     pub fn smallest_worker_bytes(&self) -> u64 {
         let workers = self.crews.iter().flat_map(|crew| crew.workers.values());
         workers.map(|worker| worker.member.capacity.memory_bytes).min().unwrap_or(0)
@@ -404,7 +446,7 @@ impl Fleet {
     /// Whether `claim` fits on each of `workers`, beside what they have been charged.
     pub fn can_hold(&self, workers: &[WorkerId; PARTIES], claim: &Claim) -> bool {
         let mut workers = self.crews.iter().zip(workers).filter_map(|(crew, id)| crew.workers.get(id));
-        workers.all(|worker| worker.can_hold(claim, 0.0))
+        workers.all(|worker| worker.can_hold(claim, 0.0, self.is_contended))
     }
 
     /// Makes `workers` the homes of a chunk that has none: an earlier scheduler has filled their caches with it.
@@ -422,9 +464,9 @@ impl Fleet {
     /// Takes room on one worker of each party, or on none.
     pub fn reserve(&mut self, need: &Need) -> Option<[WorkerId; PARTIES]> {
         let [a, b, c] = &mut self.crews;
-        let first = a.choose(need, None)?;
+        let first = a.choose(need, None, self.is_contended)?;
         let place = Some(a.workers.range(..first).count());
-        let workers = [first, b.choose(need, place)?, c.choose(need, place)?];
+        let workers = [first, b.choose(need, place, self.is_contended)?, c.choose(need, place, self.is_contended)?];
         self.charge(&workers, &Charge::Working(need.claim));
         Some(workers)
     }

@@ -6,14 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
+use trefoil_protocol::query::Wait;
 use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, StageSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use crate::Time;
-use crate::admission::Storage;
+use crate::admission::{Grant, Profile, Space};
 use crate::caching::Pieces;
 use crate::fleet::{Charge, Claim, Fleet};
+use crate::priority::Kind;
 
 /// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
 /// stage, and [`LATE_SLACK`] more. Tasks of long jobs get the processors unevenly, and so more patience.
@@ -204,15 +206,22 @@ pub struct Job {
     /// The parties at which it waits for the store.
     pub starving: [bool; PARTIES],
     pub finished: bool,
-    /// Whether it has been counted among the recent jobs.
-    pub is_known: bool,
+    /// `None` until it can run.
+    pub kind: Option<Kind>,
     pub size: Size,
+    pub profile: Profile,
     pub pieces: Pieces,
     pub arrived: Time,
     /// See [`crate::priority::owners_backlog`].
     pub owners_backlog: f64,
     /// Whether it gets a share of the workers however many more urgent jobs there are.
     pub is_protected: bool,
+    /// Whether it has waited so long that no later job may take the room which it needs.
+    pub is_overdue: bool,
+    /// Whether it is in the lane, and has to keep to the lane's part of the memory.
+    pub is_confined: bool,
+    /// Whether it has been lent more memory than it may now have.
+    pub must_shrink: bool,
     /// When no other job last came before it.
     pub last_led: Time,
     /// How fast its own clock goes. Its tasks take as long as other jobs leave them, and that does not make them late.
@@ -220,16 +229,19 @@ pub struct Job {
     /// Whether there is room for a second attempt at a task whose first may yet succeed.
     pub may_double: bool,
     /// `None` until it is admitted.
-    pub storage: Option<Storage>,
+    pub grant: Option<Grant>,
+    /// Why it was not admitted, when that was last tried.
+    pub waits_for: Wait,
+    /// The outputs that it has, or that its running attempts will have.
+    pub held: Space,
     /// Whether a task that was ready could not be placed, when that was last tried.
     pub lacks_room: bool,
     /// The memory that it lacks for its next stages.
     pub upcoming_bytes: u64,
     /// The memory for the attempts that it has only from the parties' reports.
     pub adopted_bytes: usize,
-    is_long: bool,
-    /// It has become long since it began, and may have more memory than long jobs get.
-    must_shrink: bool,
+    /// The earliest stage that had a task left at its last review.
+    first_stage_left: usize,
     work_left: u64,
     clock: Moment,
     rest: Duration,
@@ -252,7 +264,7 @@ impl Job {
         self.best = vec![None; summary.tasks.len()];
         self.pieces = Pieces::of(&summary);
         self.stages = vec![StageState::default(); summary.stages.len()];
-        self.size = Size::of(&summary);
+        (self.size, self.profile) = (Size::of(&summary), Profile::of(&summary));
         let links: usize = summary.tasks.iter().map(|task| task.inputs.len()).sum();
         self.rest = REST_PER_LINK.mul_f64(links as f64).clamp(MIN_REST, MAX_REST);
         (self.summary, self.class, self.work_left) = (summary, Some(class), self.size.work);
@@ -260,12 +272,30 @@ impl Job {
     }
 
     pub fn is_long(&self) -> bool {
-        self.is_long
+        self.kind > Some(Kind::Short)
     }
 
-    pub fn set_long(&mut self, is_long: bool) {
-        self.must_shrink |= is_long && !self.is_long && self.storage.is_some();
-        self.is_long = is_long;
+    /// Whether it is an expensive query, or a long check or merge.
+    pub fn is_in_lane(&self) -> bool {
+        self.kind == Some(Kind::Expensive) || self.is_long() && self.is_background()
+    }
+
+    /// Its place in the order in which room is promised. Unlike its rank, that never changes.
+    pub fn turn_for_room(&self) -> impl Ord + use<> {
+        (self.kind, self.size.work, self.arrived)
+    }
+
+    /// The most bytes of its outputs that will yet wait at once.
+    pub fn peak_bytes_left(&self) -> u64 {
+        self.profile.peak_bytes_from(self.first_stage_left)
+    }
+
+    pub fn checkpoints_all(&self) -> bool {
+        self.grant.is_some_and(|grant| grant.checkpoints_all)
+    }
+
+    pub fn has_checkpoints(&self) -> bool {
+        self.attempts.values().any(|attempt| attempt.placement.checkpoint)
     }
 
     /// The part of its work that was still to do at its last review.
@@ -309,11 +339,11 @@ impl Job {
     }
 
     pub fn is_to_be_reviewed(&self, now: Time) -> bool {
-        self.can_run() && (!self.is_long || now >= self.next_review)
+        self.can_run() && (!self.is_long() || now >= self.next_review)
     }
 
     pub fn has_begun(&self) -> bool {
-        self.storage.is_some() || !self.attempts.is_empty()
+        self.grant.is_some() || !self.attempts.is_empty()
     }
 
     /// None while it waits for a store, or between failures.
@@ -356,7 +386,8 @@ impl Job {
 
     /// Returns all attempts: with one party's part gone, none is of any use.
     pub fn close_at(&mut self, party: Party) -> impl Iterator<Item = AttemptName> {
-        (self.open[party], self.storage, self.adopted_bytes) = (false, None, 0);
+        (self.open[party], self.grant, self.adopted_bytes) = (false, None, 0);
+        (self.held, self.first_stage_left) = Default::default();
         std::mem::take(&mut self.attempts).into_keys()
     }
 
@@ -449,7 +480,7 @@ impl Job {
     pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
         let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
-        Claim { job: id, bytes, output_bytes, is_long: self.is_long, ahead }
+        Claim { job: id, bytes, output_bytes, is_long: self.is_long(), is_confined: self.is_confined, ahead }
     }
 
     /// The size of its checkpoints that are, or will be, in the workers' memory too.
@@ -470,17 +501,22 @@ impl Job {
             .sum()
     }
 
-    /// Adds what its attempts take to their workers' loads. If the job has just become long, it gives up the
-    /// attempts that are beyond the share of long jobs, and returns their names.
+    /// Adds what its attempts take to their workers' loads. If the job must shrink, it gives up the attempts that
+    /// are beyond its part of the memory, and returns their names.
     pub fn charge(&mut self, id: JobId, fleet: &mut Fleet) -> Vec<AttemptName> {
         let (is_long, must_shrink, mut evicted) =
-            (self.is_long, std::mem::take(&mut self.must_shrink), Vec::new());
-        let takes_memory = |attempt: &Attempt| attempt.placement.cached || !self.is_durable(attempt);
-        for (name, attempt) in self.attempts.iter().filter(|(_, attempt)| takes_memory(attempt)) {
+            (self.is_long(), std::mem::take(&mut self.must_shrink), Vec::new());
+        let mut held = Space::default();
+        for (name, attempt) in &self.attempts {
             let Some(task) = self.summary.tasks.get(name.task) else { continue };
-            let cost = self.summary.stages[task.stage].cost;
-            let fits =
-                || fleet.can_hold(&attempt.placement.workers, &self.claim(id, name.task, attempt.ahead));
+            let (cost, placement) = (self.summary.stages[task.stage].cost, &attempt.placement);
+            let waiting_bytes = if task.first_reader.is_some() && attempt.ahead == 0 { cost.output_bytes } else { 0 };
+            held.memory += if placement.stays_in_memory() { waiting_bytes } else { 0 };
+            held.store += if placement.checkpoint { waiting_bytes } else { 0 };
+            if !placement.cached && self.is_durable(attempt) {
+                continue;
+            }
+            let fits = || fleet.can_hold(&placement.workers, &self.claim(id, name.task, attempt.ahead));
             if must_shrink && !attempt.has_reached(Progress::Computed) && !fits() {
                 evicted.push(*name);
                 continue;
@@ -492,6 +528,7 @@ impl Job {
             };
             fleet.charge(&attempt.placement.workers, &charge);
         }
+        self.held = held;
         for name in &evicted {
             self.attempts.remove(name);
             self.forget(name);
@@ -527,6 +564,7 @@ impl Job {
         for &task in running.iter().chain(missing) {
             *bytes_by_stage.entry(self.summary.tasks[task].stage).or_default() += cost_of(task).working_bytes;
         }
+        self.first_stage_left = bytes_by_stage.keys().next().copied().unwrap_or(self.stages.len());
         let wanted_bytes = bytes_by_stage.into_values().take(STAGES_RESERVED).max().unwrap_or(0);
         self.upcoming_bytes =
             wanted_bytes.saturating_sub(running.iter().map(|&task| cost_of(task).working_bytes).sum());
@@ -534,7 +572,7 @@ impl Job {
 
     /// Whether its tasks get the processors too unevenly for their times to say much of their workers.
     fn runs_unevenly(&self) -> bool {
-        self.is_long || self.is_background()
+        self.is_long() || self.is_background()
     }
 
     /// Finds each stage's usual time once half of it has settled, and learns from it once all of it has.

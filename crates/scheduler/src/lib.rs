@@ -25,17 +25,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
+use trefoil_protocol::query::Wait;
 use trefoil_protocol::schedule::{AttemptName, Placement, Priority, Report, SchedulerCommand};
 use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
-use self::admission::Storage;
+use self::admission::Grant;
 use self::caching::CacheRoom;
+pub use self::fleet::memory_for_outputs;
 use self::fleet::{Fleet, Need};
 use self::job::Job;
 use self::links::Links;
 use self::overload::{Crowd, DoublingBudget, Slowdown};
-use self::priority::RecentQueries;
+use self::priority::{Contention, Kind};
 use self::shares::Shares;
 
 /// The party whose coordinator runs the scheduler.
@@ -61,7 +63,7 @@ pub struct Scheduler {
     fleet: Fleet,
     links: Links,
     jobs: BTreeMap<JobId, Job>,
-    recent: RecentQueries,
+    contention: Contention,
     shares: Shares,
     slowdown: Slowdown,
     doubling: DoublingBudget,
@@ -82,7 +84,7 @@ impl Scheduler {
             fleet: Fleet::default(),
             links: Links::default(),
             jobs: BTreeMap::new(),
-            recent: RecentQueries::default(),
+            contention: Contention::default(),
             shares: Shares::default(),
             slowdown: Slowdown::default(),
             doubling: DoublingBudget::default(),
@@ -180,10 +182,12 @@ impl Scheduler {
         self.jobs.values_mut().for_each(|job| job.tick(now));
         if self.is_ready() {
             self.fleet.begin_pass(now);
-            self.welcome_new_jobs(now);
-            let mut order = priority::order(&mut self.jobs, &mut self.recent, &self.fleet, now);
+            self.welcome_new_jobs();
+            self.contention.review(&mut self.jobs, &mut self.fleet, now);
+            let mut order = priority::order(&mut self.jobs, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
             let missing = self.review(now);
+            self.renew_grants();
             self.place_in_order(&order, missing, now);
             self.prioritise(&order, now);
         } else {
@@ -192,10 +196,9 @@ impl Scheduler {
         std::mem::take(&mut self.commands)
     }
 
-    fn welcome_new_jobs(&mut self, now: Time) {
-        for job in self.jobs.values_mut().filter(|job| job.can_run() && !job.is_known) {
-            job.is_known = true;
-            self.recent.add(job, &self.fleet, now);
+    fn welcome_new_jobs(&mut self) {
+        for job in self.jobs.values_mut().filter(|job| job.can_run() && job.kind.is_none()) {
+            job.kind = Some(Kind::of(job, &self.fleet));
             if !job.is_background() {
                 job.adopt_homes(&mut self.fleet);
             }
@@ -222,12 +225,31 @@ impl Scheduler {
         Some(review.missing)
     }
 
+    /// Works out the room of the jobs that have begun, perhaps under an earlier scheduler.
+    fn renew_grants(&mut self) {
+        let mut begun = Vec::from_iter(self.jobs.iter().filter(|(_, job)| job.can_run() && job.has_begun()));
+        begun.sort_by_key(|(_, job)| job.turn_for_room());
+        for id in Vec::from_iter(begun.into_iter().map(|(&id, _)| id)) {
+            let grant = Grant::of(&self.jobs[&id], self.jobs.values(), |_| false, &self.fleet);
+            self.jobs.entry(id).and_modify(|job| job.grant = Some(grant));
+        }
+    }
+
+    /// Admits the jobs that may begin, and places their tasks, the most urgent first.
     fn place_in_order(&mut self, order: &[JobId], mut missing: BTreeMap<JobId, Vec<TaskIndex>>, now: Time) {
-        // Once a job has to wait for room, no later one of its kind, short or long, is admitted.
-        let mut waiting = [false; 2];
+        // Once a job has to wait for room, no later one of its kind is admitted.
+        let mut closed = BTreeMap::new();
         for &id in order {
-            if self.jobs[&id].is_protected && self.has_room_for_plan(id) && !self.admit(id, now) {
-                waiting[usize::from(self.jobs[&id].is_long())] = true;
+            if self.jobs[&id].is_overdue && self.has_room_for_plan(id) && !self.admit(id, &[], now) {
+                closed.insert(self.jobs[&id].kind, Wait::Room);
+            }
+        }
+        // The lane has its part of the memory, however many more urgent jobs would fill it.
+        let in_lane = |job: &Job| job.kind == Some(Kind::Expensive) && job.has_begun();
+        if let Some(&id) = order.iter().find(|id| in_lane(&self.jobs[id])) {
+            self.jobs.entry(id).and_modify(|job| job.is_protected = true);
+            if self.fleet.is_contended && let Some(tasks) = missing.remove(&id) {
+                self.place(id, tasks, 0.0, now);
             }
         }
         let (mut reserved_bytes, mut is_crowded) = (0, false);
@@ -237,33 +259,39 @@ impl Scheduler {
             .values()
             .filter(|job| !job.is_long())
             .for_each(|job| all.add(job, &self.fleet, &self.slowdown));
-        for &id in order {
-            // It keeps no later job waiting, since it waits for nothing that a small plan could take from it.
-            if !self.has_room_for_plan(id) {
-                continue;
-            }
-            let is_new = !self.jobs[&id].has_begun();
-            if is_new && overload::is_crowded(&ahead, &all, &self.fleet) {
-                is_crowded = true;
-                continue;
-            }
-            let is_long = self.jobs[&id].is_long();
-            let waiting = &mut waiting[usize::from(is_long)];
+        for (place, &id) in order.iter().enumerate() {
+            let (kind, is_new) = (self.jobs[&id].kind, !self.jobs[&id].has_begun());
+            let is_expensive = kind == Some(Kind::Expensive);
             // A job that has begun may hold the very memory that is waited for, so it may always go on.
-            if (*waiting && !self.jobs[&id].has_begun()) || !self.admit(id, now) {
-                *waiting = true;
-                continue;
+            if is_new {
+                let is_too_crowded = !is_expensive && overload::is_crowded(&ahead, &all, &self.fleet);
+                is_crowded |= is_too_crowded;
+                // A large plan keeps no later job waiting, since it waits for nothing that a small plan could take from it.
+                let obstacle = (is_too_crowded.then_some(Wait::Workers))
+                    .or(closed.get(&kind).copied())
+                    .or_else(|| (!self.has_room_for_plan(id)).then_some(Wait::Room));
+                if let Some(obstacle) = obstacle {
+                    self.jobs.entry(id).and_modify(|job| job.waits_for = obstacle);
+                    continue;
+                }
+                if !self.admit(id, &order[..place], now) {
+                    closed.extend(Some((kind, self.jobs[&id].waits_for)).filter(|(_, wait)| *wait != Wait::Lull));
+                    continue;
+                }
             }
             let reserved_share = reserved_bytes as f64 / self.fleet.memory_bytes().max(1) as f64;
             if let Some(tasks) = missing.remove(&id).or_else(|| self.review_job(id, now)) {
                 self.place(id, tasks, reserved_share, now);
             }
-            ahead.add(&self.jobs[&id], &self.fleet, &self.slowdown);
+            let job = &self.jobs[&id];
+            ahead.add(job, &self.fleet, &self.slowdown);
             if is_new {
-                all.add(&self.jobs[&id], &self.fleet, &self.slowdown);
+                all.add(job, &self.fleet, &self.slowdown);
             }
-            *waiting |= self.jobs[&id].lacks_room;
-            reserved_bytes += if is_long { self.jobs[&id].upcoming_bytes } else { 0 };
+            if is_expensive || job.lacks_room {
+                closed.entry(kind).or_insert(if is_expensive { Wait::Lane } else { Wait::Room });
+            }
+            reserved_bytes += if job.is_long() { job.upcoming_bytes } else { 0 };
         }
         self.doubling.is_crowded = is_crowded;
     }
@@ -282,27 +310,28 @@ impl Scheduler {
         }
     }
 
-    /// Settles where a job keeps its outputs, and returns whether there is room for them.
-    fn admit(&mut self, id: JobId, now: Time) -> bool {
+    /// Lets a job begin if its outputs fit beside what is promised to those `ahead` of it. Returns whether it has begun.
+    fn admit(&mut self, id: JobId, ahead: &[JobId], now: Time) -> bool {
         let job = &self.jobs[&id];
-        if job.storage.is_some() {
-            if admission::has_outgrown_memory(job, self.jobs.values(), &self.fleet) {
-                self.jobs.entry(id).and_modify(|job| job.storage = Some(Storage::Checkpoints));
-            }
+        if job.has_begun() {
             return true;
         }
+        let is_ahead = |other: &Job| {
+            other.is_overdue && !other.is_background() && other.is_long() == job.is_long()
+                || ahead.iter().any(|id| std::ptr::eq(&self.jobs[id], other))
+        };
+        let grant = Grant::of(job, self.jobs.values(), is_ahead, &self.fleet);
         let (first, count) = self.admissions.get_or_insert((now, 0));
         let is_too_soon =
             now - *first < SLOW_START.min(SLOW_START_PERIOD * count.saturating_sub(SLOW_START_JOBS - 1));
-        let storage = match admission::admit(job, self.jobs.values(), &self.fleet) {
-            // What an earlier scheduler has begun holds its room already.
-            storage if job.has_begun() => storage.or(Some(Storage::Checkpoints)),
-            _ if is_too_soon => None,
-            storage => storage,
-        };
-        *count = count.saturating_add(storage.is_some().into());
-        self.jobs.entry(id).and_modify(|job| job.storage = storage);
-        storage.is_some()
+        let job = self.jobs.get_mut(&id).expect("it was just read");
+        match (grant.awaits_lull, grant.fits, is_too_soon) {
+            (true, _, _) => job.waits_for = Wait::Lull,
+            (false, false, _) => job.waits_for = Wait::Room,
+            (false, true, true) => job.waits_for = Wait::Workers,
+            (false, true, false) => (job.grant, *count) = (Some(grant), count.saturating_add(1)),
+        }
+        job.has_begun()
     }
 
     /// Places what it can of the `missing` tasks. Notes whether there was room for all whose inputs are ready.
@@ -311,14 +340,15 @@ impl Scheduler {
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
         let summary = job.summary().clone();
         job.lacks_room = false;
-        if job.is_starving() {
-            return;
-        }
-        if summary.is_merge && job.storage == Some(Storage::Checkpoints) {
+        let Some(grant) = job.grant.filter(|_| !job.is_starving()) else { return };
+        if summary.is_merge && grant.checkpoints_all {
             // What these store takes a third of the room of the checkpoints that they free.
             missing.sort_by_key(|&task| !summary.is_final(task));
         }
         for task in missing {
+            if !grant.allows(job, task) {
+                break;
+            }
             let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
             if ahead > STAGES_AHEAD {
                 continue;
@@ -343,7 +373,7 @@ impl Scheduler {
             };
             let name = AttemptName { task, serial: self.next_serial };
             self.next_serial += 1;
-            let checkpoint = job.storage == Some(Storage::Checkpoints);
+            let checkpoint = grant.checkpoints(job, task);
             let is_read = summary.tasks[task].first_reader.is_some();
             let is_scattered = job.pieces.is_scattered[summary.tasks[task].stage];
             let cached = checkpoint && is_read && cache_room.take(need.claim.output_bytes, is_scattered);

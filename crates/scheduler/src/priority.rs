@@ -2,10 +2,12 @@
 //!
 //! Short jobs come first, and among them the one with least work left, which gives the lowest waits when costs differ
 //! a thousandfold. Waiting raises a job's priority by a bounded factor, so that jobs of like cost go in the order
-//! of their arrival. Long jobs follow, by the same rule. The oldest query and the oldest background job are
-//! *protected*: they get a small share whatever else arrives, and every job becomes the oldest in the end.
+//! of their arrival. Long jobs follow, by the same rule, and expensive queries come last.
+//!
+//! Those run one at a time in the *lane*, whose query is *protected*: it gets a fixed share whatever else arrives. So do
+//! the oldest query and the oldest background job, and every job becomes the oldest in the end.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use trefoil_protocol::job::JobId;
@@ -13,77 +15,86 @@ use trefoil_protocol::schedule::{Priority, Tier};
 
 use crate::Time;
 use crate::fleet::Fleet;
-use crate::job::Job;
+use crate::job::{Job, Size};
 
-/// A job is long if it would take this long alone, and [`LONG_RATIO`] times as long as the cheaper recent queries.
-const MIN_LONG_JOB: Duration = Duration::from_secs(4);
-const LONG_RATIO: u32 = 4;
-/// A long query stands back for short ones, as a merge does, if it would take this long alone.
-const MIN_STANDING_BACK: Duration = Duration::from_secs(20);
-/// A job that has begun changes its kind only if it is past the limit by this factor, since that can cost it attempts.
-const HYSTERESIS: u32 = 2;
-/// Queries are recent for this long, and so many of them at most.
-const RECENT: Duration = Duration::from_secs(300);
-const MAX_RECENT: usize = 128;
-/// A query of less work, such as a probe, says nothing of what researchers ask.
+/// A job is long if it would take this long alone, and as long as a query of so many gates for each row of the table.
+const MIN_LONG: (Duration, u64) = (Duration::from_secs(4), 500);
+/// The same for an expensive query.
+const MIN_EXPENSIVE: (Duration, u64) = (Duration::from_secs(20), 3000);
+/// The workers count as contended for this long after a query last had to share them. A coordinator minds a job that
+/// waits for longer while nothing runs.
+const CONTENTION_LASTS: Duration = Duration::from_secs(20);
+/// A job of less work, such as a probe, contends with nobody.
 const MIN_TELLING_WORK: u64 = 1 << 24;
 /// Waiting counts a short job's work as less, by up to this factor.
 const MAX_AGEING: f64 = 4.0;
 /// Jobs that keep the workers busy for less than this, all together, are in nobody's way.
 const NEGLIGIBLE: Duration = Duration::from_millis(30);
-/// A query is protected only once it has waited this long, and twice the time that it would take alone.
-const MIN_PROTECTED_AGE: Duration = Duration::from_secs(5);
+/// A query is overdue once it has waited this long, and twice the time that it would take alone.
+const MIN_OVERDUE_AGE: Duration = Duration::from_secs(5);
 /// A protected job that has not led for this long leads for a [`TURN`].
 const BETWEEN_TURNS: Duration = Duration::from_millis(3000);
 const TURN: Duration = Duration::from_millis(250);
 
-/// How long the queries that arrived lately would each take alone.
-#[derive(Default)]
-pub struct RecentQueries {
-    times: VecDeque<(Time, Duration)>,
+/// What a job costs, by its public sizes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Short,
+    Long,
+    /// Only a query is.
+    Expensive,
 }
 
-impl RecentQueries {
-    pub fn add(&mut self, job: &Job, fleet: &Fleet, now: Time) {
-        if !job.is_background() && job.size.work >= MIN_TELLING_WORK {
-            if self.times.len() == MAX_RECENT {
-                self.times.pop_front();
-            }
-            self.times.push_back((now, fleet.time_alone(&job.size)));
+impl Kind {
+    pub fn of(job: &Job, fleet: &Fleet) -> Self {
+        let rows = if job.is_background() { 0 } else { job.summary().table_rows };
+        let exceeds = |(time, gates_per_row): (Duration, u64)| {
+            let gates = gates_per_row.saturating_mul(rows);
+            let size = Size { work: (gates / 3).saturating_mul(4), sent_bytes: gates / 8, ..Size::default() };
+            fleet.time_alone(&job.size) > time.max(fleet.time_busy(&size))
+        };
+        match (exceeds(MIN_LONG), exceeds(MIN_EXPENSIVE) && !job.is_background()) {
+            (_, true) => Self::Expensive,
+            (true, false) => Self::Long,
+            (false, false) => Self::Short,
         }
     }
+}
 
-    /// The time from which a query is long. Where all are expensive, none is, and they have all the memory.
-    fn long_from(&mut self, now: Time) -> Duration {
-        while self.times.pop_front_if(|(arrived, _)| now - *arrived > RECENT).is_some() {}
-        let mut times: Vec<_> = self.times.iter().map(|&(_, time)| time).collect();
-        let Some(last) = times.len().checked_sub(1) else { return Duration::MAX };
-        MIN_LONG_JOB.max(*times.select_nth_unstable(last / 4).1 * LONG_RATIO)
+/// Whether memory has to be kept free for queries that are yet to come. One researcher who asks one query after another
+/// needs none kept.
+#[derive(Default)]
+pub struct Contention {
+    last_seen: Option<Time>,
+}
+
+impl Contention {
+    /// Confines the lane, and takes back what was lent, while a query outside the lane has lately met another job.
+    pub fn review(&mut self, jobs: &mut BTreeMap<JobId, Job>, fleet: &mut Fleet, now: Time) {
+        let mut open = jobs.values().filter(|job| job.can_run() && job.size.work >= MIN_TELLING_WORK);
+        if open.clone().count() > 1 && open.any(|job| !job.is_background() && !job.is_in_lane()) {
+            self.last_seen = Some(now);
+        }
+        let is_contended = self.last_seen.is_some_and(|seen| now - seen < CONTENTION_LASTS);
+        let was_contended = std::mem::replace(&mut fleet.is_contended, is_contended);
+        for job in jobs.values_mut() {
+            job.is_confined = is_contended && job.is_in_lane();
+            job.must_shrink |= is_contended && !was_contended && job.is_long() && job.grant.is_some();
+        }
     }
 }
 
-/// Marks the long and the protected jobs, and returns all that can run, the most urgent first.
-pub fn order(
-    jobs: &mut BTreeMap<JobId, Job>,
-    recent: &mut RecentQueries,
-    fleet: &Fleet,
-    now: Time,
-) -> Vec<JobId> {
-    let long_query = recent.long_from(now);
+/// Marks the overdue and the protected jobs, and returns all that can run, the most urgent first.
+pub fn order(jobs: &mut BTreeMap<JobId, Job>, fleet: &Fleet, now: Time) -> Vec<JobId> {
     let oldest = [false, true].map(|background| {
         let of_kind = jobs.iter().filter(|(_, job)| job.can_run() && job.is_background() == background);
         of_kind.min_by_key(|(_, job)| job.arrived).map(|(&id, _)| id)
     });
     for (&id, job) in jobs.iter_mut().filter(|(_, job)| job.can_run()) {
         let (alone, age) = (fleet.time_alone(&job.size), now - job.arrived);
-        let limit = if job.is_background() { MIN_LONG_JOB } else { long_query };
-        job.set_long(match (job.storage, job.is_long()) {
-            (None, _) => alone > limit,
-            (Some(_), true) => alone > limit / HYSTERESIS,
-            (Some(_), false) => alone > limit.saturating_mul(HYSTERESIS),
-        });
-        job.is_protected =
-            oldest.contains(&Some(id)) && (job.is_background() || age > MIN_PROTECTED_AGE + 2 * alone);
+        job.is_overdue =
+            oldest.contains(&Some(id)) && (job.is_background() || age > MIN_OVERDUE_AGE + 2 * alone);
+        job.is_protected = job.is_overdue;
     }
     let mut order = Vec::from_iter(jobs.iter().filter(|(_, job)| job.can_run()).map(|(&id, _)| id));
     order.sort_by_cached_key(|id| sort_key(&jobs[id], fleet, now));
@@ -94,7 +105,7 @@ fn sort_key(job: &Job, fleet: &Fleet, now: Time) -> impl Ord + use<> {
     let busy = fleet.time_busy(&job.size).max(Duration::from_nanos(1));
     let ageing = (1.0 + (now - job.arrived).div_duration_f64(2 * busy)).min(MAX_AGEING);
     let backlog = if job.is_long() { 0.0 } else { job.owners_backlog };
-    (job.is_long(), busy.mul_f64((job.share_left() + backlog) / ageing), job.arrived)
+    (job.kind, busy.mul_f64((job.share_left() + backlog) / ageing), job.arrived)
 }
 
 /// The work of the same researcher's other jobs that are not much larger, as a multiple of that of `job`. It counts
@@ -109,19 +120,19 @@ pub fn owners_backlog<'a>(job: &Job, others: impl Iterator<Item = &'a Job>) -> f
 /// What the workers are told of the jobs in `order`. It also sets the pace of each job's clock.
 pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, now: Time) -> Vec<Priority> {
     let (mut priorities, mut turn) = (Vec::new(), None);
-    let (mut rank, mut busy_ahead, mut is_long_ahead, mut is_short_ahead) = (0, Duration::ZERO, false, false);
+    let (mut rank, mut busy_ahead, mut is_long_ahead, mut is_regular_ahead) = (0, Duration::ZERO, false, false);
     for &id in order {
         let job = jobs.get_mut(&id).expect("it was just ranked");
         let (is_long, is_queued) = (job.is_long(), !job.has_begun());
-        let is_patient = is_long && (job.is_background() || fleet.time_alone(&job.size) > MIN_STANDING_BACK);
-        let stands_back = is_patient && is_short_ahead && rank > 0;
+        let stands_back = job.is_in_lane() && is_regular_ahead && rank > 0;
         let tier = match (is_long, is_long_ahead) {
             (false, _) if rank == 0 => Tier::Leader,
             (false, false) => Tier::Short,
             (true, false) | (false, true) => Tier::FirstLong,
             (true, true) => Tier::Last,
         };
-        priorities.push(Priority { job: id, rank, tier, is_long, stands_back, is_queued });
+        let waits_for = is_queued.then_some(job.waits_for);
+        priorities.push(Priority { job: id, rank, tier, is_long, stands_back, waits_for });
         // How much of the time is the job's own is not known, so it is taken to be less than it is.
         job.pace = match rank {
             _ if is_queued || is_long_ahead => 0.0,
@@ -138,7 +149,7 @@ pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, n
         if !is_queued {
             busy_ahead += fleet.time_busy(&job.size);
             is_long_ahead |= is_long;
-            is_short_ahead |= !is_long;
+            is_regular_ahead |= !job.is_in_lane();
             rank += u32::from(busy_ahead > NEGLIGIBLE);
         }
     }

@@ -160,13 +160,11 @@ pub type Show<'a> = &'a (dyn Fn(Progress) + Sync);
 /// Waits for `work` with a progress line. Ctrl-C drops it, and gives `interrupted` as the failure.
 pub async fn watch<T>(interrupted: &str, work: impl AsyncFnOnce(Show<'_>) -> T) -> Result<T, Failure> {
     let line = Line::new("Planning");
-    let show = |progress| match progress {
-        Progress { total: 0, .. } => {}
-        Progress { queued_behind: Some(ahead), .. } => {
-            line.waiting(&format!("Waiting behind {ahead} other jobs"))
-        }
-        Progress { done: 0, .. } => line.waiting("Computing"),
-        Progress { done, total, .. } => line.advancing("Computing", done as u64, total as u64),
+    let show = |progress: Progress| match (progress, progress.queue_notice()) {
+        (Progress { total: 0, .. }, _) => {}
+        (_, Some(queue)) => line.waiting(&format!("Waiting {queue}")),
+        (Progress { done: 0, .. }, _) => line.waiting("Computing"),
+        (Progress { done, total, .. }, _) => line.advancing("Computing", done as u64, total as u64),
     };
     tokio::select! {
         ended = work(&show) => return Ok(ended),

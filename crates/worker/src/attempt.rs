@@ -19,6 +19,7 @@ use trefoil_protocol::work::{
 use trefoil_store::Digest;
 use trefoil_wire::mesh;
 
+use crate::cache::Claim;
 use crate::inputs::Inputs;
 use crate::link::MeshLink;
 use crate::settled::{Settled, SettledInputs};
@@ -64,6 +65,7 @@ pub struct Computed {
     /// Flights between parties on the longest path to its last gate.
     pub flights: u32,
     pub outputs: Vec<Shared>,
+    _claim: Arc<Claim>,
 }
 
 /// What the rest of the worker sees of an attempt.
@@ -229,6 +231,8 @@ impl Run<'_> {
             share.yield_down_to(Tier::FirstLong);
         }
         let mut inputs = self.wait(pending)?;
+        let _working = worker.stored.memory.claim(cost.working_bytes.saturating_sub(cost.output_bytes));
+        let claim = Arc::new(worker.stored.memory.claim(cost.output_bytes));
         worker.reports.send(attempt, AttemptState::Going(Progress::Running));
         mesh::lower_priority(GATES_NICENESS);
 
@@ -258,7 +262,7 @@ impl Run<'_> {
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
         let has_readers = plan.summary.tasks[index].first_reader.is_some();
         if has_readers && attempt.placement.stays_in_memory() {
-            attempt.computed.get_or_init(|| Computed { id, flights, outputs: outputs.clone() });
+            attempt.computed.get_or_init(|| Computed { id, flights, outputs: outputs.clone(), _claim: claim.clone() });
         }
         worker.reports.send(attempt, AttemptState::Going(Progress::Computed));
 

@@ -1,6 +1,11 @@
 //! The stored planes that queries have read lately, checked against their commitments and kept in memory.
+//!
+//! The cache has a small part of the worker's memory to itself. Beyond that it only borrows what attempts have not claimed.
 
 use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join;
@@ -15,6 +20,54 @@ use trefoil_wire::{Endpoint, Service, rpc};
 /// What a kept plane costs beside its bits.
 const ENTRY_BYTES: u64 = 512;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
+/// The twelfths of a worker's memory that the cache has to itself. Beside a folder that is about what running tasks have
+/// read. A read from S3 is slow, so there it should also hold the planes that most queries read.
+const OWN_TWELFTHS_WITH_FOLDER: u64 = 1;
+const OWN_TWELFTHS_WITH_S3: u64 = 3;
+/// The twelfths up to which it grows while attempts leave them free.
+const MAX_TWELFTHS: u64 = 5;
+
+/// How a worker's memory is divided between attempts and the cache.
+pub struct Memory {
+    bytes: u64,
+    own_twelfths: u64,
+    /// An attempt's thread has a low priority, and so must not take the cache's lock.
+    claimed_bytes: Arc<AtomicU64>,
+}
+
+/// Memory that the cache has to leave free, until this is dropped.
+pub struct Claim {
+    bytes: u64,
+    claimed_bytes: Arc<AtomicU64>,
+}
+
+impl Memory {
+    pub fn new(bytes: u64, is_store_remote: bool) -> Self {
+        let own_twelfths = if is_store_remote { OWN_TWELFTHS_WITH_S3 } else { OWN_TWELFTHS_WITH_FOLDER };
+        Self { bytes, own_twelfths, claimed_bytes: Arc::default() }
+    }
+
+    /// What the scheduler may give to attempts and their outputs.
+    pub fn for_attempts_bytes(&self) -> u64 {
+        self.bytes - self.bytes / 12 * self.own_twelfths
+    }
+
+    pub fn claim(&self, bytes: u64) -> Claim {
+        self.claimed_bytes.fetch_add(bytes, Relaxed);
+        Claim { bytes, claimed_bytes: self.claimed_bytes.clone() }
+    }
+
+    fn for_cache_bytes(&self) -> u64 {
+        let free_bytes = self.bytes.saturating_sub(self.claimed_bytes.load(Relaxed));
+        free_bytes.clamp(self.bytes / 12 * self.own_twelfths, self.bytes / 12 * MAX_TWELFTHS)
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.claimed_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
 
 /// Whether planes that had to be read from the store stay in the cache.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,17 +82,22 @@ pub struct StoredPlanes {
     shares: Shares,
     coordinator: rpc::Client<ObjectId, Result<(), Failure>>,
     cache: Mutex<Cache>,
+    pub memory: Memory,
 }
 
 impl StoredPlanes {
-    pub fn open(store: &str, endpoint: &Endpoint, capacity_bytes: u64) -> Result<Self, StoreError> {
-        let (shares, cache) =
-            (Shares::open(store)?, Mutex::new(Cache { capacity_bytes, ..Cache::default() }));
+    pub fn open(store: &str, endpoint: &Endpoint, memory: Memory) -> Result<Self, StoreError> {
         Ok(Self {
-            shares,
+            shares: Shares::open(store)?,
             coordinator: rpc::Client::coordinator(endpoint, endpoint.party(), Service::Repair),
-            cache,
+            cache: Mutex::default(),
+            memory,
         })
+    }
+
+    /// Drops planes until the memory that attempts have claimed is free.
+    pub fn give_way(&self) {
+        self.cache.lock().shrink_to(self.memory.for_cache_bytes());
     }
 
     pub fn shares(&self) -> &Shares {
@@ -68,12 +126,13 @@ impl StoredPlanes {
         if !missing.is_empty() {
             let read = self.or_repair(object, || self.shares.read(&object, &missing)).await?;
             if keep != Keep::Never {
-                let mut cache = self.cache.lock();
+                let (mut cache, capacity_bytes) = (self.cache.lock(), self.memory.for_cache_bytes());
                 for (&plane, bits) in missing.iter().zip(&read) {
-                    if keep == Keep::Always || cache.bytes + cost(bits) <= cache.capacity_bytes {
+                    if keep == Keep::Always || cache.bytes + cost(bits) <= capacity_bytes {
                         cache.put((object, plane), bits.clone());
                     }
                 }
+                cache.shrink_to(capacity_bytes);
             }
             found
                 .iter_mut()
@@ -115,7 +174,6 @@ fn cost(plane: &Plane) -> u64 {
 /// Drops what was used longest ago. Objects never change, so nothing in it is ever stale.
 #[derive(Default)]
 struct Cache {
-    capacity_bytes: u64,
     bytes: u64,
     clock: u64,
     planes: HashMap<Key, (u64, Plane)>,
@@ -139,7 +197,10 @@ impl Cache {
         self.bytes += cost(&plane);
         self.planes.insert(key, (self.clock, plane));
         self.by_last_use.insert(self.clock, key);
-        while self.bytes > self.capacity_bytes
+    }
+
+    fn shrink_to(&mut self, capacity_bytes: u64) {
+        while self.bytes > capacity_bytes
             && let Some((_, oldest)) = self.by_last_use.pop_first()
         {
             self.bytes -= self.planes.remove(&oldest).map_or(0, |(_, plane)| cost(&plane));
@@ -162,10 +223,25 @@ mod tests {
             commitment: Default::default(),
             size,
         };
-        let mut cache = Cache { capacity_bytes: 2 * (ENTRY_BYTES + 1), ..Cache::default() };
+        let mut cache = Cache::default();
         for plane in [0, 1, 0, 2] {
             cache.put((object, plane), Plane::zeros(8));
         }
+        cache.shrink_to(2 * (ENTRY_BYTES + 1));
         assert_eq!([0, 1, 2].map(|plane| cache.get((object, plane)).is_some()), [true, false, true]);
+    }
+
+    #[test]
+    fn attempts_push_the_cache_out_of_all_but_its_own_part() {
+        for (is_store_remote, own_bytes) in [(false, 100), (true, 300)] {
+            let memory = Memory::new(1200, is_store_remote);
+            assert_eq!(memory.for_attempts_bytes(), 1200 - own_bytes);
+            let first = memory.claim(800);
+            assert_eq!(memory.for_cache_bytes(), 400);
+            let second = memory.claim(800);
+            assert_eq!(memory.for_cache_bytes(), own_bytes);
+            drop((first, second));
+            assert_eq!(memory.for_cache_bytes(), 500);
+        }
     }
 }

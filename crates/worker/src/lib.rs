@@ -38,7 +38,7 @@ use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Endpoint, Sender, Service, WireError, stretched, vital};
 
 use self::attempt::{Attempt, Report, Reports};
-use self::cache::StoredPlanes;
+use self::cache::{Memory, StoredPlanes};
 use self::fetch::Siblings;
 use self::links::Links;
 use self::outbox::Outbox;
@@ -55,8 +55,6 @@ const ORPHANED: Duration = Duration::from_secs(120);
 const COORDINATOR_SILENCE: Duration = Duration::from_secs(3);
 /// How often a worker looks whether it still has the same store, and how long a hello waits for that.
 const STORE_CHECK: Duration = Duration::from_secs(1);
-/// This many twelfths of a worker's memory are for the cache of stored planes.
-const CACHE_TWELFTHS: u64 = 5;
 
 struct Worker {
     endpoint: Endpoint,
@@ -137,19 +135,19 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
     let memory_bytes = own.memory_mib.saturating_mul(1 << 20);
     // A very small worker runs one attempt at a time, and few of its connections ever carry much.
     let memory_bytes = memory_bytes - mesh.memory_bytes().min(memory_bytes / 16);
-    let cache_bytes = memory_bytes / 12 * CACHE_TWELFTHS;
     let (reports, mut reported) = mpsc::unbounded_channel();
     let scratch = Scratch::open(&config.store)?;
+    let memory = Memory::new(memory_bytes, scratch.is_remote());
     let worker = Arc::new(Worker {
         runtime: Handle::current(),
         mesh,
         fetch_address,
         capacity: Capacity {
             cores: own.cores.try_into().unwrap_or(u32::MAX),
-            memory_bytes: memory_bytes - cache_bytes,
+            memory_bytes: memory.for_attempts_bytes(),
             link_mbit: own.link_mbit,
         },
-        stored: StoredPlanes::open(&config.store, &endpoint, cache_bytes)?,
+        stored: StoredPlanes::open(&config.store, &endpoint, memory)?,
         siblings: Siblings::new(&endpoint),
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
@@ -411,6 +409,7 @@ impl Worker {
 
     /// Records an attempt's new state, and tells the coordinator.
     fn record(&self, attempt: &Attempt, state: AttemptState) {
+        self.stored.give_way();
         let mut holdings = self.holdings.lock();
         let key = (attempt.job, attempt.placement.name);
         let held = holdings.attempts.get(&key).is_some_and(|held| std::ptr::eq(&**held, attempt));

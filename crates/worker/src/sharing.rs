@@ -234,7 +234,7 @@ mod tests {
             tier: Tier::Leader,
             is_long: false,
             stands_back: false,
-            is_queued: false,
+            waits_for: None,
         });
     }
 
@@ -261,7 +261,7 @@ mod tests {
                 tier,
                 is_long: true,
                 stands_back: false,
-                is_queued: false,
+                waits_for: None,
             });
             let compute = move || {
                 share.take_processor(|| false);

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use trefoil_gates::Task;
 use trefoil_protocol::job::{Class, JobError, JobId, Outcome, Plan, Traffic};
 use trefoil_protocol::parcel::Parcel;
-use trefoil_protocol::query::MAX_OUTAGE;
+use trefoil_protocol::query::{MAX_OUTAGE, Wait};
 use trefoil_protocol::schedule::{AttemptName, Opened, Placement, Progress, WorkerId};
 use trefoil_protocol::work::{Assignment, AttemptState, Settlement, Source};
 use trefoil_store::Digest;
@@ -34,8 +34,8 @@ const TASKS_PER_LOG_LINE: usize = 1000;
 pub struct View {
     /// Tasks that this party has settled, and all that the job needs.
     pub tasks: (usize, usize),
-    /// While the scheduler has no room for it: how many jobs come before it.
-    pub queued_behind: Option<usize>,
+    /// While the scheduler has no room for it: how many jobs come before it, and what it waits for.
+    pub queued: Option<(usize, Wait)>,
     /// Whether a task has been checkpointed.
     pub has_checkpoints: bool,
     /// How many attempts have failed on this party's store.

@@ -162,11 +162,11 @@ impl JobTable {
         if let Some(job) = self.jobs.get(&id) {
             return Ok(job.view.subscribe());
         }
-        let memories = self.workers.values().map(|session| session.member.capacity.memory_bytes);
+        let capacities = self.workers.values().map(|session| session.member.capacity);
         // A large worker that is away may come back, so that is no reason to refuse the job for good.
         prepared.check_size(self.max_task_bytes.unwrap_or(u64::MAX))?;
         if records.is_empty() && !self.workers.is_empty() {
-            prepared.check_room(memories.sum(), self.store_room)?;
+            prepared.check_room(trefoil_scheduler::memory_for_outputs(capacities), self.store_room)?;
         }
         let mut job = Job::new(prepared, parcel);
         job.has_scratch |= self.folders.of(id).spare();
@@ -450,9 +450,9 @@ impl JobTable {
         priorities.truncate(MAX_PRIORITIES);
         for (ahead, priority) in priorities.iter().enumerate() {
             let Some(job) = self.jobs.get(&priority.job) else { continue };
-            job.note(|view| view.queued_behind = priority.is_queued.then_some(ahead));
+            job.note(|view| view.queued = priority.waits_for.map(|wait| (ahead, wait)));
         }
-        priorities.retain(|priority| !priority.is_queued);
+        priorities.retain(|priority| priority.waits_for.is_none());
         if priorities != self.priorities {
             self.command_all(&Command::Prioritise(priorities.clone()));
             self.priorities = priorities;

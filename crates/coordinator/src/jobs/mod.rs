@@ -75,7 +75,8 @@ impl Prepared {
         let id = spec.id();
         let is_merge = spec.sink.merge().is_some() && spec.class == Class::Background;
         let plan_bytes = spec.graph.memory_bytes();
-        let summary = GraphSummary { is_merge, plan_bytes, ..GraphSummary::of(&spec.graph, &spec.class) };
+        let table_rows = spec.datasets.iter().map(|it| (it.size.rows * it.chunks.len()) as u64).fold(0, u64::max);
+        let summary = GraphSummary { is_merge, plan_bytes, table_rows, ..GraphSummary::of(&spec.graph, &spec.class) };
         let returned = |group: &Outputs| {
             let stage = &spec.graph.stages[group.stage];
             group
@@ -147,10 +148,10 @@ impl Prepared {
         }
     }
 
-    /// Refuses a query whose waiting outputs would fit neither in the workers' memory nor in the store.
+    /// Refuses a query whose waiting outputs would not fit in the workers' memory and the store together, even if it ran alone.
     fn check_room(&self, memory_bytes: u64, store: StoreRoom) -> Result<(), JobError> {
-        let needed = self.plan.summary.peak_output_bytes();
-        if self.plan.spec.class == Class::Background || needed <= store.bytes.max(memory_bytes / 2) {
+        let needed = self.plan.summary.peak_output_bytes().saturating_sub(memory_bytes);
+        if self.plan.spec.class == Class::Background || needed <= store.bytes {
             return Ok(());
         }
         Err(JobError::Unavailable(format!(

@@ -377,8 +377,8 @@ async fn await_loss(repair: Arc<Repair>, number: u64, view: watch::Receiver<View
 }
 
 fn progress_of(view: &View) -> Progress {
-    let ((done, total), View { queued_behind, has_checkpoints, .. }) = (view.tasks, view);
-    Progress { done, total, queued_behind: *queued_behind, has_checkpoints: *has_checkpoints }
+    let ((done, total), (queued_behind, waits_for)) = (view.tasks, view.queued.unzip());
+    Progress { done, total, queued_behind, has_checkpoints: view.has_checkpoints, waits_for }
 }
 
 impl Query {

@@ -81,7 +81,7 @@ fn sorts_wait_for_room_in_the_store_and_are_told_so() {
     while jobs.iter().any(|job| world.jobs[job].took.is_none()) {
         world.step();
         let open: Vec<_> = jobs.iter().filter(|job| world.jobs[job].took.is_none()).collect();
-        let is_told = |job: &&&JobId| world.priorities.get(job).is_some_and(|priority| priority.is_queued);
+        let is_told = |job: &&&JobId| world.priorities.get(job).is_some_and(|priority| priority.waits_for.is_some());
         let has_begun = open.iter().filter(|job| !world.jobs[job].placements.is_empty()).count();
         assert!(has_begun <= 1 && (has_begun == 0 || open.iter().filter(is_told).count() == open.len() - 1));
         assert!(world.now < Duration::from_secs(600), "a job is stuck");

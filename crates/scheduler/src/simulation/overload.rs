@@ -12,7 +12,7 @@ fn of_many_jobs_few_run_at_once_and_the_workers_stay_busy() {
     flood(&mut world, 60, |number| researcher(&(number % 20).to_string()));
     while world.jobs.values().any(|job| job.took.is_none()) {
         world.step();
-        assert!(world.priorities.values().filter(|priority| !priority.is_queued).count() <= 20);
+        assert!(world.priorities.values().filter(|priority| priority.waits_for.is_none()).count() <= 20);
     }
     let busy = Duration::from_millis(60 * 32 * 200 / 8);
     assert!(world.now < busy.mul_f64(1.1), "{:?} for {busy:?} of work", world.now);

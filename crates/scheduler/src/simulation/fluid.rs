@@ -1,0 +1,197 @@
+//! A network without faults, which is quick enough for an hour of jobs at full size.
+//!
+//! The three parties are alike, so only one is followed. Its processors are a fluid that goes to the jobs by rank. A task
+//! takes no more of it than its rounds let it, so a job keeps the processors busy only if many of its tasks have memory.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_protocol::job::{Class, JobId};
+use trefoil_protocol::schedule::{
+    AttemptName, Capacity, Member, Opened, Placement, Progress, Report, SchedulerCommand, StoreRoom, WorkerId,
+};
+use trefoil_protocol::summary::{GraphSummary, TaskCost};
+use trefoil_wire::PARTIES;
+
+use crate::Scheduler;
+
+const STEP: Duration = Duration::from_millis(10);
+const FLIGHT: Duration = Duration::from_millis(5);
+/// To write a byte of a checkpoint and to read it again is as much work as so many products. It was measured.
+const CHECKPOINT_WORK_PER_BYTE: u64 = 7;
+
+/// What each party has.
+#[derive(Clone, Copy)]
+pub struct Hardware {
+    pub workers: u64,
+    pub each: Capacity,
+    pub store_bytes: u64,
+    /// What a unit of planned work really takes.
+    pub work_ns: f64,
+}
+
+#[derive(Default)]
+pub struct Outcome {
+    /// In the order of the arrivals.
+    pub waits: Vec<Duration>,
+    /// The most memory that was in use on any worker, and the most that checkpoints took at once.
+    pub peak_bytes: u64,
+    pub peak_stored_bytes: u64,
+    pub written_bytes: u64,
+}
+
+impl Outcome {
+    pub fn percentile(&self, percent: usize) -> Duration {
+        let mut waits = self.waits.clone();
+        waits.sort_unstable();
+        waits[(waits.len() * percent).div_ceil(100) - 1]
+    }
+}
+
+struct Attempt {
+    placement: Placement,
+    cost: TaskCost,
+    progress: Progress,
+    /// How many of its inputs it has seen reach the progress that it waits for.
+    inputs_seen: usize,
+    /// The time that it would yet take on a processor of its own, and the part of that in which it computes.
+    left: Duration,
+    duty: f64,
+}
+
+#[derive(Default)]
+struct Network {
+    now: Duration,
+    /// The open jobs, each with its number among the arrivals.
+    jobs: BTreeMap<JobId, (usize, Arc<GraphSummary>)>,
+    ranks: HashMap<JobId, u32>,
+    attempts: BTreeMap<(usize, AttemptName), Attempt>,
+    reports: Vec<Report>,
+}
+
+fn job_id(number: usize) -> JobId {
+    JobId::of("simulated job", &number)
+}
+
+/// Runs jobs that arrive at the given times, which ascend, until all have ended.
+pub fn run(hardware: Hardware, arrivals: &[(Duration, Arc<GraphSummary>, Class)]) -> Outcome {
+    let (mut scheduler, mut network) = (Scheduler::new(0), Network::default());
+    let mut outcome = Outcome { waits: vec![Duration::MAX; arrivals.len()], ..Outcome::default() };
+    let member = |run| {
+        let id = WorkerId { socket: ([127, 0, 0, 1], 1).into(), run };
+        Member { id, capacity: hardware.each, suspected: false, draining: false }
+    };
+    network.reports.push(Report::Hello { members: (0..hardware.workers).map(member).collect(), jobs: vec![] });
+    network.reports.push(Report::Store(StoreRoom { bytes: hardware.store_bytes, is_remote: false }));
+    network.reports.push(Report::Echo(Duration::ZERO));
+    network.now = 2 * FLIGHT;
+
+    let ids = Vec::from_iter((0..arrivals.len()).map(job_id));
+    let mut coming = arrivals.iter().enumerate().peekable();
+    while coming.peek().is_some() || !network.jobs.is_empty() {
+        assert!(network.now < Duration::from_secs(4 * 3600), "a job is stuck");
+        while let Some((number, (_, summary, class))) = coming.next_if(|(_, (at, ..))| *at <= network.now) {
+            scheduler.describe(ids[number], summary.clone(), class.clone(), network.now);
+            network.jobs.insert(ids[number], (number, summary.clone()));
+            network.reports.push(Report::Opened(Opened { job: ids[number], attempts: vec![] }));
+        }
+        for report in network.reports.drain(..) {
+            (0..PARTIES).for_each(|party| scheduler.report(party, report.clone(), network.now));
+        }
+        for command in scheduler.commands(network.now) {
+            if let Some(number) = network.apply(command, hardware.work_ns, &mut outcome) {
+                outcome.waits[number] = network.now - arrivals[number].0;
+            }
+        }
+        network.work(&ids, (hardware.workers * u64::from(hardware.each.cores)) as f64);
+        network.measure(&mut outcome);
+        network.now += STEP;
+    }
+    outcome
+}
+
+impl Network {
+    /// Returns the number of the job that this has finished, if any.
+    fn apply(&mut self, command: SchedulerCommand, work_ns: f64, outcome: &mut Outcome) -> Option<usize> {
+        match command {
+            SchedulerCommand::Heartbeat { .. } | SchedulerCommand::StoreIsDown => {}
+            SchedulerCommand::Prioritise(all) => self.ranks = all.iter().map(|it| (it.job, it.rank)).collect(),
+            SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(self.jobs.get(&id)?.0, name)),
+            SchedulerCommand::Place(id, placement) => {
+                let (number, summary) = &self.jobs[&id];
+                let cost = summary.stage_of(placement.name.task).cost;
+                let written_bytes = if placement.checkpoint { cost.output_bytes } else { 0 };
+                outcome.written_bytes += written_bytes;
+                let work = Duration::from_nanos(cost.work + written_bytes * CHECKPOINT_WORK_PER_BYTE).mul_f64(work_ns);
+                let left = work + FLIGHT * cost.rounds.max(1);
+                let (name, duty) = (placement.name, work.div_duration_f64(left));
+                let attempt = Attempt { placement, cost, progress: Progress::Placed, inputs_seen: 0, left, duty };
+                self.attempts.insert((*number, name), attempt);
+            }
+            SchedulerCommand::Finish(id, _) => {
+                let (number, _) = self.jobs.remove(&id)?;
+                self.attempts.retain(|(job, _), _| *job != number);
+                self.reports.push(Report::Closed(id));
+                return Some(number);
+            }
+        }
+        None
+    }
+
+    /// The speed at which each job's tasks go, as a part of their greatest.
+    fn speeds(&self, ids: &[JobId], mut cores: f64) -> BTreeMap<usize, f64> {
+        let mut demands = BTreeMap::<usize, f64>::new();
+        for ((job, _), attempt) in self.attempts.iter().filter(|(_, it)| it.progress == Progress::Running) {
+            *demands.entry(*job).or_default() += attempt.duty;
+        }
+        let mut demands = Vec::from_iter(demands);
+        demands.sort_by_key(|(job, _)| self.ranks.get(&ids[*job]));
+        let serve = |(job, demand): (usize, f64)| {
+            let speed = (cores / demand.max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
+            cores -= speed * demand;
+            (job, speed)
+        };
+        demands.into_iter().map(serve).collect()
+    }
+
+    fn work(&mut self, ids: &[JobId], cores: f64) {
+        let speeds = self.speeds(ids, cores);
+        let going = self.attempts.iter().filter(|(_, attempt)| attempt.progress < Progress::Settled);
+        for key @ (job, name) in Vec::from_iter(going.map(|(&key, _)| key)) {
+            let Attempt { placement, progress, inputs_seen, .. } = &self.attempts[&key];
+            let awaited = if *progress == Progress::Placed { Progress::Computed } else { Progress::Settled };
+            let is_there = |input: &&AttemptName| self.attempts.get(&(job, **input)).is_some_and(|it| it.progress >= awaited);
+            let seen = inputs_seen + placement.inputs[*inputs_seen..].iter().take_while(is_there).count();
+
+            let attempt = self.attempts.get_mut(&key).expect("it was just read");
+            let speed = if attempt.progress == Progress::Running { speeds[&job] } else { 1.0 };
+            let has_inputs = seen == attempt.placement.inputs.len();
+            attempt.inputs_seen = seen;
+            if attempt.progress > Progress::Placed {
+                attempt.left = attempt.left.saturating_sub(STEP.mul_f64(speed));
+            }
+            (attempt.progress, attempt.inputs_seen, attempt.left) = match attempt.progress {
+                Progress::Placed if has_inputs => (Progress::Running, 0, attempt.left),
+                Progress::Running if attempt.left.is_zero() => (Progress::Computed, seen, FLIGHT * attempt.cost.proof_flights),
+                Progress::Computed if attempt.left.is_zero() && has_inputs => (Progress::Settled, seen, Duration::ZERO),
+                _ => continue,
+            };
+            self.reports.push(Report::Progress(ids[job], name, attempt.progress));
+        }
+    }
+
+    fn measure(&self, outcome: &mut Outcome) {
+        let (mut bytes, mut stored_bytes) = (BTreeMap::<u64, u64>::new(), 0);
+        for Attempt { placement, cost, progress, .. } in self.attempts.values() {
+            *bytes.entry(placement.workers[0].run).or_default() += match progress {
+                Progress::Placed => 0,
+                Progress::Running | Progress::Computed => cost.working_bytes,
+                Progress::Settled => cost.output_bytes * u64::from(placement.stays_in_memory()),
+            };
+            stored_bytes += cost.output_bytes * u64::from(placement.checkpoint && *progress == Progress::Settled);
+        }
+        outcome.peak_bytes = bytes.into_values().fold(outcome.peak_bytes, u64::max);
+        outcome.peak_stored_bytes = outcome.peak_stored_bytes.max(stored_bytes);
+    }
+}
