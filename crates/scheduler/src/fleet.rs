@@ -24,6 +24,8 @@ const LANE_OUTPUTS_SHARE: f64 = 0.25;
 const LANE_WORKING_SHARE: f64 = 0.15;
 /// The share of a worker's memory and threads up to which attempts are placed before their inputs exist.
 const EARLY_SHARE: f64 = 0.8;
+/// The same for the attempts of one long job.
+const LONG_EARLY_SHARE: f64 = 0.05;
 /// The time of a flight is the least of those that were seen lately: it rises by this part of the way to a longer one.
 const FLIGHT_RISE: f64 = 0.01;
 const MAX_FLIGHT: Duration = Duration::from_secs(1);
@@ -114,14 +116,15 @@ struct Load {
     has_stuck: bool,
     /// Of working attempts: those of short jobs, then those of long ones.
     attempts: [u32; 2],
-    /// For each job, the memory of its attempts by how far ahead they are. Those that are further ahead run later,
-    /// in the memory that the others give back, so only the largest sum counts.
+    /// For each job, the memory of its attempts by how far ahead they are. Those that are further ahead mostly run
+    /// later, in the memory that the others give back, so only the largest sum counts. But a long job has branches that
+    /// run side by side, and is too large to count on that.
     levels: BTreeMap<JobId, [u64; STAGES_AHEAD as usize + 1]>,
 }
 
 impl Load {
     fn level(claim: &Claim) -> usize {
-        claim.ahead.min(STAGES_AHEAD) as usize
+        claim.ahead.min(if claim.is_long { 1 } else { STAGES_AHEAD }) as usize
     }
 
     /// The memory of the attempts that would run together with `claim`, and its own, beside their outputs.
@@ -132,7 +135,7 @@ impl Load {
     /// The memory that `claim` would add, beside its outputs.
     fn extra_bytes(&self, claim: &Claim) -> u64 {
         let most = self.levels.get(&claim.job).into_iter().flatten().copied().fold(0, u64::max);
-        self.level_bytes(claim).saturating_sub(most)
+        if claim.is_long { claim.bytes } else { self.level_bytes(claim).saturating_sub(most) }
     }
 
     fn add(&mut self, charge: &Charge) {
@@ -191,11 +194,15 @@ impl Worker {
         let has_memory = match claim.is_long {
             true => {
                 let share = if is_contended { long_share(capacity.cores.into(), capacity.memory_bytes) } else { 1.0 };
-                let is_within_lane = load.level_bytes(claim) as f64 <= LANE_WORKING_SHARE * capacity.memory_bytes as f64;
+                let own_share = match (is_early, claim.is_confined) {
+                    (true, _) => LONG_EARLY_SHARE,
+                    (false, true) => LANE_WORKING_SHARE,
+                    (false, false) => 1.0,
+                };
                 // Half of the rest stays free for short jobs that are yet to come.
                 within(load.bytes, share.midpoint(1.0))
                     && within(load.long_bytes, share - reserved_share)
-                    && (is_within_lane || !claim.is_confined)
+                    && load.level_bytes(claim) as f64 <= own_share * capacity.memory_bytes as f64
             }
             false => within(load.bytes, if is_early && extra_bytes > 0 { EARLY_SHARE } else { 1.0 }),
         };
