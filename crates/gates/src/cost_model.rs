@@ -75,7 +75,8 @@ impl CostModel {
 
     /// A counted cost as one number.
     pub fn weigh_counted(self, cost: Cost) -> u64 {
-        let products = u128::from(cost.products) + u128::from(cost.moves.rows) * u128::from(PRODUCTS_PER_MOVED_ROW);
+        let products =
+            u128::from(cost.products) + u128::from(cost.moves.rows) * u128::from(PRODUCTS_PER_MOVED_ROW);
         let time_ps =
             u128::from(cost.gates) * u128::from(self.bit_ps) + products * u128::from(self.product_ps);
         self.weigh(

@@ -39,7 +39,10 @@ impl Space {
     }
 
     fn less(self, taken: Self) -> Self {
-        Self { memory: self.memory.saturating_sub(taken.memory), store: self.store.saturating_sub(taken.store) }
+        Self {
+            memory: self.memory.saturating_sub(taken.memory),
+            store: self.store.saturating_sub(taken.store),
+        }
     }
 }
 
@@ -56,7 +59,8 @@ pub struct Profile {
 impl Profile {
     pub fn of(summary: &GraphSummary) -> Self {
         let waiting_bytes = summary.waiting_bytes();
-        let peak = |(first, last): (usize, usize)| waiting_bytes[first..=last].iter().copied().fold(0, u64::max);
+        let peak =
+            |(first, last): (usize, usize)| waiting_bytes[first..=last].iter().copied().fold(0, u64::max);
         let stages = 0..waiting_bytes.len();
         Self {
             later_peak_bytes: stages.clone().map(|stage| peak((stage, stages.end - 1))).collect(),
@@ -93,11 +97,13 @@ impl Grant {
         is_ahead: impl Fn(&Job) -> bool,
         fleet: &Fleet,
     ) -> Self {
-        let others = others.filter(|other| other.grant.is_some() && !other.finished && !std::ptr::eq(job, *other));
+        let others =
+            others.filter(|other| other.grant.is_some() && !other.finished && !std::ptr::eq(job, *other));
         let binds = |other: &&Job| other.turn_for_room() < job.turn_for_room() || is_ahead(other);
         let all = Space { memory: fleet.outputs_bytes(job.is_long()), store: fleet.store_room_bytes() };
         // It waits for the jobs that bind it, and makes do with what the others leave.
-        let in_the_end = others.clone().filter(|other| !binds(other)).map(|other| other.held).fold(all, Space::less);
+        let in_the_end =
+            others.clone().filter(|other| !binds(other)).map(|other| other.held).fold(all, Space::less);
         let now = others.clone().filter(binds).map(promise).fold(in_the_end, Space::less);
 
         let peak_bytes = job.peak_bytes_left();
@@ -109,7 +115,8 @@ impl Grant {
             false => in_the_end.memory.min(own_bytes.max(peak_bytes.saturating_sub(in_the_end.store))),
         };
         let store_bytes = if job.is_background() { u64::MAX } else { now.store };
-        let mut room_bytes = if memory_bytes <= now.memory { memory_bytes.saturating_add(store_bytes) } else { now.memory };
+        let mut room_bytes =
+            if memory_bytes <= now.memory { memory_bytes.saturating_add(store_bytes) } else { now.memory };
         if others.clone().all(|other| job.has_begun() && !binds(&other)) {
             // Nothing would come of waiting. A coordinator refuses a query that could never fit.
             room_bytes = u64::MAX;
@@ -140,7 +147,8 @@ impl Grant {
         let (summary, place) = (job.summary(), job.summary().task(task));
         let peak_bytes = job.profile.lifetime_peak_bytes[place.stage];
         let stored_share = peak_bytes.saturating_sub(self.memory_bytes) as f64 / peak_bytes.max(1) as f64;
-        self.checkpoints_all || (place.chunk as f64) < stored_share * summary.stage_of(task).tasks.len() as f64
+        self.checkpoints_all
+            || (place.chunk as f64) < stored_share * summary.stage_of(task).tasks.len() as f64
     }
 }
 
@@ -163,7 +171,8 @@ fn must_checkpoint(job: &Job, free_memory_bytes: u64, fleet: &Fleet) -> bool {
             || job.grant.is_none() && needed > most;
     }
     let work = job.size.output_bytes.saturating_mul(CHECKPOINT_WORK_PER_BYTE);
-    let pays_from = (fleet.time_busy(&Size { work, ..Size::default() }) * CHECKPOINT_PAYBACK).max(MIN_TIME_AT_RISK);
+    let pays_from =
+        (fleet.time_busy(&Size { work, ..Size::default() }) * CHECKPOINT_PAYBACK).max(MIN_TIME_AT_RISK);
     is_resumed || alone > pays_from || job.own_time() > pays_from.min(MAX_TIME_AT_RISK)
 }
 

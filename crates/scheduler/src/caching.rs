@@ -51,9 +51,7 @@ impl CacheRoom {
             return Self::default();
         }
         let taken: u64 = all.clone().map(Job::cached_bytes).sum();
-        let in_s3 = all.filter(|job| {
-            fleet.has_remote_store() && job.checkpoints_all() && !job.finished
-        });
+        let in_s3 = all.filter(|job| fleet.has_remote_store() && job.checkpoints_all() && !job.finished);
         let awaited: u64 =
             in_s3.map(|job| job.pieces.scattered_bytes.saturating_sub(job.cached_scattered_bytes())).sum();
         let most = if fleet.has_remote_store() { room.max(fleet.long_jobs_bytes()) } else { room };

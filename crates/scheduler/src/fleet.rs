@@ -193,7 +193,8 @@ impl Worker {
             f64::from(load.attempts[kind]) < max_attempts * if is_early { EARLY_SHARE } else { 1.0 };
         let has_memory = match claim.is_long {
             true => {
-                let share = if is_contended { long_share(capacity.cores.into(), capacity.memory_bytes) } else { 1.0 };
+                let share =
+                    if is_contended { long_share(capacity.cores.into(), capacity.memory_bytes) } else { 1.0 };
                 let own_share = match (is_early, claim.is_confined) {
                     (true, _) => LONG_EARLY_SHARE,
                     (false, true) => LANE_WORKING_SHARE,
@@ -261,7 +262,8 @@ impl Crew {
             }
         }
         let busy = |worker: &Worker| f64::from(worker.load.attempts.iter().sum::<u32>() + 1) / worker.speed();
-        let candidates = self.available().filter(|worker| worker.has_room(need, is_contended) && !is_too_small(worker));
+        let candidates =
+            self.available().filter(|worker| worker.has_room(need, is_contended) && !is_too_small(worker));
         let partner = partner.and_then(|place| self.workers.keys().nth(place % self.workers.len().max(1)));
         let cost = |worker: &Worker| {
             busy(worker) / if Some(&worker.member.id) == partner { PARTNER_SLACK } else { 1.0 }
@@ -473,7 +475,8 @@ impl Fleet {
         let [a, b, c] = &mut self.crews;
         let first = a.choose(need, None, self.is_contended)?;
         let place = Some(a.workers.range(..first).count());
-        let workers = [first, b.choose(need, place, self.is_contended)?, c.choose(need, place, self.is_contended)?];
+        let workers =
+            [first, b.choose(need, place, self.is_contended)?, c.choose(need, place, self.is_contended)?];
         self.charge(&workers, &Charge::Working(need.claim));
         Some(workers)
     }

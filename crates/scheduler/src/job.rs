@@ -510,7 +510,8 @@ impl Job {
         for (name, attempt) in &self.attempts {
             let Some(task) = self.summary.tasks.get(name.task) else { continue };
             let (cost, placement) = (self.summary.stages[task.stage].cost, &attempt.placement);
-            let waiting_bytes = if task.first_reader.is_some() && attempt.ahead == 0 { cost.output_bytes } else { 0 };
+            let waiting_bytes =
+                if task.first_reader.is_some() && attempt.ahead == 0 { cost.output_bytes } else { 0 };
             held.memory += if placement.stays_in_memory() { waiting_bytes } else { 0 };
             held.store += if placement.checkpoint { waiting_bytes } else { 0 };
             if !placement.cached && self.is_durable(attempt) {

@@ -248,7 +248,9 @@ impl Scheduler {
         let in_lane = |job: &Job| job.kind == Some(Kind::Expensive) && job.has_begun();
         if let Some(&id) = order.iter().find(|id| in_lane(&self.jobs[id])) {
             self.jobs.entry(id).and_modify(|job| job.is_protected = true);
-            if self.fleet.is_contended && let Some(tasks) = missing.remove(&id) {
+            if self.fleet.is_contended
+                && let Some(tasks) = missing.remove(&id)
+            {
                 self.place(id, tasks, 0.0, now);
             }
         }
@@ -275,7 +277,9 @@ impl Scheduler {
                     continue;
                 }
                 if !self.admit(id, &order[..place], now) {
-                    closed.extend(Some((kind, self.jobs[&id].waits_for)).filter(|(_, wait)| *wait != Wait::Lull));
+                    closed.extend(
+                        Some((kind, self.jobs[&id].waits_for)).filter(|(_, wait)| *wait != Wait::Lull),
+                    );
                     continue;
                 }
             }

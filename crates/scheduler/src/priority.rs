@@ -120,7 +120,8 @@ pub fn owners_backlog<'a>(job: &Job, others: impl Iterator<Item = &'a Job>) -> f
 /// What the workers are told of the jobs in `order`. It also sets the pace of each job's clock.
 pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, now: Time) -> Vec<Priority> {
     let (mut priorities, mut turn) = (Vec::new(), None);
-    let (mut rank, mut busy_ahead, mut is_long_ahead, mut is_regular_ahead) = (0, Duration::ZERO, false, false);
+    let (mut rank, mut busy_ahead, mut is_long_ahead, mut is_regular_ahead) =
+        (0, Duration::ZERO, false, false);
     for &id in order {
         let job = jobs.get_mut(&id).expect("it was just ranked");
         let (is_long, is_queued) = (job.is_long(), !job.has_begun());

@@ -262,7 +262,12 @@ impl Run<'_> {
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
         let has_readers = plan.summary.tasks[index].first_reader.is_some();
         if has_readers && attempt.placement.stays_in_memory() {
-            attempt.computed.get_or_init(|| Computed { id, flights, outputs: outputs.clone(), _claim: claim.clone() });
+            attempt.computed.get_or_init(|| Computed {
+                id,
+                flights,
+                outputs: outputs.clone(),
+                _claim: claim.clone(),
+            });
         }
         worker.reports.send(attempt, AttemptState::Going(Progress::Computed));
 

@@ -13,6 +13,7 @@ mod job;
 pub(crate) mod job_table;
 mod membership;
 mod saved_plans;
+mod scratch_room;
 mod stagnation;
 mod suspicion;
 #[cfg(test)]
@@ -43,13 +44,11 @@ use trefoil_worker::checkpoint;
 
 pub(crate) use self::job::View;
 use self::job_table::JobTable;
+use self::scratch_room::ScratchRoom;
 use crate::ownership::WorkerCheck;
 
 /// Scratch files are deleted once their job has not been open for one to two such periods.
 const SWEEP_PERIOD: Duration = MAX_OUTAGE;
-/// The share of a folder's free space that checkpoints may take. Uploads and merges need the rest, and on one machine
-/// the other two parties do.
-const FREE_SPACE_SHARE: f64 = 0.3;
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_PAUSE: Duration = Duration::from_millis(500);
@@ -75,8 +74,10 @@ impl Prepared {
         let id = spec.id();
         let is_merge = spec.sink.merge().is_some() && spec.class == Class::Background;
         let plan_bytes = spec.graph.memory_bytes();
-        let table_rows = spec.datasets.iter().map(|it| (it.size.rows * it.chunks.len()) as u64).fold(0, u64::max);
-        let summary = GraphSummary { is_merge, plan_bytes, table_rows, ..GraphSummary::of(&spec.graph, &spec.class) };
+        let table_rows =
+            spec.datasets.iter().map(|it| (it.size.rows * it.chunks.len()) as u64).fold(0, u64::max);
+        let summary =
+            GraphSummary { is_merge, plan_bytes, table_rows, ..GraphSummary::of(&spec.graph, &spec.class) };
         let returned = |group: &Outputs| {
             let stage = &spec.graph.stages[group.stage];
             group
@@ -352,12 +353,11 @@ impl Jobs {
 
     /// Keeps track of the room for checkpoints, for ever. It is `limit_mib`, if the operator has set that.
     pub(crate) async fn watch_store_room(&self, limit_mib: Option<u64>) {
+        let mut room = ScratchRoom::default();
         loop {
-            // Free space that running jobs have taken is still theirs.
             let free_bytes = self.scratch.free_bytes().await;
             let held_bytes = self.job_table.lock().checkpoint_bytes();
-            let of_free_space =
-                free_bytes.map(|free| (FREE_SPACE_SHARE * free.saturating_add(held_bytes) as f64) as u64);
+            let of_free_space = free_bytes.map(|free_bytes| room.update(free_bytes, held_bytes));
             let bytes =
                 limit_mib.map(|mib| mib.saturating_mul(1 << 20)).or(of_free_space).unwrap_or(u64::MAX);
             self.job_table.lock().set_store_room(StoreRoom { bytes, is_remote: self.scratch.is_remote() });

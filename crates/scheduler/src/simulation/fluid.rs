@@ -82,7 +82,9 @@ pub fn run(hardware: Hardware, arrivals: &[(Duration, Arc<GraphSummary>, Class)]
         let id = WorkerId { socket: ([127, 0, 0, 1], 1).into(), run };
         Member { id, capacity: hardware.each, suspected: false, draining: false }
     };
-    network.reports.push(Report::Hello { members: (0..hardware.workers).map(member).collect(), jobs: vec![] });
+    network
+        .reports
+        .push(Report::Hello { members: (0..hardware.workers).map(member).collect(), jobs: vec![] });
     network.reports.push(Report::Store(StoreRoom { bytes: hardware.store_bytes, is_remote: false }));
     network.reports.push(Report::Echo(Duration::ZERO));
     network.now = 2 * FLIGHT;
@@ -116,17 +118,21 @@ impl Network {
     fn apply(&mut self, command: SchedulerCommand, work_ns: f64, outcome: &mut Outcome) -> Option<usize> {
         match command {
             SchedulerCommand::Heartbeat { .. } | SchedulerCommand::StoreIsDown => {}
-            SchedulerCommand::Prioritise(all) => self.ranks = all.iter().map(|it| (it.job, it.rank)).collect(),
+            SchedulerCommand::Prioritise(all) => {
+                self.ranks = all.iter().map(|it| (it.job, it.rank)).collect()
+            }
             SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(self.jobs.get(&id)?.0, name)),
             SchedulerCommand::Place(id, placement) => {
                 let (number, summary) = &self.jobs[&id];
                 let cost = summary.stage_of(placement.name.task).cost;
                 let written_bytes = if placement.checkpoint { cost.output_bytes } else { 0 };
                 outcome.written_bytes += written_bytes;
-                let work = Duration::from_nanos(cost.work + written_bytes * CHECKPOINT_WORK_PER_BYTE).mul_f64(work_ns);
+                let work = Duration::from_nanos(cost.work + written_bytes * CHECKPOINT_WORK_PER_BYTE)
+                    .mul_f64(work_ns);
                 let left = work + FLIGHT * cost.rounds.max(1);
                 let (name, duty) = (placement.name, work.div_duration_f64(left));
-                let attempt = Attempt { placement, cost, progress: Progress::Placed, inputs_seen: 0, left, duty };
+                let attempt =
+                    Attempt { placement, cost, progress: Progress::Placed, inputs_seen: 0, left, duty };
                 self.attempts.insert((*number, name), attempt);
             }
             SchedulerCommand::Finish(id, _) => {
@@ -161,7 +167,9 @@ impl Network {
         for key @ (job, name) in Vec::from_iter(going.map(|(&key, _)| key)) {
             let Attempt { placement, progress, inputs_seen, .. } = &self.attempts[&key];
             let awaited = if *progress == Progress::Placed { Progress::Computed } else { Progress::Settled };
-            let is_there = |input: &&AttemptName| self.attempts.get(&(job, **input)).is_some_and(|it| it.progress >= awaited);
+            let is_there = |input: &&AttemptName| {
+                self.attempts.get(&(job, **input)).is_some_and(|it| it.progress >= awaited)
+            };
             let seen = inputs_seen + placement.inputs[*inputs_seen..].iter().take_while(is_there).count();
 
             let attempt = self.attempts.get_mut(&key).expect("it was just read");
@@ -173,8 +181,12 @@ impl Network {
             }
             (attempt.progress, attempt.inputs_seen, attempt.left) = match attempt.progress {
                 Progress::Placed if has_inputs => (Progress::Running, 0, attempt.left),
-                Progress::Running if attempt.left.is_zero() => (Progress::Computed, seen, FLIGHT * attempt.cost.proof_flights),
-                Progress::Computed if attempt.left.is_zero() && has_inputs => (Progress::Settled, seen, Duration::ZERO),
+                Progress::Running if attempt.left.is_zero() => {
+                    (Progress::Computed, seen, FLIGHT * attempt.cost.proof_flights)
+                }
+                Progress::Computed if attempt.left.is_zero() && has_inputs => {
+                    (Progress::Settled, seen, Duration::ZERO)
+                }
                 _ => continue,
             };
             self.reports.push(Report::Progress(ids[job], name, attempt.progress));
@@ -189,7 +201,8 @@ impl Network {
                 Progress::Running | Progress::Computed => cost.working_bytes,
                 Progress::Settled => cost.output_bytes * u64::from(placement.stays_in_memory()),
             };
-            stored_bytes += cost.output_bytes * u64::from(placement.checkpoint && *progress == Progress::Settled);
+            stored_bytes +=
+                cost.output_bytes * u64::from(placement.checkpoint && *progress == Progress::Settled);
         }
         outcome.peak_bytes = bytes.into_values().fold(outcome.peak_bytes, u64::max);
         outcome.peak_stored_bytes = outcome.peak_stored_bytes.max(stored_bytes);

@@ -1,5 +1,7 @@
 //! The real scheduler among simulated workers. A failure replays from the seed in its message.
 
+mod fluid;
+mod hour;
 mod isolation;
 mod large;
 mod links;
@@ -13,6 +15,7 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_protocol::job::{Class, JobId};
+use trefoil_protocol::query::Wait;
 use trefoil_protocol::schedule::{Capacity, Member, Report, StoreRoom, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, TaskCost};
 use trefoil_wire::PARTIES;

@@ -42,7 +42,7 @@ pub struct Options {
     /// Cap on the traffic from one party to another; 0 for none [default: 0]
     #[arg(long, value_name = "MBIT/S", value_parser = not_negative)]
     pub bandwidth_mbit: Option<f64>,
-    /// Memory for each party's workers together [default: 3/16 of the machine's]
+    /// Memory for each party's workers together [default: 2/9 of the machine's]
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..))]
     pub memory_mib: Option<u64>,
     /// Give each party a second coordinator, which takes over if the first fails
@@ -254,10 +254,10 @@ impl Settings {
     }
 }
 
-/// Under load the processes hold more than they admit, since the allocator returns freed memory late.
+/// The workers have two thirds of the machine. The rest is for the other processes, and for the system's cache of the stores.
 fn default_memory_mib() -> u64 {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
     let bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);
-    3 * (bytes >> 20) / 16
+    2 * (bytes >> 20) / 9
 }
