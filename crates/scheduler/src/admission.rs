@@ -81,6 +81,8 @@ pub struct Grant {
     memory_bytes: u64,
     /// Whether they all do, so that a fault costs little.
     pub checkpoints_all: bool,
+    /// The memory for outputs that is neither in use nor promised to a job that binds it.
+    pub spare_bytes: u64,
     /// No task is placed in a stage at which more than this would wait.
     max_waiting_bytes: u64,
     /// Whether its peak fits beside the others.
@@ -131,6 +133,7 @@ impl Grant {
         Self {
             memory_bytes,
             checkpoints_all,
+            spare_bytes: now.memory.min(own_bytes).saturating_sub(job.held.memory),
             max_waiting_bytes: max_waiting_bytes.max(job.held.total()),
             fits: peak_bytes <= room_bytes,
             awaits_lull,

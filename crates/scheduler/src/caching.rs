@@ -55,9 +55,12 @@ impl CacheRoom {
         let awaited: u64 =
             in_s3.map(|job| job.pieces.scattered_bytes.saturating_sub(job.cached_scattered_bytes())).sum();
         let most = if fleet.has_remote_store() { room.max(fleet.long_jobs_bytes()) } else { room };
+        // Beside S3 a cached checkpoint is worth more than another job's room.
+        let spare =
+            job.grant.filter(|_| !fleet.has_remote_store()).map_or(u64::MAX, |grant| grant.spare_bytes);
         Self {
-            usual_bytes: room.min(most.saturating_sub(awaited)).saturating_sub(taken),
-            scattered_bytes: most.saturating_sub(taken),
+            usual_bytes: room.min(most.saturating_sub(awaited)).saturating_sub(taken).min(spare),
+            scattered_bytes: most.saturating_sub(taken).min(spare),
         }
     }
 
@@ -82,8 +85,6 @@ fn cache_bytes(job: &Job, fleet: &Fleet) -> u64 {
         0
     } else if fleet.has_remote_store() {
         spare.max(fleet.memory_bytes() / 12 * 5)
-    } else if job.is_confined {
-        spare.min(fleet.lane_outputs_bytes())
     } else {
         spare
     }

@@ -78,7 +78,8 @@ fn hour(expensive: &[Arc<GraphSummary>]) -> Outcome {
 
 fn assert_within(party: Hardware, outcome: &Outcome) {
     let Outcome { peak_bytes, peak_stored_bytes, .. } = *outcome;
-    assert!(peak_bytes < party.each.memory_bytes / 10 * 11, "a worker held {peak_bytes} bytes");
+    // A short job's next tasks begin while the proofs of its last ones still have their memory.
+    assert!(peak_bytes < party.each.memory_bytes / 100 * 115, "a worker held {peak_bytes} bytes");
     assert!(peak_stored_bytes < party.store_bytes / 10 * 11, "the store held {peak_stored_bytes} bytes");
 }
 
@@ -135,7 +136,10 @@ fn any_queries_that_fit_alone_all_end_and_keep_within_the_memory_and_the_store()
         let arrival = |place: u64| {
             let query = match random.random_range(0..3) {
                 0 => cohort(random.random_range(1.0..30.0)),
-                _ => sorting(random.random_range(10.0..330.0), random.random_range(0.0..most_gb)),
+                _ => {
+                    let rows_gb = random.random_range(0.0..most_gb);
+                    sorting(25.0 * rows_gb + random.random_range(10.0..100.0), rows_gb)
+                }
             };
             at(5 * place, &query)
         };

@@ -83,11 +83,11 @@ fn sorts_wait_for_room_in_the_store_and_are_told_so() {
         let open: Vec<_> = jobs.iter().filter(|job| world.jobs[job].took.is_none()).collect();
         let is_told =
             |job: &&&JobId| world.priorities.get(job).is_some_and(|it| it.waits_for == Some(Wait::Room));
-        let has_begun = open.iter().filter(|job| !world.jobs[job].placements.is_empty()).count();
-        assert!(has_begun == 0 || open.iter().filter(is_told).count() == open.len() - has_begun);
-        // One that has passed its exchange needs less room, and the next may begin.
+        // One that has passed its exchange needs less room, and the next may then begin.
         let is_before_peak = |job: &&&JobId| (1..=2 * 72).contains(&world.jobs[job].placements.len());
-        assert!(open.iter().filter(is_before_peak).count() <= 1);
+        let before_peak = open.iter().filter(is_before_peak).count();
+        let waiting = open.iter().filter(|job| world.jobs[job].placements.is_empty()).count();
+        assert!(before_peak <= 1 && (before_peak == 0 || open.iter().filter(is_told).count() == waiting));
         assert!(world.now < Duration::from_secs(600), "a job is stuck");
         if world.now >= Duration::from_secs(8) {
             cheap = cheap.or_else(|| Some(world.submit(&scan(8, 5), researcher("ada"))));
