@@ -151,7 +151,7 @@ impl Grant {
         let peak_bytes = job.profile.lifetime_peak_bytes[place.stage];
         let stored_share = peak_bytes.saturating_sub(self.memory_bytes) as f64 / peak_bytes.max(1) as f64;
         self.checkpoints_all
-            || (place.chunk as f64) < stored_share * summary.stage_of(task).tasks.len() as f64
+            || (place.chunk + 1) as f64 <= stored_share * summary.stage_of(task).tasks.len() as f64
     }
 }
 
