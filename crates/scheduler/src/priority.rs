@@ -19,7 +19,7 @@ use crate::job::{Job, Size};
 
 /// A job is long if it would take this long alone, and as long as a query of so many gates for each row of the table.
 const MIN_LONG: (Duration, u64) = (Duration::from_secs(4), 500);
-/// The same for an expensive query.
+/// The same for an expensive query, but of the time for which it keeps the workers busy. Rounds are in nobody's way.
 const MIN_EXPENSIVE: (Duration, u64) = (Duration::from_secs(20), 3000);
 /// The workers count as contended for this long after a query last had to share them. A coordinator minds a job that
 /// waits for longer while nothing runs.
@@ -48,15 +48,17 @@ pub enum Kind {
 impl Kind {
     pub fn of(job: &Job, fleet: &Fleet) -> Self {
         let rows = if job.is_background() { 0 } else { job.summary().table_rows };
-        let exceeds = |(time, gates_per_row): (Duration, u64)| {
+        let limit = |(time, gates_per_row): (Duration, u64)| {
             let gates = gates_per_row.saturating_mul(rows);
             let size = Size { work: (gates / 3).saturating_mul(4), sent_bytes: gates / 8, ..Size::default() };
-            fleet.time_alone(&job.size) > time.max(fleet.time_busy(&size))
+            time.max(fleet.time_busy(&size))
         };
-        match (exceeds(MIN_LONG), exceeds(MIN_EXPENSIVE) && !job.is_background()) {
-            (_, true) => Self::Expensive,
-            (true, false) => Self::Long,
-            (false, false) => Self::Short,
+        if fleet.time_busy(&job.size) > limit(MIN_EXPENSIVE) && !job.is_background() {
+            Self::Expensive
+        } else if fleet.time_alone(&job.size) > limit(MIN_LONG) {
+            Self::Long
+        } else {
+            Self::Short
         }
     }
 }
