@@ -102,11 +102,15 @@ impl Grant {
         let others =
             others.filter(|other| other.grant.is_some() && !other.finished && !std::ptr::eq(job, *other));
         let binds = |other: &&Job| other.turn_for_room() < job.turn_for_room() || is_ahead(other);
-        let all = Space { memory: fleet.outputs_bytes(job.is_long()), store: fleet.store_room_bytes() };
         // It waits for the jobs that bind it, and makes do with what the others leave.
-        let in_the_end =
-            others.clone().filter(|other| !binds(other)).map(|other| other.held).fold(all, Space::less);
-        let now = others.clone().filter(binds).map(promise).fold(in_the_end, Space::less);
+        let in_the_end = space_left(
+            job,
+            others.clone().filter(|other| !binds(other)).map(|other| (other, other.held)),
+            fleet,
+        );
+        let taken =
+            others.clone().map(|other| (other, if binds(&other) { promise(other) } else { other.held }));
+        let now = space_left(job, taken, fleet);
 
         let peak_bytes = job.peak_bytes_left();
         let own_bytes = if job.is_confined { fleet.lane_outputs_bytes() } else { u64::MAX };
@@ -153,6 +157,20 @@ impl Grant {
         self.checkpoints_all
             || (place.chunk + 1) as f64 <= stored_share * summary.stage_of(task).tasks.len() as f64
     }
+}
+
+/// What `job` could have if the others took so much. Short jobs have some memory that is beyond the long ones' reach.
+fn space_left<'a>(job: &Job, taken: impl Iterator<Item = (&'a Job, Space)> + Clone, fleet: &Fleet) -> Space {
+    let left_by = |only_long: bool| {
+        let all = Space { memory: fleet.outputs_bytes(only_long), store: fleet.store_room_bytes() };
+        taken
+            .clone()
+            .filter(|(other, _)| other.is_long() || !only_long)
+            .map(|(_, space)| space)
+            .fold(all, Space::less)
+    };
+    let left = left_by(false);
+    Space { memory: left.memory.min(left_by(job.is_long()).memory), ..left }
 }
 
 /// The most that a job will yet hold.

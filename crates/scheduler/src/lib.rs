@@ -241,7 +241,8 @@ impl Scheduler {
         let mut closed = BTreeMap::new();
         for &id in order {
             if self.jobs[&id].is_overdue && self.has_room_for_plan(id) && !self.admit(id, &[], now) {
-                closed.insert(self.jobs[&id].kind, Wait::Room);
+                let kind = self.jobs[&id].kind;
+                closed.extend([kind, kind.min(Some(Kind::Long))].map(|kind| (kind, Wait::Room)));
             }
         }
         // The lane has its part of the memory, however many more urgent jobs would fill it.
@@ -321,7 +322,7 @@ impl Scheduler {
             return true;
         }
         let is_ahead = |other: &Job| {
-            other.is_overdue && !other.is_background() && other.is_long() == job.is_long()
+            other.is_overdue && !other.is_background()
                 || ahead.iter().any(|id| std::ptr::eq(&self.jobs[id], other))
         };
         let grant = Grant::of(job, self.jobs.values(), is_ahead, &self.fleet);

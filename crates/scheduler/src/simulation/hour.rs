@@ -150,6 +150,20 @@ fn any_queries_that_fit_alone_all_end_and_keep_within_the_memory_and_the_store()
 }
 
 #[test]
+fn an_endless_stream_of_smaller_queries_starves_none_that_needs_all_the_room() {
+    // The first is long, and the second expensive.
+    for large in [sorting(200.0, 13.0), sorting(330.0, 13.0)] {
+        for (small, period_s) in [(cohort(8.0), 1), (sorting(60.0, 3.0), 6)] {
+            let mut arrivals = Vec::from_iter((0..400).step_by(period_s).map(|second| at(second, &small)));
+            arrivals.insert(2, (arrivals[2].0, large.clone(), researcher("ada")));
+            let outcome = fluid::run(PARTY, &arrivals);
+            assert!(outcome.waits[2] < Duration::from_secs(380), "{:?}", outcome.waits[2]);
+            assert_within(PARTY, &outcome);
+        }
+    }
+}
+
+#[test]
 fn expensive_queries_take_turns_and_hear_what_they_wait_for() {
     let mut world = World::new([2; PARTIES]);
     world.report_all(Report::Store(StoreRoom { bytes: 0, is_remote: false }));
