@@ -47,6 +47,8 @@ Five of its queries changed by more than a few gates, and none got worse. The we
 | `first_left_join` | 307 | 161 |
 | `uti_in_diabetics_on_each_drug` | 33 | 28 |
 
+With the caps, the cheaper moves and the shorter sorts that were built beside it, the mean is 224.6 and the p95 770.
+
 So these rules remove cliffs that are rare among the authors seen so far. They do not move the p95, whose causes are at the end of this page.
 
 ## The property
@@ -54,6 +56,10 @@ So these rules remove cliffs that are rare among the authors seen so far. They d
 `judge/tests/duplicates.rs` plans queries at full size, open and under the policy, and fails if one lists pairs. It takes 100 that are generated and the 43 of `scans/duplicates.sql`.
 The generated ones want the values of one row at a time. The property does not hold for every query that ignores duplicates: see what is left.
 Ten new shapes of the judge have each rule and its near misses, and `judge random --shape NAME` runs one.
+
+Of 300 new seeds in each of the six classes, and 1,040 of the new shapes with errors, masks or padding, none gave a wrong answer. Two raised an error on a row that is then dropped, where PostgreSQL answers,
+which is [W14](bugs/W14-errors-from-rows-that-are-not-taken.md). Seed 43600183 of `failing` fails without these rules too. Seed 43616021 of `three tied rows` sorts, and at full size costs the same with and without them.
+The policy refuses many queries of the new shapes, since they return rows, so the masks are tested less than the answers: not at all for `three tied rows` and `periods between`.
 
 A run of the judge on 400,000 padded rows had printed nothing for five minutes. It was slow, and neither stuck nor wrong: all 150 queries agreed, after 19 minutes on one thread.
 The time goes into evaluating circuits on plain bits. The judge now names each seed that takes over ten seconds.
