@@ -6,6 +6,7 @@ use trefoil_budget as budget;
 
 use crate::circuit::{Definition, Op};
 use crate::rows::RowOp;
+use crate::waist::is_row_by_row;
 use crate::{Circuit, Linear, Wire};
 
 /// The nodes of shuffles that [`Circuit::substituted`] has copied, each with its copy.
@@ -90,8 +91,7 @@ impl Circuit {
             let Definition { op, operands, .. } = &self.nodes[wire.node()].definition;
             budget::spend(1 + operands.len());
             let is_lost = |operand: &Wire| known.get(&operand.upright()) == Some(&None);
-            if !matches!(op, Op::Dot | Op::Linear(Linear::Xor | Linear::Not)) || operands.iter().any(is_lost)
-            {
+            if !is_row_by_row(op) || operands.iter().any(is_lost) {
                 known.insert(wire, None);
             } else if let Some(next) = operands.iter().find(|operand| !known.contains_key(&operand.upright()))
             {

@@ -65,6 +65,8 @@ impl Plain {
             join_rows: Some(32 * rows.max(64)),
             // Nor would they ever be shuffled.
             shuffles: if data.padding > 1 { Shuffles::Always } else { Shuffles::WhereCheaper },
+            // Nor moved to the timeline of keys.
+            prefers_keys: rows % 3 != 2,
             ..Default::default()
         };
         // Nor would they be worked on in their projections.

@@ -72,13 +72,15 @@ impl Faults {
         self.raised.is_empty()
     }
 
-    /// The same faults under one message, which does not say which of them was raised.
-    pub fn merged(self) -> Faults {
+    /// The same faults under one message, which does not say which of them was raised. A false bound keeps its own.
+    pub fn merged(mut self) -> Faults {
+        let of_bounds = self.raised.remove_entry(FALSE_BOUND);
         let messages: Vec<_> = self.raised.keys().rev().map(String::as_str).collect();
         let (message, mut merged) = (messages.join("\nor else: "), Faults::default());
         for (&shape, wires) in self.raised.values().flatten() {
             wires.iter().for_each(|&rows| merged.raise(shape, rows, &message));
         }
+        merged.raised.extend(of_bounds);
         merged
     }
 

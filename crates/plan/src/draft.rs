@@ -138,8 +138,9 @@ fn answer(search: &mut Search<'_>, query: &Guarded, fields: &[Field]) -> (Vec<Wi
         None => (search.rows(rows, wanted), page),
     };
     let is_picked = page.limit.is_some_and(|limit| limit.saturating_add(page.offset) <= FEW_FIRST_ROWS);
+    let mut general = search.lowering.general();
     let table =
-        if is_picked { loose.clone() } else { search.lowering.general().tightened(rows, loose.clone()) };
+        if is_picked { general.on_keys(loose.clone()) } else { general.tightened(rows, loose.clone()) };
     raise_withholding(search, query);
     let lowering = &mut search.lowering;
     let mut result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());

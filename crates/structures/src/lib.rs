@@ -8,6 +8,7 @@ mod calendar;
 mod clustered;
 mod cut;
 mod derived;
+mod keys;
 mod sorted;
 mod subset;
 mod way;
@@ -23,6 +24,8 @@ pub use building::{Building, build_one, finish_timeline};
 pub use clustered::Clustered;
 pub use cut::{SetPlanes, is_in};
 pub use derived::with_derived_planes;
+use keys::Keys;
+pub use keys::way_to_keys;
 pub use sorted::Sorted;
 use subset::Subset;
 pub use way::Way;
@@ -43,6 +46,11 @@ pub trait Stored: Any + Send + Sync {
 
     /// How any other wire moves between the timeline and its rows. `None` if this circuit can take no such way.
     fn way(&self, c: &mut Circuit) -> Option<Way>;
+
+    /// Set in all its rows if a bound was false, so that the merge had to leave rows out. Whoever reads it must then fail.
+    fn has_overflowed(&self, _: &mut Circuit) -> Wire {
+        Wire::ZERO
+    }
 }
 
 /// A structure of a snapshot that has these `sizes`. This is the only place that lists the kinds.
@@ -59,6 +67,9 @@ pub fn open(c: &mut Circuit, schema: &Schema, sizes: &Sizes, structure: &Structu
         }
         (Selection::All { .. }, Order::Clustered { key }) => {
             Arc::new(Clustered::new(c, layout, timeline, structure, key))
+        }
+        (&Selection::Keys { extent, .. }, Order::Timeline) => {
+            Arc::new(Keys::new(c, layout, timeline, structure, extent))
         }
         (rows, order) => unreachable!("no merge stores {rows:?} in the order {order:?}"),
     }

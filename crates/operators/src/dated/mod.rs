@@ -324,6 +324,7 @@ impl Timeline {
     fn fold_key(&self, c: &mut Circuit, window: Window, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let Window { source, target, .. } = window;
         match target {
+            TagRange::HEAD if source == TagRange::HEAD => bits.to_vec(),
             TagRange::HEAD => self.keys.through(c, Direction::Backward, op, bits),
             _ if source == TagRange::HEAD => self.keys.whole(c, op, bits),
             _ if self.precedes(source, target) => met_by_others(c, self.keys, Direction::Forward, op, bits),

@@ -34,6 +34,8 @@ pub struct SortOptions {
     pub chunk_len: usize,
     /// Whether sorts shuffle, or use the merging network.
     pub shuffles: Shuffles,
+    /// Whether tables move to the timeline of keys even where that costs more, as it does at the sizes of tests.
+    pub prefers_keys: bool,
 }
 
 impl Default for SortOptions {
@@ -45,6 +47,7 @@ impl Default for SortOptions {
             counts_small_groups: true,
             chunk_len: 1 << 20,
             shuffles: Shuffles::WhereCheaper,
+            prefers_keys: false,
         }
     }
 }
@@ -109,7 +112,7 @@ impl General<'_> {
 
     /// Compacts a table with at most `rows` valid rows, if that makes it much smaller.
     pub(super) fn tighten(&mut self, table: Table, rows: usize) -> Table {
-        let to = self.shape_for(rows);
+        let (table, to) = (self.on_keys(table), self.shape_for(rows));
         if self.is_worth_compacting(table.shape, to) { table.compact(self.c, to) } else { table }
     }
 

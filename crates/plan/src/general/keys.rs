@@ -31,7 +31,7 @@ pub struct Orders {
     /// The keys of the stable sorts so far. Another sort by one of them takes no comparisons.
     pub stable_sorts: Vec<Vec<Wire>>,
     /// The numbers that have been asked for, by table group.
-    key_numbers: BTreeMap<usize, Value>,
+    pub(super) key_numbers: BTreeMap<usize, Value>,
     /// The keys that have left a timeline, but can be found there again.
     pub(super) witnesses: Vec<Witnesses>,
 }
@@ -85,16 +85,8 @@ impl Orders {
     /// Whether the tables are parts of two stored tables that still lie in one timeline, and so share no row.
     pub fn are_disjoint(&self, c: &Circuit, tables: [&Table; 2]) -> bool {
         let tag_of = |table: &Table| {
-            // A filter only ANDs something to the tag.
-            let mut factors = vec![table.valid];
-            for _ in 0..MAX_FACTORS {
-                let wire = factors.pop()?;
-                match self.tags.iter().find(|tag| tag.1 == wire && c.is_stored(wire)) {
-                    Some(tag) => return Some(tag),
-                    None => factors.splice(0..0, c.factors(wire).into_iter().flatten()),
-                };
-            }
-            None
+            factors(c, table.valid)
+                .find_map(|wire| self.tags.iter().find(|tag| tag.1 == wire && c.is_stored(wire)))
         };
         matches!(tables.map(tag_of), [Some(a), Some(b)] if a.0 == b.0 && a.1 != b.1)
     }
@@ -139,6 +131,17 @@ impl Orders {
         let best = self.known.iter().map(arranged).max_by_key(|(agreeing, _)| *agreeing);
         best.map_or(columns.to_vec(), |(_, columns)| columns).into_iter().map(ascending).collect()
     }
+}
+
+/// Some wires that are set wherever `valid` is, the nearest first. A filter only ANDs something to a table's flag.
+pub(super) fn factors(c: &Circuit, valid: Wire) -> impl Iterator<Item = Wire> {
+    let mut pending = vec![valid];
+    let next = move || {
+        let wire = pending.pop()?;
+        pending.splice(0..0, c.factors(wire).into_iter().flatten());
+        Some(wire)
+    };
+    std::iter::from_fn(next).take(MAX_FACTORS)
 }
 
 /// A double has none: `x` and `1 / x` have the same wires.

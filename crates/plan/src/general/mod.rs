@@ -19,15 +19,18 @@ mod large_groups;
 mod listed;
 mod max_rows;
 mod pairs;
+mod per_key;
 mod summary;
 mod together;
 mod window;
 mod witnesses;
 
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::{Faults, Number, Page, Table, Value, first_rows};
+use trefoil_operators::{Faults, Grouping, Number, Page, Table, Value, first_rows};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Rel, Type};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Frame, Rel, Type, WindowFunction,
+};
 
 use crate::key_numbers::{is_numbered, is_token};
 pub use bounds::SortOptions;
@@ -35,6 +38,7 @@ use condition::Term;
 pub(crate) use keys::Orders;
 pub(crate) use large_groups::{LeastCounts, filtered_out, off_the_page};
 pub(crate) use max_rows::Bounds;
+pub(crate) use per_key::{OneRow, Placed};
 
 /// Builds the circuits of operators that sort.
 pub(crate) struct General<'a> {
@@ -71,6 +75,11 @@ struct Side<'a> {
 impl Side<'_> {
     fn of(table: Table) -> Side<'static> {
         Side { rows: table.shape.rows(), stored_rows: table.shape.rows(), table, rel: None }
+    }
+
+    /// The same rows, which may have moved to fewer.
+    fn moved_to(&self, table: Table) -> Self {
+        Side { rows: self.rows.min(table.shape.rows()), table, ..*self }
     }
 
     /// Its table, without the derived columns that is not worth moving.
@@ -110,10 +119,19 @@ impl General<'_> {
             Rel::Values { columns, rows } => Table::literal(self.c, columns, rows),
             Rel::Filter { predicate, .. } => input().table.filter(self.c, self.faults, predicate),
             Rel::Project { columns, .. } => input().table.project(self.c, self.faults, columns),
-            Rel::Join { kind, on, .. } => self.join(kind, input(), input(), on),
-            Rel::Aggregate { keys, aggregates, .. } => self.aggregate(input(), keys, aggregates),
+            Rel::Join { kind, on, .. } => {
+                let [left, right] = [input(), input()].map(|side| self.bounded_by_keys(side));
+                self.join(kind, left, right, on)
+            }
+            Rel::Aggregate { keys, aggregates, .. } => {
+                self.aggregate_in_cheaper_rows(&[input()], keys, aggregates)
+            }
             Rel::Window { partition, order, functions, .. } => {
-                self.window(input(), partition, order, functions)
+                let (input, sorts) = (input(), !functions.iter().all(|(_, function)| is_total(function)));
+                let window = |general: &mut Self, rows: &[Placed]| {
+                    Some(general.window(input.moved_to(rows[0].table.clone()), partition, order, functions))
+                };
+                self.in_cheaper_rows(std::slice::from_ref(&input.table), sorts, window).expect("it can sort")
             }
             Rel::UnionAll { columns, .. } => self.union_all(sides.collect(), columns),
             Rel::Sort { offset: 0, limit: None, .. } => input().table,
@@ -154,16 +172,44 @@ impl General<'_> {
         self.append(&inputs.into_iter().enumerate().map(renamed).collect::<Vec<_>>())
     }
 
-    /// GROUP BY, on a table with at most `max_rows` valid rows that is no part of the query's tree.
-    pub fn aggregate_table(
+    fn bounded_by_keys<'r>(&mut self, side: Side<'r>) -> Side<'r> {
+        Side { rows: self.most_keys(&side.table).map_or(side.rows, |keys| keys.min(side.rows)), ..side }
+    }
+
+    /// GROUP BY, over the rows of all the `sides`.
+    fn aggregate_in_cheaper_rows(
         &mut self,
-        table: Table,
+        sides: &[Side<'_>],
+        keys: &[ColumnId],
+        aggregates: &[(ColumnId, Aggregate)],
+    ) -> Table {
+        let tables = Vec::from_iter(sides.iter().map(|side| side.table.clone()));
+        let values = Vec::from_iter(keys.iter().map(|key| tables[0].columns[key].clone()));
+        let is_expensive =
+            Grouping::size_of(&values).is_none() || aggregates.iter().any(|(_, it)| is_holistic(it));
+        let aggregate = |general: &mut Self, rows: &[Placed]| {
+            let side = match rows {
+                [only] => sides[0].moved_to(only.table.clone()),
+                _ => {
+                    let table = general.append(&Vec::from_iter(rows.iter().map(|it| it.table.clone())));
+                    Side { rows: sides[0].rows.min(table.shape.rows()), ..Side::of(table) }
+                }
+            };
+            Some(general.aggregate(side, keys, aggregates))
+        };
+        self.in_cheaper_rows(&tables, is_expensive, aggregate).expect("it can sort")
+    }
+
+    /// GROUP BY, over some `tables` that are no part of the query's tree. Together they have at most `max_rows` valid rows.
+    pub fn aggregate_tables(
+        &mut self,
+        tables: Vec<Table>,
         max_rows: usize,
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Table {
-        let side = Side { rows: max_rows.clamp(1, table.shape.rows()), ..Side::of(table) };
-        self.aggregate(side, keys, aggregates)
+        let side = |table| Side { rows: max_rows.max(1), ..Side::of(table) };
+        self.aggregate_in_cheaper_rows(&Vec::from_iter(tables.into_iter().map(side)), keys, aggregates)
     }
 
     /// The rows of tables that have the same columns.
@@ -177,6 +223,11 @@ impl General<'_> {
 pub(crate) fn is_holistic(aggregate: &Aggregate) -> bool {
     use AggregateFunction::{PercentileCont, PercentileDisc};
     aggregate.distinct || matches!(aggregate.function, PercentileDisc { .. } | PercentileCont { .. })
+}
+
+/// Whether a window function is an aggregate of its whole partition, which may need no sort.
+pub(crate) fn is_total(function: &WindowFunction) -> bool {
+    matches!(function, WindowFunction::Aggregate(_, Frame::WHOLE))
 }
 
 /// The integer that `bits` spell.

@@ -122,6 +122,7 @@ impl Making<'_> {
         let (columns, places) = distinct_columns(&mut rows, fields);
         let (index, is_sorted) = self.index(lowering, &rows, &columns, &places);
 
+        let rows = lowering.general().on_keys(rows);
         let Lowering { circuit: c, faults, .. } = lowering;
         let overflow =
             format!("the table {name} has more than {max_rows} rows; make it again with a larger max_rows");

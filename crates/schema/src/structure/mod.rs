@@ -6,6 +6,7 @@
 //! The fields are [numbered](mod@crate::numbered), and a new variant of an enum goes last. So every manifest keeps its bytes.
 
 mod clustered;
+mod keys;
 mod projection;
 pub(crate) mod sorted;
 
@@ -40,6 +41,8 @@ pub enum Selection {
     All { table_group: usize },
     /// The rows of some tables or partitions, and then padding.
     Set(SizedSet),
+    /// The first row of each key, and then padding. The rows of the `extent` are the bound on the keys.
+    Keys { table_group: usize, extent: Extent },
 }
 
 impl Default for Selection {
@@ -78,7 +81,9 @@ impl Structure {
     /// The table group whose timeline it is made from.
     pub fn table_group(&self) -> usize {
         match &self.rows {
-            Selection::All { table_group } | Selection::Set(SizedSet { table_group, .. }) => *table_group,
+            Selection::All { table_group }
+            | Selection::Set(SizedSet { table_group, .. })
+            | Selection::Keys { table_group, .. } => *table_group,
         }
     }
 
@@ -90,7 +95,10 @@ impl Structure {
     /// The number and the extent of each of its datasets.
     pub fn datasets(&self, sizes: &Sizes) -> Vec<(usize, Extent)> {
         let timeline = sizes.table_groups[self.table_group()];
-        let own = if let Selection::Set(set) = &self.rows { set.extent } else { timeline };
+        let own = match self.rows {
+            Selection::All { .. } => timeline,
+            Selection::Set(SizedSet { extent, .. }) | Selection::Keys { extent, .. } => extent,
+        };
         [(self.dataset, own)].into_iter().chain(self.switches.map(|number| (number, timeline))).collect()
     }
 
@@ -98,8 +106,9 @@ impl Structure {
     pub fn is_like(&self, other: &Structure) -> bool {
         let unnumbered = |structure: &Structure| {
             let mut copy = structure.clone();
-            let (Selection::All { table_group } | Selection::Set(SizedSet { table_group, .. })) =
-                &mut copy.rows;
+            let (Selection::All { table_group }
+            | Selection::Set(SizedSet { table_group, .. })
+            | Selection::Keys { table_group, .. }) = &mut copy.rows;
             *table_group = 0;
             copy.dataset_numbers().for_each(|number| *number = 0);
             copy
@@ -130,6 +139,7 @@ impl Sizes {
             sorted::chosen(schema, &self, choice),
             clustered::chosen(schema, &self, choice),
             projections,
+            keys::chosen(schema, &self, choice),
         ]
         .concat();
         let numbers = self.structures.iter_mut().flat_map(Structure::dataset_numbers);

@@ -3,6 +3,7 @@
 use trefoil_sql::{ColumnId, Scalar, WindowFunction};
 
 use super::{Optimizer, RowSet, sorted};
+use crate::general::OneRow;
 use crate::timeline::logical::form::{Definition, Form, Ordering, Row, Window};
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::physical::{NodeId, Operator, TieBreaker, WindowAcrossKeys};
@@ -56,7 +57,9 @@ pub fn window(o: &mut Optimizer<'_, '_>, window: &Window) -> Planned<NodeId> {
     let partition = window.partition.iter().map(|value| class(o, &rows, value)).collect::<Planned<_>>()?;
     let arguments = window.function.scalars().into_iter().map(|scalar| o.value(&rows, scalar));
     let arguments = arguments.collect::<Planned<_>>()?;
+    let is_at_heads = o.one_row_per_key(window.row, &window.filter) == Some(OneRow::First);
     o.add(Operator::AcrossKeys(Box::new(WindowAcrossKeys {
+        is_at_heads,
         function: window.function.clone(),
         arguments,
         cap: window.cap,

@@ -1,10 +1,12 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
 use trefoil_gates::{Circuit, Cost, Mark, Moves, Wire};
+use trefoil_operators::dated::TagRange;
 use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::{Optimizer, projections};
+use crate::general::OneRow;
 use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::layers::{AccessPath, Layer};
@@ -55,8 +57,12 @@ impl Optimizer<'_, '_> {
             (columns.collect::<Planned<Vec<_>>>()?, rows.valid.expect("a filter has a node"));
         let min_distance =
             if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
-        let rows = |marks| Relation::Rows { columns: columns.clone(), valid, min_distance, marks };
-        let Some(marks) = self.marks(layer).filter(|_| min_distance == 1) else { return Ok(rows(None)) };
+        let per_key = self.on(layer.path).one_row_per_key(layer.row, &layer.filter);
+        let min_distance = if per_key.is_some() { 1 } else { min_distance };
+        let rows = |marks| Relation::Rows { columns: columns.clone(), valid, min_distance, marks, per_key };
+        let Some(marks) = self.marks(layer).filter(|_| min_distance == 1 && per_key.is_none()) else {
+            return Ok(rows(None));
+        };
         self.memo.roll_back(start);
         let keys = Vec::from_iter(columns[..layer.keys.len()].iter().map(|&(id, _)| id));
         let rows = self.unless_by_pairs(rows(None), rows(Some(marks)), &keys)?;
@@ -65,10 +71,23 @@ impl Optimizer<'_, '_> {
         Ok(rows)
     }
 
+    /// Which row of its key each of the rows `row` that pass `filter` is, if they could move to the timeline of keys.
+    pub(super) fn one_row_per_key(&mut self, row: Row, filter: &[Scalar]) -> Option<OneRow> {
+        self.memo
+            .scratch
+            .whole
+            .keys_of(self.memo.table_group())
+            .filter(|_| self.path == AccessPath::Timeline)?;
+        if self.form.range(row).tags == TagRange::HEAD {
+            return Some(OneRow::First);
+        }
+        (self.form.is_pick(row) || self.form.is_unique_on(row, filter, &[])).then_some(OneRow::Any)
+    }
+
     /// As [`Optimizer::layer`], for rows of which only the totals of the parts are wanted.
     pub fn layer_to_total(&mut self, layer: &Layer, keys: &[ColumnId], parts: &Parts) -> Planned<Relation> {
         let (rows, timeline) = (self.layer(layer, keys, parts)?, self.memo.emitted.whole());
-        if !matches!(rows, Relation::Rows { marks: None, min_distance: 1, .. })
+        if !matches!(rows, Relation::Rows { marks: None, min_distance: 1, per_key: None, .. })
             || !self.has_pairs(layer)
             || parts.parts.iter().any(|part| part.id.ty() == Type::Double)
             || !pairs::are_alike(self.form, layer, |a, b| timeline.precedes(a, b))

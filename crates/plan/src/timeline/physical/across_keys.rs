@@ -11,8 +11,9 @@ use trefoil_operators::{Faults, GroupLookup, Grouping, Table, Value, aggregate_l
 use trefoil_sql::{Aggregate, ColumnId, ColumnIds, Frame, Scalar, WindowFunction};
 
 use super::tie_breakers::first_or_second;
-use super::{Emitter, WindowAcrossKeys};
+use super::{Emitter, NodeId, WindowAcrossKeys};
 use crate::explain::Purpose;
+use crate::general::{OneRow, is_total};
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::{Obstacle, Planned};
 
@@ -29,26 +30,56 @@ struct Inputs {
 
 /// See [`WindowAcrossKeys`].
 pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowAcrossKeys) -> Planned<Value> {
-    let (shape, rows) = (emitter.timeline(path).keys.shape, emitter.flag(window.rows)?);
-    let (partition, arguments) = (emitter.values(&window.partition)?, emitter.values(&window.arguments)?);
-    let mut order = Vec::new();
-    for key in window.order.iter().rev() {
-        let value = emitter.value(key.value)?;
-        order.extend(value.sort_key(&mut emitter.lowering.circuit, key.descending, key.nulls_first));
-    }
+    let (shape, valid) = (emitter.timeline(path).keys.shape, emitter.flag(window.rows)?);
+    let (mut ids, mut columns) = (ColumnIds::default(), BTreeMap::new());
+    let mut named = |nodes: &[NodeId]| {
+        let values = emitter.values(nodes)?;
+        let names = Vec::from_iter(values.iter().map(|value| ids.fresh(value.ty())));
+        columns.extend(names.iter().copied().zip(values));
+        Planned::Ok(names)
+    };
+    let (partition, arguments) = (named(&window.partition)?, named(&window.arguments)?);
+    let order = named(&Vec::from_iter(window.order.iter().map(|key| key.value)))?;
+
     let step = emitter.lowering.begin("order the rows of all keys, and back".to_owned(), Purpose::Window);
     if window.function == WindowFunction::RowNumber && window.cap == Some(2) && order.is_empty() {
         emitter.lowering.steps.blame(&step, Obstacle::WideDistinct);
     }
-    let (c, inputs) = (&mut emitter.lowering.circuit, Inputs { shape, rows, partition, arguments });
-    let value = match window.function {
-        WindowFunction::Tile { tiles: count, ref borders } => {
-            Some(tiles(c, shape, rows, &order, count, borders))
-        }
-        _ => by_counting(c, &window.function, &inputs).or_else(|| by_sorting(c, window, inputs, order)),
+    let work = |c: &mut Circuit, table: &Table| {
+        let [partition, arguments] =
+            [&partition, &arguments].map(|ids| ids.iter().map(|id| table.columns[id].clone()).collect());
+        let keys = order.iter().zip(&window.order).rev();
+        let order = keys
+            .flat_map(|(id, key)| table.columns[id].sort_key(c, key.descending, key.nulls_first))
+            .collect();
+        function(c, window, Inputs { shape: table.shape, rows: table.valid, partition, arguments }, order)
+    };
+    let (table, mut general) = (Table { shape, valid, columns }, emitter.lowering.general());
+    let value = if window.is_at_heads {
+        general.note_one_row_per_key(emitter.emitted.table_group, valid, OneRow::First);
+        let result = general.in_cheaper_rows(&[table], !is_total(&window.function), |general, rows| {
+            let value = work(general.c, &rows[0].table)?;
+            Some(Table {
+                shape,
+                valid,
+                columns: [(ids.fresh(value.ty()), rows[0].back(general.c, &value))].into(),
+            })
+        });
+        result.and_then(|result| result.columns.into_values().next())
+    } else {
+        work(general.c, &table)
     };
     emitter.lowering.end(step, value.iter().flat_map(Value::wires));
     value.ok_or(Obstacle::WindowOffKey)
+}
+
+fn function(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order: Vec<Wire>) -> Option<Value> {
+    match window.function {
+        WindowFunction::Tile { tiles: count, ref borders } => {
+            Some(tiles(c, inputs.shape, inputs.rows, &order, count, borders))
+        }
+        _ => by_counting(c, &window.function, &inputs).or_else(|| by_sorting(c, window, inputs, order)),
+    }
 }
 
 /// An aggregate over whole partitions that are few is a GROUP BY, which each row looks up.
@@ -114,7 +145,7 @@ fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order:
         direction: Direction::Forward,
         valid: sorted.wire(rows),
         is_dense: false,
-        max_rows: window.max_rows,
+        max_rows: window.max_rows.min(shape.rows()),
     };
     let arguments: Vec<Value> = arguments.iter().map(|argument| sorted.value(argument)).collect();
     let result = partitions.function(c, &window.function, &arguments, window.cap)?;

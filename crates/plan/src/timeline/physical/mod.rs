@@ -24,6 +24,7 @@ use trefoil_sql::{Aggregate, ColumnId, Scalar, Type, WindowFunction};
 
 use super::logical::form::Kind;
 use super::logical::layers::AccessPath;
+use crate::general::OneRow;
 pub use emit::{Emitted, Emitter};
 
 /// Most keys have no more rows than this. It is a power of two.
@@ -298,6 +299,8 @@ pub struct WindowAcrossKeys {
     pub partition: Vec<NodeId>,
     pub order: Vec<TieBreaker>,
     pub max_rows: usize,
+    /// Whether each of the rows is the first of its key in the timeline.
+    pub is_at_heads: bool,
 }
 
 /// A key of a window's order that the timeline does not follow.
@@ -346,6 +349,8 @@ pub enum Relation {
         /// If set, this is true in all of them, and never in the row after one. Their expressions are then computed for
         /// only one row of each pair of neighbours.
         marks: Option<NodeId>,
+        /// Set if they are in the timeline, and no key has two.
+        per_key: Option<OneRow>,
     },
     /// A row for each pair of neighbours in the input, with these folds of the two. They are alike in all other columns.
     FoldPairs {

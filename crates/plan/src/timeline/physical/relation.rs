@@ -17,10 +17,17 @@ impl Emitter<'_, '_> {
     /// A relation's rows.
     pub fn relation(&mut self, relation: &Relation) -> Planned<Table> {
         Ok(match relation {
-            Relation::Rows { valid, columns, min_distance, marks } => {
+            Relation::Rows { valid, columns, min_distance, marks, per_key } => {
                 let marks = marks.map(|marks| self.flag(marks)).transpose()?;
                 let choice = marks.map(|marks| Choice::new(&mut self.lowering.circuit, marks));
                 let table = self.choosing(choice, |emitter| emitter.rows(*valid, columns))?;
+                if let (Some(which), None) = (per_key, marks) {
+                    self.lowering.general().note_one_row_per_key(
+                        self.emitted.table_group,
+                        table.valid,
+                        *which,
+                    );
+                }
                 table.with_one_row_of_each_run(&mut self.lowering.circuit, *min_distance)
             }
             Relation::FoldPairs { input, folds } => {
@@ -28,20 +35,22 @@ impl Emitter<'_, '_> {
                 fold_pairs(&mut self.lowering.circuit, &mut self.lowering.faults, &table, folds)
             }
             Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
-            Relation::Append(inputs) => {
-                let tables = inputs.iter().map(|input| self.relation(input)).collect::<Planned<Vec<_>>>()?;
+            Relation::Append(_) => {
+                let tables = self.layers(relation)?;
                 self.lowering.general().append(&tables)
             }
             Relation::Aggregate { input, max_rows, totals } => {
-                let table = self.relation(input)?;
-                self.aggregate(input, table, *max_rows, totals, LeastCounts::new())?
+                let tables = self.layers(input)?;
+                self.aggregate(input, tables, *max_rows, totals, LeastCounts::new())?
             }
             Relation::AggregateEach { cases, totals } => self.aggregate_each(cases, totals)?,
             Relation::Percentiles { input, keys, weight, calls } => {
                 let table = self.relation(input)?;
                 let step = self.lowering.begin("percentiles of weighted rows".to_owned(), Purpose::Group);
                 self.lowering.steps.blame(&step, Obstacle::PercentileOfPairs);
-                let groups = weighted_percentiles(&mut self.lowering.circuit, &table, keys, *weight, calls);
+                let groups = self.lowering.general().in_cheaper_rows(&[table], true, |general, rows| {
+                    weighted_percentiles(general.c, &rows[0].table, keys, *weight, calls)
+                });
                 self.lowering.end(step, groups.iter().flat_map(Table::wires));
                 groups.ok_or(Obstacle::PercentileOfPairs)?
             }
@@ -63,6 +72,14 @@ impl Emitter<'_, '_> {
         })
     }
 
+    /// The tables that a relation is, or that it appends.
+    fn layers(&mut self, relation: &Relation) -> Planned<Vec<Table>> {
+        match relation {
+            Relation::Append(inputs) => inputs.iter().map(|input| self.relation(input)).collect(),
+            _ => Ok(vec![self.relation(relation)?]),
+        }
+    }
+
     fn rows(&mut self, valid: NodeId, columns: &[(ColumnId, NodeId)]) -> Planned<Table> {
         let (shape, valid) = (self.shape(self.nodes[valid].path), self.flag(valid)?);
         let columns = columns.iter().map(|&(id, node)| Ok((id, self.value(node)?)));
@@ -77,8 +94,8 @@ impl Emitter<'_, '_> {
             totals.sums.iter().copied().find(is_count).unwrap_or(count)
         };
         let least = self.lowering.least_counts.iter().map(|(&id, &least)| (total_of(id), least)).collect();
-        let table = self.relation(input)?;
-        self.aggregate(input, table, *max_rows, totals, least)
+        let tables = self.layers(input)?;
+        self.aggregate(input, tables, *max_rows, totals, least)
     }
 
     fn aggregate_each(&mut self, cases: &[(Relation, usize)], totals: &Totals) -> Planned<Table> {
@@ -89,7 +106,7 @@ impl Emitter<'_, '_> {
         let together = cases::totals_together(&mut self.lowering.general(), &tables, totals);
         self.lowering.end(step, together.iter().flatten().flat_map(Table::wires));
         let alone = |((input, max_rows), table): (&(Relation, usize), _)| {
-            self.aggregate(input, table, *max_rows, totals, LeastCounts::new())
+            self.aggregate(input, vec![table], *max_rows, totals, LeastCounts::new())
         };
         let groups: Vec<Table> = match together {
             Some(groups) => groups.into_iter().map(|groups| with_sums_of_nothing(groups, totals)).collect(),
@@ -98,16 +115,19 @@ impl Emitter<'_, '_> {
         Ok(self.lowering.general().append(&groups))
     }
 
-    /// The `totals` of `table`, which has the rows of `input`.
+    /// The `totals` of some `tables`, which have the rows of `input`.
     fn aggregate(
         &mut self,
         input: &Relation,
-        table: Table,
+        tables: Vec<Table>,
         max_rows: usize,
         totals: &Totals,
         least_counts: LeastCounts,
     ) -> Planned<Table> {
-        if let Some(count) = self.count_keys(&table, totals) {
+        let table = tables[0].clone();
+        if tables.len() == 1
+            && let Some(count) = self.count_keys(&table, totals)
+        {
             return Ok(count);
         }
         let (Totals { keys, calls, .. }, mut counts) = (totals, totals.key_counts.clone());
@@ -128,7 +148,7 @@ impl Emitter<'_, '_> {
         self.lowering.steps.blame(&step, Obstacle::of_groups(&table, keys, calls));
         let mut general = General { least_counts, ..self.lowering.general() };
         let groups = match key_counts {
-            None => Ok(general.aggregate_table(table, max_rows, keys, calls)),
+            None => Ok(general.aggregate_tables(tables, max_rows, keys, calls)),
             Some(key_counts) => general
                 .aggregate_with_key_counts(table, max_rows, keys, calls, key_counts)
                 .ok_or(Obstacle::ManyGroups),

@@ -1,0 +1,305 @@
+//! Tables that have at most one row for each key, and their move to the timeline of keys.
+//!
+//! Such a table stays in its timeline's rows, where joins on the key are free, until an operator would cost less on fewer rows.
+//! The formulas that it was made by then move with it, as far as the circuit's [waist](Circuit::waist).
+//!
+//! The rows keep their order, so a stable sort breaks ties as it would have before the move.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use trefoil_circuits::add::add;
+use trefoil_circuits::scan::{Direction, xor_so_far};
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Cost, Image, Shape, Tally, Waist, Wire};
+use trefoil_operators::{Faults, Table, Value};
+use trefoil_structures::{Way, way_to_keys};
+
+use super::General;
+use super::keys::factors;
+
+/// What a wire costs to move, in gates that could move with it.
+const GATES_TO_MOVE: u32 = 6;
+
+/// Which row of its key a table has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum OneRow {
+    First,
+    Any,
+}
+
+/// The rows of a table in which no key has two.
+#[derive(Clone, Copy)]
+struct Marks {
+    table_group: usize,
+    which: OneRow,
+    /// Set in all of them, and in no two rows of a key.
+    wire: Wire,
+}
+
+/// For some wires of a timeline, none of them inverted, what they are on the timeline of keys.
+type Images = BTreeMap<Wire, Wire>;
+
+/// What a circuit has noted of its wires.
+#[derive(Default)]
+struct Notes {
+    marks: BTreeMap<Wire, Marks>,
+    /// The wires that have come back from a timeline of keys, each with what it was there, and what had gone there for it.
+    returned: BTreeMap<Wire, (Wire, Arc<Images>)>,
+    /// It has paid for nothing, and only saves reading the circuit again.
+    tally: Tally,
+}
+
+/// An operator's input, where it was or on the timeline of keys.
+pub struct Placed {
+    pub table: Table,
+    trip: Option<Trip>,
+}
+
+/// How a table has come to the timeline of keys.
+struct Trip {
+    way: Way,
+    /// The wires that have moved, as they were before and after.
+    before: Vec<Wire>,
+    after: Vec<Wire>,
+    images: Arc<Images>,
+    has_overflowed: Wire,
+}
+
+/// One of two ways to do an operator, and what it does to the query besides.
+struct Outcome {
+    table: Table,
+    faults: Faults,
+    lists_pairs: bool,
+    stable_sorts: Vec<Vec<Wire>>,
+    cost: Cost,
+}
+
+impl Placed {
+    /// A value of these rows, in the rows that they came from. Those must be the [first](OneRow::First) of their keys.
+    pub fn back(&self, c: &mut Circuit, value: &Value) -> Value {
+        let Some(Trip { way, images, .. }) = &self.trip else { return value.clone() };
+        let here = Vec::from_iter(value.wires().into_iter().filter(|wire| wire.as_constant().is_none()));
+        let there = BTreeMap::from_iter(here.iter().copied().zip(way.back(c, &here)));
+        for (&here, &there) in &there {
+            let origin = (here.inverted_if(there.is_inverted()), images.clone());
+            c.notes::<Notes>().returned.insert(there.upright(), origin);
+        }
+        value.map_wires(|wire| there.get(&wire).copied().unwrap_or(wire))
+    }
+}
+
+impl General<'_> {
+    /// Says that `valid` is set in at most one row of each key of a timeline, and in no padding.
+    pub fn note_one_row_per_key(&mut self, table_group: usize, valid: Wire, which: OneRow) {
+        if valid.as_constant().is_none() && self.whole.keys_of(table_group).is_some() {
+            let marks = Marks { table_group, which, wire: valid };
+            let known = self.c.notes::<Notes>().marks.entry(valid).or_insert(marks);
+            known.which = which.min(known.which);
+        }
+    }
+
+    fn marks(&mut self, table: &Table) -> Option<Marks> {
+        let factors = Vec::from_iter(factors(self.c, table.valid));
+        let noted = &self.c.notes::<Notes>().marks;
+        factors.iter().filter_map(|wire| noted.get(wire)).copied().min_by_key(|marks| marks.which)
+    }
+
+    /// The shape that the table would have on the timeline of keys, and the bound on the keys.
+    fn room_on_keys(&mut self, table: &Table) -> Option<(Marks, Shape, usize)> {
+        let marks = self.marks(table)?;
+        let (_, extent) = self.whole.keys_of(marks.table_group)?;
+        let shape = Shape::new(extent.chunks, extent.len);
+        (self.options.prefers_keys || shape.rows() < table.shape.rows()).then_some((
+            marks,
+            shape,
+            extent.rows,
+        ))
+    }
+
+    /// A bound on the table's rows, if it has at most one for each key.
+    pub(super) fn most_keys(&mut self, table: &Table) -> Option<usize> {
+        let (marks, _, keys) = self.room_on_keys(table)?;
+        let (structure, _) = self.whole.keys_of(marks.table_group)?;
+        let flag =
+            trefoil_structures::open(self.c, self.schema, self.whole, structure).has_overflowed(self.c);
+        self.faults.raise_false_bound(self.c, flag);
+        Some(keys)
+    }
+
+    /// The table on the timeline of keys, if it can go there and is about to be sorted or compacted.
+    pub fn on_keys(&mut self, table: Table) -> Table {
+        let is_worthwhile = self.room_on_keys(&table).is_some_and(|(_, shape, _)| {
+            self.options.prefers_keys || self.is_worth_compacting(table.shape, shape)
+        });
+        if !is_worthwhile {
+            return table;
+        }
+        let Placed { table, trip } = self.moved(&table);
+        trip.iter().for_each(|trip| self.faults.raise_false_bound(self.c, trip.has_overflowed));
+        table
+    }
+
+    /// What `work` makes of the `tables`, where they are or on the timeline of keys.
+    ///
+    /// Work costs about as much for each row in either place. So it is done in one place first, and in the other only if that
+    /// could cost less. The timeline of keys comes first if the work `is_expensive`.
+    pub fn in_cheaper_rows(
+        &mut self,
+        tables: &[Table],
+        is_expensive: bool,
+        mut work: impl FnMut(&mut Self, &[Placed]) -> Option<Table>,
+    ) -> Option<Table> {
+        let here = Vec::from_iter(tables.iter().map(|table| Placed { table: table.clone(), trip: None }));
+        let there = Vec::from_iter(tables.iter().map(|table| self.moved(table)));
+        let trips = || there.iter().flat_map(|placed| &placed.trip);
+        if trips().next().is_none() {
+            return work(self, &here);
+        }
+        let unmoved = there.iter().filter(|it| it.trip.is_none()).flat_map(|it| it.table.wires());
+        let common = Vec::from_iter(trips().flat_map(|trip| &trip.before).copied().chain(unmoved));
+        let of_move =
+            self.cost_beyond(&common, &Vec::from_iter(trips().flat_map(|trip| &trip.after).copied()));
+        let [long, short] =
+            [&here, &there].map(|all| all.iter().map(|it| it.table.shape.rows() as u128).sum::<u128>());
+        let costs = self.c.costs;
+        let [weigh, work_of] = [u32::MAX, 0].map(|most| {
+            move |cost: Cost| u128::from(costs.weigh_counted(Cost { rounds: cost.rounds.min(most), ..cost }))
+        });
+
+        let (first, second) =
+            if is_expensive || self.options.prefers_keys { (&there, &here) } else { (&here, &there) };
+        let first = self.outcome(first, &common, &mut work);
+        let may_lose = first.as_ref().is_none_or(|&Outcome { cost, .. }| match is_expensive {
+            _ if self.options.prefers_keys => false,
+            true => work_of(cost).saturating_sub(work_of(of_move)) * long / short < 2 * weigh(of_move),
+            false => work_of(cost) * long.saturating_sub(short) / long > work_of(of_move),
+        });
+        let second = may_lose.then(|| self.outcome(second, &common, &mut work)).flatten();
+        let best = first.into_iter().chain(second).min_by_key(|outcome| weigh(outcome.cost))?;
+        self.faults.add(best.faults);
+        (*self.lists_pairs, self.orders.stable_sorts) = (best.lists_pairs, best.stable_sorts);
+        Some(best.table)
+    }
+
+    /// Does `work` without any effect on the query.
+    fn outcome(
+        &mut self,
+        inputs: &[Placed],
+        common: &[Wire],
+        work: &mut impl FnMut(&mut Self, &[Placed]) -> Option<Table>,
+    ) -> Option<Outcome> {
+        let outer = (std::mem::take(self.faults), *self.lists_pairs, self.orders.stable_sorts.clone());
+        for trip in inputs.iter().flat_map(|placed| &placed.trip) {
+            self.faults.raise_false_bound(self.c, trip.has_overflowed);
+        }
+        let table = work(self, inputs);
+        let faults = std::mem::replace(self.faults, outer.0);
+        let lists_pairs = std::mem::replace(self.lists_pairs, outer.1);
+        let stable_sorts = std::mem::replace(&mut self.orders.stable_sorts, outer.2);
+        let table = table?;
+        let wires = Vec::from_iter(table.wires().into_iter().chain(faults.wires()));
+        Some(Outcome { table, faults, lists_pairs, stable_sorts, cost: self.cost_beyond(common, &wires) })
+    }
+
+    /// What `wires` add to the cost of those that are `paid`.
+    fn cost_beyond(&mut self, paid: &[Wire], wires: &[Wire]) -> Cost {
+        let mut tally = std::mem::take(&mut self.c.notes::<Notes>().tally);
+        let start = tally.checkpoint();
+        tally.include(paid.to_vec());
+        let cost = tally.charge(self.c, wires);
+        tally.roll_back(start);
+        self.c.notes::<Notes>().tally = tally;
+        cost
+    }
+
+    /// The table on the timeline of keys if it can go there, and otherwise where it is.
+    fn moved(&mut self, table: &Table) -> Placed {
+        let Some((marks, shape, _)) = self.room_on_keys(table) else {
+            return Placed { table: table.clone(), trip: None };
+        };
+        let mut bare = table.clone();
+        bare.columns.values_mut().for_each(|value| *value = value.without_derived_columns());
+        let wires = [bare.payload(), vec![table.valid]].concat();
+        let (trip, has_row) = self.trip(marks, [table.shape, shape], &wires);
+
+        let made = self.c.row_by_row(&wires, &trip.images).into_iter();
+        let made = Vec::from_iter(made.map(|wire| wire.expect("all follows from the waist")));
+        let valid = self.c.and(made[wires.len() - 1], has_row);
+        let moved = bare.rewired(shape, valid, &wires, &made);
+        self.orders.note(&moved, &self.orders.of(table));
+        Placed { table: moved, trip: Some(trip) }
+    }
+
+    /// Moves the waist of `wires`. Also returns the flag of the keys that have one of the `marks`' rows.
+    fn trip(&mut self, marks: Marks, [from, to]: [Shape; 2], wires: &[Wire]) -> (Trip, Wire) {
+        let Marks { table_group, which, .. } = marks;
+        let (structure, _) = self.whole.keys_of(table_group).expect("only such tables are noted");
+        let (layout, c) = (&self.schema.table_groups[table_group].layout, &mut *self.c);
+        let stored = trefoil_structures::open(c, self.schema, self.whole, structure);
+        let first_of_key = c.stored(table_group, layout.first_of_key.expect("it has keys"), from);
+
+        // A set has no structures of its own. Its keys are among the snapshot's, so they keep to the same bound.
+        let stored_way = self.sizes.keys_of(table_group).and_then(|_| stored.way(c));
+        let copied = structure.planes.iter().filter(|_| stored_way.is_some());
+        let mut images = Images::from_iter(
+            copied.filter_map(|&plane| Some((c.stored(table_group, plane, from), stored.copy(c, plane)?))),
+        );
+        let stored_keys = images.remove(&first_of_key);
+        let way = stored_way.unwrap_or_else(|| way_to_keys(c, layout, table_group, [from, to]));
+
+        let mark = if which == OneRow::First { first_of_key } else { marks.wire };
+        let numbers =
+            self.orders.key_numbers.get(&table_group).map(|it| it.number(c).bits).unwrap_or_default();
+        let places = Vec::from_iter((0..numbers.len() as u32).map(|bit| c.row_index_bit(to, bit)));
+        let known = numbers
+            .iter()
+            .copied()
+            .zip(add(c, &places, &[Wire::ONE], numbers.len()))
+            .chain([(mark, Wire::ONE)]);
+        images.extend(known.map(|(wire, image)| (wire.upright(), image.inverted_if(wire.is_inverted()))));
+        let Waist { moved: mut before, mut images } = waist(c, wires, which, to, images);
+
+        if which == OneRow::Any {
+            before.push(mark);
+        }
+        let sent = match which {
+            OneRow::First => before.clone(),
+            OneRow::Any => {
+                let own = word::mask(c, mark, &before);
+                xor_so_far(c, from, Direction::Backward, Wire::ZERO, &own).through
+            }
+        };
+        let mut after = way.forward(
+            c,
+            &Vec::from_iter(sent.into_iter().chain(stored_keys.is_none().then_some(first_of_key))),
+        );
+        let mut has_row = stored_keys.or_else(|| after.pop()).expect("the flag is stored, or has moved");
+        if which == OneRow::Any {
+            // Each key's first row has the XOR of the marked rows from there on. Two neighbours differ by one key's row.
+            let onward = word::mask(c, has_row, &after);
+            let next = Vec::from_iter(onward.iter().map(|&wire| c.shift_rows(to, wire, -1)));
+            after = word::xor(c, &onward, &next);
+            has_row = after[before.len() - 1];
+        }
+        for (&wire, &image) in before.iter().zip(&after) {
+            images.entry(wire.upright()).or_insert(image.inverted_if(wire.is_inverted()));
+        }
+        after.push(has_row);
+        let has_overflowed = stored.has_overflowed(c);
+        (Trip { way, before, after, images: Arc::new(images), has_overflowed }, has_row)
+    }
+}
+
+/// The waist of `wires`, given the `known` images. What has come back from the timeline of keys need not go there again.
+fn waist(c: &mut Circuit, wires: &[Wire], which: OneRow, to: Shape, mut known: Images) -> Waist {
+    c.waist(wires, GATES_TO_MOVE, |c, wire| {
+        if which == OneRow::First
+            && let Some((origin, images)) = c.notes::<Notes>().returned.get(&wire)
+        {
+            known.extend(&**images);
+            return Some(Image::Origin(*origin));
+        }
+        known.get(&wire).copied().or_else(|| c.in_other_rows(wire, to)).map(Image::Copy)
+    })
+}
