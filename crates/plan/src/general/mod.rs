@@ -38,7 +38,7 @@ use condition::Term;
 pub(crate) use keys::Orders;
 pub(crate) use large_groups::{LeastCounts, filtered_out, off_the_page};
 pub(crate) use max_rows::Bounds;
-pub(crate) use per_key::{OneRow, Placed};
+pub(crate) use per_key::{Input, OneRow, Placed};
 
 /// Builds the circuits of operators that sort.
 pub(crate) struct General<'a> {
@@ -124,14 +124,20 @@ impl General<'_> {
                 self.join(kind, left, right, on)
             }
             Rel::Aggregate { keys, aggregates, .. } => {
-                self.aggregate_in_cheaper_rows(&[input()], keys, aggregates)
+                let input = input();
+                let aggregate = |general: &mut Self, rows: &[Placed]| {
+                    Some(general.aggregate(input.moved_to(rows[0].table.clone()), keys, aggregates))
+                };
+                let is_expensive = is_expensive(&input.table, keys, aggregates);
+                self.in_cheaper_rows(&[input.table.clone().into()], is_expensive, aggregate)
+                    .expect("it can sort")
             }
             Rel::Window { partition, order, functions, .. } => {
                 let (input, sorts) = (input(), !functions.iter().all(|(_, function)| is_total(function)));
                 let window = |general: &mut Self, rows: &[Placed]| {
                     Some(general.window(input.moved_to(rows[0].table.clone()), partition, order, functions))
                 };
-                self.in_cheaper_rows(std::slice::from_ref(&input.table), sorts, window).expect("it can sort")
+                self.in_cheaper_rows(&[input.table.clone().into()], sorts, window).expect("it can sort")
             }
             Rel::UnionAll { columns, .. } => self.union_all(sides.collect(), columns),
             Rel::Sort { offset: 0, limit: None, .. } => input().table,
@@ -169,47 +175,24 @@ impl General<'_> {
                 columns.iter().map(|(id, sources)| (*id, table.columns[&sources[at]].clone())).collect();
             Table { columns, ..table }
         };
-        self.append(&inputs.into_iter().enumerate().map(renamed).collect::<Vec<_>>())
+        let tables = self.all_on_keys(inputs.into_iter().enumerate().map(renamed).collect());
+        self.append(&tables)
     }
 
     fn bounded_by_keys<'r>(&mut self, side: Side<'r>) -> Side<'r> {
         Side { rows: self.most_keys(&side.table).map_or(side.rows, |keys| keys.min(side.rows)), ..side }
     }
 
-    /// GROUP BY, over the rows of all the `sides`.
-    fn aggregate_in_cheaper_rows(
+    /// GROUP BY, on a table with at most `max_rows` valid rows that is no part of the query's tree.
+    pub fn aggregate_table(
         &mut self,
-        sides: &[Side<'_>],
-        keys: &[ColumnId],
-        aggregates: &[(ColumnId, Aggregate)],
-    ) -> Table {
-        let tables = Vec::from_iter(sides.iter().map(|side| side.table.clone()));
-        let values = Vec::from_iter(keys.iter().map(|key| tables[0].columns[key].clone()));
-        let is_expensive =
-            Grouping::size_of(&values).is_none() || aggregates.iter().any(|(_, it)| is_holistic(it));
-        let aggregate = |general: &mut Self, rows: &[Placed]| {
-            let side = match rows {
-                [only] => sides[0].moved_to(only.table.clone()),
-                _ => {
-                    let table = general.append(&Vec::from_iter(rows.iter().map(|it| it.table.clone())));
-                    Side { rows: sides[0].rows.min(table.shape.rows()), ..Side::of(table) }
-                }
-            };
-            Some(general.aggregate(side, keys, aggregates))
-        };
-        self.in_cheaper_rows(&tables, is_expensive, aggregate).expect("it can sort")
-    }
-
-    /// GROUP BY, over some `tables` that are no part of the query's tree. Together they have at most `max_rows` valid rows.
-    pub fn aggregate_tables(
-        &mut self,
-        tables: Vec<Table>,
+        table: Table,
         max_rows: usize,
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Table {
-        let side = |table| Side { rows: max_rows.max(1), ..Side::of(table) };
-        self.aggregate_in_cheaper_rows(&Vec::from_iter(tables.into_iter().map(side)), keys, aggregates)
+        let side = Side { rows: max_rows.clamp(1, table.shape.rows()), ..Side::of(table) };
+        self.aggregate(side, keys, aggregates)
     }
 
     /// The rows of tables that have the same columns.
@@ -223,6 +206,12 @@ impl General<'_> {
 pub(crate) fn is_holistic(aggregate: &Aggregate) -> bool {
     use AggregateFunction::{PercentileCont, PercentileDisc};
     aggregate.distinct || matches!(aggregate.function, PercentileDisc { .. } | PercentileCont { .. })
+}
+
+/// Whether a GROUP BY takes a sort, or a search for percentiles.
+pub(crate) fn is_expensive(table: &Table, keys: &[ColumnId], aggregates: &[(ColumnId, Aggregate)]) -> bool {
+    let values = Vec::from_iter(keys.iter().map(|key| table.columns[key].clone()));
+    Grouping::size_of(&values).is_none() || aggregates.iter().any(|(_, call)| is_holistic(call))
 }
 
 /// Whether a window function is an aggregate of its whole partition, which may need no sort.

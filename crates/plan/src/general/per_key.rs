@@ -5,7 +5,8 @@
 //!
 //! The rows keep their order, so a stable sort breaks ties as it would have before the move.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use trefoil_circuits::add::add;
@@ -28,13 +29,12 @@ pub enum OneRow {
     Any,
 }
 
-/// The rows of a table in which no key has two.
-#[derive(Clone, Copy)]
+/// Some rows of a timeline, of which no key has two.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Marks {
     table_group: usize,
-    which: OneRow,
-    /// Set in all of them, and in no two rows of a key.
-    wire: Wire,
+    /// Set in those rows. `None` stands for the first row of each key.
+    wire: Option<Wire>,
 }
 
 /// For some wires of a timeline, none of them inverted, what they are on the timeline of keys.
@@ -50,19 +50,34 @@ struct Notes {
     tally: Tally,
 }
 
+/// An operator's input.
+pub struct Input {
+    pub table: Table,
+    /// The same where it was made in the timeline, if `table` has since been shortened, as by pairs.
+    pub unshortened: Option<Table>,
+}
+
+impl From<Table> for Input {
+    fn from(table: Table) -> Input {
+        Input { table, unshortened: None }
+    }
+}
+
 /// An operator's input, where it was or on the timeline of keys.
 pub struct Placed {
     pub table: Table,
-    trip: Option<Trip>,
+    trip: Option<Rc<Trip>>,
 }
 
-/// How a table has come to the timeline of keys.
+/// How some tables have come to the timeline of keys.
 struct Trip {
     way: Way,
     /// The wires that have moved, as they were before and after.
     before: Vec<Wire>,
     after: Vec<Wire>,
     images: Arc<Images>,
+    /// Set for the keys that have one of the marked rows.
+    has_row: Wire,
     has_overflowed: Wire,
 }
 
@@ -78,7 +93,7 @@ struct Outcome {
 impl Placed {
     /// A value of these rows, in the rows that they came from. Those must be the [first](OneRow::First) of their keys.
     pub fn back(&self, c: &mut Circuit, value: &Value) -> Value {
-        let Some(Trip { way, images, .. }) = &self.trip else { return value.clone() };
+        let Some(Trip { way, images, .. }) = self.trip.as_deref() else { return value.clone() };
         let here = Vec::from_iter(value.wires().into_iter().filter(|wire| wire.as_constant().is_none()));
         let there = BTreeMap::from_iter(here.iter().copied().zip(way.back(c, &here)));
         for (&here, &there) in &there {
@@ -93,16 +108,16 @@ impl General<'_> {
     /// Says that `valid` is set in at most one row of each key of a timeline, and in no padding.
     pub fn note_one_row_per_key(&mut self, table_group: usize, valid: Wire, which: OneRow) {
         if valid.as_constant().is_none() && self.whole.keys_of(table_group).is_some() {
-            let marks = Marks { table_group, which, wire: valid };
+            let marks = Marks { table_group, wire: (which == OneRow::Any).then_some(valid) };
             let known = self.c.notes::<Notes>().marks.entry(valid).or_insert(marks);
-            known.which = which.min(known.which);
+            *known = marks.min(*known);
         }
     }
 
     fn marks(&mut self, table: &Table) -> Option<Marks> {
         let factors = Vec::from_iter(factors(self.c, table.valid));
         let noted = &self.c.notes::<Notes>().marks;
-        factors.iter().filter_map(|wire| noted.get(wire)).copied().min_by_key(|marks| marks.which)
+        factors.iter().filter_map(|wire| noted.get(wire)).copied().min()
     }
 
     /// The shape that the table would have on the timeline of keys, and the bound on the keys.
@@ -110,11 +125,7 @@ impl General<'_> {
         let marks = self.marks(table)?;
         let (_, extent) = self.whole.keys_of(marks.table_group)?;
         let shape = Shape::new(extent.chunks, extent.len);
-        (self.options.prefers_keys || shape.rows() < table.shape.rows()).then_some((
-            marks,
-            shape,
-            extent.rows,
-        ))
+        Some((marks, shape, extent.rows))
     }
 
     /// A bound on the table's rows, if it has at most one for each key.
@@ -129,29 +140,35 @@ impl General<'_> {
 
     /// The table on the timeline of keys, if it can go there and is about to be sorted or compacted.
     pub fn on_keys(&mut self, table: Table) -> Table {
-        let is_worthwhile = self.room_on_keys(&table).is_some_and(|(_, shape, _)| {
-            self.options.prefers_keys || self.is_worth_compacting(table.shape, shape)
-        });
-        if !is_worthwhile {
-            return table;
-        }
-        let Placed { table, trip } = self.moved(&table);
-        trip.iter().for_each(|trip| self.faults.raise_false_bound(self.c, trip.has_overflowed));
-        table
+        self.all_on_keys(vec![table]).remove(0)
     }
 
-    /// What `work` makes of the `tables`, where they are or on the timeline of keys.
+    /// The same for several tables, which share their moves.
+    pub fn all_on_keys(&mut self, tables: Vec<Table>) -> Vec<Table> {
+        let inputs = Vec::from_iter(tables.into_iter().map(Input::from));
+        let moved = self.moved(&inputs, |general, from, to| general.is_worth_compacting(from, to));
+        self.raise_false_bounds(&moved);
+        moved.into_iter().map(|placed| placed.table).collect()
+    }
+
+    fn raise_false_bounds(&mut self, tables: &[Placed]) {
+        let flags =
+            BTreeSet::from_iter(tables.iter().flat_map(|it| &it.trip).map(|trip| trip.has_overflowed));
+        flags.into_iter().for_each(|flag| self.faults.raise_false_bound(self.c, flag));
+    }
+
+    /// What `work` makes of the `inputs`, where they are or on the timeline of keys.
     ///
     /// Work costs about as much for each row in either place. So it is done in one place first, and in the other only if that
     /// could cost less. The timeline of keys comes first if the work `is_expensive`.
     pub fn in_cheaper_rows(
         &mut self,
-        tables: &[Table],
+        inputs: &[Input],
         is_expensive: bool,
         mut work: impl FnMut(&mut Self, &[Placed]) -> Option<Table>,
     ) -> Option<Table> {
-        let here = Vec::from_iter(tables.iter().map(|table| Placed { table: table.clone(), trip: None }));
-        let there = Vec::from_iter(tables.iter().map(|table| self.moved(table)));
+        let here = Vec::from_iter(inputs.iter().map(|it| Placed { table: it.table.clone(), trip: None }));
+        let there = self.moved(inputs, |_, from, to| to.rows() < from.rows());
         let trips = || there.iter().flat_map(|placed| &placed.trip);
         if trips().next().is_none() {
             return work(self, &here);
@@ -190,9 +207,7 @@ impl General<'_> {
         work: &mut impl FnMut(&mut Self, &[Placed]) -> Option<Table>,
     ) -> Option<Outcome> {
         let outer = (std::mem::take(self.faults), *self.lists_pairs, self.orders.stable_sorts.clone());
-        for trip in inputs.iter().flat_map(|placed| &placed.trip) {
-            self.faults.raise_false_bound(self.c, trip.has_overflowed);
-        }
+        self.raise_false_bounds(inputs);
         let table = work(self, inputs);
         let faults = std::mem::replace(self.faults, outer.0);
         let lists_pairs = std::mem::replace(self.lists_pairs, outer.1);
@@ -213,27 +228,39 @@ impl General<'_> {
         cost
     }
 
-    /// The table on the timeline of keys if it can go there, and otherwise where it is.
-    fn moved(&mut self, table: &Table) -> Placed {
-        let Some((marks, shape, _)) = self.room_on_keys(table) else {
-            return Placed { table: table.clone(), trip: None };
-        };
-        let mut bare = table.clone();
-        bare.columns.values_mut().for_each(|value| *value = value.without_derived_columns());
-        let wires = [bare.payload(), vec![table.valid]].concat();
-        let (trip, has_row) = self.trip(marks, [table.shape, shape], &wires);
-
-        let made = self.c.row_by_row(&wires, &trip.images).into_iter();
-        let made = Vec::from_iter(made.map(|wire| wire.expect("all follows from the waist")));
-        let valid = self.c.and(made[wires.len() - 1], has_row);
-        let moved = bare.rewired(shape, valid, &wires, &made);
-        self.orders.note(&moved, &self.orders.of(table));
-        Placed { table: moved, trip: Some(trip) }
+    /// Each input on the timeline of keys, if it can go there and that `is_shorter`. Otherwise it stays where it is.
+    fn moved(&mut self, inputs: &[Input], is_shorter: fn(&Self, Shape, Shape) -> bool) -> Vec<Placed> {
+        let mut together = BTreeMap::<_, Vec<(usize, Table)>>::new();
+        for (place, Input { table, unshortened }) in inputs.iter().enumerate() {
+            let mut source = unshortened.as_ref().unwrap_or(table).clone();
+            if let Some((marks, to, _)) = self.room_on_keys(&source)
+                && (self.options.prefers_keys || is_shorter(self, table.shape, to))
+            {
+                source.columns.values_mut().for_each(|value| *value = value.without_derived_columns());
+                together.entry((marks, [source.shape, to])).or_default().push((place, source));
+            }
+        }
+        let mut placed =
+            Vec::from_iter(inputs.iter().map(|it| Placed { table: it.table.clone(), trip: None }));
+        for ((marks, [from, to]), tables) in together {
+            let wires = Vec::from_iter(tables.iter().flat_map(|(_, table)| table.wires()));
+            let trip = Rc::new(self.trip(marks, [from, to], &wires));
+            let made = self.c.row_by_row(&wires, &trip.images).into_iter();
+            let made = made.map(|wire| wire.expect("all follows from the waist"));
+            let made = BTreeMap::from_iter(wires.into_iter().zip(made));
+            for (place, table) in tables {
+                let mut moved = table.map_wires(to, |wire| made[&wire]);
+                moved.valid = self.c.and(moved.valid, trip.has_row);
+                self.orders.note(&moved, &self.orders.of(&table));
+                placed[place] = Placed { table: moved, trip: Some(trip.clone()) };
+            }
+        }
+        placed
     }
 
-    /// Moves the waist of `wires`. Also returns the flag of the keys that have one of the `marks`' rows.
-    fn trip(&mut self, marks: Marks, [from, to]: [Shape; 2], wires: &[Wire]) -> (Trip, Wire) {
-        let Marks { table_group, which, .. } = marks;
+    /// Moves the waist of `wires`, as it is in the rows that have the `marks`.
+    fn trip(&mut self, marks: Marks, [from, to]: [Shape; 2], wires: &[Wire]) -> Trip {
+        let table_group = marks.table_group;
         let (structure, _) = self.whole.keys_of(table_group).expect("only such tables are noted");
         let (layout, c) = (&self.schema.table_groups[table_group].layout, &mut *self.c);
         let stored = trefoil_structures::open(c, self.schema, self.whole, structure);
@@ -248,7 +275,7 @@ impl General<'_> {
         let stored_keys = images.remove(&first_of_key);
         let way = stored_way.unwrap_or_else(|| way_to_keys(c, layout, table_group, [from, to]));
 
-        let mark = if which == OneRow::First { first_of_key } else { marks.wire };
+        let mark = marks.wire.unwrap_or(first_of_key);
         let numbers =
             self.orders.key_numbers.get(&table_group).map(|it| it.number(c).bits).unwrap_or_default();
         let places = Vec::from_iter((0..numbers.len() as u32).map(|bit| c.row_index_bit(to, bit)));
@@ -258,24 +285,19 @@ impl General<'_> {
             .zip(add(c, &places, &[Wire::ONE], numbers.len()))
             .chain([(mark, Wire::ONE)]);
         images.extend(known.map(|(wire, image)| (wire.upright(), image.inverted_if(wire.is_inverted()))));
-        let Waist { moved: mut before, mut images } = waist(c, wires, which, to, images);
+        let Waist { moved: mut before, mut images } = waist(c, wires, marks, to, images);
 
-        if which == OneRow::Any {
-            before.push(mark);
-        }
-        let sent = match which {
-            OneRow::First => before.clone(),
-            OneRow::Any => {
-                let own = word::mask(c, mark, &before);
-                xor_so_far(c, from, Direction::Backward, Wire::ZERO, &own).through
-            }
-        };
+        before.extend(marks.wire);
+        let sent = marks.wire.map_or(before.clone(), |mark| {
+            let own = word::mask(c, mark, &before);
+            xor_so_far(c, from, Direction::Backward, Wire::ZERO, &own).through
+        });
         let mut after = way.forward(
             c,
             &Vec::from_iter(sent.into_iter().chain(stored_keys.is_none().then_some(first_of_key))),
         );
         let mut has_row = stored_keys.or_else(|| after.pop()).expect("the flag is stored, or has moved");
-        if which == OneRow::Any {
+        if marks.wire.is_some() {
             // Each key's first row has the XOR of the marked rows from there on. Two neighbours differ by one key's row.
             let onward = word::mask(c, has_row, &after);
             let next = Vec::from_iter(onward.iter().map(|&wire| c.shift_rows(to, wire, -1)));
@@ -286,15 +308,21 @@ impl General<'_> {
             images.entry(wire.upright()).or_insert(image.inverted_if(wire.is_inverted()));
         }
         after.push(has_row);
-        let has_overflowed = stored.has_overflowed(c);
-        (Trip { way, before, after, images: Arc::new(images), has_overflowed }, has_row)
+        Trip {
+            way,
+            before,
+            after,
+            images: Arc::new(images),
+            has_row,
+            has_overflowed: stored.has_overflowed(c),
+        }
     }
 }
 
 /// The waist of `wires`, given the `known` images. What has come back from the timeline of keys need not go there again.
-fn waist(c: &mut Circuit, wires: &[Wire], which: OneRow, to: Shape, mut known: Images) -> Waist {
+fn waist(c: &mut Circuit, wires: &[Wire], marks: Marks, to: Shape, mut known: Images) -> Waist {
     c.waist(wires, GATES_TO_MOVE, |c, wire| {
-        if which == OneRow::First
+        if marks.wire.is_none()
             && let Some((origin, images)) = c.notes::<Notes>().returned.get(&wire)
         {
             known.extend(&**images);

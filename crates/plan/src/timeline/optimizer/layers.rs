@@ -58,9 +58,8 @@ impl Optimizer<'_, '_> {
         let min_distance =
             if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
         let per_key = self.on(layer.path).one_row_per_key(layer.row, &layer.filter);
-        let min_distance = if per_key.is_some() { 1 } else { min_distance };
         let rows = |marks| Relation::Rows { columns: columns.clone(), valid, min_distance, marks, per_key };
-        let Some(marks) = self.marks(layer).filter(|_| min_distance == 1 && per_key.is_none()) else {
+        let Some(marks) = self.marks(layer).filter(|_| min_distance == 1) else {
             return Ok(rows(None));
         };
         self.memo.roll_back(start);
@@ -87,7 +86,7 @@ impl Optimizer<'_, '_> {
     /// As [`Optimizer::layer`], for rows of which only the totals of the parts are wanted.
     pub fn layer_to_total(&mut self, layer: &Layer, keys: &[ColumnId], parts: &Parts) -> Planned<Relation> {
         let (rows, timeline) = (self.layer(layer, keys, parts)?, self.memo.emitted.whole());
-        if !matches!(rows, Relation::Rows { marks: None, min_distance: 1, per_key: None, .. })
+        if !matches!(rows, Relation::Rows { marks: None, min_distance: 1, .. })
             || !self.has_pairs(layer)
             || parts.parts.iter().any(|part| part.id.ty() == Type::Double)
             || !pairs::are_alike(self.form, layer, |a, b| timeline.precedes(a, b))

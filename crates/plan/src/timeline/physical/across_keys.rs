@@ -57,14 +57,15 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowAc
     let (table, mut general) = (Table { shape, valid, columns }, emitter.lowering.general());
     let value = if window.is_at_heads {
         general.note_one_row_per_key(emitter.emitted.table_group, valid, OneRow::First);
-        let result = general.in_cheaper_rows(&[table], !is_total(&window.function), |general, rows| {
-            let value = work(general.c, &rows[0].table)?;
-            Some(Table {
-                shape,
-                valid,
-                columns: [(ids.fresh(value.ty()), rows[0].back(general.c, &value))].into(),
-            })
-        });
+        let result =
+            general.in_cheaper_rows(&[table.into()], !is_total(&window.function), |general, rows| {
+                let value = work(general.c, &rows[0].table)?;
+                Some(Table {
+                    shape,
+                    valid,
+                    columns: [(ids.fresh(value.ty()), rows[0].back(general.c, &value))].into(),
+                })
+            });
         result.and_then(|result| result.columns.into_values().next())
     } else {
         work(general.c, &table)

@@ -35,7 +35,7 @@ pub fn totals_together(general: &mut General<'_>, cases: &[Table], totals: &Tota
         names.push((has_rows, own));
     }
     let valid = word::any(general.c, &Vec::from_iter(cases.iter().map(|case| case.valid)));
-    let groups = general.aggregate_tables(vec![Table { shape, valid, columns }], shape.rows(), &keys, &calls);
+    let groups = general.aggregate_table(Table { shape, valid, columns }, shape.rows(), &keys, &calls);
 
     let of_case = |(case, (has_rows, own)): (&Table, (ColumnId, Vec<_>))| {
         let key = |id: &ColumnId| (*id, groups.columns.get(id).unwrap_or(&case.columns[id]).clone());

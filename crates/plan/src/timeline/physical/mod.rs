@@ -393,6 +393,27 @@ pub enum Relation {
     },
 }
 
+impl Relation {
+    /// If it is a shortened form of rows that could move to the timeline of keys: those rows.
+    pub fn unshortened(&self) -> Option<Relation> {
+        match *self {
+            Relation::Rows { valid, ref columns, min_distance, marks, per_key } => {
+                (per_key.is_some() && (min_distance > 1 || marks.is_some())).then(|| Relation::Rows {
+                    valid,
+                    columns: columns.clone(),
+                    min_distance: 1,
+                    marks: None,
+                    per_key,
+                })
+            }
+            Relation::FoldPairs { ref input, .. } => {
+                matches!(**input, Relation::Rows { per_key: Some(_), .. }).then(|| (**input).clone())
+            }
+            _ => None,
+        }
+    }
+}
+
 /// What an aggregation computes.
 #[derive(Clone, Debug)]
 pub struct Totals {

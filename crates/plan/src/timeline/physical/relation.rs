@@ -9,7 +9,7 @@ use super::pairs::{Choice, fold_pairs};
 use super::scan::is_one;
 use super::{Emitter, NodeId, Relation, Totals, cases};
 use crate::explain::Purpose;
-use crate::general::{General, LeastCounts};
+use crate::general::{General, Input, LeastCounts, Placed, is_expensive};
 use crate::timeline::logical::scalars::or_zero;
 use crate::timeline::{Obstacle, Planned};
 
@@ -35,21 +35,22 @@ impl Emitter<'_, '_> {
                 fold_pairs(&mut self.lowering.circuit, &mut self.lowering.faults, &table, folds)
             }
             Relation::Empty(columns) => Table::literal(&mut self.lowering.circuit, columns, &[]),
-            Relation::Append(_) => {
-                let tables = self.layers(relation)?;
+            Relation::Append(inputs) => {
+                let tables = inputs.iter().map(|input| self.relation(input)).collect::<Planned<Vec<_>>>()?;
+                let tables = self.lowering.general().all_on_keys(tables);
                 self.lowering.general().append(&tables)
             }
             Relation::Aggregate { input, max_rows, totals } => {
-                let tables = self.layers(input)?;
-                self.aggregate(input, tables, *max_rows, totals, LeastCounts::new())?
+                self.aggregate(input, *max_rows, totals, LeastCounts::new())?
             }
             Relation::AggregateEach { cases, totals } => self.aggregate_each(cases, totals)?,
             Relation::Percentiles { input, keys, weight, calls } => {
-                let table = self.relation(input)?;
+                let inputs = self.layers(input)?;
                 let step = self.lowering.begin("percentiles of weighted rows".to_owned(), Purpose::Group);
                 self.lowering.steps.blame(&step, Obstacle::PercentileOfPairs);
-                let groups = self.lowering.general().in_cheaper_rows(&[table], true, |general, rows| {
-                    weighted_percentiles(general.c, &rows[0].table, keys, *weight, calls)
+                let groups = self.lowering.general().in_cheaper_rows(&inputs, true, |general, rows| {
+                    let table = appended(general, rows);
+                    weighted_percentiles(general.c, &table, keys, *weight, calls)
                 });
                 self.lowering.end(step, groups.iter().flat_map(Table::wires));
                 groups.ok_or(Obstacle::PercentileOfPairs)?
@@ -73,11 +74,16 @@ impl Emitter<'_, '_> {
     }
 
     /// The tables that a relation is, or that it appends.
-    fn layers(&mut self, relation: &Relation) -> Planned<Vec<Table>> {
+    fn layers(&mut self, relation: &Relation) -> Planned<Vec<Input>> {
         match relation {
-            Relation::Append(inputs) => inputs.iter().map(|input| self.relation(input)).collect(),
-            _ => Ok(vec![self.relation(relation)?]),
+            Relation::Append(inputs) => inputs.iter().map(|input| self.layer(input)).collect(),
+            _ => Ok(vec![self.layer(relation)?]),
         }
+    }
+
+    fn layer(&mut self, relation: &Relation) -> Planned<Input> {
+        let table = self.relation(relation)?;
+        Ok(Input { table, unshortened: relation.unshortened().map(|rows| self.relation(&rows)).transpose()? })
     }
 
     fn rows(&mut self, valid: NodeId, columns: &[(ColumnId, NodeId)]) -> Planned<Table> {
@@ -94,38 +100,48 @@ impl Emitter<'_, '_> {
             totals.sums.iter().copied().find(is_count).unwrap_or(count)
         };
         let least = self.lowering.least_counts.iter().map(|(&id, &least)| (total_of(id), least)).collect();
-        let tables = self.layers(input)?;
-        self.aggregate(input, tables, *max_rows, totals, least)
+        self.aggregate(input, *max_rows, totals, least)
     }
 
     fn aggregate_each(&mut self, cases: &[(Relation, usize)], totals: &Totals) -> Planned<Table> {
-        let tables = cases.iter().map(|(input, _)| self.relation(input)).collect::<Planned<Vec<_>>>()?;
+        let inputs = cases.iter().map(|(input, _)| self.layer(input)).collect::<Planned<Vec<_>>>()?;
+        let counts = Vec::from_iter(inputs.iter().map(|input| self.count_keys(&input.table, totals)));
+        let (Totals { keys, calls, .. }, table) = (totals, &inputs[0].table);
         let step =
             self.lowering.begin(format!("total over all keys, in {} cases", cases.len()), Purpose::Group);
-        self.lowering.steps.blame(&step, Obstacle::of_groups(&tables[0], &totals.keys, &totals.calls));
-        let together = cases::totals_together(&mut self.lowering.general(), &tables, totals);
-        self.lowering.end(step, together.iter().flatten().flat_map(Table::wires));
-        let alone = |((input, max_rows), table): (&(Relation, usize), _)| {
-            self.aggregate(input, vec![table], *max_rows, totals, LeastCounts::new())
-        };
-        let groups: Vec<Table> = match together {
-            Some(groups) => groups.into_iter().map(|groups| with_sums_of_nothing(groups, totals)).collect(),
-            None => cases.iter().zip(tables).map(alone).collect::<Planned<_>>()?,
-        };
-        Ok(self.lowering.general().append(&groups))
+        self.lowering.steps.blame(&step, Obstacle::of_groups(table, keys, calls));
+        let groups = self.lowering.general().in_cheaper_rows(
+            &inputs,
+            is_expensive(table, keys, calls),
+            |general, rows| {
+                let tables = Vec::from_iter(rows.iter().map(|rows| rows.table.clone()));
+                let groups = cases::totals_together(general, &tables, totals).unwrap_or_else(|| {
+                    let alone = |((table, (_, max_rows)), count): ((_, &(_, usize)), &Option<Table>)| {
+                        count
+                            .clone()
+                            .unwrap_or_else(|| general.aggregate_table(table, *max_rows, keys, calls))
+                    };
+                    tables.into_iter().zip(cases).zip(&counts).map(alone).collect()
+                });
+                let groups = groups.into_iter().map(|groups| with_sums_of_nothing(groups, totals));
+                Some(general.append(&Vec::from_iter(groups)))
+            },
+        );
+        self.lowering.end(step, groups.iter().flat_map(Table::wires));
+        groups.ok_or(Obstacle::ManyGroups)
     }
 
-    /// The `totals` of some `tables`, which have the rows of `input`.
+    /// The `totals` of the rows of `input`.
     fn aggregate(
         &mut self,
         input: &Relation,
-        tables: Vec<Table>,
         max_rows: usize,
         totals: &Totals,
         least_counts: LeastCounts,
     ) -> Planned<Table> {
-        let table = tables[0].clone();
-        if tables.len() == 1
+        let inputs = self.layers(input)?;
+        let table = inputs[0].table.clone();
+        if inputs.len() == 1
             && let Some(count) = self.count_keys(&table, totals)
         {
             return Ok(count);
@@ -148,12 +164,13 @@ impl Emitter<'_, '_> {
         self.lowering.steps.blame(&step, Obstacle::of_groups(&table, keys, calls));
         let mut general = General { least_counts, ..self.lowering.general() };
         let groups = match key_counts {
-            None => Ok(general.aggregate_tables(tables, max_rows, keys, calls)),
-            Some(key_counts) => general
-                .aggregate_with_key_counts(table, max_rows, keys, calls, key_counts)
-                .ok_or(Obstacle::ManyGroups),
+            None => general.in_cheaper_rows(&inputs, is_expensive(&table, keys, calls), |general, rows| {
+                let table = appended(general, rows);
+                Some(general.aggregate_table(table, max_rows, keys, calls))
+            }),
+            Some(key_counts) => general.aggregate_with_key_counts(table, max_rows, keys, calls, key_counts),
         };
-        let groups = groups.map(|mut groups| {
+        let groups = groups.ok_or(Obstacle::ManyGroups).map(|mut groups| {
             groups.columns.extend(postponed);
             with_sums_of_nothing(groups, totals)
         });
@@ -182,6 +199,14 @@ impl Emitter<'_, '_> {
         let bounded = table.columns[&mean].as_mean_of(&mut self.lowering.circuit, &values);
         table.columns.insert(mean, bounded);
         Ok(())
+    }
+}
+
+/// One table with the rows of all.
+fn appended(general: &mut General<'_>, layers: &[Placed]) -> Table {
+    match layers {
+        [only] => only.table.clone(),
+        _ => general.append(&Vec::from_iter(layers.iter().map(|layer| layer.table.clone()))),
     }
 }
 
