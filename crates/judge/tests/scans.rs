@@ -4,7 +4,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_ingest::Timeline;
 use trefoil_judge::{Choices, Class, Data, Method, Oracle, SCHEMA, Verdict, query};
-use trefoil_plan::{Options, Purpose, Query, Sets, Shuffles, compile};
+use trefoil_plan::{Options, Purpose, Query, Sets, Shuffles, SortOptions, compile};
 use trefoil_schema::{Datum, Order, Schema, Sizes};
 
 fn queries(file: &str) -> impl Iterator<Item = &str> {
@@ -193,6 +193,7 @@ impl Odd {
             prefers_projections,
             prefers_sorts,
             sets,
+            sort: SortOptions { prefers_keys: !prefers_projections, ..SortOptions::default() },
             prints_plans: true,
             ..Options::default()
         };

@@ -8,6 +8,7 @@ use trefoil_plan::{Options, Shuffles, SortOptions};
 fn options(seed: u64, scans: bool) -> Options {
     let shortcuts = seed % 3 == 2;
     let sort = SortOptions {
+        prefers_keys: seed % 5 < 3,
         join_rows: Some(400),
         few_pairs: 0,
         few_rows: if shortcuts { 100 } else { 0 },

@@ -87,7 +87,13 @@ struct Outcome {
     faults: Faults,
     lists_pairs: bool,
     stable_sorts: Vec<Vec<Wire>>,
-    cost: Cost,
+    sorted_rows: Option<usize>,
+}
+
+impl Outcome {
+    fn wires(&self) -> Vec<Wire> {
+        self.table.wires().into_iter().chain(self.faults.wires()).collect()
+    }
 }
 
 impl Placed {
@@ -169,63 +175,73 @@ impl General<'_> {
     ) -> Option<Table> {
         let here = Vec::from_iter(inputs.iter().map(|it| Placed { table: it.table.clone(), trip: None }));
         let there = self.moved(inputs, |_, from, to| to.rows() < from.rows());
-        let trips = || there.iter().flat_map(|placed| &placed.trip);
-        if trips().next().is_none() {
+        if there.iter().all(|placed| placed.trip.is_none()) {
             return work(self, &here);
         }
-        let unmoved = there.iter().filter(|it| it.trip.is_none()).flat_map(|it| it.table.wires());
-        let common = Vec::from_iter(trips().flat_map(|trip| &trip.before).copied().chain(unmoved));
-        let of_move =
-            self.cost_beyond(&common, &Vec::from_iter(trips().flat_map(|trip| &trip.after).copied()));
-        let [long, short] =
-            [&here, &there].map(|all| all.iter().map(|it| it.table.shape.rows() as u128).sum::<u128>());
-        let costs = self.c.costs;
-        let [weigh, work_of] = [u32::MAX, 0].map(|most| {
-            move |cost: Cost| u128::from(costs.weigh_counted(Cost { rounds: cost.rounds.min(most), ..cost }))
+        let starts_there = is_expensive || self.options.prefers_keys;
+        let [first, second] = if starts_there { [&there, &here] } else { [&here, &there] };
+        let first = self.outcome(first, &mut work);
+        let is_settled = first.as_ref().is_some_and(|first| {
+            self.options.prefers_keys || self.is_clearly_best(first, starts_there, [&here, &there])
         });
-
-        let (first, second) =
-            if is_expensive || self.options.prefers_keys { (&there, &here) } else { (&here, &there) };
-        let first = self.outcome(first, &common, &mut work);
-        let may_lose = first.as_ref().is_none_or(|&Outcome { cost, .. }| match is_expensive {
-            _ if self.options.prefers_keys => false,
-            true => work_of(cost).saturating_sub(work_of(of_move)) * long / short < 2 * weigh(of_move),
-            false => work_of(cost) * long.saturating_sub(short) / long > work_of(of_move),
-        });
-        let second = may_lose.then(|| self.outcome(second, &common, &mut work)).flatten();
-        let best = first.into_iter().chain(second).min_by_key(|outcome| weigh(outcome.cost))?;
+        let second = if is_settled { None } else { self.outcome(second, &mut work) };
+        let mut outcomes = Vec::from_iter(first.into_iter().chain(second));
+        if outcomes.len() > 1 {
+            let costs = self.c.costs;
+            outcomes.sort_by_cached_key(|outcome| costs.weigh_counted(self.costs([&outcome.wires()])[0]));
+        }
+        let best = outcomes.into_iter().next()?;
         self.faults.add(best.faults);
         (*self.lists_pairs, self.orders.stable_sorts) = (best.lists_pairs, best.stable_sorts);
+        best.sorted_rows.into_iter().for_each(|rows| self.c.note_sort(rows));
         Some(best.table)
+    }
+
+    /// Whether the other place would cost more, by what the `outcome` has cost for each row.
+    fn is_clearly_best(&mut self, outcome: &Outcome, has_moved: bool, [here, there]: [&[Placed]; 2]) -> bool {
+        let trips = || there.iter().flat_map(|placed| &placed.trip);
+        let unmoved = there.iter().filter(|it| it.trip.is_none()).flat_map(|it| it.table.wires());
+        let before = Vec::from_iter(trips().flat_map(|trip| &trip.before).copied().chain(unmoved));
+        let after = Vec::from_iter(trips().flat_map(|trip| &trip.after).copied());
+        let [of_before, of_move, of_work] = self.costs([&before, &after, &outcome.wires()]);
+        let of_move = Cost { rounds: of_move.rounds.saturating_sub(of_before.rounds), ..of_move };
+        let [of_move, of_work] =
+            [of_move, Cost { rounds: 0, ..of_work }].map(|cost| u128::from(self.c.costs.weigh_counted(cost)));
+        let [long, short] =
+            [here, there].map(|all| all.iter().map(|it| it.table.shape.rows() as u128).sum::<u128>());
+        match has_moved {
+            // On long tables, operators have ways that short ones lack.
+            true => of_work * long / short > 2 * (of_move + of_work),
+            false => of_work < of_move + of_work * short / long,
+        }
     }
 
     /// Does `work` without any effect on the query.
     fn outcome(
         &mut self,
         inputs: &[Placed],
-        common: &[Wire],
         work: &mut impl FnMut(&mut Self, &[Placed]) -> Option<Table>,
     ) -> Option<Outcome> {
         let outer = (std::mem::take(self.faults), *self.lists_pairs, self.orders.stable_sorts.clone());
+        let earlier_sort = self.c.take_sort();
         self.raise_false_bounds(inputs);
         let table = work(self, inputs);
         let faults = std::mem::replace(self.faults, outer.0);
         let lists_pairs = std::mem::replace(self.lists_pairs, outer.1);
         let stable_sorts = std::mem::replace(&mut self.orders.stable_sorts, outer.2);
-        let table = table?;
-        let wires = Vec::from_iter(table.wires().into_iter().chain(faults.wires()));
-        Some(Outcome { table, faults, lists_pairs, stable_sorts, cost: self.cost_beyond(common, &wires) })
+        let sorted_rows = self.c.take_sort();
+        earlier_sort.into_iter().for_each(|rows| self.c.note_sort(rows));
+        Some(Outcome { table: table?, faults, lists_pairs, stable_sorts, sorted_rows })
     }
 
-    /// What `wires` add to the cost of those that are `paid`.
-    fn cost_beyond(&mut self, paid: &[Wire], wires: &[Wire]) -> Cost {
+    /// What each list of wires adds to the cost of those before it.
+    fn costs<const N: usize>(&mut self, wires: [&[Wire]; N]) -> [Cost; N] {
         let mut tally = std::mem::take(&mut self.c.notes::<Notes>().tally);
         let start = tally.checkpoint();
-        tally.include(paid.to_vec());
-        let cost = tally.charge(self.c, wires);
+        let costs = wires.map(|wires| tally.charge(self.c, wires));
         tally.roll_back(start);
         self.c.notes::<Notes>().tally = tally;
-        cost
+        costs
     }
 
     /// Each input on the timeline of keys, if it can go there and that `is_shorter`. Otherwise it stays where it is.
