@@ -79,6 +79,12 @@ impl Timeline {
         Timeline { sizes, table_groups }
     }
 
+    /// The same rows under another bound on a table group's keys, which may be false.
+    pub fn with_most_keys(mut self, schema: &Schema, table_group: usize, keys: usize) -> Timeline {
+        self.sizes.keys.insert(table_group, keys);
+        self.with_every_structure(schema)
+    }
+
     /// The same rows as a kept snapshot of an earlier release may have them: in blocks of this length, or of a chunk's
     /// if that is less. Some days end in a whole block of spare rows, as they did after uploads.
     pub fn in_blocks(mut self, schema: &Schema, block: usize) -> Timeline {
@@ -151,6 +157,9 @@ pub fn structure_planes(
             Some(set_planes(schema, rows, &structure.planes, timeline))
         }
         (Selection::All { .. }, Order::Sorted { columns }) => Some(order_planes(layout, columns, timeline)),
+        (&Selection::Keys { extent, .. }, _) => {
+            Some(keys_planes(layout, extent, &structure.planes, timeline))
+        }
         _ => None,
     };
     let mut datasets = BTreeMap::from_iter(defined.map(|planes| (structure.dataset, planes)));
@@ -184,6 +193,18 @@ fn set_planes(schema: &Schema, rows: &SizedSet, planes: &[usize], timeline: &[Pl
     };
     let all = with_derived(layout, timeline[..layout.batch_planes].iter().map(moved).collect());
     planes.iter().map(|&plane| all[plane].clone()).collect()
+}
+
+/// These `planes` in the first row of each key, and then the flag of too many keys.
+fn keys_planes(layout: &Layout, extent: Extent, planes: &[usize], timeline: &[Plane]) -> Vec<Plane> {
+    let is_first = |&row: &usize| layout.first_of_key.is_some_and(|plane| timeline[plane].get(row));
+    let is_real = |&row: &usize| layout.tables.iter().any(|member| timeline[member.tag].get(row));
+    let (heads, rows) =
+        (Vec::from_iter((0..timeline[0].len()).filter(is_first).filter(is_real)), extent.chunks * extent.len);
+    let copy = |&plane: &usize| {
+        Plane::from_fn(rows, |key| heads.get(key).is_some_and(|&row| timeline[plane].get(row)))
+    };
+    planes.iter().map(copy).chain([Plane::filled(rows, heads.len() > extent.rows)]).collect()
 }
 
 /// The ranks and the flags of the order by these `columns`.

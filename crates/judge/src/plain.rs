@@ -89,6 +89,11 @@ impl Plain {
         self
     }
 
+    /// The same, as if batches had proved this bound on a table group's keys, which may be false.
+    pub fn with_most_keys(self, table_group: usize, keys: usize) -> Plain {
+        Plain { timeline: self.timeline.with_most_keys(&self.schema, table_group, keys), ..self }
+    }
+
     /// Compiles `sql`, runs its circuit, and decodes the result. Like a researcher, it raises the bound on
     /// a join's rows if it is told to.
     pub fn run(&self, sql: &str) -> Result<Run> {

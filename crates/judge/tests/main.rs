@@ -4,6 +4,7 @@ mod analysts;
 mod behaviour;
 mod float_text;
 mod groups;
+mod keys;
 mod models;
 mod numbers;
 mod omop;

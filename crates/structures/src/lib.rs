@@ -25,7 +25,7 @@ pub use clustered::Clustered;
 pub use cut::{SetPlanes, is_in};
 pub use derived::with_derived_planes;
 use keys::Keys;
-pub use keys::way_to_keys;
+pub use keys::WayToKeys;
 pub use sorted::Sorted;
 use subset::Subset;
 pub use way::Way;

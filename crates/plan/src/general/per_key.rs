@@ -10,11 +10,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use trefoil_circuits::add::add;
-use trefoil_circuits::scan::{Direction, xor_so_far};
-use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Cost, Image, Shape, Tally, Waist, Wire};
 use trefoil_operators::{Faults, Table, Value};
-use trefoil_structures::{Way, way_to_keys};
+use trefoil_structures::WayToKeys;
 
 use super::General;
 use super::keys::factors;
@@ -32,7 +30,8 @@ pub enum OneRow {
 /// Some rows of a timeline, of which no key has two.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Marks {
-    table_group: usize,
+    /// The timeline's flag of first rows. Each set has its own.
+    timeline: Wire,
     /// Set in those rows. `None` stands for the first row of each key.
     wire: Option<Wire>,
 }
@@ -44,6 +43,8 @@ type Images = BTreeMap<Wire, Wire>;
 #[derive(Default)]
 struct Notes {
     marks: BTreeMap<Wire, Marks>,
+    /// For each [`Marks::timeline`], its way and the images that take no move.
+    timelines: BTreeMap<Wire, (Arc<WayToKeys>, Images)>,
     /// The wires that have come back from a timeline of keys, each with what it was there, and what had gone there for it.
     returned: BTreeMap<Wire, (Wire, Arc<Images>)>,
     /// It has paid for nothing, and only saves reading the circuit again.
@@ -71,14 +72,13 @@ pub struct Placed {
 
 /// How some tables have come to the timeline of keys.
 struct Trip {
-    way: Way,
+    way: Arc<WayToKeys>,
     /// The wires that have moved, as they were before and after.
     before: Vec<Wire>,
     after: Vec<Wire>,
     images: Arc<Images>,
     /// Set for the keys that have one of the marked rows.
     has_row: Wire,
-    has_overflowed: Wire,
 }
 
 /// One of two ways to do an operator, and what it does to the query besides.
@@ -113,35 +113,36 @@ impl Placed {
 impl General<'_> {
     /// Says that `valid` is set in at most one row of each key of a timeline, and in no padding.
     pub fn note_one_row_per_key(&mut self, table_group: usize, valid: Wire, which: OneRow) {
-        if valid.as_constant().is_none() && self.whole.keys_of(table_group).is_some() {
-            let marks = Marks { table_group, wire: (which == OneRow::Any).then_some(valid) };
-            let known = self.c.notes::<Notes>().marks.entry(valid).or_insert(marks);
-            *known = marks.min(*known);
-        }
+        let (c, sizes) = (&mut *self.c, [self.whole, self.sizes]);
+        let Some(way) = c.shape(valid).and_then(|_| WayToKeys::new(c, self.schema, sizes, table_group))
+        else {
+            return;
+        };
+        // A key's number is its row's, counted from 1.
+        let numbers = self.orders.key_numbers.get(&table_group).map_or(Vec::new(), |it| it.number(c).bits);
+        let places = Vec::from_iter((0..numbers.len() as u32).map(|bit| c.row_index_bit(way.shape, bit)));
+        let places = add(c, &places, &[Wire::ONE], numbers.len());
+        let known = images(numbers.into_iter().zip(places).chain(way.copies.iter().copied())).collect();
+
+        let marks = Marks { timeline: way.first_of_key, wire: (which == OneRow::Any).then_some(valid) };
+        let notes = c.notes::<Notes>();
+        notes.timelines.insert(marks.timeline, (Arc::new(way), known));
+        notes.marks.entry(valid).and_modify(|known| *known = marks.min(*known)).or_insert(marks);
     }
 
-    fn marks(&mut self, table: &Table) -> Option<Marks> {
+    /// The rows that a table's are among, and their way to the timeline of keys.
+    fn marks(&mut self, table: &Table) -> Option<(Marks, Arc<WayToKeys>)> {
         let factors = Vec::from_iter(factors(self.c, table.valid));
-        let noted = &self.c.notes::<Notes>().marks;
-        factors.iter().filter_map(|wire| noted.get(wire)).copied().min()
-    }
-
-    /// The shape that the table would have on the timeline of keys, and the bound on the keys.
-    fn room_on_keys(&mut self, table: &Table) -> Option<(Marks, Shape, usize)> {
-        let marks = self.marks(table)?;
-        let (_, extent) = self.whole.keys_of(marks.table_group)?;
-        let shape = Shape::new(extent.chunks, extent.len);
-        Some((marks, shape, extent.rows))
+        let notes = self.c.notes::<Notes>();
+        let marks = *factors.iter().filter_map(|wire| notes.marks.get(wire)).min()?;
+        Some((marks, notes.timelines[&marks.timeline].0.clone()))
     }
 
     /// A bound on the table's rows, if it has at most one for each key.
     pub(super) fn most_keys(&mut self, table: &Table) -> Option<usize> {
-        let (marks, _, keys) = self.room_on_keys(table)?;
-        let (structure, _) = self.whole.keys_of(marks.table_group)?;
-        let flag =
-            trefoil_structures::open(self.c, self.schema, self.whole, structure).has_overflowed(self.c);
-        self.faults.raise_false_bound(self.c, flag);
-        Some(keys)
+        let (_, way) = self.marks(table)?;
+        self.faults.raise_false_bound(self.c, way.has_overflowed);
+        Some(way.most_keys)
     }
 
     /// The table on the timeline of keys, if it can go there and is about to be sorted or compacted.
@@ -159,7 +160,7 @@ impl General<'_> {
 
     fn raise_false_bounds(&mut self, tables: &[Placed]) {
         let flags =
-            BTreeSet::from_iter(tables.iter().flat_map(|it| &it.trip).map(|trip| trip.has_overflowed));
+            BTreeSet::from_iter(tables.iter().flat_map(|it| &it.trip).map(|trip| trip.way.has_overflowed));
         flags.into_iter().for_each(|flag| self.faults.raise_false_bound(self.c, flag));
     }
 
@@ -249,23 +250,23 @@ impl General<'_> {
         let mut together = BTreeMap::<_, Vec<(usize, Table)>>::new();
         for (place, Input { table, unshortened }) in inputs.iter().enumerate() {
             let mut source = unshortened.as_ref().unwrap_or(table).clone();
-            if let Some((marks, to, _)) = self.room_on_keys(&source)
-                && (self.options.prefers_keys || is_shorter(self, table.shape, to))
+            if let Some((marks, way)) = self.marks(&source)
+                && (self.options.prefers_keys || is_shorter(self, table.shape, way.shape))
             {
                 source.columns.values_mut().for_each(|value| *value = value.without_derived_columns());
-                together.entry((marks, [source.shape, to])).or_default().push((place, source));
+                together.entry(marks).or_default().push((place, source));
             }
         }
         let mut placed =
             Vec::from_iter(inputs.iter().map(|it| Placed { table: it.table.clone(), trip: None }));
-        for ((marks, [from, to]), tables) in together {
+        for (marks, tables) in together {
             let wires = Vec::from_iter(tables.iter().flat_map(|(_, table)| table.wires()));
-            let trip = Rc::new(self.trip(marks, [from, to], &wires));
+            let trip = Rc::new(Trip::new(self.c, marks, &wires));
             let made = self.c.row_by_row(&wires, &trip.images).into_iter();
             let made = made.map(|wire| wire.expect("all follows from the waist"));
             let made = BTreeMap::from_iter(wires.into_iter().zip(made));
             for (place, table) in tables {
-                let mut moved = table.map_wires(to, |wire| made[&wire]);
+                let mut moved = table.map_wires(trip.way.shape, |wire| made[&wire]);
                 moved.valid = self.c.and(moved.valid, trip.has_row);
                 self.orders.note(&moved, &self.orders.of(&table));
                 placed[place] = Placed { table: moved, trip: Some(trip.clone()) };
@@ -273,77 +274,33 @@ impl General<'_> {
         }
         placed
     }
+}
 
+impl Trip {
     /// Moves the waist of `wires`, as it is in the rows that have the `marks`.
-    fn trip(&mut self, marks: Marks, [from, to]: [Shape; 2], wires: &[Wire]) -> Trip {
-        let table_group = marks.table_group;
-        let (structure, _) = self.whole.keys_of(table_group).expect("only such tables are noted");
-        let (layout, c) = (&self.schema.table_groups[table_group].layout, &mut *self.c);
-        let stored = trefoil_structures::open(c, self.schema, self.whole, structure);
-        let first_of_key = c.stored(table_group, layout.first_of_key.expect("it has keys"), from);
-
-        // A set has no structures of its own. Its keys are among the snapshot's, so they keep to the same bound.
-        let stored_way = self.sizes.keys_of(table_group).and_then(|_| stored.way(c));
-        let copied = structure.planes.iter().filter(|_| stored_way.is_some());
-        let mut images = Images::from_iter(
-            copied.filter_map(|&plane| Some((c.stored(table_group, plane, from), stored.copy(c, plane)?))),
-        );
-        let stored_keys = images.remove(&first_of_key);
-        let way = stored_way.unwrap_or_else(|| way_to_keys(c, layout, table_group, [from, to]));
-
-        let mark = marks.wire.unwrap_or(first_of_key);
-        let numbers =
-            self.orders.key_numbers.get(&table_group).map(|it| it.number(c).bits).unwrap_or_default();
-        let places = Vec::from_iter((0..numbers.len() as u32).map(|bit| c.row_index_bit(to, bit)));
-        let known = numbers
-            .iter()
-            .copied()
-            .zip(add(c, &places, &[Wire::ONE], numbers.len()))
-            .chain([(mark, Wire::ONE)]);
-        images.extend(known.map(|(wire, image)| (wire.upright(), image.inverted_if(wire.is_inverted()))));
-        let Waist { moved: mut before, mut images } = waist(c, wires, marks, to, images);
-
-        before.extend(marks.wire);
-        let sent = marks.wire.map_or(before.clone(), |mark| {
-            let own = word::mask(c, mark, &before);
-            xor_so_far(c, from, Direction::Backward, Wire::ZERO, &own).through
+    fn new(c: &mut Circuit, marks: Marks, wires: &[Wire]) -> Trip {
+        let (way, mut known) = c.notes::<Notes>().timelines[&marks.timeline].clone();
+        known.extend(images([(marks.wire.unwrap_or(marks.timeline), Wire::ONE)]));
+        let Waist { moved: mut before, images: mut all } = c.waist(wires, GATES_TO_MOVE, |c, wire| {
+            // What has come back from the timeline of keys need not go there again, and nor need what it was made from.
+            if let (Some((origin, images)), None) = (c.notes::<Notes>().returned.get(&wire), marks.wire) {
+                known.extend(&**images);
+                return Some(Image::Origin(*origin));
+            }
+            known.get(&wire).copied().or_else(|| c.in_other_rows(wire, way.shape)).map(Image::Copy)
         });
-        let mut after = way.forward(
-            c,
-            &Vec::from_iter(sent.into_iter().chain(stored_keys.is_none().then_some(first_of_key))),
-        );
-        let mut has_row = stored_keys.or_else(|| after.pop()).expect("the flag is stored, or has moved");
-        if marks.wire.is_some() {
-            // Each key's first row has the XOR of the marked rows from there on. Two neighbours differ by one key's row.
-            let onward = word::mask(c, has_row, &after);
-            let next = Vec::from_iter(onward.iter().map(|&wire| c.shift_rows(to, wire, -1)));
-            after = word::xor(c, &onward, &next);
-            has_row = after[before.len() - 1];
-        }
-        for (&wire, &image) in before.iter().zip(&after) {
-            images.entry(wire.upright()).or_insert(image.inverted_if(wire.is_inverted()));
-        }
-        after.push(has_row);
-        Trip {
-            way,
-            before,
-            after,
-            images: Arc::new(images),
-            has_row,
-            has_overflowed: stored.has_overflowed(c),
-        }
+        let after = match marks.wire {
+            Some(marked) => way.of_marked_rows(c, marked, &before),
+            None => way.of_first_rows(c, &before),
+        };
+        all.extend(before.iter().copied().zip(after.iter().copied()));
+        let has_row = after[before.len()];
+        before.extend(marks.wire);
+        Trip { way, before, after, images: Arc::new(all), has_row }
     }
 }
 
-/// The waist of `wires`, given the `known` images. What has come back from the timeline of keys need not go there again.
-fn waist(c: &mut Circuit, wires: &[Wire], marks: Marks, to: Shape, mut known: Images) -> Waist {
-    c.waist(wires, GATES_TO_MOVE, |c, wire| {
-        if marks.wire.is_none()
-            && let Some((origin, images)) = c.notes::<Notes>().returned.get(&wire)
-        {
-            known.extend(&**images);
-            return Some(Image::Origin(*origin));
-        }
-        known.get(&wire).copied().or_else(|| c.in_other_rows(wire, to)).map(Image::Copy)
-    })
+/// The entries of [`Images`] for these pairs of a wire and its image.
+fn images(pairs: impl IntoIterator<Item = (Wire, Wire)>) -> impl Iterator<Item = (Wire, Wire)> {
+    pairs.into_iter().map(|(wire, image)| (wire.upright(), image.inverted_if(wire.is_inverted())))
 }
