@@ -190,3 +190,53 @@ impl Network {
         is_inside
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::Mark;
+
+    const LONG: Shape = Shape::new(2, 8);
+
+    /// The gates that make the `moved` wires, and the price of their move. `None` unless `wires` follow from them.
+    fn cost(c: &mut Circuit, wires: &[Wire], moved: &[Wire], price: u32) -> Option<u64> {
+        let gates = c.cost_since(Mark::default(), moved).gates / LONG.rows() as u64;
+        c.are_functions_of(wires, moved).then_some(gates + u64::from(price) * moved.len() as u64)
+    }
+
+    proptest! {
+        #[test]
+        fn no_other_wires_cost_less_to_move(gates: [(u8, u8, u8); 7], price in 1..4_u32) {
+            let mut c = Circuit::new();
+            let mut made = Vec::from_iter((0..3).map(|plane| c.stored(0, plane, LONG)));
+            made.push(c.reverse(made[0]));
+            for (a, b, kind) in gates {
+                let [a, b] = [a, b].map(|place| made[usize::from(place) % made.len()]);
+                let wire = if kind % 3 == 0 { c.xor(a, b) } else { c.and(a, !b) }.upright();
+                made.extend((wire != Wire::ZERO && !made.contains(&wire)).then_some(wire));
+            }
+            let wires = [!made[made.len() - 1], made[made.len() - 2]];
+            let waist = c.waist(&wires, price, |_, _| None).moved;
+            let subset = |bits: usize| {
+                Vec::from_iter((0..made.len()).filter(|at| bits >> at & 1 == 1).map(|at| made[at]))
+            };
+            let least = (0..1 << made.len()).filter_map(|bits| cost(&mut c, &wires, &subset(bits), price)).min();
+            prop_assert_eq!(cost(&mut c, &wires, &waist, price), least);
+        }
+    }
+
+    #[test]
+    fn only_a_bit_that_all_chunks_share_is_the_same_in_other_rows() {
+        let (mut c, short) = (Circuit::new(), Shape::single(4));
+        let [a, b] = [0, 1].map(|plane| c.stored(0, plane, Shape::single(1)));
+        let [a, b] = [a, b].map(|bit| c.replicate(bit, LONG.with_len(1)));
+        let of_each_chunk = c.stored(1, 0, LONG.with_len(1));
+        let found = [c.and(a, !b), c.and(a, of_each_chunk)].map(|bit| {
+            let in_rows = c.spread(bit, LONG.len);
+            c.in_other_rows(in_rows, short).and_then(|wire| c.shape(wire))
+        });
+        assert_eq!(found, [Some(short), None]);
+    }
+}

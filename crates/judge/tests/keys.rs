@@ -95,7 +95,7 @@ fn check(ddl: &str, seeds: std::ops::Range<u64>) {
                 "{verdict:?} on data {seed}:\n{sql}"
             );
             if !moved.contains(&shape) && plain.sizes().keys_of(0).is_some() {
-                let query = compile(&plain.schema, plain.sizes(), &sql, &plain.options).unwrap();
+                let query = compile(&oracle.schema, plain.sizes(), &sql, &plain.options).unwrap();
                 moved.extend(reads_keys(&query, plain.sizes()).then_some(shape));
             }
         }
@@ -129,7 +129,7 @@ fn the_policy_masks_the_same_cells_on_the_timeline_of_keys() {
             let [stays, moves] = [false, true].map(|prefers_keys| {
                 let sort = SortOptions { prefers_keys, ..plain.options.sort.clone() };
                 let options = Options { sort, disclosure, marks_suppression: true, ..plain.options.clone() };
-                let rows = plain.run_with(&sql, &options).ok().map(|run| run.rows.rows);
+                let rows = plain.run_with(&sql, &options).ok().map(|run| run.rows);
                 rows.map(BTreeSet::from_iter)
             });
             answered += usize::from(stays.is_some());
@@ -150,7 +150,7 @@ fn a_query_fails_if_the_bound_on_the_keys_is_false() {
         let options = Options { sort, sets, prefers_projections: false, ..honest.options.clone() };
         let Ok(right) = honest.run_with(&sql, &options) else { continue };
         match one_too_few.run_with(&sql, &options) {
-            Ok(run) => assert_eq!(run.rows.rows, right.rows.rows, "{sql}"),
+            Ok(run) => assert_eq!(run.rows, right.rows, "{sql}"),
             Err(error) => failures += usize::from(error.to_string().contains("a stored bound")),
         }
     }

@@ -16,6 +16,7 @@ mod enrolment;
 mod faults;
 mod faults_in_turn;
 mod keeping;
+mod keys;
 mod links;
 mod list_reach;
 mod lists;

@@ -32,6 +32,7 @@ use trefoil_sql::{
     Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Frame, Rel, Type, WindowFunction,
 };
 
+use crate::explain::Steps;
 use crate::key_numbers::{is_numbered, is_token};
 pub use bounds::SortOptions;
 use condition::Term;
@@ -48,6 +49,7 @@ pub(crate) struct General<'a> {
     pub lists_pairs: &'a mut bool,
     pub ids: &'a mut ColumnIds,
     pub orders: &'a mut Orders,
+    pub steps: &'a mut Steps,
     pub bounds: &'a mut Bounds,
     /// What is asked of the groups that it makes.
     pub least_counts: LeastCounts,

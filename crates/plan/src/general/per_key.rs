@@ -16,6 +16,7 @@ use trefoil_structures::WayToKeys;
 
 use super::General;
 use super::keys::factors;
+use crate::Purpose;
 
 /// What a wire costs to move, in gates that could move with it.
 const GATES_TO_MOVE: u32 = 6;
@@ -261,7 +262,14 @@ impl General<'_> {
             Vec::from_iter(inputs.iter().map(|it| Placed { table: it.table.clone(), trip: None }));
         for (marks, tables) in together {
             let wires = Vec::from_iter(tables.iter().flat_map(|(_, table)| table.wires()));
+            let keys = self.c.notes::<Notes>().timelines[&marks.timeline].0.most_keys;
+            let step = self.steps.begin(
+                self.c,
+                format!("move to the timeline of keys: {keys} rows"),
+                Purpose::Order,
+            );
             let trip = Rc::new(Trip::new(self.c, marks, &wires));
+            self.steps.end(self.c, step, trip.after.iter().copied());
             let made = self.c.row_by_row(&wires, &trip.images).into_iter();
             let made = made.map(|wire| wire.expect("all follows from the waist"));
             let made = BTreeMap::from_iter(wires.into_iter().zip(made));
