@@ -53,7 +53,8 @@ impl Default for SortOptions {
 }
 
 impl General<'_> {
-    pub(super) fn side<'r>(&self, rel: &'r Rel, table: Table) -> Side<'r> {
+    pub(super) fn side<'r>(&mut self, rel: &'r Rel, table: Table) -> Side<'r> {
+        self.bounds.false_if.iter().for_each(|&flag| self.faults.raise_false_bound(self.c, flag));
         let mut stored_rows = 0;
         rel.walk(&mut |node| {
             if let Rel::Scan { .. } | Rel::Values { .. } = node {

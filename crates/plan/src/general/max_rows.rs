@@ -1,6 +1,6 @@
 //! Bounds on the rows of a relation that follow from the text, the domains and the stored sizes. No data can pass them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_gates::{Shape, Wire};
 use trefoil_operators::Table;
@@ -21,6 +21,8 @@ pub struct Bounds {
     valid_rows: BTreeMap<(Shape, Wire), usize>,
     /// For a column of row numbers, the most partitions that it numbers.
     pub(super) partitions: BTreeMap<ColumnId, usize>,
+    /// The overflow flags of the structures that any of these rest on. A plan may use what one that lost has found out.
+    pub(super) false_if: BTreeSet<Wire>,
 }
 
 impl Bounds {
@@ -29,7 +31,7 @@ impl Bounds {
         self.valid_rows.get(&(table.shape, table.valid)).copied().unwrap_or(table.shape.rows())
     }
 
-    fn note(&mut self, table: &Table, rows: usize) {
+    pub(super) fn note(&mut self, table: &Table, rows: usize) {
         self.valid_rows.insert((table.shape, table.valid), rows.clamp(1, self.of(table)));
     }
 }

@@ -131,8 +131,13 @@ impl General<'_> {
                     Some(general.aggregate(input.moved_to(rows[0].table.clone()), keys, aggregates))
                 };
                 let is_expensive = is_expensive(&input.table, keys, aggregates);
-                self.in_cheaper_rows(&[input.table.clone().into()], is_expensive, aggregate)
-                    .expect("it can sort")
+                let groups = self
+                    .in_cheaper_rows(&[input.table.clone().into()], is_expensive, aggregate)
+                    .expect("it can sort");
+                self.most_groups_by_key(&input, keys)
+                    .into_iter()
+                    .for_each(|rows| self.bounds.note(&groups, rows));
+                groups
             }
             Rel::Window { partition, order, functions, .. } => {
                 let (input, sorts) = (input(), !functions.iter().all(|(_, function)| is_total(function)));

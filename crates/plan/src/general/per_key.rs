@@ -12,10 +12,12 @@ use std::sync::Arc;
 use trefoil_circuits::add::add;
 use trefoil_gates::{Circuit, Cost, Image, Shape, Tally, Waist, Wire};
 use trefoil_operators::{Faults, Table, Value};
+use trefoil_schema::Schema;
+use trefoil_sql::{ColumnId, Rel};
 use trefoil_structures::WayToKeys;
 
-use super::General;
 use super::keys::factors;
+use super::{General, Side};
 use crate::Purpose;
 
 /// What a wire costs to move, in gates that could move with it.
@@ -144,6 +146,20 @@ impl General<'_> {
         let (_, way) = self.marks(table)?;
         self.faults.raise_false_bound(self.c, way.has_overflowed);
         Some(way.most_keys)
+    }
+
+    /// A bound on the groups of some rows by these `columns`, if one of them has only the keys of a timeline.
+    pub(super) fn most_groups_by_key(&mut self, side: &Side<'_>, columns: &[ColumnId]) -> Option<usize> {
+        let of_key = |&key: &ColumnId| Some((key, keys_in(side.rel?, key, self.schema)?));
+        let (key, table_group) = columns.iter().find_map(of_key)?;
+        let (_, keys) = self.whole.keys_of(table_group)?;
+        let others = Vec::from_iter(columns.iter().copied().filter(|&column| column != key));
+        // An outer join may add NULL.
+        let groups = (keys.rows + 1).saturating_mul(side.max_groups(&others));
+        (groups < side.rows).then_some(())?;
+        let way = WayToKeys::new(self.c, self.schema, [self.whole, self.sizes], table_group)?;
+        self.bounds.false_if.insert(way.has_overflowed);
+        Some(groups)
     }
 
     /// The table on the timeline of keys, if it can go there and is about to be sorted or compacted.
@@ -311,4 +327,26 @@ impl Trip {
 /// The entries of [`Images`] for these pairs of a wire and its image.
 fn images(pairs: impl IntoIterator<Item = (Wire, Wire)>) -> impl Iterator<Item = (Wire, Wire)> {
     pairs.into_iter().map(|(wire, image)| (wire.upright(), image.inverted_if(wire.is_inverted())))
+}
+
+/// The table group whose keys are all the values of a column of `rel`, except for NULL.
+fn keys_in(rel: &Rel, id: ColumnId, schema: &Schema) -> Option<usize> {
+    fn source<T>(columns: &[(ColumnId, T)], id: ColumnId) -> Option<&T> {
+        columns.iter().find(|it| it.0 == id).map(|it| &it.1)
+    }
+    match rel {
+        Rel::Scan { table, columns } => {
+            let table = &schema.tables[*table];
+            (table.key_column? == *source(columns, id)?).then_some(table.table_group)
+        }
+        Rel::Shared { source: shared, columns } => keys_in(&shared.rel, *source(columns, id)?, schema),
+        Rel::Project { input, columns } => keys_in(input, source(columns, id)?.as_column()?, schema),
+        Rel::UnionAll { inputs, columns } => {
+            let mut each =
+                inputs.iter().zip(source(columns, id)?).map(|(input, &id)| keys_in(input, id, schema));
+            each.next()?.filter(|&first| each.all(|other| other == Some(first)))
+        }
+        _ if rel.columns_made().contains(&id) => None,
+        _ => keys_in(rel.inputs().into_iter().find(|input| input.columns().contains(&id))?, id, schema),
+    }
 }

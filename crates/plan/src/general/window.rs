@@ -28,7 +28,11 @@ impl General<'_> {
             return table;
         }
         let numbers = functions.iter().filter(|(_, function)| *function == WindowFunction::RowNumber);
-        self.bounds.partitions.extend(numbers.map(|(id, _)| (*id, input.max_groups(partition))));
+        for (id, _) in numbers {
+            let partitions =
+                self.most_groups_by_key(&input, partition).unwrap_or(input.max_groups(partition));
+            self.bounds.partitions.insert(*id, partitions);
+        }
         let keys = [&self.orders.arrange(&input.table, partition), order].concat();
         let [row_number, dense_rank] = [(); 2].map(|()| self.ids.fresh(Type::Integer));
         let mut pending =
