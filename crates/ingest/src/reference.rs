@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use trefoil_bits::{Plane, bits_for};
+use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{
     Counts, Datum, DerivedColumn, Extent, Field, Grid, Layout, Order, Schema, Selection, SizedSet, Sizes,
     Structure,
 };
+use trefoil_structures::STORED_RANK_BITS;
 
 use crate::{BatchBuilder, Violation, counts};
 
@@ -143,7 +144,7 @@ fn exact_counts(schema: &Schema, builder: &BatchBuilder<'_>, padding: usize) -> 
 
 /// The planes that a merge should store for a structure of this `timeline`, by the numbers of its datasets.
 ///
-/// Switches and clustered indexes have no simpler definition than their circuits, so those are evaluated.
+/// Switches, moves and clustered indexes have no simpler definition than their circuits, so those are evaluated.
 pub fn structure_planes(
     schema: &Schema,
     sizes: &Sizes,
@@ -157,9 +158,7 @@ pub fn structure_planes(
             Some(set_planes(schema, rows, &structure.planes, timeline))
         }
         (Selection::All { .. }, Order::Sorted { columns }) => Some(order_planes(layout, columns, timeline)),
-        (&Selection::Keys { extent, .. }, _) => {
-            Some(keys_planes(layout, extent, &structure.planes, timeline))
-        }
+        (&Selection::Keys { extent, .. }, _) => Some(keys_planes(layout, extent, timeline)),
         _ => None,
     };
     let mut datasets = BTreeMap::from_iter(defined.map(|planes| (structure.dataset, planes)));
@@ -195,19 +194,16 @@ fn set_planes(schema: &Schema, rows: &SizedSet, planes: &[usize], timeline: &[Pl
     planes.iter().map(|&plane| all[plane].clone()).collect()
 }
 
-/// These `planes` in the first row of each key, and then the flag of too many keys.
-fn keys_planes(layout: &Layout, extent: Extent, planes: &[usize], timeline: &[Plane]) -> Vec<Plane> {
+/// The flag of the real keys, and that of too many.
+fn keys_planes(layout: &Layout, extent: Extent, timeline: &[Plane]) -> Vec<Plane> {
     let is_first = |&row: &usize| layout.first_of_key.is_some_and(|plane| timeline[plane].get(row));
     let is_real = |&row: &usize| layout.tables.iter().any(|member| timeline[member.tag].get(row));
-    let (heads, rows) =
-        (Vec::from_iter((0..timeline[0].len()).filter(is_first).filter(is_real)), extent.chunks * extent.len);
-    let copy = |&plane: &usize| {
-        Plane::from_fn(rows, |key| heads.get(key).is_some_and(|&row| timeline[plane].get(row)))
-    };
-    planes.iter().map(copy).chain([Plane::filled(rows, heads.len() > extent.rows)]).collect()
+    let (keys, rows) =
+        ((0..timeline[0].len()).filter(is_first).filter(is_real).count(), extent.chunks * extent.len);
+    vec![Plane::from_fn(rows, |row| row < keys), Plane::filled(rows, keys > extent.rows)]
 }
 
-/// The ranks and the flags of the order by these `columns`.
+/// The low bits of the ranks, and the flags of the order by these `columns`.
 fn order_planes(layout: &Layout, columns: &[Range<usize>], planes: &[Plane]) -> Vec<Plane> {
     let (rows, first_of_key) =
         (planes[0].len(), &planes[layout.first_of_key.expect("the timeline has a key")]);
@@ -230,7 +226,7 @@ fn order_planes(layout: &Layout, columns: &[Range<usize>], planes: &[Plane]) -> 
         };
         Plane::from_fn(rows, |rank| rank == 0 || seen(rank) != seen(rank - 1))
     };
-    (0..bits_for(rows as u128 - 1)).map(rank_plane).chain((1..=columns.len() + 1).map(firsts)).collect()
+    (0..STORED_RANK_BITS).map(rank_plane).chain((1..=columns.len() + 1).map(firsts)).collect()
 }
 
 /// A table with no index is its batches end to end, so it has padding in the middle too.

@@ -1,50 +1,64 @@
 //! One row for each key of a timeline, such as each patient, in the keys' order: a *timeline of keys*.
 //!
-//! Each stands for the first row of its key. Padding rows are flagged as first too, but are left out. The dataset has copies
-//! of some flags, which are zero after the last key, and then a plane that is set if the keys outnumber their bound.
+//! A stored move brings the first row of each key there. Padding rows are flagged as first too, but are not counted. The
+//! dataset has two planes: one is set in the rows of real keys, and the other in all rows if the keys outnumber their bound.
 
 use trefoil_circuits::compaction_network::CompactionNetwork;
-use trefoil_circuits::compare::less_than_constant;
-use trefoil_circuits::packed_planes::{PackedPlanes, PackedRange};
+use trefoil_circuits::compare::{less, less_than_constant};
 use trefoil_circuits::reduce::count_rows;
-use trefoil_circuits::scan::{Direction, any_so_far, xor_so_far};
+use trefoil_circuits::scan::{Direction, xor_so_far};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{DerivedColumn, Extent, Layout, Schema, Sizes, Structure};
+use trefoil_schema::{Extent, Schema, Sizes, Structure};
 
-use crate::{Building, Stored, Way, first_of_key, open, shape_of};
+use crate::moves::Move;
+use crate::{Building, Stored, Way, first_of_key, shape_of};
 
 pub(crate) struct Keys {
     extent: Extent,
-    planes: Vec<usize>,
-    dataset: usize,
     timeline: Shape,
-    /// The timeline's flag of first rows, and its tables' tags.
-    first_of_key: Wire,
-    tags: Vec<Wire>,
-    network: CompactionNetwork,
-    switches: usize,
-    packing: PackedPlanes,
-    layers: Vec<PackedRange>,
+    moves: Option<Move>,
 }
 
 impl Keys {
-    pub fn new(
-        c: &mut Circuit,
-        layout: &Layout,
-        timeline: Shape,
-        structure: &Structure,
-        extent: Extent,
-    ) -> Keys {
-        let (network, mut packing) =
-            (CompactionNetwork::new(timeline, shape_of(extent)), PackedPlanes::new(timeline));
-        let layers = network.switch_shapes().map(|shape| packing.reserve(shape)).collect();
-        let mut stored = |plane| c.stored(structure.table_group(), plane, timeline);
-        let (first_of_key, tags) =
-            (stored(first_of_key(layout)), layout.tables.iter().map(|member| stored(member.tag)).collect());
-        let (planes, dataset, switches) =
-            (structure.planes.clone(), structure.dataset, structure.switches.expect("it has switches"));
-        Keys { extent, planes, dataset, timeline, first_of_key, tags, network, switches, packing, layers }
+    pub fn new(timeline: Shape, structure: &Structure, extent: Extent) -> Keys {
+        Keys { extent, timeline, moves: Move::of(structure, timeline, [timeline, shape_of(extent)]) }
+    }
+}
+
+impl Stored for Keys {
+    fn shape(&self) -> Shape {
+        shape_of(self.extent)
+    }
+
+    fn plane_counts(&self) -> Vec<usize> {
+        [2].into_iter().chain(self.moves.map(Move::plane_count)).collect()
+    }
+
+    fn build(&self, c: &mut Circuit, from: &mut Building<'_>) -> Vec<Vec<Wire>> {
+        let (layout, timeline, shape) = (from.layout, from.timeline(c).planes, self.shape());
+        let tags = Vec::from_iter(layout.tables.iter().map(|member| timeline[&member.tag]));
+        let heads = heads(c, timeline[&first_of_key(layout)], &tags);
+        let count = count_rows(c, self.timeline, &[heads]);
+        let count = Vec::from_iter(count.into_iter().map(|bit| {
+            let in_chunks = c.replicate(bit, shape.with_len(1));
+            c.spread(in_chunks, shape.len)
+        }));
+        let places = Vec::from_iter(
+            (0..word::bits_for(shape.rows() as u128)).map(|bit| c.row_index_bit(shape, bit as u32)),
+        );
+        let flags =
+            vec![less(c, &places, &count), !less_than_constant(c, &count, self.extent.rows as u128 + 1)];
+        [flags].into_iter().chain(self.moves.map(|moves| moves.build_to_front(c, heads))).collect()
+    }
+
+    fn copy(&self, _: &mut Circuit, _: usize) -> Option<Wire> {
+        None
+    }
+
+    /// Other rows of the timeline come after the last key. It costs least to mask them there.
+    fn way(&self, c: &mut Circuit) -> Option<Way> {
+        Some(Way::Stored { moves: self.moves?.load(c)?, marked: Wire::ONE })
     }
 }
 
@@ -54,70 +68,15 @@ fn heads(c: &mut Circuit, first_of_key: Wire, tags: &[Wire]) -> Wire {
     c.and(first_of_key, is_real)
 }
 
-impl Stored for Keys {
-    fn shape(&self) -> Shape {
-        shape_of(self.extent)
-    }
-
-    fn plane_counts(&self) -> Vec<usize> {
-        vec![self.planes.len() + 1, self.packing.planes()]
-    }
-
-    fn build(&self, c: &mut Circuit, from: &mut Building<'_>) -> Vec<Vec<Wire>> {
-        let (layout, timeline) = (from.layout, from.timeline(c).planes);
-        let first = timeline[&first_of_key(layout)];
-        let marked = heads(c, first, &Vec::from_iter(layout.tables.iter().map(|it| timeline[&it.tag])));
-        let last = !c.shift_rows(self.timeline, !first, -1);
-        let at_heads = |&plane: &usize| match layout.derived_planes().find(|&(_, own)| own == plane) {
-            Some((DerivedColumn::HasRow { table }, _)) => {
-                let tag = timeline[&layout.member(table).tag];
-                any_so_far(c, self.timeline, Direction::Backward, last, tag).through[0]
-            }
-            _ => timeline[&plane],
-        };
-        let (copied, switches) =
-            (Vec::from_iter(self.planes.iter().map(at_heads)), self.network.switches(c, marked));
-        let packed = self.packing.pack(c, &Vec::from_iter(self.layers.iter().zip(switches.clone())));
-        let mut planes = Way::Switches { network: self.network, switches, marked }.forward(c, &copied);
-
-        let count = count_rows(c, self.timeline, &[marked]);
-        let has_overflowed = !less_than_constant(c, &count, self.extent.rows as u128 + 1);
-        let in_chunks = c.replicate(has_overflowed, self.shape().with_len(1));
-        planes.push(c.spread(in_chunks, self.extent.len));
-        vec![planes, packed]
-    }
-
-    fn copy(&self, c: &mut Circuit, plane: usize) -> Option<Wire> {
-        Some(c.stored(self.dataset, self.planes.binary_search(&plane).ok()?, self.shape()))
-    }
-
-    fn way(&self, c: &mut Circuit) -> Option<Way> {
-        let read =
-            |layer: &PackedRange| layer.read(c, |c, plane| c.stored(self.switches, plane, self.timeline));
-        let switches = self.layers.iter().map(read).collect();
-        Some(Way::Switches {
-            network: self.network,
-            switches,
-            marked: heads(c, self.first_of_key, &self.tags),
-        })
-    }
-
-    fn has_overflowed(&self, c: &mut Circuit) -> Wire {
-        c.stored(self.dataset, self.planes.len(), self.shape())
-    }
-}
-
 /// How a query takes one row of each key from a timeline, or from a set of its rows, to the timeline of keys.
 pub struct WayToKeys {
     /// The shape of the timeline of keys, and the bound on its real rows.
     pub shape: Shape,
     pub most_keys: usize,
-    /// See [`Stored::has_overflowed`].
+    /// Set in all its rows if that bound is false. Whatever relies on the bound must then fail.
     pub has_overflowed: Wire,
     /// Set in the first row of each key, and in the padding.
     pub first_of_key: Wire,
-    /// Some wires that are the same in all rows of a key, each with its stored copy.
-    pub copies: Vec<(Wire, Wire)>,
     from: Shape,
     tags: Vec<Wire>,
     /// The stored way, and the stored flag of the real keys.
@@ -134,22 +93,18 @@ impl WayToKeys {
         table_group: usize,
     ) -> Option<WayToKeys> {
         let (structure, extent) = whole.keys_of(table_group)?;
-        let (layout, from) =
-            (&schema.table_groups[table_group].layout, shape_of(rows.table_groups[table_group]));
-        let keys = open(c, schema, whole, structure);
-        let way = rows.keys_of(table_group).and_then(|_| keys.way(c));
-        let copied = structure.planes.iter().filter(|&&plane| way.is_some() && plane != first_of_key(layout));
+        let layout = &schema.table_groups[table_group].layout;
+        let (from, shape) = (shape_of(rows.table_groups[table_group]), shape_of(extent));
+        let way = rows.keys_of(table_group).and_then(|_| Keys::new(from, structure, extent).way(c));
+        let [is_real, has_overflowed] = [0, 1].map(|plane| c.stored(structure.dataset, plane, shape));
         Some(WayToKeys {
-            shape: shape_of(extent),
+            shape,
             most_keys: extent.rows,
-            has_overflowed: keys.has_overflowed(c),
+            has_overflowed,
             first_of_key: c.stored(table_group, first_of_key(layout), from),
-            copies: copied
-                .filter_map(|&plane| Some((c.stored(table_group, plane, from), keys.copy(c, plane)?)))
-                .collect(),
             from,
             tags: layout.tables.iter().map(|member| c.stored(table_group, member.tag, from)).collect(),
-            stored: way.zip(keys.copy(c, first_of_key(layout))),
+            stored: way.map(|way| (way, is_real)),
         })
     }
 

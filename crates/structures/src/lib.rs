@@ -9,6 +9,7 @@ mod clustered;
 mod cut;
 mod derived;
 mod keys;
+mod moves;
 mod sorted;
 mod subset;
 mod way;
@@ -26,7 +27,7 @@ pub use cut::{SetPlanes, is_in};
 pub use derived::with_derived_planes;
 use keys::Keys;
 pub use keys::WayToKeys;
-pub use sorted::Sorted;
+pub use sorted::{STORED_RANK_BITS, Sorted};
 use subset::Subset;
 pub use way::Way;
 
@@ -46,11 +47,6 @@ pub trait Stored: Any + Send + Sync {
 
     /// How any other wire moves between the timeline and its rows. `None` if this circuit can take no such way.
     fn way(&self, c: &mut Circuit) -> Option<Way>;
-
-    /// Set in all its rows if a bound was false, so that the merge had to leave rows out. Whoever reads it must then fail.
-    fn has_overflowed(&self, _: &mut Circuit) -> Wire {
-        Wire::ZERO
-    }
 }
 
 /// A structure of a snapshot that has these `sizes`. This is the only place that lists the kinds.
@@ -60,7 +56,7 @@ pub fn open(c: &mut Circuit, schema: &Schema, sizes: &Sizes, structure: &Structu
         (&schema.table_groups[table_group].layout, shape_of(sizes.table_groups[table_group]));
     match (&structure.rows, &structure.order) {
         (Selection::Set(rows), Order::Timeline) => {
-            Arc::new(Subset::new(c, layout, timeline, structure, rows))
+            Arc::new(Subset::new(c, schema, timeline, structure, rows))
         }
         (Selection::All { .. }, Order::Sorted { columns }) => {
             Arc::new(Sorted::new(c, layout, timeline, structure, columns))
@@ -69,7 +65,7 @@ pub fn open(c: &mut Circuit, schema: &Schema, sizes: &Sizes, structure: &Structu
             Arc::new(Clustered::new(c, layout, timeline, structure, key))
         }
         (&Selection::Keys { extent, .. }, Order::Timeline) => {
-            Arc::new(Keys::new(c, layout, timeline, structure, extent))
+            Arc::new(Keys::new(timeline, structure, extent))
         }
         (rows, order) => unreachable!("no merge stores {rows:?} in the order {order:?}"),
     }

@@ -21,7 +21,7 @@ use super::{General, Side};
 use crate::Purpose;
 
 /// What a wire costs to move, in gates that could move with it.
-const GATES_TO_MOVE: u32 = 6;
+const GATES_TO_MOVE: u32 = 4;
 
 /// Which row of its key a table has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,7 +125,7 @@ impl General<'_> {
         let numbers = self.orders.key_numbers.get(&table_group).map_or(Vec::new(), |it| it.number(c).bits);
         let places = Vec::from_iter((0..numbers.len() as u32).map(|bit| c.row_index_bit(way.shape, bit)));
         let places = add(c, &places, &[Wire::ONE], numbers.len());
-        let known = images(numbers.into_iter().zip(places).chain(way.copies.iter().copied())).collect();
+        let known = images(numbers.into_iter().zip(places)).collect();
 
         let marks = Marks { timeline: way.first_of_key, wire: (which == OneRow::Any).then_some(valid) };
         let notes = c.notes::<Notes>();

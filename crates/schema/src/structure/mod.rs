@@ -7,6 +7,7 @@
 
 mod clustered;
 mod keys;
+mod moves;
 mod projection;
 pub(crate) mod sorted;
 
@@ -14,6 +15,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::moves::Moves;
 use crate::{Extent, Schema, SizedSet, Sizes, numbered};
 
 /// The first stored format whose manifests list structures.
@@ -30,9 +32,11 @@ pub struct Structure {
     pub dataset: usize,
     /// The dataset of the switches that move a plane between the timeline and these rows. It has the timeline's extent.
     pub switches: Option<usize>,
+    /// The stored move from the timeline to these rows.
+    pub moves: Option<Moves>,
 }
 
-numbered!(Structure { 1: rows, 2: order, 3: planes, 4: dataset, 5: switches });
+numbered!(Structure { 1: rows, 2: order, 3: planes, 4: dataset, 5: switches, 6: moves });
 
 /// Which rows a structure has.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -99,7 +103,9 @@ impl Structure {
             Selection::All { .. } => timeline,
             Selection::Set(SizedSet { extent, .. }) | Selection::Keys { extent, .. } => extent,
         };
-        [(self.dataset, own)].into_iter().chain(self.switches.map(|number| (number, timeline))).collect()
+        let switches = self.switches.map(|number| (number, timeline));
+        let moves = self.moves.map(|moves| (moves.dataset, Moves::extent(timeline)));
+        [(self.dataset, own)].into_iter().chain(switches).chain(moves).collect()
     }
 
     /// Whether `other`, of another snapshot, differs only in the numbers of its table group and its datasets.
@@ -117,7 +123,10 @@ impl Structure {
     }
 
     fn dataset_numbers(&mut self) -> impl Iterator<Item = &mut usize> {
-        [&mut self.dataset].into_iter().chain(&mut self.switches)
+        [&mut self.dataset]
+            .into_iter()
+            .chain(&mut self.switches)
+            .chain(self.moves.as_mut().map(|it| &mut it.dataset))
     }
 }
 
@@ -142,6 +151,7 @@ impl Sizes {
             keys::chosen(schema, &self, choice),
         ]
         .concat();
+        moves::choose_sizes(&mut self);
         let numbers = self.structures.iter_mut().flat_map(Structure::dataset_numbers);
         numbers.zip(self.table_groups.len()..).for_each(|(dataset, number)| *dataset = number);
         self
