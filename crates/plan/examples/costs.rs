@@ -5,6 +5,7 @@
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
 //! If the schema has partitions, 18 hospitals declare the shares that `workload/analysts/generate.sql` gives them.
+//! `--without-keys` counts them without the timeline of keys.
 //! `--obstacles` ranks the causes of sorts by their part of the weighted mean.
 
 #[path = "../../ingest/examples/tidewater/mod.rs"]
@@ -17,7 +18,7 @@ use std::time::Instant;
 
 use rayon::prelude::*;
 use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_schema::{Schema, Selection, Sizes};
 
 /// As in `trefoil`, so that planning takes as long as it does there.
 #[global_allocator]
@@ -48,7 +49,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let number = |name: &str| option(name).map(str::parse::<u64>).transpose();
     let encounters = number("--encounters=")?.unwrap_or(60_000_000) as usize;
     let table_rows = TABLE_SHARES.map(|share| encounters * share / 100);
-    let sizes = sizes(&schema, table_rows);
+    let mut sizes = sizes(&schema, table_rows);
+    if has("--without-keys") {
+        sizes.structures.retain(|it| !matches!(it.rows, Selection::Keys { .. }));
+    }
     let per_row = |count: u64| count as f64 / table_rows.iter().sum::<usize>() as f64;
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),
