@@ -203,12 +203,17 @@ impl General<'_> {
             self.options.prefers_keys || self.is_clearly_best(first, starts_there, [&here, &there])
         });
         let second = if is_settled { None } else { self.outcome(second, &mut work) };
-        let mut outcomes = Vec::from_iter(first.into_iter().chain(second));
-        if outcomes.len() > 1 {
-            let costs = self.c.costs;
-            outcomes.sort_by_cached_key(|outcome| costs.weigh_counted(self.costs([&outcome.wires()])[0]));
-        }
-        let best = outcomes.into_iter().next()?;
+        let best = match (first, second) {
+            (Some(first), Some(second)) => {
+                let costs = [&first, &second].map(|outcome| self.costs([&outcome.wires()])[0]);
+                // The rounds that both take would count again for each wave of a move.
+                let common = costs[0].rounds.min(costs[1].rounds);
+                let [of_first, of_second] =
+                    costs.map(|cost| self.c.costs.weigh_counted(Cost { rounds: cost.rounds - common, ..cost }));
+                if of_second < of_first { second } else { first }
+            }
+            (first, second) => first.or(second)?,
+        };
         self.faults.add(best.faults);
         (*self.lists_pairs, self.orders.stable_sorts) = (best.lists_pairs, best.stable_sorts);
         best.sorted_rows.into_iter().for_each(|rows| self.c.note_sort(rows));

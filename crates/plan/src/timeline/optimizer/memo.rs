@@ -43,7 +43,7 @@ pub struct Memo<'a> {
     pub(super) sorts: Sorts,
     /// Whether dates bring their months along. That takes no gate unless they are read, but it takes time to plan.
     pub(super) reads_months: bool,
-    nodes: Nodes,
+    pub(super) nodes: Nodes,
     loan: Loan,
     /// The size of the circuit at which the present alternative is given up for another.
     pub(super) stop_at: usize,

@@ -349,8 +349,7 @@ pub enum Relation {
         /// If set, this is true in all of them, and never in the row after one. Their expressions are then computed for
         /// only one row of each pair of neighbours.
         marks: Option<NodeId>,
-        /// Set if they are in the timeline, and no key has two.
-        per_key: Option<OneRow>,
+        per_key: Option<PerKey>,
     },
     /// A row for each pair of neighbours in the input, with these folds of the two. They are alike in all other columns.
     FoldPairs {
@@ -393,22 +392,24 @@ pub enum Relation {
     },
 }
 
+/// Rows of the timeline of which no key has two, so that they can move to the timeline of keys.
+#[derive(Clone, Debug)]
+pub struct PerKey {
+    pub which: OneRow,
+    /// Their flag and their columns, by nodes that work on each row alone. Only such gates can move with the rows.
+    pub valid: NodeId,
+    pub columns: Vec<(ColumnId, NodeId)>,
+}
+
 impl Relation {
-    /// If it is a shortened form of rows that could move to the timeline of keys: those rows.
+    /// If its rows can move to the timeline of keys: those rows, neither taken by pairs nor otherwise shortened.
     pub fn unshortened(&self) -> Option<Relation> {
-        match *self {
-            Relation::Rows { valid, ref columns, min_distance, marks, per_key } => {
-                (per_key.is_some() && (min_distance > 1 || marks.is_some())).then(|| Relation::Rows {
-                    valid,
-                    columns: columns.clone(),
-                    min_distance: 1,
-                    marks: None,
-                    per_key,
-                })
+        match self {
+            Relation::Rows { per_key: Some(rows), .. } => {
+                let (valid, columns, per_key) = (rows.valid, rows.columns.clone(), Some(rows.clone()));
+                Some(Relation::Rows { valid, columns, min_distance: 1, marks: None, per_key })
             }
-            Relation::FoldPairs { ref input, .. } => {
-                matches!(**input, Relation::Rows { per_key: Some(_), .. }).then(|| (**input).clone())
-            }
+            Relation::FoldPairs { input, .. } => input.unshortened(),
             _ => None,
         }
     }
@@ -439,6 +440,25 @@ impl Nodes {
             self.nodes.push(node.clone());
             NodeId(self.nodes.len() - 1)
         })
+    }
+
+    /// A node with the same value, whose formulas take no advantage of [`Expression::least_rows`].
+    pub fn row_by_row(&mut self, id: NodeId, known: &mut BTreeMap<NodeId, NodeId>) -> NodeId {
+        if let Some(&twin) = known.get(&id) {
+            return twin;
+        }
+        let mut node = self[id].clone();
+        let inputs: Vec<&mut NodeId> = match &mut node.operator {
+            Operator::Compute(expression) | Operator::Filter(expression) => {
+                expression.least_rows = 1;
+                expression.inputs.values_mut().chain(&mut expression.rows).collect()
+            }
+            Operator::NotNegative(input) | Operator::Step { input, .. } => vec![input],
+            Operator::NullUnless { value, present } => vec![value, present],
+            _ => Vec::new(),
+        };
+        inputs.into_iter().for_each(|input| *input = self.row_by_row(*input, known));
+        *known.entry(id).or_insert(self.add(node))
     }
 }
 

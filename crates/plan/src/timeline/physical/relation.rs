@@ -7,7 +7,7 @@ use trefoil_sql::{ColumnId, Constant, Scalar, Type};
 
 use super::pairs::{Choice, fold_pairs};
 use super::scan::is_one;
-use super::{Emitter, NodeId, Relation, Totals, cases};
+use super::{Emitter, NodeId, PerKey, Relation, Totals, cases};
 use crate::explain::Purpose;
 use crate::general::{General, Input, LeastCounts, Placed, is_expensive};
 use crate::timeline::logical::scalars::or_zero;
@@ -21,7 +21,7 @@ impl Emitter<'_, '_> {
                 let marks = marks.map(|marks| self.flag(marks)).transpose()?;
                 let choice = marks.map(|marks| Choice::new(&mut self.lowering.circuit, marks));
                 let table = self.choosing(choice, |emitter| emitter.rows(*valid, columns))?;
-                if let (Some(which), None) = (per_key, marks) {
+                if let (Some(PerKey { which, .. }), None) = (per_key, marks) {
                     self.lowering.general().note_one_row_per_key(
                         self.emitted.table_group,
                         table.valid,
