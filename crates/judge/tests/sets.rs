@@ -3,15 +3,18 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use trefoil_judge::{Choices, Class, Data, Oracle, Plain, Verdict, query};
+use trefoil_judge::{Choices, Class, Data, Oracle, Plain, SCHEMA, Verdict, query};
 use trefoil_plan::{Disclosure, Options, Sets, Shuffles};
 
 const PARTITIONED: &str = include_str!("../../../workload/partitioned.sql");
 
+fn without_sets(ddl: &str) -> String {
+    String::from_iter(ddl.split_inclusive('\n').filter(|line| !line.starts_with("COMMENT ON INDEX")))
+}
+
 /// Partitions that can be NULL, of a table with no date, and sets with years and with few columns.
 fn awkward() -> String {
-    let tables = PARTITIONED.split("COMMENT ON INDEX").next().unwrap();
-    let tables = tables
+    let tables = without_sets(PARTITIONED)
         .replace("NOT NULL CHECK (enc_type", "CHECK (enc_type")
         .replace("NOT NULL CHECK (admit_date", "CHECK (admit_date");
     tables + "COMMENT ON COLUMN patients.sex IS 'trefoil: partition';
@@ -145,9 +148,43 @@ fn generated_queries_are_right_on_sets() {
     check(&format!("{PARTITIONED}{more}"), 0..6);
 }
 
+/// The judge's bounds are exact at any size, so each cap is full.
+#[test]
+fn generated_queries_are_right_under_caps_alone() {
+    check(SCHEMA, 20..28);
+}
+
 #[test]
 fn generated_queries_are_right_on_sets_of_awkward_partitions() {
     check(&awkward(), 12..20);
+}
+
+#[test]
+fn a_query_on_a_set_fails_if_its_bound_is_false() {
+    let ddl = format!(
+        "{} COMMENT ON INDEX any IS 'trefoil: store encounters WHERE enc_type IN (''ED'', ''IP'')';",
+        without_sets(SCHEMA)
+    );
+    let schema = trefoil_schema::Schema::parse(&ddl, 18).unwrap();
+    let plain = || Plain::new(&schema, &Data::hostile(&schema, 1, 2)).unwrap();
+    let mut counts = plain().sizes().counts.clone();
+    // One stay has no room.
+    counts[0].grids[0].bounds[2] -= 1;
+    let (honest, false_bound) = (plain(), plain().with_counts(counts));
+    let count = |kinds| format!("SELECT COUNT(*) AS n FROM encounters WHERE enc_type IN ({kinds})");
+    let beside_all =
+        format!("SELECT n, m FROM ({}) a, (SELECT COUNT(*) AS m FROM encounters) b", count("'IP'"));
+    // The emergency visits fit their own set, which is cut from one that has lost a row.
+    for sql in [count("'IP'"), count("'ED'"), count("'ED', 'IP'"), beside_all] {
+        for sets in [Sets::Stored, Sets::Working] {
+            for disclosure in [None, Some(Disclosure { suppresses: true, ..Disclosure::approved(1) })] {
+                let options = Options { sets, disclosure, ..honest.options.clone() };
+                honest.run_with(&sql, &options).unwrap();
+                let failure = false_bound.run_with(&sql, &options).err().map(|error| error.to_string());
+                assert!(failure.is_some_and(|it| it.starts_with("a stored bound")), "{sets:?}: {sql}");
+            }
+        }
+    }
 }
 
 /// Self-service also counts those whom a filter leaves out.

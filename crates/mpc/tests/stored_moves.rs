@@ -176,7 +176,7 @@ fn assert_every_false_message_is_caught(attempt: impl Fn(&World) -> [Outcome; 3]
     let (world, log) = recording(|_, _| {});
     assert!(attempt(&world).iter().all(Result::is_ok));
     let sent =
-        Vec::from_iter(log.lock().unwrap().iter().map(|it| it.0).filter(|at| at.lane == 0 && at.index >= 2));
+        Vec::from_iter(log.lock().unwrap().iter().map(|it| it.0).filter(|at| at.lane > 0 || at.index >= 2));
     assert!(sent.len() > 30);
     for target in sent {
         let outcomes = attempt(&World::with_hook(move |at, bytes| bytes[0] ^= u8::from(at == target)));
@@ -221,7 +221,7 @@ fn the_queries_of_one_snapshot_repeat_no_mask() {
     };
     (0..3).for_each(|_| assert!(attempt(&world, &case.query(), zeros).iter().all(Result::is_ok)));
     let mut seen = HashSet::from([[0; 8]]);
-    for (at, bytes) in log.lock().unwrap().iter().filter(|(at, _)| at.index >= 2) {
+    for (at, bytes) in log.lock().unwrap().iter().filter(|(at, _)| at.lane > 0 || at.index >= 2) {
         assert!(bytes.as_chunks().0.iter().all(|&word| seen.insert(word)), "{at:?}");
     }
 }

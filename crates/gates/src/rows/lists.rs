@@ -6,7 +6,7 @@
 //! place of each row that arrives.
 
 use serde::{Deserialize, Serialize};
-use trefoil_bits::{Plane, advance, bits_for};
+use trefoil_bits::{NOWHERE, Plane, advance, bits_for};
 
 use super::{Overflow, PLACE_BITS, Seed, list, places};
 use crate::Shape;
@@ -126,14 +126,14 @@ impl Listing {
         let place = |chunk: u32| {
             let next = &mut next[chunk as usize];
             *next += 1;
-            if chunk as usize == dropped { u32::MAX } else { *next as u32 - 1 }
+            if chunk as usize == dropped { NOWHERE } else { *next as u32 - 1 }
         };
         unpacked(chunks, 0, self.chunk_bits(), self.from.len).map(place).collect()
     }
 
     /// For each place in the slots that arrive, where its row goes, by a list of places.
     pub(super) fn collected(self, list: &Plane) -> Vec<u32> {
-        let (mut destinations, mut start) = (vec![u32::MAX; self.from.chunks * self.slot], self.counts_len());
+        let (mut destinations, mut start) = (vec![NOWHERE; self.from.chunks * self.slot], self.counts_len());
         for (slot, &count) in destinations.chunks_mut(self.slot).zip(&places(list)[..self.from.chunks]) {
             let places = unpacked(list, start, self.place_bits(), count as usize);
             slot[..count as usize].iter_mut().zip(places).for_each(|(to, place)| *to = place);
