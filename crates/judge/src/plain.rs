@@ -65,6 +65,8 @@ impl Plain {
             join_rows: Some(32 * rows.max(64)),
             // Nor would they ever be shuffled.
             shuffles: if data.padding > 1 { Shuffles::Always } else { Shuffles::WhereCheaper },
+            // Nor moved to the timeline of keys.
+            prefers_keys: rows % 3 != 2,
             ..Default::default()
         };
         // Nor would they be worked on in their projections.
@@ -90,6 +92,11 @@ impl Plain {
     pub fn guarded(mut self, min_cell: Option<u32>) -> Plain {
         self.options.disclosure = min_cell.map(Disclosure::approved);
         self
+    }
+
+    /// The same, as if batches had proved this bound on a table group's keys, which may be false.
+    pub fn with_most_keys(self, table_group: usize, keys: usize) -> Plain {
+        Plain { timeline: self.timeline.with_most_keys(&self.schema, table_group, keys), ..self }
     }
 
     /// Compiles `sql`, runs its circuit, and decodes the result. Like a researcher, it raises the bound on

@@ -5,6 +5,7 @@ mod behaviour;
 mod duplicates;
 mod float_text;
 mod groups;
+mod keys;
 mod models;
 mod numbers;
 mod omop;
