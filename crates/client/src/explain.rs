@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use trefoil_protocol::status::Status;
+use trefoil_protocol::tables::may_read_stored;
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::permit::{Permit, basis_of};
 use trefoil_store::upload::Failure;
@@ -11,6 +12,7 @@ use trefoil_wire::{Endpoint, PARTIES, Profile, Role};
 
 pub use crate::explanation::{Explain, Explanation};
 use crate::query::QueryError;
+use crate::retention::RetentionClient;
 use crate::schema::SchemaClient;
 use crate::vocabulary::repaired;
 
@@ -61,6 +63,16 @@ impl Forecast {
             text += &format!("\n\"{}\" is slow, because {}.\n", operator.description, sort.cause);
             text.extend(sort.advice.iter().map(|advice| format!("To avoid the sort, {advice}.\n")));
         }
+        if plan.could_use_extract {
+            text += "\nThe query reads all patients' rows beside a saved table. If it is about that table's patients alone, \
+                     CREATE EXTRACT keeps their rows, and under SET extract each query costs by those.\n";
+        }
+        if !plan.stored_first.is_empty() {
+            let names = plan.stored_first.join(", ");
+            text += &format!(
+                "\nThe parties must first store {names}. The figures include that, and later queries will not.\n"
+            );
+        }
         if *is_estimate {
             text += "\nThis is an estimate: the parties run another release, whose plan may differ.\n";
         }
@@ -102,10 +114,15 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
     let spent = spent.map(|(_, bits)| *bits).max().unwrap_or(0);
     let bits_left = permit.budget.map(|budget| budget.day_bits.saturating_sub(spent));
     let (sql, links) = (sql.to_owned(), profile.network.links);
+    // Another engine gives its tables other names.
+    let stored = match may_read_stored(&sql) && !is_estimate && !researcher.is_empty() {
+        true => Some(RetentionClient::new(profile)?.readable_tables(snapshot).await?),
+        false => None,
+    };
     let schema = &schema.version.schema;
     let copy = schema.vocabulary.as_ref().map(|it| trefoil_vocabulary::Library::of_user().path(it.id));
     let schema = copy.map_or(schema.clone(), |path| schema.with_vocabulary_at(path).into());
-    let work = Explain { schema, sizes, sql, permit, links };
+    let work = Explain { schema, sizes, sql, permit, links, stored };
     let explanation = match (sandbox::run(&work).await, &work.schema.vocabulary) {
         // A vocabulary can take gigabytes, so it is fetched only for a query that reads it.
         (Err(refusal), Some(vocabulary)) if sandbox::planning::lacks_vocabulary(&refusal) => {

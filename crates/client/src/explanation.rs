@@ -1,22 +1,25 @@
 //! What a query will cost. It follows from public facts alone, so a client can work it out.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_gates::rows::RowOp;
 use trefoil_gates::{Graph, Stage};
-use trefoil_plan::{Operator, Query as Plan};
+use trefoil_plan::{Operator, Query as Plan, TableId, TableLayout, TableOptions};
 use trefoil_protocol::job::Class;
 use trefoil_protocol::query::Refusal;
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_protocol::work::PLACING_FLIGHTS;
 use trefoil_sandbox::permit::Permit;
-use trefoil_sandbox::planning::plan;
+use trefoil_sandbox::planning::{plan, plan_with};
 use trefoil_sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_wire::Links;
 
-/// A query's plan, and its cost if no attempt fails.
+use crate::query::storing;
+
+/// A query's plan, and its cost if no attempt fails. Both include the tables and extracts that it has stored first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explanation {
     /// The operators, each before those that it reads from.
@@ -35,6 +38,10 @@ pub struct Explanation {
     pub core_seconds: f64,
     /// What the result takes of a budget.
     pub output_bits: u64,
+    /// The names of the tables and extracts that are stored first, in their order.
+    pub stored_first: Vec<String>,
+    /// Whether it reads all patients' rows beside a stored table, so that an extract might save most of its cost.
+    pub could_use_extract: bool,
 }
 
 /// Compiles a query as the parties would.
@@ -45,6 +52,8 @@ pub struct Explain {
     pub(crate) sql: String,
     pub(crate) permit: Permit,
     pub(crate) links: Links,
+    /// The tables that the parties have in shares. With `None`, they are taken to have all.
+    pub(crate) stored: Option<BTreeSet<TableId>>,
 }
 
 impl Work for Explain {
@@ -56,14 +65,49 @@ impl Work for Explain {
     }
 
     fn run(self) -> Result<Explanation, Refusal> {
-        let Explain { schema, sizes, sql, permit, links } = self;
-        Ok(Explanation::of(plan(&schema, &sizes, &sql, &permit, links)?, &sizes))
+        let Explain { schema, sizes, sql, permit, links, stored } = &self;
+        let Some(stored) = stored else {
+            return Ok(Explanation::of(plan(schema, sizes, sql, permit, *links)?, sizes));
+        };
+        let (plan, first) = self.with_missing(sql, stored, &mut BTreeMap::new())?;
+        let stored_first = first.iter().filter_map(|it| Some(it.tables.made.as_ref()?.0.clone())).collect();
+        let all = first.into_iter().chain([plan]).map(|plan| Explanation::of(plan, sizes));
+        Ok(Explanation { stored_first, ..all.reduce(Explanation::then).expect("there is the query's own") })
+    }
+}
+
+impl Explain {
+    /// The plan of `sql`, and those of the tables that a client would have stored for it, since they are neither `stored`
+    /// nor `known` yet.
+    fn with_missing(
+        &self,
+        sql: &str,
+        stored: &BTreeSet<TableId>,
+        known: &mut BTreeMap<TableId, TableLayout>,
+    ) -> Result<(Plan, Vec<Plan>), Refusal> {
+        let mut first = Vec::new();
+        loop {
+            let tables = TableOptions::new(known.clone());
+            let place = match plan_with(tables, &self.schema, &self.sizes, sql, &self.permit, self.links) {
+                Err(Refusal::TableMissing(place)) => place,
+                planned => return Ok((planned?, first)),
+            };
+            // A stored table is planned too, for its layout. What it is made from need not be stored again.
+            let mut with_sources = known.clone();
+            let (making, sources) = self.with_missing(&storing(place, sql), stored, &mut with_sources)?;
+            let (_, id, layout) = making.tables.made.clone().expect("it stores a table");
+            if !stored.contains(&id) {
+                *known = with_sources;
+                first.extend(sources.into_iter().chain([making]));
+            }
+            known.insert(id, layout);
+        }
     }
 }
 
 impl Explanation {
     /// Of a query that was compiled for these sizes.
-    pub fn of(Plan { graph, operators, charged_bits, .. }: Plan, sizes: &Sizes) -> Explanation {
+    pub fn of(Plan { graph, operators, charged_bits, tables, .. }: Plan, sizes: &Sizes) -> Explanation {
         let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
         let bytes: Vec<u64> =
             graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
@@ -77,6 +121,22 @@ impl Explanation {
             bytes_sent: needed().map(|task| bytes[summary.tasks[task].stage]).sum(),
             rounds: flights(&summary, &graph),
             core_seconds: summary.work() as f64 / 1e9,
+            stored_first: Vec::new(),
+            could_use_extract: tables.could_use_extract,
+        }
+    }
+
+    /// This job and a `later` one, which begins when it has ended.
+    fn then(self, later: Explanation) -> Explanation {
+        Explanation {
+            operators: [later.operators, self.operators].concat(),
+            stages: self.stages + later.stages,
+            tasks: self.tasks + later.tasks,
+            bytes_sent: self.bytes_sent + later.bytes_sent,
+            rounds: self.rounds + later.rounds,
+            core_seconds: self.core_seconds + later.core_seconds,
+            output_bits: self.output_bits + later.output_bits,
+            ..later
         }
     }
 

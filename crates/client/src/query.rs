@@ -57,7 +57,7 @@ pub struct Answer {
     pub stats: Stats,
 }
 
-/// What a query read and cost, by the parties' own account.
+/// What a query read and cost, by the parties' own account. It includes the tables and extracts that were stored for it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Stats {
     /// The number of the snapshot that was read.
@@ -129,15 +129,18 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let (nonce, switches) = (Digest(random_bytes()), Switches::default());
+    let (nonce, switches, mut storings) = (Digest(random_bytes()), Switches::default(), Vec::new());
     loop {
         let delivery = async {
             let (request, basis) = (request(nonce, sql, pinned), basis_of(profile, sql));
-            let admitted = submit(profile, request, basis, &switches, &mut progress).await?;
+            let admitted = submit(profile, request, basis, &switches, &mut storings, &mut progress).await?;
             await_shares(profile, admitted, &mut progress).await
         };
         match delivery.await {
-            Ok(sealed) => return sealed.open(profile).await,
+            Ok(sealed) => {
+                let Answer { rows, stats } = sealed.open(profile).await?;
+                return Ok(Answer { rows, stats: storings.iter().fold(stats, Stats::after) });
+            }
             Err(error) if !switches.await_next_try().await => return Err(error),
             Err(_) => {}
         }
@@ -200,7 +203,8 @@ async fn detach_on(
     let error = loop {
         let detach = async {
             let (submission, _) =
-                submit(profile, request.clone(), basis.clone(), &switches, &mut drop).await?;
+                submit(profile, request.clone(), basis.clone(), &switches, &mut Vec::new(), &mut drop)
+                    .await?;
             was_admitted = true;
             leave_to_parties(&retention, submission).await
         };
@@ -249,11 +253,13 @@ async fn leave_to_parties(retention: &RetentionClient, mut submission: Submissio
 }
 
 /// Has a query admitted. A saved table that any party lacks is first stored again, [`MAX_STORINGS`] times at most.
+/// What each of those jobs cost is added to the `storings`.
 async fn submit(
     profile: &Profile,
     request: Request,
     basis: Basis,
     switches: &Switches,
+    storings: &mut Vec<Stats>,
     progress: &mut impl FnMut(Progress),
 ) -> Result<(Submission, Admission), QueryError> {
     let (mut missed, mut pending) = (Vec::new(), Vec::new());
@@ -290,8 +296,9 @@ async fn submit(
                 return Err(QueryError::Sql { message, span: None, help });
             }
             Ok(storing) if pending.pop().is_some() => match await_shares(profile, storing, progress).await {
+                Ok(stored) => storings.push(Stats::of(&stored.admission, stored.outcomes.each_ref())),
                 // A coordinator that has taken over before its vote knows nothing of the table, and will say that it is missing.
-                Ok(_) | Err(QueryError::Failed(Failure::Unavailable(_))) => {}
+                Err(QueryError::Failed(Failure::Unavailable(_))) => {}
                 Err(error) => return Err(error),
             },
             other => return other,
@@ -623,6 +630,18 @@ pub(crate) fn alike([a, b, c]: [&Admission; PARTIES]) -> Result<&Admission, Fail
 }
 
 impl Stats {
+    /// With the cost of an `earlier` job, which had to end first.
+    fn after(self, earlier: &Stats) -> Stats {
+        Stats {
+            snapshot: self.snapshot,
+            bytes_sent: std::array::from_fn(|party| {
+                self.bytes_sent[party].saturating_add(earlier.bytes_sent[party])
+            }),
+            bytes_wasted: self.bytes_wasted.saturating_add(earlier.bytes_wasted),
+            rounds: self.rounds.saturating_add(earlier.rounds),
+        }
+    }
+
     fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Stats {
         let traffic = outcomes.map(|outcome| outcome.traffic);
         Stats {

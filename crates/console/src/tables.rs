@@ -26,7 +26,7 @@ pub fn describe(Network { profile, schema, notes }: &Network) -> io::Result<Valu
         "mayFit": may_fit(profile),
         "version": env!("CARGO_PKG_VERSION"),
         "tables": schema.all_tables().map(|it| table(it, schema)).collect::<Value>(),
-        "views": View::lasting(notes)?.iter().map(|it| view(it, &forms)).collect::<Value>(),
+        "views": View::lasting(notes)?.iter().filter(|it| !it.is_extract()).map(|it| view(it, &forms)).collect::<Value>(),
     }))
 }
 

@@ -25,7 +25,9 @@ pub use network::Network;
 pub use plain::{Method, Plain, Run};
 pub use postgres::{Postgres, translation};
 pub use schemas::random_schema;
-pub use trial::{Case, Oracle, STORED, Summary, Trials, Verdict, is_ordered};
+pub use trial::{
+    Case, Oracle, STORED, Summary, Trials, Verdict, is_ordered, under_extract, with_cohort_written_out,
+};
 
 /// An answer as text, with `None` for NULL.
 pub type Rows = Vec<Vec<Option<String>>>;

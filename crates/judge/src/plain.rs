@@ -20,6 +20,12 @@ const MAX_FORCED_STEPS: usize = 1 << 29;
 /// Saved tables in the clear.
 type Tables = BTreeMap<TableId, (TableLayout, Vec<Plane>)>;
 
+/// Where a plan's dataset is.
+enum Dataset<'a> {
+    OfSnapshot(usize),
+    OfTable(&'a [Plane]),
+}
+
 /// A snapshot in the clear.
 pub struct Plain {
     schema: Schema,
@@ -137,14 +143,14 @@ impl Plain {
             options.sort.shuffles = Shuffles::WhereCheaper;
             return self.open_with(tables, to_store, sql, &options);
         }
-        let first_table = if query.tables.are_read_alone { 0 } else { self.timeline.sizes.extents().count() };
-        let stored = |dataset: usize, plane: usize, chunk: usize| match dataset.checked_sub(first_table) {
-            Some(number) => {
-                let whole = &tables[&query.tables.read[number]].1[plane];
-                let len = Extent::usual_len(whole.len());
-                whole.slice(chunk * len, len)
+        let of_snapshot = (0..self.timeline.sizes.extents().count()).map(Dataset::OfSnapshot).collect();
+        let datasets = query.tables.datasets(of_snapshot, |id| Dataset::OfTable(&tables[id].1));
+        let stored = |dataset: usize, plane: usize, chunk: usize| match datasets[dataset] {
+            Dataset::OfTable(planes) => {
+                let len = Extent::usual_len(planes[plane].len());
+                planes[plane].slice(chunk * len, len)
             }
-            None => self.timeline.plane(dataset, plane, chunk),
+            Dataset::OfSnapshot(number) => self.timeline.plane(number, plane, chunk),
         };
         let planes = trefoil_gates::plain::evaluate(&query.graph, stored).swap_remove(0);
         tables.extend(query.tables.made.clone().map(|(_, id, layout)| (id, (layout, planes.clone()))));

@@ -21,6 +21,20 @@ const SHRINK_TRIES: usize = 400;
 /// In place of a CTE's `AS`, it makes that a stored table. PostgreSQL is given the CTE.
 pub const STORED: &str = "AS TABLE WITH (max_rows = 1024)";
 
+/// The text that a client sends for `sql` under the extract of a `cohort`.
+pub fn under_extract(cohort: &str, max_rows: usize, sql: &str) -> String {
+    format!("WITH e AS EXTRACT WITH (max_rows = {max_rows}) ({cohort}\n) ({sql}\n)")
+}
+
+/// What that means, with no extract. The cohort is a common table expression that is made `how`.
+pub fn with_cohort_written_out(schema: &Schema, cohort: &str, how: &str, sql: &str) -> String {
+    let restricted = schema.tables.iter().filter_map(|table| {
+        let (name, patient) = (&table.name, &table.columns[table.patient_column()?].name);
+        Some(format!(", {name} AS (SELECT * FROM {name} WHERE {patient} IN (SELECT * FROM members))"))
+    });
+    format!("WITH members {how} ({cohort}\n){} SELECT * FROM ({sql}\n) answer", String::from_iter(restricted))
+}
+
 /// The engine and PostgreSQL, holding the same data.
 pub struct Oracle {
     pub schema: Schema,
@@ -115,6 +129,18 @@ impl Oracle {
 
     /// Runs `sql` on both sides.
     pub fn judge(&mut self, sql: &str) -> Result<Verdict> {
+        self.judge_by(sql, &sql.replace(STORED, "AS"))
+    }
+
+    /// Runs `sql` under the extract of a `cohort`. PostgreSQL runs it on tables that have only the rows of those patients.
+    pub fn judge_under_extract(&mut self, cohort: &str, sql: &str) -> Result<Verdict> {
+        let theirs =
+            with_cohort_written_out(&self.schema, cohort, "AS MATERIALIZED", &sql.replace(STORED, "AS"));
+        self.judge_by(&under_extract(cohort, 1 << 14, sql), &theirs)
+    }
+
+    /// Runs `sql` in the engine, and `theirs` in PostgreSQL.
+    fn judge_by(&mut self, sql: &str, theirs: &str) -> Result<Verdict> {
         let outcome = match catch_unwind(AssertUnwindSafe(|| self.run(sql))) {
             Ok(outcome) => outcome.map_err(|error| error.to_string()),
             Err(panic) => {
@@ -123,7 +149,7 @@ impl Oracle {
                 return Ok(Verdict::Refused(format!("panicked: {}", message.unwrap_or_default())));
             }
         };
-        Ok(match (self.postgres.run(&sql.replace(STORED, "AS"))?, outcome) {
+        Ok(match (self.postgres.run(theirs)?, outcome) {
             (Ok(mut answer), Ok(run)) => {
                 answer.may_have_residue = self.is_of_trials && has_sums(sql);
                 // A translation has names and types of its own.

@@ -2,6 +2,7 @@
 
 mod analysts;
 mod behaviour;
+mod extracts;
 mod float_text;
 mod groups;
 mod models;

@@ -144,6 +144,9 @@ pub enum RetentionRequest {
     /// Gives the tickets of my stored tables with this name and snapshot.
     #[n(41)]
     Tables(#[n(0)] String, #[n(1)] u64),
+    /// Gives the planner's name for each of my tables and extracts that a query on this snapshot can read, as a [`Digest`].
+    #[n(42)]
+    ReadableTables(#[n(0)] u64),
     /// For another party: gives the lineage of this one's disks, unless it has yet to catch up after a restore.
     #[n(50)]
     Lineage,

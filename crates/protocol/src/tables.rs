@@ -52,6 +52,11 @@ impl TableTerms {
     }
 }
 
+/// Most queries name no stored table, and need not have the store listed.
+pub fn may_read_stored(sql: &str) -> bool {
+    sql.to_lowercase().contains("max_rows")
+}
+
 /// Whether `chunks` lists just the objects that `party` has stored in this outcome, for its two shares.
 pub fn has_stored(party: Party, outcome: &Outcome, chunks: &[[Commitment; 3]]) -> bool {
     let is_listed = |(delivery, chunk): (&Delivery, &[Commitment; 3])| matches!(delivery, Delivery::Stored(own) if *own == shares_of(party).map(|share| chunk[share]));

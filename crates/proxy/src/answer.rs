@@ -23,11 +23,13 @@ pub struct Answer {
     pub rows: Rows,
     /// What the client is told of each column.
     pub(crate) types: Vec<Type>,
+    /// Under an extract, it says which snapshot was read.
+    pub note: Option<String>,
 }
 
 impl From<Rows> for Answer {
     fn from(rows: Rows) -> Answer {
-        Answer { types: rows.columns.iter().map(|column| type_of(column.kind)).collect(), rows }
+        Answer { types: rows.columns.iter().map(|column| type_of(column.kind)).collect(), rows, note: None }
     }
 }
 
@@ -46,7 +48,11 @@ impl Answer {
         if described.len() != rows.columns.len() || !described.iter().zip(&rows.columns).all(fits) {
             return Err(Error::new(NOT_SUPPORTED, CHANGED_RESULT_TYPE));
         }
-        Ok(Answer { rows: Rows { columns: described.clone(), ..rows }, types: told.types.clone() })
+        Ok(Answer {
+            rows: Rows { columns: described.clone(), ..rows },
+            types: told.types.clone(),
+            note: self.note,
+        })
     }
 
     pub(crate) fn description(&self, formats: &[FieldFormat]) -> Message {

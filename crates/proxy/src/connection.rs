@@ -416,12 +416,13 @@ impl Portal {
         Portal { rows: Some(std::mem::take(&mut answer.rows.rows).into()), columns: Some(answer), ..self }
     }
 
-    /// The next rows. The first come with the notice of suppression.
+    /// The next rows. The first come with the notices.
     fn take(&mut self, count: usize) -> Result<Answer, Error> {
         let (Some(columns), Some(rows)) = (&mut self.columns, &mut self.rows) else {
             return Err(Error::new(NOT_SUPPORTED, "this portal has not been executed"));
         };
         let mut answer = columns.clone();
+        columns.note = None;
         (answer.rows.rows, columns.rows.suppression) = (rows.drain(..count.min(rows.len())).collect(), None);
         Ok(answer)
     }

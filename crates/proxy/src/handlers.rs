@@ -103,7 +103,7 @@ fn messages(reply: Reply, formats: Option<&[FieldFormat]>) -> Result<Vec<Message
             (answer, messages, complete(tag))
         }
     };
-    messages.splice(..0, answer.rows.suppression.map(notice));
+    messages.splice(..0, answer.note.map(notice).into_iter().chain(answer.rows.suppression.map(notice)));
     messages.push(end);
     Ok(messages)
 }

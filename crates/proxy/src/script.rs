@@ -19,9 +19,9 @@ impl<'s, 'a> Script<'s, 'a> {
     /// Any other text goes to the parties as it was written, since a steward may have approved it so.
     pub fn needs_session(sql: &str) -> bool {
         let needs_one = |text: Text<'_>| match text.word(0).as_str() {
-            "create" | "drop" | "insert" | "delete" | "truncate" | "refresh" | "revert" | "analyze"
-            | "begin" | "start" => true,
-            "set" => ["snapshot", "time", "timezone"].contains(&&*text.word(1)),
+            "create" | "drop" | "insert" | "delete" | "truncate" | "refresh" | "repair" | "revert"
+            | "analyze" | "begin" | "start" => true,
+            "set" => ["snapshot", "extract", "time", "timezone"].contains(&&*text.word(1)),
             _ => false,
         };
         Text::new(sql).is_ok_and(|text| text.statements().any(|it| Text::new(it).is_ok_and(needs_one)))

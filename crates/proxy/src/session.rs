@@ -137,19 +137,28 @@ impl Session {
         self
     }
 
+    /// The same session, under this `extract` if there is one.
+    pub fn under(mut self, extract: Option<&str>) -> Session {
+        if let Some(name) = extract {
+            self.settings.get_mut().start_under(name);
+        }
+        self
+    }
+
     /// A query as the parties would be sent it now.
     pub async fn with_views(&self, query: &str) -> Result<WithViews, QueryError> {
         let settings = self.settings.lock().clone();
         self.adopt_tables(query).await?;
         let dated = Dates::in_session(&settings, query);
         let zone_use = self.zone_use(&Text::new(&dated.0)?).await.map_err(Error::without_place)?;
-        let whole = WithViews::of(&self.network.profile, &self.views()?, dated, settings.snapshot()).await?;
+        let whole =
+            WithViews::of(&self.network.profile, &self.views_to_read()?, dated, settings.snapshot()).await?;
         Ok(whole.after(&settings, zone_use))
     }
 
     async fn adopt_tables(&self, query: &str) -> Result<(), Error> {
         if !self.is_rehearsal() {
-            tables::adopt(&self.network.profile, &self.network.notes, &self.views()?, query).await;
+            tables::adopt(&self.network.profile, &self.network.notes, &self.views_to_read()?, query).await;
         }
         Ok(())
     }
@@ -157,6 +166,11 @@ impl Session {
     /// The lasting views, and this session's temporary ones.
     pub fn views(&self) -> Result<Vec<View>, Error> {
         self.views.all()
+    }
+
+    /// The same, with the extract that a query is now read under.
+    fn views_to_read(&self) -> Result<Vec<View>, Error> {
+        tables::under_extract(self.views.all()?, self.settings.lock().extract())
     }
 
     /// Takes the parameters with which a client connects.
@@ -281,7 +295,7 @@ impl Session {
     }
 
     async fn describe_query(&self, text: &Text<'_>, marks: bool) -> Result<Vec<Heading>, Error> {
-        let (schema, views) = (self.schema_for(text).await?, self.views()?);
+        let (schema, views) = (self.schema_for(text).await?, self.views_to_read()?);
         sources::check(&views, text, &schema)?;
         let columns = views::describe(&views, text, schema, marks).await?.0;
         self.zone_use(text).await.map(|_| columns)
@@ -289,7 +303,8 @@ impl Session {
 
     /// What the session's zone could change in a query's answer. The parties know no zone, so the query is refused here.
     async fn zone_use(&self, text: &Text<'_>) -> Result<ZoneUse, Error> {
-        let (views, zone) = (self.views()?, self.settings.lock().zone_name());
+        let views = self.views_to_read()?;
+        let zone = self.settings.lock().zone_name();
         if !zoned::may_matter(&views, text, &zone) {
             return Ok(ZoneUse::default());
         }
@@ -548,7 +563,7 @@ impl Session {
 
     async fn snapshot_for(&self, query: &Text<'_>) -> Result<Option<u64>, Error> {
         let pinned = self.settings.lock().snapshot();
-        tables::snapshot_for(&self.network.profile, &self.views()?, query, pinned).await
+        tables::snapshot_for(&self.network.profile, &self.views_to_read()?, query, pinned).await
     }
 
     async fn schema_on(&self, pinned: Option<u64>) -> Result<Arc<Schema>, Error> {
@@ -575,7 +590,11 @@ impl Session {
         }
         let (schema, mut views) = (self.likely_schema().await, self.views()?);
         // The catalog has one schema, in which that name is taken.
-        views = views.iter().filter(|view| !hidden::is_hidden(view, &views)).cloned().collect();
+        views = views
+            .iter()
+            .filter(|view| !hidden::is_hidden(view, &views) && !view.is_extract())
+            .cloned()
+            .collect();
         views.retain(|view| !view.is_hiding() || schema.all_tables().all(|table| table.name != view.name));
         Ok(Some(Question {
             sql: text.text.to_owned(),
@@ -597,7 +616,8 @@ impl Session {
 
     /// The text with its settings and its views, the length of all that comes before its own, and its snapshot.
     async fn spelled_out(&self, text: &Text<'_>) -> Result<((String, usize), Option<u64>), Error> {
-        let (views, pinned) = (self.views()?, self.settings.lock().snapshot());
+        let views = self.views_to_read()?;
+        let pinned = self.settings.lock().snapshot();
         let pinned = tables::snapshot_for(&self.network.profile, &views, text, pinned).await?;
         if !views::used_by(&views, text).is_empty() {
             sources::check(&views, text, &*self.schema_on(pinned).await?)?;
@@ -624,8 +644,10 @@ impl Session {
         let answer = query::run(&self.network.profile, &sql, pinned, progress).await;
         let of_tables = pinned.filter(|_| self.settings.lock().snapshot().is_none());
         let answer = answer.map_err(|error| tables::with_way_on(error, of_tables));
-        let rows = answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?.rows;
-        self.zone().check_answer(&zone_use, &rows).map(|()| rows.into())
+        let query::Answer { rows, stats } =
+            answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?;
+        self.zone().check_answer(&zone_use, &rows)?;
+        Ok(Answer { note: self.settings.lock().note_on(stats.snapshot), ..rows.into() })
     }
 
     async fn explain(&self, text: &Text<'_>) -> Result<Rows, Error> {

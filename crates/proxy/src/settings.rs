@@ -15,6 +15,8 @@ use crate::zone::Zone;
 const QUERY_SETTINGS: [&str; 5] = ["row_sets", "join_rows", "small_cells", "patient_counts", "sort_method"];
 /// The number of the retained snapshot that queries read. It is no part of their text, but is signed with it.
 const SNAPSHOT: &str = "snapshot";
+/// The name of the extract that queries are read under. Its definition is sent with them.
+const EXTRACT: &str = "extract";
 /// JDBC sends its machine's, so any is taken. It is not sent on: a query whose answer may depend on it is refused.
 const TIME_ZONE: &str = "timezone";
 const TIMEOUT: &str = "statement_timeout";
@@ -165,6 +167,12 @@ impl Settings {
         self.initial = self.values.clone();
     }
 
+    /// Begins under an extract.
+    pub fn start_under(&mut self, extract: &str) {
+        self.values.insert(EXTRACT.to_owned(), extract.to_owned());
+        self.initial = self.values.clone();
+    }
+
     pub fn open_transaction(&mut self) {
         self.is_read_only = self.values.get(DEFAULT_READ_ONLY).is_some_and(|value| value == "on");
     }
@@ -176,6 +184,16 @@ impl Settings {
     /// The retained snapshot that queries read, if it is not the newest.
     pub fn snapshot(&self) -> Option<u64> {
         self.values.get(SNAPSHOT).map(|number| number.parse().expect("it was checked"))
+    }
+
+    /// The extract that queries are read under.
+    pub fn extract(&self) -> Option<&str> {
+        self.values.get(EXTRACT).map(String::as_str)
+    }
+
+    /// An extract moves queries to its snapshot, so each answer says which that was.
+    pub fn note_on(&self, snapshot: u64) -> Option<String> {
+        self.extract().map(|_| format!("This answer is of snapshot {snapshot}."))
     }
 
     pub fn zone(&self) -> Zone {
@@ -307,7 +325,7 @@ pub fn commands<'a>(text: &Text<'a>) -> Result<Vec<&'a str>, Error> {
     for place in text.statement_places().rev() {
         let statement = Text::new(&text.text[place.clone()])?;
         let is_setting = statement.word(0) == "set"
-            && QUERY_SETTINGS.iter().chain([&SNAPSHOT]).any(|name| *name == statement.word(1));
+            && QUERY_SETTINGS.iter().chain([&SNAPSHOT, &EXTRACT]).any(|name| *name == statement.word(1));
         match commands.last_mut() {
             Some(query) if is_query && is_setting => query.start = place.start,
             _ => {
@@ -332,7 +350,8 @@ fn on_or_off(is_on: bool) -> &'static str {
 }
 
 fn is_honoured(name: &str) -> bool {
-    [SNAPSHOT, TIME_ZONE, TIMEOUT, DEFAULT_READ_ONLY].contains(&name) || QUERY_SETTINGS.contains(&name)
+    [SNAPSHOT, EXTRACT, TIME_ZONE, TIMEOUT, DEFAULT_READ_ONLY].contains(&name)
+        || QUERY_SETTINGS.contains(&name)
 }
 
 pub fn is_harmless(name: &str) -> bool {
@@ -341,7 +360,7 @@ pub fn is_harmless(name: &str) -> bool {
 
 fn unknown(name: &str) -> Error {
     Error::new(UNDEFINED_OBJECT, format!("unrecognized configuration parameter \"{name}\""))
-        .with_hint("Trefoil's own are small_cells, snapshot, join_rows, row_sets and sort_method")
+        .with_hint("Trefoil's own are small_cells, snapshot, extract, join_rows, row_sets and sort_method")
 }
 
 /// A number, and one of PostgreSQL's units.

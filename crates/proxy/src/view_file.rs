@@ -10,7 +10,7 @@ use trefoil_client::notes::{Locked, Notes};
 use trefoil_operators::Heading;
 
 use crate::sources::{ByTable, Sources};
-use crate::tables::Table;
+use crate::tables::{Table, defines_extract};
 use crate::views::View;
 
 const NAME: &str = "views.json";
@@ -74,6 +74,9 @@ fn in_full(notes: &Notes, entries: Vec<Entry>) -> io::Result<Vec<View>> {
         if let Some(copy) = copies.iter().find(is_its) {
             *view = copy.clone();
         }
+    }
+    for View { name, definition, table, .. } in &mut views {
+        table.iter_mut().for_each(|table| table.is_extract = defines_extract(name, definition));
     }
     Ok(views)
 }

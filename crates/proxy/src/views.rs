@@ -227,10 +227,9 @@ impl Views {
             let missing = Error::new(UNDEFINED_OBJECT, format!("view \"{name}\" does not exist"));
             return if is_optional { Ok(()) } else { Err(missing) };
         }
-        if self.all()?.iter().any(|view| view.name == name && view.table.is_some()) {
-            return Err(
-                Error::new(BAD_QUERY, format!("\"{name}\" is not a view")).with_hint("use DROP TABLE")
-            );
+        if let Some(table) = self.all()?.iter().find(|view| view.name == name && view.table.is_some()) {
+            let hint = if table.is_extract() { "use DROP EXTRACT" } else { "use DROP TABLE" };
+            return Err(Error::new(BAD_QUERY, format!("\"{name}\" is not a view")).with_hint(hint));
         }
         self.remove(name, schema)
     }
@@ -354,12 +353,12 @@ fn names(columns: &[Heading]) -> Vec<String> {
     columns.iter().map(|column| column.name.clone()).collect()
 }
 
-/// Those of the `views` that a query may use, in their order.
+/// Those of the `views` that a query may use, in their order. An extract is used only if it is set, whatever the query names.
 pub fn used_by<'a>(views: &'a [View], query: &Text<'_>) -> Vec<&'a View> {
     let (mut words, mut used) = (query.words(), Vec::new());
     words.extend(hidden::aliases_in(query));
     for view in views.iter().rev() {
-        if words.contains(&view.name) {
+        if view.is_set_extract() || !view.is_extract() && words.contains(&view.name) {
             // A saved table has all that it is made from written out.
             if view.table.is_none() {
                 words.extend(Text::new(&view.definition).iter().flat_map(Text::words));
@@ -384,7 +383,7 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
 /// A view becomes a common table expression, which has no schema. With one, a name means the table that is hidden.
 fn unqualified(views: &[View], query: &Text<'_>) -> String {
     query.without_schema(|name| {
-        named(views, name).is_some_and(|view| !view.is_hiding())
+        named(views, name).is_some_and(|view| !view.is_hiding() && !view.is_extract())
             && named(views, &hidden::alias(name)).is_none()
     })
 }

@@ -22,7 +22,9 @@ pub struct WithViews {
     pub sql: String,
     /// The retained snapshot that it must be asked on: the one that was named, or that of its saved tables.
     pub snapshot: Option<u64>,
-    /// The same, unless it was named.
+    /// What is to be said beside its answer.
+    pub note: Option<String>,
+    /// That snapshot, unless it was named.
     of_tables: Option<u64>,
     /// The length of a session's settings, which come before all that follows.
     settings_len: usize,
@@ -62,6 +64,7 @@ impl WithViews {
         let unchanged = WithViews {
             sql: sql.into(),
             snapshot: pinned,
+            note: None,
             of_tables: None,
             settings_len: 0,
             inserted: 0..0,
@@ -84,7 +87,7 @@ impl WithViews {
         sources::check(views, &query, &schema)?;
         // A column or an alias may have a view's name.
         if snapshot == pinned
-            && !used.into_iter().any(View::is_hiding)
+            && !used.into_iter().any(|view| view.is_hiding() || view.is_extract())
             && views::describe(&[], &query, schema, false).await.is_ok()
         {
             return Ok(unchanged);
@@ -106,6 +109,7 @@ impl WithViews {
             settings_len: sql.len(),
             sql,
             snapshot: table.snapshot(),
+            note: None,
             of_tables: None,
             inserted: 0..0,
             dates,
@@ -119,6 +123,7 @@ impl WithViews {
         WithViews {
             sql: format!("{sent}{}", self.sql),
             settings_len: sent.len(),
+            note: self.snapshot.and_then(|snapshot| settings.note_on(snapshot)),
             timeout,
             zone: Some((settings.zone(), zone_use)),
             ..self

@@ -19,6 +19,7 @@ mod counts;
 mod datum;
 mod ddl;
 mod derived_columns;
+mod extract;
 mod foreign_keys;
 mod layout;
 mod legacy;

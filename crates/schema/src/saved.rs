@@ -3,7 +3,7 @@
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Domain, Schema, Sizes, Table, Type, layout};
+use crate::{Column, DerivedColumn, Domain, Schema, Sizes, Structure, Table, TableGroup, Type, layout};
 
 /// What the planes of such a table hold.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,8 +67,15 @@ impl Schema {
             });
         }
         let table_groups = layout::table_groups(&mut tables).expect("no two share a timeline");
+        let schema = Schema::of_timelines(tables, table_groups);
+        let sizes = Sizes::new(&schema, rows);
+        (schema, sizes)
+    }
+
+    /// A schema that is only planned for.
+    pub(crate) fn of_timelines(tables: Vec<Table>, table_groups: Vec<TableGroup>) -> Schema {
         let (references, vocabulary, unheeded, misread, sets) = Default::default();
-        let schema = Schema {
+        Schema {
             tables,
             table_groups,
             references,
@@ -78,8 +85,43 @@ impl Schema {
             misread,
             sets,
             stores_structures: false,
-        };
-        let sizes = Sizes::new(&schema, rows);
-        (schema, sizes)
+        }
+    }
+
+    /// Adds the tables and the timelines of a `later` schema, under the next numbers. The datasets of those timelines come
+    /// after those of this schema's, and before those of its structures.
+    pub fn append(&mut self, sizes: &mut Sizes, (later, later_sizes): (Schema, Sizes)) {
+        let (tables, groups) = (self.tables.len(), self.table_groups.len());
+        for number in sizes.structures.iter_mut().flat_map(Structure::dataset_numbers) {
+            *number += later.table_groups.len();
+        }
+        let renumbered = |group: TableGroup| group.renumbered(|table| tables + table);
+        self.table_groups.extend(later.table_groups.into_iter().map(renumbered));
+        self.tables
+            .extend(later.tables.into_iter().map(|it| Table { table_group: groups + it.table_group, ..it }));
+        sizes.table_groups.extend(later_sizes.table_groups);
+        sizes.table_rows.extend(later_sizes.table_rows);
+    }
+}
+
+impl TableGroup {
+    /// The same planes, in a schema that gives its tables other numbers.
+    pub(crate) fn renumbered(mut self, number: impl Fn(usize) -> usize) -> TableGroup {
+        self.layout.tables.iter_mut().for_each(|member| member.table = number(member.table));
+        for derived in &mut self.layout.derived_columns {
+            match derived {
+                DerivedColumn::Record { table, .. } | DerivedColumn::HasRow { table } => {
+                    *table = number(*table)
+                }
+                DerivedColumn::LastOfKey
+                | DerivedColumn::LastOfOrder
+                | DerivedColumn::FirstOfYear
+                | DerivedColumn::FirstOfSpan { .. }
+                | DerivedColumn::Product { .. }
+                | DerivedColumn::AtLeast { .. }
+                | DerivedColumn::MonthAndDay { .. } => {}
+            }
+        }
+        self
     }
 }

@@ -13,7 +13,7 @@ pub fn means_the_same(schemas: [&Schema; 2], text: &str) -> Result<bool, SqlErro
 /// The query's headings, values and tree, with nothing that follows from the columns and tables that it does not read.
 fn meaning(schema: &Schema, text: &str) -> Result<(Vec<String>, Vec<Scalar>, Rel), SqlError> {
     let mut query = Reader::new(schema, text, false).typed(tokens::read(text)?, convert::relation)?;
-    let rel = normalize::prune(query.rel.take().with_copies(&mut query.ids), &query.outputs());
+    let rel = normalize::prune(query.rel.take().with_definitions(&mut query.ids), &query.outputs());
     let rel = rel.rewrite(&mut |node| {
         let Rel::Scan { table, columns } = node else { return node };
         let table = schema.all_tables().nth(table).expect("the query reads it");

@@ -1,7 +1,8 @@
 //! Saved tables, which a client spells out as `name AS TABLE [WITH (max_rows = N)] (query)` in a `WITH`.
 //!
 //! Each is read by itself, and has all its ties broken by its own columns. So its rows follow from its text and the
-//! snapshot alone, and are the same in every query. docs/studies.md has the rest.
+//! snapshot alone, and are the same in every query. The cohort of an [extract](crate::extract) is read in the same way.
+//! docs/studies.md has the rest.
 
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ const MAX_NESTING: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stored {
     pub name: String,
+    pub kind: StoredKind,
     /// Its place among the saved tables in the query's text.
     pub place: usize,
     pub max_rows: usize,
@@ -35,20 +37,31 @@ pub struct Stored {
     pub made_from: Vec<Arc<SharedRel>>,
 }
 
-/// A saved table, as a query sees it.
+/// What a [`Stored`] relation is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StoredKind {
+    Table,
+    /// The patients of an extract. The shares under its name hold their rows.
+    Cohort,
+    /// The rows that one of the schema's tables has in an extract.
+    ExtractedRows,
+}
+
+/// A saved table or an extract, as a query sees it.
 pub(crate) struct Definition {
     pub name: String,
+    pub is_extract: bool,
     pub relation: Relation,
 }
 
 /// What a query names, whether or not its normal form still reads it.
 #[derive(Clone, Debug, Default)]
 pub struct Sources {
-    /// The saved tables, without those inside others.
+    /// The saved tables and the extract, without those inside others. An extract counts if a table is read under it.
     pub saved: Vec<String>,
     /// The stored ones, without those inside other stored ones.
     pub stored: Vec<Arc<SharedRel>>,
-    /// Whether it names a table of the schema outside any saved table.
+    /// Whether it names a table of the schema outside any saved table, and under no extract.
     pub has_schema_table: bool,
     /// Whether a saved table in it is a list of codes from the vocabulary, which a planned tree may hold as constants.
     pub has_code_list: bool,
@@ -69,7 +82,7 @@ impl Statement {
 pub(crate) struct Reader<'a> {
     pub schema: &'a Schema,
     pub text: &'a str,
-    /// Whether the tree is to be planned. If not, no table is marked as stored, and the vocabulary is not read.
+    /// Whether the tree is to be planned. If not, only an extract is marked as stored, and the vocabulary is not read.
     is_planned: bool,
     /// Whether to find out which timestamps have a zone in PostgreSQL.
     pub finds_zones: bool,
@@ -111,18 +124,33 @@ impl<'a> Reader<'a> {
         let (mut definitions, mut stand_ins, mut at) = (Vec::new(), Vec::new(), 1);
         while at + 2 < words.len() {
             let opens = *words[at + 2] == Token::LParen || is(words[at + 2], Keyword::WITH);
-            if !(is(words[at], Keyword::AS) && is(words[at + 1], Keyword::TABLE) && opens) {
+            let is_extract = begins_extract(&words, at + 1);
+            if !(is(words[at], Keyword::AS) && (is(words[at + 1], Keyword::TABLE) && opens || is_extract)) {
                 at += 1;
                 continue;
             }
             let (span, text) = (tokens[places[at + 1]].span, self.text);
             let malformed = || {
+                if is_extract {
+                    let help = format!("N is at most {}", MAX_EXTRACT_ROWS.end());
+                    return SqlError::new("write name AS EXTRACT WITH (max_rows = N) (query)")
+                        .help(help)
+                        .at(span, text);
+                }
                 SqlError::new("write name AS TABLE [WITH (max_rows = N)] (query)")
                     .help(format!("N is a power of two from {} to {}", MAX_ROWS.start(), MAX_ROWS.end()))
                     .at(span, text)
             };
-            let name = name_before(&words[..at]).ok_or_else(malformed)?;
+            let (name, name_at) = name_before(&words[..at]).ok_or_else(malformed)?;
             let (room, open) = options(&words, at + 2).ok_or_else(malformed)?;
+            if is_extract {
+                if definitions.iter().any(|it: &Definition| it.is_extract) {
+                    return Err(SqlError::new("a query is read under one extract at most").at(span, text));
+                }
+                // No query can read the cohort by this name.
+                let unknown = TokenWithSpan::new(Token::make_word("\0extract", Some('"')), span);
+                stand_ins.push((places[name_at]..=places[name_at], vec![unknown]));
+            }
             let close = closing(&words, open).ok_or_else(malformed)?;
             let definition = self.definition(name, room, tokens[places[open] + 1..places[close]].to_vec())?;
             let query = stand_in_query(definitions.len(), &definition.relation.headings);
@@ -143,8 +171,10 @@ impl<'a> Reader<'a> {
         room: Room,
         body: Vec<TokenWithSpan>,
     ) -> Result<Definition, SqlError> {
-        let place = self.begun;
-        (self.begun, self.open) = (self.begun + 1, self.open + 1);
+        // An extract takes one more place for the rows of each table.
+        let (place, Room { is_extract, .. }) = (self.begun, room);
+        self.begun += if is_extract { 1 + self.schema.tables.len() } else { 1 };
+        self.open += 1;
         if self.open > MAX_NESTING {
             return Err(SqlError::too_complex());
         }
@@ -159,7 +189,10 @@ impl<'a> Reader<'a> {
                 format!("with all that it is made from written out, {name} reads over {MAX_TABLES} tables");
             return Err(SqlError::new(why));
         }
-        let outputs = relation.outputs();
+        let outputs = match is_extract {
+            true => [extract::distinct_patients(&mut relation, self.schema)?].into(),
+            false => relation.outputs(),
+        };
         let (columns, Relation { rel, ids, sources, .. }) = (Vec::from_iter(outputs.clone()), &mut relation);
         // A LIMIT at the root would be left to go by an answer's columns.
         let rows = rel.take().with_copies(ids).project(columns.iter().map(|&id| (id, id.into())).collect());
@@ -171,37 +204,43 @@ impl<'a> Reader<'a> {
                 *rel = normalize::resolve_if_short(rel.take(), &outputs, self.schema, &mut self.spent, ids)?;
             }
         }
-        if let Some(max_rows) = room.max_rows.filter(|_| self.is_planned) {
-            let rows = normalize::resolve_rows(rel.take(), &outputs, self.schema, ids)?;
+        if let Some(max_rows) = room.max_rows.filter(|_| self.is_planned || is_extract) {
+            if self.is_planned {
+                let rows = normalize::resolve_rows(rel.take(), &outputs, self.schema, ids)?;
+                *rel = normalize_guarded(rows, &outputs, self.schema, ids);
+            }
             let stored = Stored {
                 name: name.clone(),
+                kind: if is_extract { StoredKind::Cohort } else { StoredKind::Table },
                 place,
                 max_rows,
                 join_rows: room.join_rows,
                 columns,
                 made_from: sources.stored.clone(),
             };
-            let source = SharedRel::stored(normalize_guarded(rows, &outputs, self.schema, ids), stored);
+            let source = SharedRel::stored(rel.take(), stored);
             (*rel, sources.stored) = (source.read_whole(), vec![source]);
             // Its readers do not work them out again.
             relation.constants = Default::default();
         }
-        Ok(Definition { name, relation })
+        Ok(Definition { name, is_extract, relation })
     }
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Room {
+    is_extract: bool,
     max_rows: Option<usize>,
     join_rows: Option<usize>,
 }
 
-/// The `tokens` without white space, and with each `AS TABLE [WITH (options)]` as a plain `AS`.
+/// The `tokens` without white space, and with each `AS TABLE [WITH (options)]` and `AS EXTRACT WITH (options)` as a plain `AS`.
 pub(crate) fn as_plain_ctes(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
     let words = Vec::from_iter(tokens.iter().map(|it| &it.token));
-    let starts = (1..words.len().saturating_sub(1))
-        .filter(|&at| is(words[at - 1], Keyword::AS) && is(words[at], Keyword::TABLE));
+    let starts = (1..words.len().saturating_sub(1)).filter(|&at| {
+        is(words[at - 1], Keyword::AS) && (is(words[at], Keyword::TABLE) || begins_extract(&words, at))
+    });
     for place in Vec::from_iter(starts.rev().filter_map(|at| Some(at..options(&words, at + 1)?.1))) {
         tokens.drain(place);
     }
@@ -212,19 +251,24 @@ fn is(token: &Token, keyword: Keyword) -> bool {
     matches!(token, Token::Word(word) if word.keyword == keyword)
 }
 
-/// The name with which the `words` end, before any list of columns.
-fn name_before(words: &[&Token]) -> Option<String> {
+/// Whether `EXTRACT WITH (` stands at this place.
+fn begins_extract(words: &[&Token], at: usize) -> bool {
+    matches!(words[at..], [kind, with, Token::LParen, ..] if is(kind, Keyword::EXTRACT) && is(with, Keyword::WITH))
+}
+
+/// The name with which the `words` end, before any list of columns, and its place.
+fn name_before(words: &[&Token]) -> Option<(String, usize)> {
     let end = match words.last()? {
         Token::RParen => words.iter().rposition(|it| **it == Token::LParen)?,
         _ => words.len(),
     };
     let Token::Word(name) = words[..end].last()? else { return None };
-    Some(if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() })
+    Some((if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() }, end - 1))
 }
 
 /// Any `WITH (name = number, ...)` at `start`, and the place after it.
 fn options(words: &[&Token], start: usize) -> Option<(Room, usize)> {
-    let mut room = Room::default();
+    let mut room = Room { is_extract: begins_extract(words, start - 1), ..Room::default() };
     if !is(words[start], Keyword::WITH) {
         return Some((room, start));
     }
@@ -232,6 +276,9 @@ fn options(words: &[&Token], start: usize) -> Option<(Room, usize)> {
     for option in words[start + 2..close].split(|it| **it == Token::Comma) {
         let [Token::Word(name), Token::Eq, Token::Number(number, _)] = option else { return None };
         match (name.value.to_lowercase().as_str(), number.parse::<usize>().ok()?) {
+            ("max_rows", rows) if room.is_extract && MAX_EXTRACT_ROWS.contains(&rows) => {
+                room.max_rows = Some(rows)
+            }
             ("max_rows", rows) if rows.is_power_of_two() && MAX_ROWS.contains(&rows) => {
                 room.max_rows = Some(rows)
             }
@@ -239,7 +286,7 @@ fn options(words: &[&Token], start: usize) -> Option<(Room, usize)> {
             _ => return None,
         }
     }
-    Some((room, close + 1))
+    (room.max_rows.is_some() || !room.is_extract).then_some((room, close + 1))
 }
 
 /// The place of the parenthesis that closes the one at `open`.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use trefoil_atlas::Definition;
 use trefoil_client::query::{Answer, QueryError};
 use trefoil_operators::{Heading, Kind, Rows};
+use trefoil_proxy::{Session, WithViews};
 use trefoil_schema::Datum;
 
 use crate::failure::{Blame, Failure};
@@ -23,7 +24,7 @@ pub struct Arguments {
     #[command(flatten)]
     destination: Destination,
     /// Print the SQL of the cohort and then that of its attrition, and ask nothing
-    #[arg(long, conflicts_with_all = ["format", "stats", "snapshot"])]
+    #[arg(long, conflicts_with_all = ["format", "stats", "snapshot", "extract"])]
     sql: bool,
     /// Also save the cohort as a table of this name, with subject_id, cohort_start_date and cohort_end_date
     #[arg(long, value_name = "NAME", conflicts_with = "sql")]
@@ -34,39 +35,46 @@ pub struct Arguments {
     /// Read this retained snapshot, and not the newest
     #[arg(long, value_name = "N")]
     snapshot: Option<u64>,
+    /// Read only the patients of this extract, on its snapshot
+    #[arg(long, value_name = "NAME")]
+    extract: Option<String>,
     /// The definition, as ATLAS exports it
     file: PathBuf,
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
-    let Arguments { profile, destination, sql, save, max_rows, snapshot, file } = arguments;
+    let Arguments { profile, destination, sql, save, max_rows, snapshot, extract, file } = arguments;
     let definition = Definition::parse(&files::read_text(&file)?).or_bad_input(file.display())?;
     let cohort = definition.cohort().or_bad_input(file.display())?;
     let attrition = definition.attrition().or_bad_input(file.display())?;
     if sql {
         return output::print_bytes(format!("{cohort};\n\n{attrition};\n").as_bytes());
     }
-    let snapshot = match &save {
-        Some(name) => saved(&profile, name, max_rows, &cohort, snapshot).await?,
-        None => snapshot,
-    };
-    let (profile, sql) = (profile.load()?, format!("{SUPPRESS}{attrition}"));
+    let mut script = Script { profile: &profile, snapshot, format: Some(Format::Table) };
+    if let Some(name) = &save {
+        script.snapshot =
+            saved(script.session().await?.under(extract.as_deref()), name, max_rows, &cohort).await?;
+    }
+    let (mut sql, mut snapshot, mut note) = (format!("{SUPPRESS}{attrition}"), script.snapshot, None);
+    if extract.is_some() {
+        WithViews { sql, snapshot, note, .. } =
+            script.query_under(extract.as_deref(), &sql).await?.map_err(failure)?;
+    }
+    let profile = profile.load()?;
     let answer = async { Ok(by_step(ask(&profile, &sql, snapshot, failure).await?, definition.steps())) };
-    destination.write(answer).await
+    destination.write_with_note(answer, note.as_deref()).await
 }
 
 /// Returns the table's snapshot, so that the counts are of the same one.
 async fn saved(
-    profile: &ProfileOption,
+    session: Session,
     name: &str,
     max_rows: Option<u64>,
     cohort: &str,
-    snapshot: Option<u64>,
 ) -> Result<Option<u64>, Failure> {
     let [folded] = &trefoil_proxy::Text::new(name)?.words()[..] else {
         return Err(Failure::bad_input(format!("--save takes a table's name, and `{name}` is none")));
     };
-    let session = Script { profile, snapshot, format: Some(Format::Table) }.session().await?;
     let name = if folded.is_empty() { name.into() } else { trefoil_proxy::quoted(folded) };
     let room = max_rows.map_or(String::new(), |rows| format!("WITH (max_rows = {rows})"));
     execute(

@@ -3,11 +3,12 @@
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use trefoil_client::fit::add_tests;
 use trefoil_models::{Family, Model, Request, USUAL_ITERATIONS};
-use trefoil_proxy::WithViews;
 
 use crate::failure::Failure;
 use crate::files::ProfileOption;
+use crate::output::Format;
 use crate::query::{Destination, ask, explain_failure};
+use crate::script::Script;
 
 #[derive(clap::Args)]
 #[command(
@@ -39,6 +40,9 @@ pub struct Arguments {
     /// Read this retained snapshot, and not the newest
     #[arg(long, value_name = "N")]
     snapshot: Option<u64>,
+    /// Read only the patients of this extract, on its snapshot
+    #[arg(long, value_name = "NAME")]
+    extract: Option<String>,
     /// Only print the request, for `trefoil explain`, `trefoil query --detach` or a steward
     #[arg(long)]
     sql: bool,
@@ -53,7 +57,8 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let (profile, text) =
         (arguments.profile.load()?, format!("{request}\nSELECT * FROM {}", arguments.table));
     Model::new(request).map_err(Failure::bad_input)?;
-    let whole = WithViews::new(&profile, &arguments.profile.notes(), &text, snapshot).await;
+    let script = Script { profile: &arguments.profile, snapshot, format: Some(Format::Table) };
+    let whole = script.query_under(arguments.extract.as_deref(), &text).await?;
     let whole = whole.map_err(|error| explain_failure(error, &text))?;
     if arguments.sql {
         if let Some(snapshot) = whole.snapshot {
@@ -69,5 +74,5 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         add_tests(&mut answer.rows, family);
         Ok(answer)
     };
-    arguments.destination.write(answer).await
+    arguments.destination.write_with_note(answer, whole.note.as_deref()).await
 }

@@ -63,6 +63,17 @@ impl Destination {
         output::print(&answer.rows, self.format)?;
         Ok(())
     }
+
+    /// The same, and then says the `note`.
+    pub async fn write_with_note(
+        &self,
+        answer: impl Future<Output = Result<Answer, Failure>>,
+        note: Option<&str>,
+    ) -> Result<(), Failure> {
+        self.write(answer).await?;
+        note.inspect(|note| eprintln!("{note}"));
+        Ok(())
+    }
 }
 
 #[derive(clap::Args)]
@@ -103,7 +114,8 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let failure = |error| explain_failure(whole.locate(error), sql);
     if !arguments.detach && !arguments.for_release {
         let run = async |show: Show<'_>| whole.run(&profile, show).await;
-        return arguments.destination.write(async { watch(CANCELLED, run).await?.map_err(failure) }).await;
+        let answer = async { watch(CANCELLED, run).await?.map_err(failure) };
+        return arguments.destination.write_with_note(answer, whole.note.as_deref()).await;
     }
     let detach = async |_: Show<'_>| match arguments.for_release {
         true => query::for_release(&profile, &whole.sql, whole.snapshot).await,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use trefoil_client::query::QueryError;
 use trefoil_proxy::{Outcome, Script as Statements, Session, Text, WithViews};
 
 use crate::failure::{Blame, Exit, Failure};
@@ -27,8 +28,7 @@ impl Script<'_> {
     /// its text as it was written and as it is to be sent.
     pub async fn up_to_last_query<'t>(&self, sql: &'t str) -> Result<Option<(&'t str, WithViews)>, Failure> {
         if !Statements::needs_session(sql) {
-            let whole =
-                WithViews::new(&self.profile.load()?, &self.profile.notes(), sql, self.snapshot).await;
+            let whole = self.query_under(None, sql).await?;
             return Ok(Some((sql, whole.map_err(|error| explain_failure(error, sql))?)));
         }
         if self.format == Some(Format::Parquet) {
@@ -53,6 +53,18 @@ impl Script<'_> {
         let whole = script.ending().await.map_err(|error| explain_failure(error, last))?;
         interrupts.check(session).await?;
         Ok(whole.map(|whole| (last, whole)))
+    }
+
+    /// One query as it is to be sent, under this `extract` if there is one.
+    pub async fn query_under(
+        &self,
+        extract: Option<&str>,
+        sql: &str,
+    ) -> Result<Result<WithViews, QueryError>, Failure> {
+        Ok(match extract {
+            None => WithViews::new(&self.profile.load()?, &self.profile.notes(), sql, self.snapshot).await,
+            Some(_) => self.session().await?.under(extract).with_views(sql).await,
+        })
     }
 
     pub async fn session(&self) -> Result<Session, Failure> {
@@ -123,6 +135,7 @@ pub async fn execute(
     match watch(CANCELLED, execute).await?.map_err(|error| failure_in(statement, error))? {
         Outcome::Rows(answer) => {
             output::print(&answer.rows, format)?;
+            answer.note.inspect(|note| eprintln!("{note}"));
             eprintln!("Time: {:.2} s", started.elapsed().as_secs_f64());
         }
         Outcome::Done(tag) | Outcome::Ended(tag) => eprintln!("{tag}"),

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use trefoil_protocol::job::{Delivery, Outcome};
 use trefoil_protocol::retention::{Prerequisites, RetentionRequest, Ticket};
 use trefoil_protocol::tables::{TableTerms, has_stored};
+use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::PARTIES;
 
@@ -63,6 +64,12 @@ impl RetentionClient {
             run(&self.profile, &storing(place, &query.sql), Some(query.snapshot), &progress).await?;
         }
         Ok(())
+    }
+
+    /// The planner's names for this researcher's tables on a snapshot that all three parties can read.
+    pub(crate) async fn readable_tables(&self, snapshot: u64) -> Result<BTreeSet<[u8; 32]>, Failure> {
+        let lists = self.all::<Vec<Digest>>(&RetentionRequest::ReadableTables(snapshot)).await?;
+        Ok(lists[0].iter().filter(|id| lists.iter().all(|list| list.contains(id))).map(|id| id.0).collect())
     }
 
     /// Has the shares deleted of this researcher's tables with this name and snapshot.

@@ -8,7 +8,7 @@ use trefoil_plan::{Query as Plan, ResultLayout, TableOptions};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_protocol::query::Refusal;
 use trefoil_protocol::retention::RetentionRequest;
-use trefoil_protocol::tables::TableShares;
+use trefoil_protocol::tables::{TableShares, may_read_stored};
 use trefoil_sandbox::permit::Permit;
 use trefoil_sandbox::planning::{check_newest, lacks_vocabulary, plan_with};
 use trefoil_sandbox::{Limits, Work};
@@ -18,7 +18,7 @@ use trefoil_store::{ChunkSize, Dataset, Digest, Folder, Manifest, encode};
 use trefoil_wire::{Links, PARTIES};
 
 use super::room::Reservation;
-use super::tables::{Readable, may_read_stored};
+use super::tables::Readable;
 use super::turns::{MAX_WAIT, Turn};
 use super::{Queries, Query};
 use crate::jobs::Prepared;
@@ -74,7 +74,7 @@ impl Work for Compile {
             links,
             label,
             account,
-            mut datasets,
+            datasets,
             class,
             snapshot,
             tables,
@@ -86,8 +86,7 @@ impl Work for Compile {
             TableOptions::new(tables.iter().map(|(id, (layout, _))| (*id, layout.clone())).collect());
         let Plan { graph, result: layout, charged_bits, tables: used, .. } =
             plan_with(stored, &schema, &sizes, &sql, &permit, links)?;
-        datasets.retain(|_| !used.are_read_alone);
-        datasets.extend(used.read.iter().map(|id| tables[id].1.clone()));
+        let datasets = used.datasets(datasets, |id| tables[id].1.clone());
         let (read, folder) =
             (used.read.iter().map(|id| tables[id].1.folder).collect(), Folder::Table { snapshot, id: label });
         let made = used.made.map(|(name, id, layout)| {

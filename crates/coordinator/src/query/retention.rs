@@ -160,6 +160,9 @@ impl Queries {
             RetentionRequest::Tables(name, snapshot) => {
                 encode(&self.table_tickets(researcher, &name, snapshot))
             }
+            RetentionRequest::ReadableTables(snapshot) => {
+                encode(&self.table_ids(researcher, snapshot).await?)
+            }
             RetentionRequest::Clock => encode(&ledger.clock().now_s()),
             RetentionRequest::Waiting
             | RetentionRequest::ReleaseResult(..)

@@ -8,10 +8,11 @@ use trefoil_operators::{Faults, Finished, ResultLayout, Table, Value};
 use trefoil_policy::Guarded;
 use trefoil_schema::{Extent, Layout, SavedTable, Schema, Sizes};
 use trefoil_sql::{
-    ColumnId, ColumnIds, DatePart, Field, Function, Rel, Scalar, SharedRel, Stored, normalize,
+    ColumnId, ColumnIds, DatePart, Field, Function, Rel, Scalar, SharedRel, Stored, StoredKind, normalize,
 };
 
-use super::{Source, TableLayout, Tables, error, guarded, id_of, stored};
+use super::extract::{Extracting, extract};
+use super::{Contents, Source, TableLayout, Tables, error, guarded, id_of, stored};
 use crate::draft::{Drafter, Ending};
 use crate::lower::Lowering;
 use crate::search::{Search, Wanted};
@@ -20,9 +21,19 @@ use crate::{Options, PlanError, Purpose, Query, narrow};
 /// For the values that a table's columns list. Its layout has to fit in a certified record.
 const LIST_BYTES: usize = 2000;
 
+/// What a plan stores.
+pub(crate) enum Making<'a> {
+    Table(Saving<'a>),
+    Extract(Extracting<'a>),
+}
+
 /// The table that a plan ends in.
-pub(crate) struct Making<'a> {
+pub(crate) struct Saving<'a> {
     stored: &'a Stored,
+    /// The rows of the longest timeline that its query reads.
+    rows_read: usize,
+    /// What the stored tables that it is made from take for each row.
+    earlier_gates: u64,
     /// The place of a column that holds a timeline's key, and whether no two rows have the same.
     key: Option<(usize, bool)>,
 }
@@ -41,10 +52,23 @@ pub(crate) fn make(
         })
     }
     let unknown = || error("the query reads no such table with max_rows".to_owned(), "leave out store_table");
-    table(find(place, named).ok_or_else(unknown)?, schema, sizes, options)
+    plan(find(place, named).ok_or_else(unknown)?, schema, sizes, options)
 }
 
-pub(super) fn table(
+/// The plan that stores a table, or the extract of a cohort.
+pub(super) fn plan(
+    source: &Arc<SharedRel>,
+    schema: &Schema,
+    sizes: &Sizes,
+    options: &Options,
+) -> Result<Query, PlanError> {
+    match stored(source).kind {
+        StoredKind::Table => table(source, schema, sizes, options),
+        _ => extract(source, schema, sizes, options),
+    }
+}
+
+fn table(
     source: &Arc<SharedRel>,
     schema: &Schema,
     sizes: &Sizes,
@@ -59,12 +83,17 @@ pub(super) fn table(
         Vec::from_iter(columns.iter().map(|&column| Field { name: String::new(), column, declared: None }));
     let mut query = Guarded::open(normalize(rel, &columns.iter().copied().collect(), schema, &mut ids));
     let key = columns.iter().position(|&id| is_key(&query.rel, id, schema));
-    let making = Making { stored, key: key.map(|key| (key, query.rel.is_unique_on(&[columns[key]].into()))) };
+    let key = key.map(|key| (key, query.rel.is_unique_on(&[columns[key]].into())));
 
     let made_from = Tables::find(&stored.made_from, schema, sizes, &options)?;
     let Source { schema, sizes, options, tables } =
         &made_from.read_by(&mut query, &fields, (schema, sizes, &options), &mut ids);
     let query = &Guarded::open(narrow::keys(query.rel));
+    let rows_read = query.rel.fold(&|node, inputs: &[usize]| match node {
+        Rel::Scan { table, .. } => sizes.table_groups[schema.tables[*table].table_group].rows,
+        _ => inputs.iter().copied().max().unwrap_or(0),
+    });
+    let making = Making::Table(Saving { stored, rows_read, earlier_gates: made_from.gates_a_row(), key });
     let drafter = Drafter {
         schema,
         sizes,
@@ -112,14 +141,43 @@ fn is_key(rel: &Rel, id: ColumnId, schema: &Schema) -> bool {
 }
 
 impl Making<'_> {
-    /// The table's planes, from the rows of the `query`.
+    /// The planes to store, from the rows of the `query`.
     pub fn build(&self, search: &mut Search<'_>, query: &Guarded, fields: &[Field]) -> (Vec<Wire>, Ending) {
+        match self {
+            Making::Table(table) => table.build(search, query, fields),
+            Making::Extract(extract) => extract.build(search, query, fields[0].column),
+        }
+    }
+}
+
+/// The message of each fault, and a flag in every row of this `shape` that says whether it was raised.
+pub(super) fn failure_flags(c: &mut Circuit, faults: &Faults, shape: Shape) -> (Vec<String>, Vec<Wire>) {
+    let flags = faults.flags(c).into_iter();
+    flags.map(|(message, flag)| (message, Value::boolean(flag).in_every_row(c, shape).is_true(c))).unzip()
+}
+
+/// The end of a plan that stores these `wires`. It opens nothing, but is charged for each of its `flags`.
+pub(super) fn ending(
+    shape: Shape,
+    wires: Vec<Wire>,
+    flags: usize,
+    made: Option<TableLayout>,
+) -> (Vec<Wire>, Ending) {
+    let (layout, charged_bits) = (ResultLayout::NONE, flags.max(1) as u64);
+    (wires.clone(), Ending::Table(Finished { shape, wires, layout, charged_bits }, made))
+}
+
+impl Saving<'_> {
+    fn build(&self, search: &mut Search<'_>, query: &Guarded, fields: &[Field]) -> (Vec<Wire>, Ending) {
         let Stored { name, max_rows, .. } = self.stored;
         let step = search.lowering.begin(format!("store {name} in {max_rows} rows"), Purpose::Order);
+        let start = search.lowering.circuit.mark();
         let mut rows =
             search.rows(&query.rel, Wanted::columns(fields.iter().map(|field| field.column).collect()));
         let lowering = &mut search.lowering;
         let (columns, places) = distinct_columns(&mut rows, fields);
+        let gates = lowering.circuit.cost_since(start, &rows.wires()).gates;
+        let gates_a_row = (gates / self.rows_read.max(1) as u64).saturating_add(self.earlier_gates);
         let (index, is_sorted) = self.index(lowering, &rows, &columns, &places);
 
         let Lowering { circuit: c, faults, .. } = lowering;
@@ -129,10 +187,7 @@ impl Making<'_> {
         let len = Extent::usual_len(*max_rows);
         let shape = Shape::new(max_rows / len, len);
         let mut rows = rows.compact(c, shape);
-        let (messages, flags): (Vec<String>, Vec<Wire>) = faults.flags(c).into_iter().unzip();
-        let flags = Vec::from_iter(
-            flags.into_iter().map(|flag| Value::boolean(flag).in_every_row(c, shape).is_true(c)),
-        );
+        let (messages, flags) = failure_flags(c, faults, shape);
         // After a fault, values may be outside their domains. Such a table has only padding.
         let has_failed = word::any(c, &flags);
         rows.valid = c.and(rows.valid, !has_failed);
@@ -145,11 +200,10 @@ impl Making<'_> {
             let layout = Schema::of_saved([(name.as_str(), &table)]).0.table_groups.remove(0).layout;
             let planes = planes(c, &layout, &rows, columns.into_iter().zip(bits));
             wires.splice(..0, trefoil_ingest::timeline_of(c, &layout, shape, planes, is_sorted));
-            TableLayout { table, places, faults: messages }
+            TableLayout { contents: Contents::Table { table, places, gates_a_row }, faults: messages }
         });
         lowering.end(step, wires.iter().copied());
-        let (layout, charged_bits) = (ResultLayout::NONE, flags.len().max(1) as u64);
-        (wires.clone(), Ending::Table(Finished { shape, wires, layout, charged_bits }, made))
+        ending(shape, wires, flags.len(), made)
     }
 
     /// The columns to sort by, and whether the `rows` are in that order already: those of a timeline are, where they lie.

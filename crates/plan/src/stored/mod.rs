@@ -1,9 +1,11 @@
-//! Saved tables that are stored in shares. crates/coordinator/README.md has the argument.
+//! Saved tables and extracts, which are stored in shares. crates/coordinator/README.md has the argument.
 //!
 //! The shares are a cache of one subtree of a query, as the policy has left it, and are named by that subtree's digest.
 //! So to read them changes no answer and no check.
 
+mod extract;
 mod making;
+mod reading;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,13 +13,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_gates::{Circuit, Shape};
 use trefoil_operators::Faults;
-use trefoil_policy::{Clearance, Disclosure, Guarded};
+use trefoil_policy::{Clearance, Disclosure};
 use trefoil_schema::{SavedTable, Schema, Sizes};
-use trefoil_sql::{
-    Aggregate, ColumnIds, ColumnSet, Field, MAX_TABLES, Rel, SharedRel, Stored, Type, normalize,
-};
+use trefoil_sql::{Aggregate, ColumnId, ColumnIds, Field, Rel, SharedRel, Stored, StoredKind, Type};
 
-use crate::{Options, PlanError, Sets};
+use crate::{Options, PlanError};
 pub(crate) use making::{Making, make};
 
 const NOT_STORED_HELP: &str = "store it first, by SET store_table = ";
@@ -28,11 +28,22 @@ pub type TableId = [u8; 32];
 /// How to read a stored table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableLayout {
-    table: SavedTable,
-    /// For each column of the tree, the table's that holds it. Equal ones are stored once.
-    places: Vec<usize>,
+    contents: Contents,
     /// The errors that its making could end in. The last planes say, in every row, whether it did.
     faults: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Contents {
+    Table {
+        table: SavedTable,
+        /// For each column of the tree, the table's that holds it. Equal ones are stored once.
+        places: Vec<usize>,
+        /// About what its definition takes for each row of the timeline that it is computed from.
+        gates_a_row: u64,
+    },
+    /// The planes of the patients' timeline.
+    Extract { max_rows: usize },
 }
 
 /// What the planner is told of stored tables.
@@ -65,12 +76,24 @@ impl TableOptions {
 /// What a plan does with stored tables.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TableUse {
-    /// Their datasets follow the snapshot's.
     pub read: Vec<TableId>,
-    /// Whether they stand in the place of the snapshot's instead.
+    /// Their datasets come before the snapshot's with this number.
+    first_dataset: usize,
+    /// Whether they stand in the place of all the snapshot's instead.
     pub are_read_alone: bool,
+    /// Whether the query names a stored table, and one of the network's under no extract.
+    pub could_use_extract: bool,
     /// The table that the plan's outputs are, with its name.
     pub made: Option<(String, TableId, TableLayout)>,
+}
+
+impl TableUse {
+    /// The datasets of the plan, from those of its `snapshot` and that of each table.
+    pub fn datasets<T>(&self, mut snapshot: Vec<T>, of_table: impl FnMut(&TableId) -> T) -> Vec<T> {
+        snapshot.retain(|_| !self.are_read_alone);
+        snapshot.splice(self.first_dataset..self.first_dataset, self.read.iter().map(of_table));
+        snapshot
+    }
 }
 
 /// The place of a table that a query reads and that is not stored, if that is the `error`.
@@ -78,8 +101,12 @@ pub fn missing_table(error: &PlanError) -> Option<usize> {
     error.help.as_ref()?.strip_prefix(NOT_STORED_HELP)?.parse().ok()
 }
 
-/// The stored tables that one query names.
-pub(crate) struct Tables(Vec<Table>);
+/// The stored tables and the extracts that one query names.
+pub(crate) struct Tables {
+    found: Vec<Table>,
+    /// A timeline of the network that the plan reads whatever its query does.
+    beside: Option<usize>,
+}
 
 struct Table {
     name: String,
@@ -110,106 +137,19 @@ impl Tables {
             if tables.iter().any(|known| known.unguarded_id == unguarded_id) {
                 continue;
             }
-            let id = id_of(&*guarded(source, schema, options)?);
+            let id = match stored(source).kind {
+                StoredKind::Table => id_of(&*guarded(source, schema, options)?),
+                _ => extract::Cohort::guarded(source, schema, options)?.id,
+            };
             let layout = match &options.tables.stored {
                 Some(stored) => stored.get(&id).cloned(),
-                None => making::table(source, schema, sizes, options)?.tables.made.map(|(.., layout)| layout),
+                None => making::plan(source, schema, sizes, options)?.tables.made.map(|(.., layout)| layout),
             };
             let missing =
                 || error(format!("the table {name} is not stored"), format!("{NOT_STORED_HELP}{place}"));
             tables.push(Table { layout: layout.ok_or_else(missing)?, name, unguarded_id, id });
         }
-        Ok(Tables(tables))
-    }
-
-    /// The number of the table that holds the rows of `source`.
-    fn holding(&self, source: &SharedRel) -> Option<usize> {
-        let id = id_of(source);
-        self.0.iter().position(|table| table.id == id || table.unguarded_id == id)
-    }
-
-    /// Whether they are all that `rel` reads.
-    fn cover(&self, rel: &Rel) -> bool {
-        match rel {
-            Rel::Scan { .. } => false,
-            Rel::Shared { source, .. } => source.stored.is_some() && self.holding(source).is_some(),
-            _ => rel.inputs().into_iter().all(|input| self.cover(input)),
-        }
-    }
-
-    /// A query that also reads the network's tables gets the defining SQL of its saved ones. Joins on the patient then stay
-    /// scans of one timeline.
-    pub fn written_out_if_mixed(
-        &self,
-        rel: Rel,
-        fields: &[Field],
-        schema: &Schema,
-        ids: &mut ColumnIds,
-    ) -> Result<Rel, PlanError> {
-        let too_many = || {
-            error(
-                format!("with its saved tables written out, the query reads over {MAX_TABLES} tables"),
-                "split the query",
-            )
-        };
-        let rel =
-            Some(rel).filter(|rel| rel.copied_size() <= MAX_TABLES).ok_or_else(too_many)?.with_copies(ids);
-        let rel = if self.cover(&rel) { rel } else { rel.with_definitions(ids) };
-        Ok(normalize(rel, &fields.iter().map(|field| field.column).collect(), schema, ids))
-    }
-
-    /// Has a guarded `query` scan the tables, if they hold all that it reads. Their flags fail it in any case.
-    pub fn read_by(
-        &self,
-        query: &mut Guarded,
-        fields: &[Field],
-        whole: (&Schema, &Sizes, &Options),
-        ids: &mut ColumnIds,
-    ) -> Source {
-        let (schema, sizes, mut options) = (whole.0.clone(), whole.1.clone(), whole.2.clone());
-        if self.0.is_empty() {
-            return Source { schema, sizes, options, tables: TableUse::default() };
-        }
-        let wanted = &query.rel.columns() | &fields.iter().map(|field| field.column).collect();
-        let checks = query.withholding.iter_mut().map(|(rel, column)| (rel, ColumnSet::from([*column])));
-        let trees = Vec::from_iter(checks.chain([(&mut query.rel, wanted)]));
-        let are_read_alone = trees.iter().all(|(rel, _)| self.cover(rel));
-        let own = Schema::of_saved(self.0.iter().map(|table| (table.name.as_str(), &table.layout.table)));
-        let first_dataset = if are_read_alone { 0 } else { sizes.extents().count() };
-        for (number, table) in self.0.iter().enumerate() {
-            let (extent, planes) = (own.1.table_groups[number], own.0.table_groups[number].layout.planes..);
-            let flag = |(plane, message)| {
-                (first_dataset + number, plane, Shape::new(extent.chunks, extent.len), message)
-            };
-            options.tables.flags.extend(planes.zip(table.layout.faults.clone()).map(flag));
-        }
-        options.sets = if are_read_alone { Sets::Never } else { options.sets };
-        let (schema, sizes) = if are_read_alone { own } else { (schema, sizes) };
-        for (rel, wanted) in trees {
-            let tree = match are_read_alone {
-                true => rel.take().rewrite(&mut |node| self.scan(node, ids)),
-                false => rel.take().with_definitions(ids),
-            };
-            *rel = normalize(tree, &wanted, &schema, ids);
-        }
-        let read = self.0.iter().map(|table| table.id).collect();
-        Source { schema, sizes, options, tables: TableUse { read, are_read_alone, made: None } }
-    }
-
-    fn scan(&self, node: Rel, ids: &mut ColumnIds) -> Rel {
-        let Rel::Shared { source, columns } = &node else { return node };
-        let (table, mut scanned) = (self.holding(source).expect("they cover the query"), BTreeMap::new());
-        let value = |&(id, own): &(trefoil_sql::ColumnId, _)| {
-            let number = stored(source).columns.iter().position(|it| *it == own).expect("it is an output");
-            (
-                id,
-                (*scanned.entry(self.0[table].layout.places[number]).or_insert_with(|| ids.fresh(id.ty())))
-                    .into(),
-            )
-        };
-        let values = columns.iter().map(value).collect();
-        Rel::Scan { table, columns: scanned.into_iter().map(|(place, id)| (id, place)).collect() }
-            .project(values)
+        Ok(Tables { found: tables, beside: None })
     }
 }
 
@@ -223,27 +163,52 @@ fn error(message: String, help: impl Into<String>) -> PlanError {
 
 /// It is the same for all trees that differ only in their ids.
 fn id_of(source: &SharedRel) -> TableId {
-    let Stored { name, max_rows, join_rows, columns, made_from, place: _ } = stored(source);
+    source.digest(|| {
+        let Stored { name, kind, max_rows, join_rows, columns, made_from, place: _ } = stored(source);
+        let made_from = Vec::from_iter(made_from.iter().map(|it| id_of(it)));
+        let all =
+            format!("{:?}", (name, kind, max_rows, join_rows, spelled(&source.rel, columns), made_from));
+        blake3::derive_key("trefoil stored table", all.as_bytes())
+    })
+}
+
+/// A text that tells some `columns` of a tree from those of any other, whatever their ids.
+fn spelled(tree: &Rel, columns: &[ColumnId]) -> String {
     let ids = &mut ColumnIds::default();
-    let (tree, names) = source.rel.duplicate(ids);
-    let (columns, tree) = (Vec::from_iter(columns.iter().map(|id| names[id])), tree.with_definitions(ids));
-    let made_from = Vec::from_iter(made_from.iter().map(|it| id_of(it)));
-    let spelled = format!("{:?}", (name, max_rows, join_rows, columns, tree, made_from));
+    let (tree, names) = tree.duplicate(ids);
+    let columns = Vec::from_iter(columns.iter().map(|id| names[id]));
+    // A cohort is read once for each use of a table, so its digest stands for it.
+    let tree = tree.with_copies_of(&|source| source.kind() != Some(StoredKind::Cohort), ids);
+    let mut cohorts = Vec::new();
+    let tree = tree.rewrite(&mut |node| {
+        let Rel::Shared { source, columns } = node else { return node };
+        cohorts.push(id_of(&source));
+        Rel::Scan { table: usize::MAX, columns: columns.into_iter().map(|(id, _)| (id, 0)).collect() }
+    });
+    let spelled = format!("{:?}", (columns, tree, cohorts));
     trefoil_budget::spend(spelled.len() / 16);
-    blake3::derive_key("trefoil stored table", spelled.as_bytes())
+    spelled
+}
+
+/// The policy under which a table or an extract is stored, unless the network has none.
+fn needs_study(source: &SharedRel, options: &Options) -> Result<Option<Disclosure>, PlanError> {
+    if options.disclosure.is_none_or(|it| it.clearance != Clearance::SelfService) {
+        return Ok(options.disclosure);
+    }
+    let Stored { name, kind, .. } = stored(source);
+    let (subject, help) = match kind {
+        StoredKind::Table => {
+            (format!("max_rows of {name}"), "make the table without max_rows, or ask a steward")
+        }
+        _ => (format!("the extract {name}"), "ask a steward for one (`trefoil steward approve`)"),
+    };
+    let why = "since whether its rows fit tells something about them";
+    Err(error(format!("refused by the disclosure policy: {subject} needs a study, {why}"), help))
 }
 
 /// A table with all that the policy adds to it under an aggregate.
 fn guarded(source: &Arc<SharedRel>, schema: &Schema, options: &Options) -> Result<Arc<SharedRel>, PlanError> {
-    let Some(disclosure) = options.disclosure else { return Ok(source.clone()) };
-    if disclosure.clearance == Clearance::SelfService {
-        let why = "since whether its rows fit tells something about them";
-        let message = format!(
-            "refused by the disclosure policy: max_rows of {} needs a study, {why}",
-            stored(source).name
-        );
-        return Err(error(message, "make the table without max_rows, or ask a steward"));
-    }
+    let Some(disclosure) = needs_study(source, options)? else { return Ok(source.clone()) };
     let ids = &mut ColumnIds::default();
     let (rows, column) = (source.read_whole().duplicate(ids).0, ids.fresh(Type::Integer));
     let count = rows.aggregate(Vec::new(), vec![(column, Aggregate::count_rows())]);

@@ -13,10 +13,12 @@ use trefoil_schema::Schema;
 
 use super::statement::{Create, Statement};
 use super::{
-    Leases, Part, Reading, Shares, Table, assignment, cast, dropped, leases, legacy, lineage, listed, quoted,
-    readable, refresh, type_of, zoned,
+    Leases, Part, Reading, Shares, Table, assignment, cast, dropped, leases, legacy, lineage, listed,
+    readable, refresh, type_of, under_extract, zoned,
 };
-use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_TABLE};
+use crate::error::{
+    BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_OBJECT, UNDEFINED_TABLE,
+};
 use crate::session::{Network, read_only, schema_of};
 use crate::settings::Settings;
 use crate::sources;
@@ -44,8 +46,12 @@ impl Tables<'_> {
     ) -> Result<&'static str, Error> {
         match statement {
             Statement::Create(create) => {
-                let tag = if create.query.is_some() { "CREATE TABLE AS" } else { "CREATE TABLE" };
-                let lasting = (!create.is_temporary).then(|| create.name.clone());
+                let tag = match create.query {
+                    _ if create.is_extract => "CREATE EXTRACT",
+                    Some(_) => "CREATE TABLE AS",
+                    None => "CREATE TABLE",
+                };
+                let lasting = (!create.is_temporary && !create.is_extract).then(|| create.name.clone());
                 match (self.create(create, progress).await, lasting) {
                     (Err(error), Some(name)) => Err(self.with_way_back(&name, error)),
                     (created, _) => created.map(|()| tag),
@@ -63,6 +69,19 @@ impl Tables<'_> {
             }
             Statement::Refresh { names, keeps_sources } => {
                 self.refresh(names, keeps_sources).await.map(|()| "REFRESH TABLE")
+            }
+            Statement::Repair => self.repair().await.map(|()| "REPAIR TABLES"),
+            Statement::DropExtract { names, is_optional } => {
+                for name in BTreeSet::from_iter(names) {
+                    match self.own_extract(&name) {
+                        Err(error) if is_optional && error.code == UNDEFINED_OBJECT => {}
+                        extract => {
+                            self.shares.doubt(&extract?);
+                            block_in_place(|| self.views.remove(&name, &self.schema))?;
+                        }
+                    }
+                }
+                Ok("DROP EXTRACT")
             }
             Statement::Revert(name) => self.revert(&name).await.map(|()| "REVERT TABLE"),
             Statement::Index(name) => self.own(&name).map(|_| "CREATE INDEX"),
@@ -112,6 +131,15 @@ impl Tables<'_> {
     }
 
     pub fn own(&self, name: &str) -> Result<(View, Table), Error> {
+        let (view, table) = self.own_or_extract(name)?;
+        if view.is_extract() {
+            return Err(Error::new(BAD_QUERY, format!("\"{name}\" is an extract, and not a table"))
+                .with_hint("an extract takes REFRESH EXTRACT and DROP EXTRACT"));
+        }
+        Ok((view, table))
+    }
+
+    pub(super) fn own_or_extract(&self, name: &str) -> Result<(View, Table), Error> {
         match self.views.all()?.into_iter().find(|view| view.name == name) {
             Some(view) => match view.table.clone() {
                 Some(table) => Ok((view, table)),
@@ -129,7 +157,8 @@ impl Tables<'_> {
     }
 
     async fn create(&self, create: Create<'_>, progress: impl FnMut(Progress)) -> Result<(), Error> {
-        let Create { name, is_temporary, is_optional, columns, max_rows, query, with_data } = create;
+        let Create { name, is_extract, is_temporary, is_optional, columns, max_rows, query, with_data } =
+            create;
         let free = self.views.check_free(&name, &self.schema);
         let is_hiding = is_temporary
             && !self.views.is_temporary(&name)
@@ -140,7 +169,8 @@ impl Tables<'_> {
             Err(error)
                 if is_optional
                     && error.code == DUPLICATE_TABLE
-                    && is_temporary == self.views.is_temporary(&name) =>
+                    && is_temporary == self.views.is_temporary(&name)
+                    && is_extract == self.own_extract(&name).is_ok() =>
             {
                 return Ok(());
             }
@@ -151,6 +181,8 @@ impl Tables<'_> {
             snapshot,
             digest,
             max_rows,
+            is_extract,
+            is_set: false,
             join_rows,
             columns,
             is_declared: query.is_none(),
@@ -175,6 +207,7 @@ impl Tables<'_> {
                 is_never_null: false,
                 ..given
             }));
+            let reading = if is_extract { self.of_extract(reading, &mut table).await? } else { reading };
             if with_data {
                 let targets = table.own_targets();
                 self.add(&mut table, reading, targets, is_temporary).await?;
@@ -297,8 +330,19 @@ impl Tables<'_> {
         self.read_among(views, query).await
     }
 
-    /// A table has the date of the day on which it was filled.
+    /// The session's extract becomes a part of the query only if that reads a table under it. A list of codes has no snapshot.
     async fn read_among(&self, views: Vec<View>, query: &str) -> Result<Reading, Error> {
+        if let Some(extract) = self.settings.extract().filter(|_| cells(query).is_none()) {
+            let reading = self.read_dated(under_extract(views.clone(), Some(extract))?, query).await?;
+            if reading.found.saved.iter().any(|name| name == extract) {
+                return Ok(reading);
+            }
+        }
+        self.read_dated(views, query).await
+    }
+
+    /// A table has the date of the day on which it was filled.
+    async fn read_dated(&self, views: Vec<View>, query: &str) -> Result<Reading, Error> {
         let views = lineage::marked(views, self.views);
         // A list of constants needs no word from the parties.
         let known = cells(query).map(|_| &self.schema);
@@ -361,9 +405,9 @@ impl Tables<'_> {
     pub(super) async fn view_of(&self, name: &str, table: Table) -> Result<View, Error> {
         let schema = schema_of(&self.network.profile, table.snapshot).await?;
         let view = View::of_table(name, readable::sendable(table.definition(name))?, table, &schema)?;
-        let select = format!("SELECT * FROM {}", quoted(name));
-        let described =
-            views::describe(std::slice::from_ref(&view), &Text::new(&select)?, schema, false).await;
+        let (views, select) =
+            (under_extract(vec![view.clone()], view.is_extract().then_some(name))?, view.select("*"));
+        let described = views::describe(&views, &Text::new(&select)?, schema, false).await;
         Ok(View { columns: described.map_err(Error::without_place)?.0, ..view })
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{Table, quoted, refresh};
+use super::{Table, defines_extract, quoted, refresh};
 use crate::error::{Error, NOT_SUPPORTED};
 use crate::hidden;
 use crate::text::Text;
@@ -58,9 +58,9 @@ impl<'a> Spelled<'a> {
         text.from(start).strip_prefix("WITH ")?;
         let (mut copies, mut at) = (Vec::new(), start);
         while at == start || text.from(at).starts_with(", ") {
-            // `name [(columns)] AS [TABLE [WITH (options)]] (query)`
+            // `name [(columns)] AS [TABLE | EXTRACT] [WITH (options)] (query)`
             let mut open = after_list(at + 2).unwrap_or(at + 2) + 1;
-            open += usize::from(text.word(open) == "table");
+            open += usize::from(["table", "extract"].contains(&&*text.word(open)));
             open = if text.word(open) == "with" { after_list(open + 1)? } else { open };
             let end = after_list(open)?;
             copies.push(Copy { name: text.word(at + 1), definition: enclosed(at + 1..end)? });
@@ -143,7 +143,11 @@ impl<'a> Renewal<'a> {
             let source = (name.clone(), definition.ends_with(TEMPORARY));
             let is_own = (&*source.0, source.1) == (self.name, self.is_temporary);
             let views = if source.1 { &self.all } else { &lasting };
-            let Some(mut present) = present(views, &source)?.filter(|_| !is_own) else {
+            // A table that has taken an extract's name is not that source, nor the other way round.
+            let is_alike = |present: &Vec<View>| {
+                present.last().is_some_and(|it| it.is_extract() == defines_extract(name, definition))
+            };
+            let Some(mut present) = present(views, &source)?.filter(|it| !is_own && is_alike(it)) else {
                 // An `INSERT` or a `DELETE` may have read the table's own earlier rows, which have sources too.
                 let renewed = self.renewed(definition, gone.or((!is_own).then_some(name)))?;
                 listed.push((source, renewed));

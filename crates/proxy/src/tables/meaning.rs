@@ -8,7 +8,7 @@ use trefoil_sandbox::{self as sandbox, Work};
 use trefoil_schema::Schema;
 use trefoil_wire::Profile;
 
-use super::quoted;
+use super::{Table, quoted};
 use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::schema_of;
 use crate::sources::Sources;
@@ -43,7 +43,11 @@ pub(super) async fn check(profile: &Profile, table: &View, schema: &Arc<Schema>)
     let Some(why) = then.change(&under(schema), &text) else { return Ok(()) };
     // After a restore, its number may name a snapshot with another schema.
     if let Some(own) = own.filter(|own| then == under(own)) {
-        let sql = format!("WITH {definition} SELECT * FROM {}", quoted(name));
+        // An extract means what the table of its patients does.
+        let sql = match table.table.clone().filter(|_| table.is_extract()) {
+            Some(extract) => Table { is_extract: false, max_rows: None, ..extract }.rows(name),
+            None => format!("WITH {definition} SELECT * FROM {}", quoted(name)),
+        };
         let is_same = sandbox::run(&MeansTheSame { schemas: [own, schema.clone()], sql }).await;
         if is_same.map_err(|refusal| Error::of_query(refusal.into(), usize::MAX, ""))? {
             return Ok(());

@@ -4,12 +4,14 @@ mod assignment;
 mod change;
 mod delete;
 pub(crate) mod dropped;
+mod extract;
 mod leases;
 mod legacy;
 mod lineage;
 mod meaning;
 mod readable;
 mod refresh;
+mod repair;
 mod revert;
 mod shares;
 mod statement;
@@ -33,6 +35,7 @@ use crate::text::Text;
 use crate::views::{self, AFTER_QUERY, View};
 pub(crate) use assignment::{needs_cast, with_typed_parameters};
 pub(crate) use change::{Tables, with_typed_cells};
+pub(crate) use extract::{defines_extract, under_extract};
 pub(crate) use leases::{Leases, adopt};
 pub use leases::{settled_claims, tables_by_snapshot};
 pub use meaning::MeansTheSame;
@@ -50,6 +53,12 @@ pub struct Table {
     digest: Option<[u8; 32]>,
     /// Its room in shares, if it is stored.
     pub max_rows: Option<usize>,
+    /// Whether it is the cohort of an [`extract`]. Its definition says so.
+    #[serde(skip)]
+    pub(crate) is_extract: bool,
+    /// Whether it is the extract under which a query is being read.
+    #[serde(skip)]
+    is_set: bool,
     /// As it was set when the table was last filled.
     join_rows: Option<usize>,
     /// `is_never_null` stands for `NOT NULL`.
@@ -138,7 +147,8 @@ impl Table {
             format!("WITH (max_rows = {rows}{joins}) ")
         });
         let columns = listed(self.columns.iter().map(|column| quoted(&column.name)));
-        format!("{}({columns}) AS TABLE {options}({query}{AFTER_QUERY}", quoted(name))
+        let head = if self.is_extract { extract::HEAD.to_owned() } else { format!("({columns}) AS TABLE ") };
+        format!("{}{head}{options}({query}{AFTER_QUERY}", quoted(name))
     }
 
     fn own_targets(&self) -> Vec<(usize, String)> {
@@ -194,8 +204,18 @@ impl View {
     /// The text that has it stored in shares, if it is such a table.
     pub(crate) fn storing(&self) -> Option<String> {
         self.snapshot().and(self.table.as_ref()?.max_rows)?;
-        let query = format!("WITH {} SELECT COUNT(*) FROM {}", self.definition, quoted(&self.name));
-        Some(trefoil_client::query::storing(0, &query))
+        Some(trefoil_client::query::storing(
+            0,
+            &format!("WITH {} {}", self.definition, self.select("COUNT(*)")),
+        ))
+    }
+
+    /// A query that reads its definition. No query can name an extract.
+    fn select(&self, columns: &str) -> String {
+        match self.is_extract() {
+            true => "SELECT 1 AS patient".to_owned(),
+            false => format!("SELECT {columns} FROM {}", quoted(&self.name)),
+        }
     }
 }
 
@@ -240,8 +260,6 @@ impl Reading {
         };
         let read = Vec::from_iter(views.iter().filter(|view| found.saved.contains(&view.name)));
         leases::verify(profile, &read).await?;
-        let read =
-            Vec::from_iter(read.iter().filter_map(|view| Some((view.name.as_str(), view.snapshot()?))));
         let snapshot = common_snapshot(profile, &read, pinned, found.has_schema_table).await?;
         let (found, schema) =
             if snapshot.or(pinned) == tried { (found, schema) } else { survey(snapshot.or(pinned)).await? };
@@ -255,7 +273,8 @@ pub(crate) fn with_way_on(error: QueryError, snapshot: Option<u64>) -> QueryErro
         (QueryError::Failed(Failure::Refused(message)), Some(number))
             if message.contains(&format!("snapshot {number} ")) =>
         {
-            let help = "a saved table is of that snapshot. REFRESH TABLE name makes it again: on the newest, or after SET snapshot = N on that one";
+            let help = "a saved table or an extract is of that snapshot. If patients have withdrawn, REPAIR TABLES makes all of yours again \
+                        without them. REFRESH TABLE name makes one again: on the newest snapshot, or after SET snapshot = N on that one";
             QueryError::Sql { message, span: None, help: Some(help.to_owned()) }
         }
         (error, _) => error,
@@ -281,15 +300,17 @@ pub(crate) async fn snapshot_for(
 /// A query reads one snapshot, and reads the network's tables as they were only if it has been told to.
 async fn common_snapshot(
     profile: &Profile,
-    tables: &[(&str, u64)],
+    read: &[&View],
     pinned: Option<u64>,
     has_schema_table: bool,
 ) -> Result<Option<u64>, Error> {
-    let Some(&(name, snapshot)) = tables.first() else { return Ok(None) };
+    let tables = Vec::from_iter(read.iter().filter_map(|&view| Some((view, view.snapshot()?))));
+    let Some(&(first @ View { name, .. }, snapshot)) = tables.first() else { return Ok(None) };
     let refusal = |other: String| {
-        Error::new(NOT_SUPPORTED, format!("the table \"{name}\" is of snapshot {snapshot}, and {other}"))
+        let kind = if first.is_extract() { "extract" } else { "table" };
+        Error::new(NOT_SUPPORTED, format!("the {kind} \"{name}\" is of snapshot {snapshot}, and {other}"))
     };
-    if let Some((other, its)) = tables.iter().find(|table| table.1 != snapshot) {
+    if let Some((View { name: other, .. }, its)) = tables.iter().find(|table| table.1 != snapshot) {
         return Err(refusal(format!("\"{other}\" of snapshot {its}")).with_hint(format!(
             "a query reads one snapshot: REFRESH TABLE \"{name}\", \"{other}\" makes both again on the same"
         )));
@@ -301,7 +322,12 @@ async fn common_snapshot(
     if wanted == snapshot {
         return Ok(Some(snapshot));
     }
-    Err(refusal(format!("the query is on snapshot {wanted}")).with_hint(format!(
-        "to read all tables as they were then, write SET snapshot = {snapshot}, or give --snapshot {snapshot}; or REFRESH TABLE \"{name}\""
-    )))
+    let way_back = match RetentionClient::new(profile)?.is_retained(snapshot).await {
+        Ok(true) => format!(
+            "to read all tables as they were then, write SET snapshot = {snapshot}, or give --snapshot {snapshot}"
+        ),
+        _ => "that snapshot cannot be read now. If patients have withdrawn, write REPAIR TABLES".to_owned(),
+    };
+    let refusal = refusal(format!("the query is on snapshot {wanted}"));
+    Err(refusal.with_hint(format!("{way_back}; or REFRESH TABLE \"{name}\"")))
 }

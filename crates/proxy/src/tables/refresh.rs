@@ -42,7 +42,7 @@ impl Tables<'_> {
     pub(super) async fn refresh(&self, names: Vec<String>, keeps_sources: bool) -> Result<(), Error> {
         let (profile, mut chosen) = (&self.network.profile, self.settings.snapshot());
         for name in &sources_first(names, &self.views.all()?) {
-            let (old, mut table) = self.own(name)?;
+            let (old, mut table) = self.own_or_extract(name)?;
             let stays = self.stays_on_its_snapshot(&table).await?;
             let mut renewal = Renewal::new(name, &table, self.views, stays && table.snapshot != chosen)?;
             let mut parts = table.parts.clone();
@@ -66,7 +66,12 @@ impl Tables<'_> {
                 // A source may have been made again just because of the change of the schema.
                 if unchanged.is_err() {
                     let definition = table.definition(name);
-                    meaning::check(profile, &View { definition, ..old.clone() }, &schema).await?;
+                    let renewed = View {
+                        definition,
+                        table: Some(Table { snapshot: old.snapshot(), ..table.clone() }),
+                        ..old.clone()
+                    };
+                    meaning::check(profile, &renewed, &schema).await?;
                 }
                 self.check_sources(&renewal, &table, [earlier.as_ref().unwrap_or(&schema), &schema]).await?;
             }

@@ -1,9 +1,9 @@
-//! The statements that make, fill and drop saved tables.
+//! The statements that make, fill and drop saved tables and extracts.
 
 use std::borrow::Cow;
 
 use trefoil_sandbox::planning::TableColumn;
-use trefoil_sql::MAX_ROWS;
+use trefoil_sql::{MAX_EXTRACT_ROWS, MAX_ROWS};
 
 use super::change::cells;
 use super::delete::rows_left;
@@ -28,7 +28,12 @@ pub enum Statement<'a> {
         /// Whether the tables and views that they were made from are read as they were then.
         keeps_sources: bool,
     },
+    Repair,
     Revert(String),
+    DropExtract {
+        names: Vec<String>,
+        is_optional: bool,
+    },
     Drop {
         names: Vec<String>,
         is_optional: bool,
@@ -39,6 +44,7 @@ pub enum Statement<'a> {
 
 pub struct Create<'a> {
     pub name: String,
+    pub is_extract: bool,
     pub is_temporary: bool,
     pub is_optional: bool,
     /// Before a query they have only names.
@@ -55,14 +61,16 @@ impl<'a> Statement<'a> {
         match words.take(&["create"]) {
             true => {
                 words.lifetime();
-                ["table", "index", "unique"].iter().any(|kind| words.take(&[kind]))
+                ["table", "extract", "index", "unique"].iter().any(|kind| words.take(&[kind]))
             }
             false => {
                 words.take(&["insert"])
                     || words.take(&["delete", "from"])
                     || words.take(&["truncate"])
-                    || words.take(&["drop", "table"])
-                    || words.take(&["refresh", "table"])
+                    || ["drop", "refresh"]
+                        .iter()
+                        .any(|verb| words.take(&[verb, "table"]) || words.take(&[verb, "extract"]))
+                    || words.take(&["repair"])
                     || words.take(&["revert", "table"])
             }
         }
@@ -85,7 +93,15 @@ impl<'a> Statement<'a> {
             return Ok(Statement::Delete { name, condition });
         } else if words.take(&["truncate", "table"]) || words.take(&["truncate"]) {
             return words.names().map(Statement::Truncate);
-        } else if words.take(&["refresh", "table"]) {
+        } else if words.take(&["repair"]) {
+            let is_whole = words.take(&["tables"]) && words.rest().is_empty();
+            return is_whole
+                .then_some(Statement::Repair)
+                .ok_or_else(|| Error::new(BAD_QUERY, "write REPAIR TABLES"));
+        } else if words.take(&["drop", "extract"]) {
+            let is_optional = words.take(&["if", "exists"]);
+            return Ok(Statement::DropExtract { names: words.names()?, is_optional });
+        } else if words.take(&["refresh", "table"]) || words.take(&["refresh", "extract"]) {
             let (names, keeps_sources) = (words.listed_names()?, words.take(&["keep", "sources"]));
             return words.end().map(|()| Statement::Refresh { names, keeps_sources });
         } else if words.take(&["revert", "table"]) {
@@ -205,6 +221,9 @@ impl<'a> Words<'_, 'a> {
             );
         }
         let is_temporary = self.take(&["create"]) && self.lifetime();
+        if self.take(&["extract"]) {
+            return self.extract(is_temporary);
+        }
         self.take(&["table"]).then_some(()).ok_or_else(usage)?;
         let (is_optional, name) = (self.take(&["if", "not", "exists"]), self.name()?);
         let columns = self.list().unwrap_or_default();
@@ -227,7 +246,36 @@ impl<'a> Words<'_, 'a> {
         {
             return Err(usage());
         }
-        Ok(Create { name, is_temporary, is_optional, columns, max_rows, query: body, with_data })
+        Ok(Create {
+            name,
+            is_extract: false,
+            is_temporary,
+            is_optional,
+            columns,
+            max_rows,
+            query: body,
+            with_data,
+        })
+    }
+
+    /// `[IF NOT EXISTS] name WITH (max_rows = N) AS query`. Its room is exactly what is asked for.
+    fn extract(&mut self, is_temporary: bool) -> Result<Create<'a>, Error> {
+        let usage = || Error::new(BAD_QUERY, "write CREATE EXTRACT name WITH (max_rows = N) AS query");
+        let (is_optional, name) = (self.take(&["if", "not", "exists"]), self.name()?);
+        let options = self.take(&["with"]).then(|| self.list()).flatten();
+        let options = options.filter(|_| self.take(&["as"]) && !is_temporary).ok_or_else(usage)?;
+        let (max_rows, query) =
+            (Some(stated_rows(&options, *MAX_EXTRACT_ROWS.end())?), Some(query(self.rest())?));
+        Ok(Create {
+            name,
+            is_extract: true,
+            is_temporary,
+            is_optional,
+            columns: Vec::new(),
+            max_rows,
+            query,
+            with_data: true,
+        })
     }
 }
 
@@ -309,6 +357,10 @@ fn column(item: &str) -> Result<TableColumn, Error> {
 
 /// The parties see it, so it is rounded up.
 fn max_rows(options: &[&str]) -> Result<usize, Error> {
+    Ok(stated_rows(options, *MAX_ROWS.end())?.next_power_of_two().max(*MAX_ROWS.start()))
+}
+
+fn stated_rows(options: &[&str], most: usize) -> Result<usize, Error> {
     let rows = match options {
         [only]
             if let Ok(text) = Text::new(only)
@@ -317,13 +369,10 @@ fn max_rows(options: &[&str]) -> Result<usize, Error> {
         {
             text.list_from(2).and_then(|rows| rows.parse::<usize>().ok())
         }
-        _ => return Err(Error::new(NOT_SUPPORTED, "a table's only option is max_rows = N")),
+        _ => return Err(Error::new(NOT_SUPPORTED, "the only option is max_rows = N")),
     };
-    let rows = rows.filter(|rows| (1..=*MAX_ROWS.end()).contains(rows));
-    let rows = rows.ok_or_else(|| {
-        Error::new(BAD_QUERY, format!("max_rows is a whole number from 1 to {}", MAX_ROWS.end()))
-    })?;
-    Ok(rows.next_power_of_two().max(*MAX_ROWS.start()))
+    let rows = rows.filter(|rows| (1..=most).contains(rows));
+    rows.ok_or_else(|| Error::new(BAD_QUERY, format!("max_rows is a whole number from 1 to {most}")))
 }
 
 #[cfg(test)]
@@ -354,6 +403,12 @@ mod tests {
             "CREATE TABLE t AS WITH DATA",
             "CREATE TABLE other.t AS SELECT 1",
             "CREATE TABLE",
+            "CREATE EXTRACT e AS SELECT 1",
+            "CREATE EXTRACT e (id) WITH (max_rows = 9) AS SELECT 1",
+            "CREATE EXTRACT e WITH (max_rows = 0) AS SELECT 1",
+            "CREATE EXTRACT e WITH (max_rows = 9) AS SELECT 1) UNION (SELECT 2",
+            "CREATE TEMP EXTRACT e WITH (max_rows = 9) AS SELECT 1",
+            "REPAIR TABLES t",
             "CREATE INDEX i",
             "CREATE INDEX ON t (a) TRUNCATE t",
             "INSERT t SELECT 1",

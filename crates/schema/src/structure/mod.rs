@@ -107,7 +107,7 @@ impl Structure {
         unnumbered(self) == unnumbered(other)
     }
 
-    fn dataset_numbers(&mut self) -> impl Iterator<Item = &mut usize> {
+    pub(crate) fn dataset_numbers(&mut self) -> impl Iterator<Item = &mut usize> {
         [&mut self.dataset].into_iter().chain(&mut self.switches)
     }
 }

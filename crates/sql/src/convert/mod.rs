@@ -265,7 +265,7 @@ impl<'a> Converter<'a> {
         if let Some(saved) = self.saved(name) {
             return Ok(saved);
         }
-        self.sources.has_schema_table = true;
+        self.note_schema_table();
         if let Some(why) = self.schema.why_unknown(name) {
             return Err(SqlError::new(format!("the rows of {name} are not known: the schema has {why}"))
                 .help("ask the network's operators to change the schema"));
@@ -291,7 +291,7 @@ impl<'a> Converter<'a> {
         let Some(listed) = self.schema.reference(name).filter(|public| !public.is_in_vocabulary) else {
             let mut rel = Rel::Scan { table: number, columns: columns.into_iter().zip(0..).collect() };
             self.materialize(&mut rel, &mut values);
-            return Ok((rel, values));
+            return Ok((self.under_extract(number, rel, &values), values));
         };
         values.iter_mut().zip(&columns).for_each(|(value, &id)| value.scalar = id.into());
         let constant = |(datum, column): (&Datum, &schema::Column)| match datum {

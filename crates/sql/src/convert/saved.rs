@@ -89,9 +89,7 @@ impl<'a> Converter<'a> {
         Some(&self.definitions[number])
     }
 
-    /// A use of that table.
-    pub(super) fn saved(&mut self, name: &str) -> Option<(Rel, Vec<Typed>)> {
-        let Definition { name, relation } = self.definition(name)?;
+    fn note_source(&mut self, Definition { name, relation, .. }: &Definition) {
         if !self.sources.saved.contains(name) {
             self.sources.saved.push(name.clone());
         }
@@ -101,6 +99,45 @@ impl<'a> Converter<'a> {
                 self.sources.stored.push(source.clone());
             }
         }
+    }
+
+    /// Notes that one of the schema's tables is read. Under an extract, even a table without patients is read on that
+    /// extract's snapshot, and fails with it.
+    pub(super) fn note_schema_table(&mut self) {
+        match self.definitions.iter().find(|it| it.is_extract) {
+            Some(extract) => self.note_source(extract),
+            None => self.sources.has_schema_table = true,
+        }
+    }
+
+    /// Leaves only the extract's patients among the `rows` of a `table`, whose columns have these `values`.
+    pub(super) fn under_extract(&mut self, table: usize, rows: Rel, values: &[Typed]) -> Rel {
+        let patient = self.schema.tables.get(table).and_then(|table| table.patient_column());
+        let Some((extract, patient)) = self.definitions.iter().find(|it| it.is_extract).zip(patient) else {
+            return rows;
+        };
+        let Rel::Shared { source: cohort, .. } = &extract.relation.rel else {
+            unreachable!("a cohort is stored")
+        };
+        let ids = &mut ColumnIds::default();
+        let (own, names) = rows.duplicate(ids);
+        let source =
+            extract::rows_of(cohort, (table, own, values[patient].scalar.clone().rename(&names)), ids);
+        Rel::Shared { source, columns: rows.columns().into_iter().map(|id| (id, names[&id])).collect() }
+    }
+
+    /// A use of that table.
+    pub(super) fn saved(&mut self, name: &str) -> Option<(Rel, Vec<Typed>)> {
+        let definition @ Definition { relation, .. } = self.definition(name)?;
+        // Only its own stand-in query names an extract, and that has no rows.
+        if definition.is_extract {
+            let id = self.ids.fresh(Type::Integer);
+            return Some((
+                Rel::Values { columns: vec![id], rows: Vec::new() },
+                vec![Scalar::from(id).into()],
+            ));
+        }
+        self.note_source(definition);
         let (mut rel, names) = relation.rel.duplicate(&mut self.ids);
         let renamed = |value: &Typed| Typed { scalar: value.scalar.clone().rename(&names), kind: value.kind };
         let mut values = Vec::from_iter(relation.values.iter().map(renamed));

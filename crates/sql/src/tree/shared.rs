@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use trefoil_schema::Schema;
 
 use super::{ColumnIds, ColumnSet, Rel};
-use crate::Stored;
+use crate::{Stored, StoredKind};
 
 /// The rows that several [`Rel::Shared`] read.
 #[derive(Debug)]
@@ -30,22 +30,26 @@ pub struct SharedRel {
     /// What has been asked of `rel` so far. To find it out at each use would take as long as to make the copies.
     not_null: OnceLock<ColumnSet>,
     unique_on: Mutex<BTreeMap<ColumnSet, bool>>,
+    digest: OnceLock<[u8; 32]>,
+    /// Outputs that no two rows agree on, though `rel` does not show it.
+    key: Option<ColumnSet>,
 }
 
 impl SharedRel {
     /// The `number` tells it from the others of its query.
     pub fn new(number: usize, rel: Rel, outputs: ColumnSet) -> Arc<SharedRel> {
-        SharedRel::with(number, rel, outputs, None)
+        Arc::new(SharedRel::with(number, rel, outputs, None))
+    }
+
+    /// The same, where the caller knows that no two rows agree on a `key`, whatever the data.
+    pub fn unique_on(key: ColumnSet, number: usize, rel: Rel, outputs: ColumnSet) -> Arc<SharedRel> {
+        Arc::new(SharedRel { key: Some(key), ..SharedRel::with(number, rel, outputs, None) })
     }
 
     /// The table that holds the rows of `rel`.
     pub fn stored(rel: Rel, stored: Stored) -> Arc<SharedRel> {
-        SharedRel::with(
-            usize::MAX - stored.place,
-            rel,
-            stored.columns.iter().copied().collect(),
-            Some(stored),
-        )
+        let outputs = stored.columns.iter().copied().collect();
+        Arc::new(SharedRel::with(usize::MAX - stored.place, rel, outputs, Some(stored)))
     }
 
     /// A use of all its outputs, under their own ids.
@@ -53,9 +57,22 @@ impl SharedRel {
         Rel::Shared { source: self.clone(), columns: self.outputs.iter().map(|&id| (id, id)).collect() }
     }
 
-    fn with(number: usize, rel: Rel, outputs: ColumnSet, stored: Option<Stored>) -> Arc<SharedRel> {
-        let (size, depth, (not_null, unique_on)) = (rel.copied_size(), rel.depth(), Default::default());
-        Arc::new(SharedRel { number, rel, outputs, stored, size, depth, not_null, unique_on })
+    fn with(number: usize, rel: Rel, outputs: ColumnSet, stored: Option<Stored>) -> SharedRel {
+        // However large its cohort is, a table counts once under an extract.
+        let is_leaf = stored.as_ref().is_some_and(|it| it.kind == StoredKind::ExtractedRows);
+        let (size, depth) = if is_leaf { (1, 0) } else { (rel.copied_size(), rel.depth()) };
+        let (not_null, unique_on, digest) = Default::default();
+        SharedRel { number, rel, outputs, stored, size, depth, not_null, unique_on, digest, key: None }
+    }
+
+    /// What it is, if it is stored.
+    pub fn kind(&self) -> Option<StoredKind> {
+        self.stored.as_ref().map(|stored| stored.kind)
+    }
+
+    /// The planner's name for its rows, which `find` works out once.
+    pub fn digest(&self, find: impl FnOnce() -> [u8; 32]) -> [u8; 32] {
+        *self.digest.get_or_init(find)
     }
 
     /// See [`Rel::not_null`].
@@ -65,6 +82,9 @@ impl SharedRel {
 
     /// See [`Rel::is_unique_on`].
     pub(crate) fn is_unique_on(&self, columns: ColumnSet) -> bool {
+        if self.key.as_ref().is_some_and(|key| key.is_subset(&columns)) {
+            return true;
+        }
         let mut known = self.unique_on.lock().unwrap_or_else(PoisonError::into_inner);
         *known.entry(columns).or_insert_with_key(|columns| self.rel.is_unique_on(columns))
     }
@@ -107,6 +127,7 @@ impl Rel {
     }
 
     /// What `combine` makes of the root, given what it has made of the inputs. A shared relation is gone through once.
+    /// The cohort of an extract is a leaf.
     pub fn fold<T: Copy>(&self, combine: &dyn Fn(&Rel, &[T]) -> T) -> T {
         self.fold_once(&mut BTreeMap::new(), combine)
     }
@@ -117,6 +138,9 @@ impl Rel {
                 self.inputs().into_iter().map(|input| input.fold_once(done, combine)).collect();
             return combine(self, &inputs);
         };
+        if source.kind() == Some(StoredKind::Cohort) {
+            return combine(self, &[]);
+        }
         if !done.contains_key(&source.number) {
             let folded = source.rel.fold_once(done, combine);
             done.insert(source.number, folded);
@@ -126,15 +150,16 @@ impl Rel {
 
     /// The tree with a copy in place of each use of a shared relation, unless that is stored.
     pub fn with_copies(self, ids: &mut ColumnIds) -> Rel {
-        self.with_copies_of(|source| source.stored.is_none(), ids)
+        self.with_copies_of(&|source| source.stored.is_none(), ids)
     }
 
     /// The same for the stored ones too.
     pub fn with_definitions(self, ids: &mut ColumnIds) -> Rel {
-        self.with_copies_of(|_| true, ids)
+        self.with_copies_of(&|_| true, ids)
     }
 
-    fn with_copies_of(self, is_copied: fn(&SharedRel) -> bool, ids: &mut ColumnIds) -> Rel {
+    /// The same for some shared relations, and within their copies too.
+    pub fn with_copies_of(self, is_copied: &dyn Fn(&SharedRel) -> bool, ids: &mut ColumnIds) -> Rel {
         self.rewrite(&mut |node| {
             let Rel::Shared { source, columns } = &node else { return node };
             if !is_copied(source) {
@@ -164,7 +189,8 @@ impl Rel {
             if !done.contains_key(&source.number) {
                 let rel = source.rel.clone().map_shared_once(done, change);
                 let rel = change(rel, &source.outputs);
-                done.insert(source.number, SharedRel::new(source.number, rel, source.outputs.clone()));
+                let changed = SharedRel::with(source.number, rel, source.outputs.clone(), None);
+                done.insert(source.number, Arc::new(SharedRel { key: source.key.clone(), ..changed }));
             }
             Rel::Shared { source: done[&source.number].clone(), columns }
         })

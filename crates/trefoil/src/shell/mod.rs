@@ -23,6 +23,9 @@ const HELP: &str = r"SELECT ...;                    ask a query; Tab completes, 
 EXPLAIN SELECT ...;            its plan and its cost, without running it
 CREATE VIEW name AS ...;       name a query for later; with TEMPORARY, for this run alone
 CREATE TABLE name AS ...;      save a cohort as it is now; WITH (max_rows = N) before AS keeps it in shares
+CREATE EXTRACT name WITH (max_rows = N) AS SELECT ...;
+                               keep all rows of a cohort's patients in shares
+SET extract = 'name';          read only those patients, until RESET extract
 SET small_cells = 'suppress';  mask small cells, where the policy would withhold the answer
 SET snapshot = N;              read a kept snapshot, until RESET snapshot
 \d                             list the tables and views
@@ -126,7 +129,8 @@ impl Shell {
             vec![table.name.clone(), kind.to_owned(), order.join(", ")]
         });
         let views = self.session.views()?.into_iter().map(|view| {
-            let mut kind = if view.table.is_some() { "saved table" } else { "view" }.to_owned();
+            let kind = if view.table.is_some() { "saved table" } else { "view" };
+            let mut kind = if view.is_extract() { "extract" } else { kind }.to_owned();
             kind.extend(view.snapshot().map(|number| format!(" of snapshot {number}")));
             kind.extend(view.table.and_then(|table| table.max_rows).map(|rows| format!(", for {rows} rows")));
             vec![view.name, kind, String::new()]

@@ -9,6 +9,7 @@ use trefoil_protocol::audit::Question;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::query::Refusal;
 use trefoil_protocol::retention::{Prerequisites, Standing, Ticket};
+use trefoil_protocol::tables::may_read_stored;
 use trefoil_sandbox::permit::Permit;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
@@ -17,7 +18,6 @@ use super::run::Peers;
 use super::{Record, Slot, name_of};
 use crate::audit::now_s;
 use crate::ledger::Pinned;
-use crate::query::tables::may_read_stored;
 use crate::query::{Queries, Query};
 
 /// A corrupt party can say that it has lost a result as often as it likes.

@@ -1,4 +1,4 @@
-//! The shares of saved tables. They are a cache: a party may delete them at any time, and a client then has them made
+//! The shares of saved tables and extracts. They are a cache: a party may delete them at any time, and a client then has them made
 //! again. crates/coordinator/README.md has the argument.
 
 #[cfg(test)]
@@ -17,7 +17,7 @@ use trefoil_protocol::retention::Ticket;
 use trefoil_protocol::tables::{TableShares, TableTerms, has_stored};
 use trefoil_records::{Body, StoredTable};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Dataset, Folder, Position, StoreError, decode, encode};
+use trefoil_store::{Dataset, Digest, Folder, Position, StoreError, decode, encode};
 
 use super::{Queries, Query};
 use crate::audit::DAY_S;
@@ -61,11 +61,6 @@ impl Claims {
         all.push(Arc::downgrade(&claim));
         Ok(claim)
     }
-}
-
-/// Most queries name no stored table, and need not have the store listed.
-pub(super) fn may_read_stored(sql: &str) -> bool {
-    sql.to_lowercase().contains("max_rows")
 }
 
 /// The most that a dataset takes at one party. Two shares in three are stored as seeds.
@@ -112,6 +107,15 @@ impl Queries {
             self.ledger.missing(&Vec::from_iter(tables.iter().map(|it| it.dataset.clone()))).await?;
         let whole = tables.into_iter().filter(|it| missing.iter().all(|id| id.folder != it.dataset.folder));
         Ok(whole.filter_map(|it| Some((it.id, (decode(&it.layout)?, it.dataset)))).collect())
+    }
+
+    /// The planner's names for those, on the snapshot with this number.
+    pub(super) async fn table_ids(&self, researcher: &str, number: u64) -> Result<Vec<Digest>, Failure> {
+        let Some(digest) = self.ledger.snapshot_name(number).and_then(|name| name.digest) else {
+            return Ok(Vec::new());
+        };
+        let tables = self.readable_tables(researcher, Position { number, digest: Digest(digest) }).await?;
+        Ok(tables.into_keys().map(Digest).collect())
     }
 
     /// Notes the folders that a job reads, and checks that there is room for the table that it makes.
