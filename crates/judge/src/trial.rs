@@ -134,9 +134,8 @@ impl Oracle {
 
     /// Runs `sql` under the extract of a `cohort`. PostgreSQL runs it on tables that have only the rows of those patients.
     pub fn judge_under_extract(&mut self, cohort: &str, sql: &str) -> Result<Verdict> {
-        let theirs =
-            with_cohort_written_out(&self.schema, cohort, "AS MATERIALIZED", &sql.replace(STORED, "AS"));
-        self.judge_by(&under_extract(cohort, 1 << 14, sql), &theirs)
+        let theirs = with_cohort_written_out(&self.schema, cohort, "AS MATERIALIZED", sql);
+        self.judge_by(&under_extract(cohort, 1 << 14, sql), &theirs.replace(STORED, "AS"))
     }
 
     /// Runs `sql` in the engine, and `theirs` in PostgreSQL.

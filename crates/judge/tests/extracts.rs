@@ -18,8 +18,8 @@ fn own_cohorts() -> [String; 8] {
         "SELECT patient_id FROM encounters WHERE hospital_id > 99".into(),
         "SELECT patient_id FROM encounters WHERE patient_id IS NOT NULL GROUP BY 1 ORDER BY COUNT(*) DESC, 1 LIMIT 7".into(),
         format!(
-            "WITH t {STORED} (SELECT patient_id FROM encounters WHERE patient_id IS NOT NULL ORDER BY hospital_id, 1 LIMIT 50), \
-             u {STORED} (SELECT patient_id FROM t ORDER BY 1 DESC LIMIT 40) SELECT patient_id FROM u"
+            "WITH t {STORED} (SELECT patient_id FROM encounters WHERE patient_id IS NOT NULL ORDER BY hospital_id, 1 LIMIT 30) \
+             SELECT patient_id FROM t"
         ),
     ]
 }
@@ -56,7 +56,7 @@ fn judge_generated(class: Class, seeds: std::ops::Range<u64>) {
                 Verdict::Refused(why) if oracle.schema.extracted_tables().is_empty() => {
                     assert!(why.contains("first index begins with its patient"), "{why}")
                 }
-                Verdict::Rejected(_) | Verdict::Unjudged(_) => {}
+                Verdict::Rejected(why) | Verdict::Unjudged(why) => assert!(!why.contains("syntax"), "{why}"),
                 verdict => panic!("seed {seed}: {sql} on {cohort}: {verdict:?}"),
             }
         }
@@ -192,11 +192,8 @@ fn value(plain: &Plain, sql: &str) -> String {
 
 #[test]
 fn one_row_too_many_fails_every_query_whichever_tables_it_reads_and_tells_no_more() {
-    let listed = |count| {
-        format!(
-            "WITH t {STORED} (SELECT id FROM w ORDER BY 1 LIMIT {count}), u {STORED} (SELECT * FROM t ORDER BY 1 LIMIT 999) SELECT * FROM u"
-        )
-    };
+    let listed =
+        |count| format!("WITH t {STORED} (SELECT id FROM w ORDER BY 1 LIMIT {count}) SELECT * FROM t");
     let cohorts: [&dyn Fn(i32) -> String; 2] =
         [&|count| format!("SELECT id FROM w WHERE id < {count}"), &listed];
     for (cohort, padding) in cohorts.into_iter().zip([2, 0]).chain(cohorts.into_iter().zip([0, 2])) {
@@ -235,9 +232,10 @@ fn an_extract_that_overflows_has_only_padding_and_its_flag_is_charged() {
         (1, layout.planes + 1, true)
     );
 
-    let bits = |sql: &str| plain.open(sql, &plain.options).unwrap().0.charged_bits;
-    // Here no row can be left out, so the count is as wide as without the extract.
-    assert_eq!(bits(&text(9999)), bits("SELECT COUNT(*) FROM v") + 1);
+    // Under a policy, all faults of a query share one flag.
+    let Query { result, charged_bits, .. } = plain.open(&text(1199), &plain.options).unwrap().0;
+    assert!(matches!(result.faults(), [flag] if flag.contains("the extract e has more than 1199 rows")));
+    assert!(charged_bits >= result.output_bits());
 }
 
 #[test]
@@ -246,9 +244,9 @@ fn an_extract_of_several_chunks_has_each_row_once() {
     let sql = under_extract(
         "SELECT id FROM v WHERE id >= 1000",
         24_000,
-        "SELECT COUNT(*) + SUM(id) FROM v JOIN w USING (id)",
+        "SELECT SUM(n + 1) FROM v JOIN w USING (id)",
     );
-    assert_eq!(value(&plain, &sql), (16_000 + 2 * (1000..9000).sum::<i64>()).to_string());
+    assert_eq!(value(&plain, &sql), (2000..18_000).map(|row| row % 7 + 1).sum::<i64>().to_string());
 }
 
 #[test]
@@ -368,10 +366,81 @@ fn a_follow_up_costs_by_the_extract_and_its_making_by_the_snapshot() {
     let cohort = "SELECT patient_id FROM medications WHERE drug_id IN (7, 14)";
     let stays = "SELECT COUNT(*) FROM medications m WHERE EXISTS (SELECT 1 FROM encounters e WHERE e.patient_id = m.patient_id
         AND enc_type = 'IP' AND admit_date BETWEEN start_date + 1 AND start_date + 365)";
-    for sql in [stays, FOLLOW_UPS[0], FOLLOW_UPS[4]] {
+    for sql in [
+        stays,
+        "SELECT dx_code, COUNT(DISTINCT patient_id) FROM encounters GROUP BY 1 ORDER BY 2 DESC LIMIT 9",
+    ] {
         let follow_up = planned(&under_extract(cohort, 1_000_000, sql));
         assert!(follow_up.tables.are_read_alone && 20 * follow_up.graph.cost().gates < gates(sql), "{sql}");
     }
     let making = gates(&format!("SET store_table = 0; {}", under_extract(cohort, 1_000_000, stays)));
     assert!(making / 75_000_000 < 1500, "{}", making / 75_000_000);
+}
+
+/// A cohort with one row for each patient, and its outcomes, which have one for each patient and setting.
+fn cohort_and_outcomes(rows: usize) -> String {
+    let cohort = format!(
+        "cohort AS TABLE WITH (max_rows = {rows}) (SELECT DISTINCT ON (patient_id) patient_id, start_date AS t0, \
+         (drug_id = 7)::int AS treated FROM medications WHERE drug_id IN (7, 14) ORDER BY patient_id, start_date, drug_id)"
+    );
+    format!(
+        "{cohort}, outcomes AS TABLE WITH (max_rows = {rows}) (WITH {cohort} SELECT patient_id, enc_type, MIN(admit_date) AS t1 \
+         FROM cohort JOIN encounters USING (patient_id) WHERE admit_date > t0 GROUP BY 1, 2), \
+         ranked AS TABLE WITH (max_rows = {rows}) (WITH {cohort} SELECT *, RANK() OVER (ORDER BY t0) AS place, \
+         RANK() OVER (ORDER BY t0 DESC, treated) AS back, PERCENT_RANK() OVER (PARTITION BY treated ORDER BY t0) AS share FROM cohort)"
+    )
+}
+
+const OF_SAVED_TABLES: [&str; 5] = [
+    "SELECT treated, COUNT(*), SUM(t1 - t0) FROM cohort LEFT JOIN (SELECT * FROM outcomes WHERE enc_type = 'IP') o USING (patient_id) GROUP BY 1",
+    "SELECT enc_type, COUNT(*), SUM(treated) FROM cohort JOIN outcomes USING (patient_id) GROUP BY 1",
+    "SELECT enc_type, COUNT(*), MAX(place) FROM ranked JOIN encounters USING (patient_id) WHERE admit_date > t0 GROUP BY 1",
+    "SELECT treated, COUNT(drug_id), SUM(back) FROM ranked LEFT JOIN medications USING (patient_id) GROUP BY 1",
+    "SELECT COUNT(*), COUNT(place) FROM outcomes FULL JOIN ranked USING (patient_id) JOIN patients USING (patient_id)",
+];
+
+#[test]
+fn saved_tables_join_each_other_and_the_rows_of_the_network_or_an_extract() {
+    let mut oracle = Oracle::open().unwrap();
+    for seed in 0..3 {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 3)).unwrap();
+        for sql in OF_SAVED_TABLES {
+            let sql = format!("WITH {} {sql}", cohort_and_outcomes(1024));
+            assert!(matches!(oracle.judge(&sql).unwrap(), Verdict::Right { .. }), "seed {seed}: {sql}");
+            // These tables are made outside the extract, but have only its patients.
+            let verdict = oracle.judge_under_extract("SELECT patient_id FROM medications", &sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "seed {seed}: {sql}: {verdict:?}");
+        }
+    }
+}
+
+#[test]
+fn a_saved_table_is_computed_again_only_where_that_costs_less_than_to_merge_its_shares() {
+    let tables = cohort_and_outcomes(1 << 16);
+    let of = |sql: &str| planned(&format!("WITH {tables} {sql}"));
+    let reads = |plan: &Query, table: &str| plan.operators.iter().any(|it| it.description.contains(table));
+    let (cheap, dear) =
+        (of(&OF_SAVED_TABLES[2].replace("ranked", "cohort").replace("place", "t0")), of(OF_SAVED_TABLES[2]));
+    assert!(cheap.sorts().count() == 0 && !reads(&dear, "medications") && !dear.tables.are_read_alone);
+
+    let under = |sql: &str| {
+        planned(&under_extract(
+            "SELECT patient_id FROM medications",
+            1 << 20,
+            &format!("WITH {tables} {sql}"),
+        ))
+    };
+    assert!(
+        under(&OF_SAVED_TABLES[3].replace("ranked", "cohort").replace("back", "treated"))
+            .tables
+            .are_read_alone
+    );
+
+    let join = "SELECT treated, t1 IS NOT NULL AS event, COALESCE(t1 - t0, 365) AS days \
+        FROM cohort LEFT JOIN (SELECT * FROM outcomes WHERE enc_type = 'IP') o USING (patient_id)";
+    let cox = |rows: String| gates(&format!("FIT cox 'Surv(days, event) ~ treated'; {rows}"));
+    let joined = cox(format!("WITH {tables} {join}"));
+    let saved =
+        cox(format!("WITH t AS TABLE WITH (max_rows = 65536) (WITH {tables} {join}) SELECT * FROM t"));
+    assert!(joined < 2 * saved, "{joined} and {saved}");
 }

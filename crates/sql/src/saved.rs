@@ -54,6 +54,13 @@ pub(crate) struct Definition {
     pub relation: Relation,
 }
 
+impl Definition {
+    /// Its patients, if it is an extract.
+    pub fn cohort(&self) -> Option<&Arc<SharedRel>> {
+        self.relation.sources.stored.first().filter(|_| self.is_extract)
+    }
+}
+
 /// What a query names, whether or not its normal form still reads it.
 #[derive(Clone, Debug, Default)]
 pub struct Sources {
@@ -61,6 +68,8 @@ pub struct Sources {
     pub saved: Vec<String>,
     /// The stored ones, without those inside other stored ones.
     pub stored: Vec<Arc<SharedRel>>,
+    /// The cohort of the extract that it is read under, even if it reads no table.
+    pub extract: Option<Arc<SharedRel>>,
     /// Whether it names a table of the schema outside any saved table, and under no extract.
     pub has_schema_table: bool,
     /// Whether a saved table in it is a list of codes from the vocabulary, which a planned tree may hold as constants.
@@ -184,7 +193,9 @@ impl<'a> Reader<'a> {
             Rel::Scan { table, .. } => usize::from(*table < self.schema.tables.len()),
             _ => inputs.iter().copied().fold(0, usize::saturating_add),
         });
-        if secret_tables > MAX_TABLES || relation.rel.copied_size() > MAX_LEAVES {
+        // The leaves do not count the cohort of an extract at each use.
+        let leaves = relation.rel.copied_size();
+        if secret_tables.min(leaves) > MAX_TABLES || leaves > MAX_LEAVES {
             let why =
                 format!("with all that it is made from written out, {name} reads over {MAX_TABLES} tables");
             return Err(SqlError::new(why));

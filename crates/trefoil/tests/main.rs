@@ -13,6 +13,7 @@ mod corrections;
 mod dropped_tables;
 mod endings;
 mod enrolment;
+mod extracts;
 mod faults;
 mod faults_in_turn;
 mod keeping;

@@ -119,6 +119,21 @@ fn saved_tables_serve_psql_pandas_and_dbplyr() {
 }
 
 #[test]
+fn a_study_on_an_extract_runs_from_r_and_psql() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    Ended::of(proxy.client("Rscript").arg("extract.R")).succeeds();
+    assert!(!proxy.psql("\\dt").succeeds().contains("spenders"));
+    let counted = proxy.psql("SET extract = 'spenders'; SELECT COUNT(*) FROM visits");
+    assert!(counted.stderr.contains("This answer is of snapshot 2."), "{counted:?}");
+    assert_eq!(counted.succeeds(), "2\n");
+    let copy = "\\copy (SELECT ward FROM visits ORDER BY day) TO STDOUT CSV";
+    let mut under_extract = proxy.client("psql");
+    under_extract.env("PGOPTIONS", "-c extract=spenders").args(["-XAt", "-c", copy]);
+    assert_eq!(Ended::of(&mut under_extract).succeeds(), "a\nicu\n");
+}
+
+#[test]
 fn the_rows_that_r_drops_before_its_new_ones_are_refused_outlast_the_proxy() {
     let network = Network::loaded(&[]);
     let script = "db <- DBI::dbConnect(RPostgreSQL::PostgreSQL(), host = Sys.getenv('PGHOST'), port = Sys.getenv('PGPORT')); \

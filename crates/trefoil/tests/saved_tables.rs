@@ -111,18 +111,18 @@ fn with_stored_table() -> Network {
     network
 }
 
-fn study(network: &Network, sql: &str) -> Ended {
+pub(crate) fn study(network: &Network, sql: &str) -> Ended {
     Ended::of(network.client("query --format csv", "approved").arg(sql))
 }
 
 /// The files of a party's stored tables.
-fn files(network: &Network, party: usize) -> BTreeSet<PathBuf> {
+pub(crate) fn files(network: &Network, party: usize) -> BTreeSet<PathBuf> {
     let inside =
         |folder: PathBuf| folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
     inside(network.path().join(format!("party-{party}/store/tables"))).flat_map(inside).collect()
 }
 
-fn restart(network: &Network, meanwhile: impl FnOnce()) {
+pub(crate) fn restart(network: &Network, meanwhile: impl FnOnce()) {
     network.kill(|_| true);
     meanwhile();
     Ended::of(&mut network.dev("up")).succeeds();

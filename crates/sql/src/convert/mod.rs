@@ -159,7 +159,10 @@ impl<'a> Converter<'a> {
             text,
             merges,
             definitions,
-            sources: Sources::default(),
+            sources: Sources {
+                extract: definitions.iter().find_map(Definition::cohort).cloned(),
+                ..Sources::default()
+            },
             ids: ColumnIds::default(),
             outer: Vec::new(),
             guards: Vec::new(),

@@ -113,12 +113,7 @@ impl<'a> Converter<'a> {
     /// Leaves only the extract's patients among the `rows` of a `table`, whose columns have these `values`.
     pub(super) fn under_extract(&mut self, table: usize, rows: Rel, values: &[Typed]) -> Rel {
         let patient = self.schema.tables.get(table).and_then(|table| table.patient_column());
-        let Some((extract, patient)) = self.definitions.iter().find(|it| it.is_extract).zip(patient) else {
-            return rows;
-        };
-        let Rel::Shared { source: cohort, .. } = &extract.relation.rel else {
-            unreachable!("a cohort is stored")
-        };
+        let Some((cohort, patient)) = self.sources.extract.as_ref().zip(patient) else { return rows };
         let ids = &mut ColumnIds::default();
         let (own, names) = rows.duplicate(ids);
         let source =

@@ -127,7 +127,6 @@ impl Rel {
     }
 
     /// What `combine` makes of the root, given what it has made of the inputs. A shared relation is gone through once.
-    /// The cohort of an extract is a leaf.
     pub fn fold<T: Copy>(&self, combine: &dyn Fn(&Rel, &[T]) -> T) -> T {
         self.fold_once(&mut BTreeMap::new(), combine)
     }
@@ -138,9 +137,6 @@ impl Rel {
                 self.inputs().into_iter().map(|input| input.fold_once(done, combine)).collect();
             return combine(self, &inputs);
         };
-        if source.kind() == Some(StoredKind::Cohort) {
-            return combine(self, &[]);
-        }
         if !done.contains_key(&source.number) {
             let folded = source.rel.fold_once(done, combine);
             done.insert(source.number, folded);
