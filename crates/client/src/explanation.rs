@@ -30,7 +30,7 @@ pub struct Explanation {
     pub stages: usize,
     /// How many tasks they have together.
     pub tasks: usize,
-    /// Exactly what each party sends, proofs included.
+    /// Exactly what each party sends, proofs included. To store a table takes up to a bit more for each of its bits.
     pub bytes_sent: u64,
     /// Flights between parties on the longest dependent path.
     pub rounds: u32,

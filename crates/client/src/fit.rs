@@ -2,6 +2,7 @@
 
 use statrs::distribution::{ContinuousCDF, StudentsT};
 use trefoil_models::Family;
+pub use trefoil_models::Request;
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_schema::Datum;
 
@@ -9,6 +10,18 @@ use trefoil_schema::Datum;
 const DIGITS: i32 = 5;
 /// A smaller one is printed as 0.
 const LEAST_P_VALUE: f64 = 1e-12;
+
+/// The columns of a model's table, once [`add_tests`] has been through it.
+pub fn columns(request: &Request) -> Vec<Heading> {
+    let time = (!request.times.is_empty()).then_some(("time", Kind::Integer));
+    let opened =
+        [("term", Kind::Text), ("estimate", Kind::Double), ("std_error", Kind::Double), ("n", Kind::Integer)];
+    let columns =
+        opened.into_iter().chain(time).map(|(name, kind)| Heading { name: name.to_owned(), kind }).collect();
+    let mut table = Rows { columns, rows: Vec::new(), suppression: None };
+    add_tests(&mut table, request.family);
+    table.columns
+}
 
 /// Rounds the estimates, and adds what follows from them: Wald's test, and the 95% confidence interval.
 pub fn add_tests(table: &mut Rows, family: Family) {

@@ -64,6 +64,8 @@ pub struct Stats {
     pub snapshot: u64,
     /// What each party sent to the other two in the attempts whose output was used, proofs included.
     pub bytes_sent: [u64; PARTIES],
+    /// The part of that which stored tables and extracts.
+    pub bytes_storing: [u64; PARTIES],
     /// What all three sent in the other attempts.
     pub bytes_wasted: u64,
     /// Flights between parties on the longest dependent path.
@@ -632,11 +634,13 @@ pub(crate) fn alike([a, b, c]: [&Admission; PARTIES]) -> Result<&Admission, Fail
 impl Stats {
     /// With the cost of an `earlier` job, which had to end first.
     fn after(self, earlier: &Stats) -> Stats {
+        let added = |own: [u64; PARTIES]| {
+            std::array::from_fn(|party| own[party].saturating_add(earlier.bytes_sent[party]))
+        };
         Stats {
             snapshot: self.snapshot,
-            bytes_sent: std::array::from_fn(|party| {
-                self.bytes_sent[party].saturating_add(earlier.bytes_sent[party])
-            }),
+            bytes_sent: added(self.bytes_sent),
+            bytes_storing: added(self.bytes_storing),
             bytes_wasted: self.bytes_wasted.saturating_add(earlier.bytes_wasted),
             rounds: self.rounds.saturating_add(earlier.rounds),
         }
@@ -647,6 +651,7 @@ impl Stats {
         Stats {
             snapshot: admission.snapshot.number,
             bytes_sent: traffic.map(|traffic| traffic.bytes_sent),
+            bytes_storing: [0; PARTIES],
             bytes_wasted: traffic.iter().fold(0, |sum, traffic| traffic.bytes_wasted.saturating_add(sum)),
             rounds: traffic.iter().fold(0, |most, traffic| traffic.rounds.max(most)),
         }

@@ -82,7 +82,13 @@ impl Request {
 
     /// The request with which `text` begins, if it does, and the query that follows.
     pub fn take(text: &str) -> Result<Option<(Request, &str)>, SqlError> {
-        let mut words = Words(text);
+        let mut words = Words(text.trim_start());
+        while let Some(end) = [("--", "\n"), ("/*", "*/")]
+            .into_iter()
+            .find_map(|(start, end)| words.0.starts_with(start).then_some(end))
+        {
+            words.0 = words.0.split_once(end).map_or("", |(_, rest)| rest.trim_start());
+        }
         if !words.takes("fit") {
             return Ok(None);
         }
@@ -173,6 +179,7 @@ mod tests {
             times: vec![-1, 5],
         };
         assert_eq!(Request::take(&format!("{request} TABLE t")), Ok(Some((request, " TABLE t"))));
+        assert!(Request::take("-- a\n /* b */ FIT cox 'y ~ x'; TABLE t").unwrap().is_some());
         assert_eq!(Request::take("SELECT fit"), Ok(None));
         for bad in ["FIT", "FIT probit 'y ~ x';", "FIT cox 'y ~ x", "FIT cox 'y ~ x' ITERATIONS 0;"] {
             assert!(Request::take(bad).is_err(), "{bad}");

@@ -2,13 +2,15 @@
 
 use std::borrow::Cow;
 
+use trefoil_client::fit;
+
 use crate::control::Control;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED};
 use crate::request::Request;
 use crate::session::read_only;
 use crate::settings::{self, Setting};
 use crate::tables::Statement;
-use crate::text::Text;
+use crate::text::{Text, is_fit};
 use crate::views::AFTER_QUERY;
 use crate::words::Words;
 
@@ -17,6 +19,8 @@ pub struct Command<'a> {
     pub sql: &'a str,
     /// Those before a query.
     pub settings: Vec<Setting>,
+    /// The model that is fitted to that query's rows.
+    pub model: Option<fit::Request>,
     /// The statement after them.
     pub text: Text<'a>,
     pub action: Action<'a>,
@@ -54,8 +58,26 @@ pub struct NewView<'a> {
 
 impl<'a> Command<'a> {
     pub fn parse(sql: &'a str) -> Result<Command<'a>, Error> {
-        let (settings, text) = Setting::leading(sql)?;
-        Ok(Command { sql, settings, action: Action::parse(&text)?, text })
+        let mut text = Text::new(sql)?;
+        let mut leading = Vec::from_iter(text.statements());
+        // A `COPY` may have settings inside its parentheses.
+        match leading.pop().filter(|_| ["set", "fit"].contains(&&*text.word(0))) {
+            Some(last) if !leading.is_empty() => text = Text::new(last)?,
+            _ => leading.clear(),
+        }
+        let model =
+            leading.pop_if(|statement| text.is_query() && is_fit(statement)).map(model).transpose()?;
+        let settings = leading.into_iter().map(|setting| match is_fit(setting) {
+            true => Err(lone_fit()),
+            false => Setting::parse(&Text::new(setting)?),
+        });
+        Ok(Command {
+            sql,
+            settings: settings.collect::<Result<_, _>>()?,
+            model,
+            action: Action::parse(&text)?,
+            text,
+        })
     }
 
     /// Those of a text. There is always one.
@@ -104,6 +126,7 @@ impl<'a> Action<'a> {
             _ if text.is_query() => Action::Query,
             _ if let Some(request) = Request::parse(text)? => Action::OfConnection(request),
             ("explain", _) => Action::Explain(text.from(1)),
+            ("fit", _) => return Err(lone_fit()),
             ("show", _) => Action::Show(shown(text)?),
             ("set", _) => Action::Set(Setting::parse(text)?, "SET"),
             ("reset", _) => Action::Set(Setting::parse(text)?, "RESET"),
@@ -132,6 +155,19 @@ impl<'a> Action<'a> {
     }
 }
 
+/// What a `FIT` statement asks for.
+fn model(statement: &str) -> Result<fit::Request, Error> {
+    match fit::Request::take(&format!("{statement};")) {
+        Ok(Some((request, _))) => Ok(request),
+        Ok(None) => Err(lone_fit()),
+        Err(error) => Err(Error::new(BAD_QUERY, error.message).with_hint(error.help.unwrap_or_default())),
+    }
+}
+
+fn lone_fit() -> Error {
+    Error::new(BAD_QUERY, "FIT must come just before the query of its rows, in the same text")
+}
+
 pub fn unsupported(statement: &Text<'_>) -> Error {
     Error::new(NOT_SUPPORTED, format!("{} is not supported", statement.word(0).to_uppercase()))
 }
@@ -142,7 +178,7 @@ impl<'a> NewView<'a> {
         let replaces = words.take(&["or", "replace"]);
         let is_temporary = words.take(&["temp"]) || words.take(&["temporary"]);
         if !words.take(&["view"]) {
-            return Err(Error::new(NOT_SUPPORTED, "only views and tables can be created"));
+            return Err(Error::new(NOT_SUPPORTED, "only views, tables and extracts can be created"));
         }
         let (name, from_name) = (words.name()?, text.from(words.at - 1));
         words.list();

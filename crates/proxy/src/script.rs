@@ -35,20 +35,17 @@ impl<'s, 'a> Script<'s, 'a> {
 
     /// Nothing is run yet.
     pub fn new(session: &'s Session, sql: &'a str) -> Result<Self, Error> {
-        let mut places = Vec::from_iter(Text::new(sql)?.statement_places());
-        let last_query = places.pop_if(|last| Script::is_query(&sql[last.clone()])).map(|query| {
-            let model = places.pop_if(|it| Text::new(&sql[it.clone()]).is_ok_and(|it| it.word(0) == "fit"));
-            &sql[model.map_or(query.start, |it| it.start)..query.end]
-        });
-        let mut statements = Vec::from_iter(places.into_iter().map(|place| &sql[place]));
+        let mut statements = Text::new(sql)?.statements_with_models();
+        let last_query = statements.pop_if(|last| Script::is_query(last));
         statements.retain(|it| !session.is_rehearsal() || !Script::is_query(it));
         let before = session.views()?.into_iter().map(|view| view.definition).collect();
         Ok(Script { session, statements, last_query, before })
     }
 
-    /// Whether a statement gives rows of the network's.
+    /// Whether a statement gives rows of the network's, or a model of them.
     pub fn is_query(statement: &str) -> bool {
-        Text::new(statement).is_ok_and(|text| text.is_query())
+        let last = Text::new(statement).ok().and_then(|text| text.statements().last());
+        last.is_some_and(|last| Text::new(last).is_ok_and(|text| text.is_query()))
     }
 
     /// What is still to be sent: the last query, or else the storing of a last table, which a rehearsal leaves undone.

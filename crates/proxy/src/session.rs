@@ -9,11 +9,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use postgres_types::Type;
 use tokio::task::block_in_place;
-use trefoil_client::explain;
 use trefoil_client::notes::Notes;
 use trefoil_client::query::{self, Progress, QueryError};
 use trefoil_client::schema::SchemaClient;
 use trefoil_client::upload::Failure;
+use trefoil_client::{explain, fit};
 use trefoil_operators::{Heading, Kind, Rows};
 use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{TypeParameters, ZoneUse};
@@ -181,8 +181,11 @@ impl Session {
 
     /// The columns that `statement` would return now, if it returns rows. It is not sent to the parties.
     pub(crate) async fn describe(&self, statement: &str) -> Result<Option<Answer>, Error> {
-        let (ahead, text) = self.ahead_of(statement)?;
-        ahead.describe_last(text, statement).await
+        let (ahead, Command { text, model, .. }) = self.ahead_of(statement)?;
+        let rows = ahead.describe_last(text, statement).await?;
+        let of_model =
+            |model| Rows { columns: fit::columns(&model), rows: Vec::new(), suppression: None }.into();
+        Ok(model.map(of_model).or(rows))
     }
 
     /// Fails if a query in one of the `commands` of a `text` has a syntax error.
@@ -210,13 +213,13 @@ impl Session {
         })
     }
 
-    /// The last statement of a `command`, and a copy of this session with the settings before it, in which nothing lasts.
-    pub(crate) fn ahead_of<'a>(&self, command: &'a str) -> Result<(Session, Text<'a>), Error> {
+    /// A `command`, and a copy of this session with the settings at its start, in which nothing lasts.
+    pub(crate) fn ahead_of<'a>(&self, command: &'a str) -> Result<(Session, Command<'a>), Error> {
         let ahead = Session { fetched: self.fetched.clone(), ..Session::rehearsal(self.network.clone()) };
         ahead.go_back(Some(self.point()));
-        let (settings, last) = Setting::leading(command)?;
-        ahead.apply(settings)?;
-        Ok((ahead, last))
+        let mut command = Command::parse(command)?;
+        ahead.apply(std::mem::take(&mut command.settings))?;
+        Ok((ahead, command))
     }
 
     fn apply(&self, settings: Vec<Setting>) -> Result<(), Error> {
@@ -330,7 +333,7 @@ impl Session {
     /// Runs one of the statements that end with the next [`Session::commit_implicit`] or [`Session::fail`].
     pub(crate) async fn run(
         &self,
-        Command { sql: statement, settings, text, action }: Command<'_>,
+        Command { sql: statement, settings, model, text, action }: Command<'_>,
         progress: impl FnMut(Progress),
     ) -> Result<Outcome, Error> {
         self.check_usable(statement)?;
@@ -340,7 +343,7 @@ impl Session {
             Action::Empty => return Err(Error::new(BAD_QUERY, "the statement is empty")),
             Action::OfConnection(_) => return Err(command::unsupported(&text)),
             Action::Query => {
-                let answer = self.in_time(self.select(&text, progress)).await;
+                let answer = self.in_time(self.select(&text, model, progress)).await;
                 Outcome::Rows(answer.map_err(|error| error.within(text.text, statement))?)
             }
             Action::Explain(query) => Outcome::Rows(self.explain(&Text::new(query)?).await?.into()),
@@ -614,44 +617,67 @@ impl Session {
         self.settings.lock().zone()
     }
 
-    /// The text with its settings and its views, the length of all that comes before its own, and its snapshot.
-    async fn spelled_out(&self, text: &Text<'_>) -> Result<((String, usize), Option<u64>), Error> {
+    /// The text with its settings, its `model` and its views, the length of all that comes before its own, and its snapshot.
+    async fn spelled_out(
+        &self,
+        text: &Text<'_>,
+        model: Option<&fit::Request>,
+    ) -> Result<((String, usize), Option<u64>), Error> {
         let views = self.views_to_read()?;
         let pinned = self.settings.lock().snapshot();
         let pinned = tables::snapshot_for(&self.network.profile, &views, text, pinned).await?;
         if !views::used_by(&views, text).is_empty() {
             sources::check(&views, text, &*self.schema_on(pinned).await?)?;
         }
-        Ok((views::spelled_out(&views, text, &self.settings.lock().as_sql()), pinned))
+        let before =
+            self.settings.lock().as_sql() + &model.map_or(String::new(), |model| format!("{model}\n"));
+        Ok((views::spelled_out(&views, text, &before), pinned))
     }
 
-    async fn select(&self, text: &Text<'_>, progress: impl FnMut(Progress)) -> Result<Answer, Error> {
-        if let Some(rows) = self.ask_catalog(text, true).await? {
+    async fn select(
+        &self,
+        text: &Text<'_>,
+        model: Option<fit::Request>,
+        progress: impl FnMut(Progress),
+    ) -> Result<Answer, Error> {
+        if model.is_none()
+            && let Some(rows) = self.ask_catalog(text, true).await?
+        {
             return Ok(rows);
         }
         let (dated, dates) = self.dated(text);
-        self.ask_parties(&Text::new(&dated)?, progress).await.map_err(|error| dates.locate(error, text.text))
+        self.ask_parties(&Text::new(&dated)?, model, progress)
+            .await
+            .map_err(|error| dates.locate(error, text.text))
     }
 
     fn dated(&self, text: &Text<'_>) -> (String, Dates) {
         Dates::in_session(&self.settings.lock(), text.text)
     }
 
-    async fn ask_parties(&self, text: &Text<'_>, progress: impl FnMut(Progress)) -> Result<Answer, Error> {
+    async fn ask_parties(
+        &self,
+        text: &Text<'_>,
+        model: Option<fit::Request>,
+        progress: impl FnMut(Progress),
+    ) -> Result<Answer, Error> {
         self.adopt_tables(text.text).await?;
-        let ((sql, prefix_len), pinned) = self.spelled_out(text).await?;
+        let ((sql, prefix_len), pinned) = self.spelled_out(text, model.as_ref()).await?;
         let zone_use = self.zone_use(text).await?;
         let answer = query::run(&self.network.profile, &sql, pinned, progress).await;
         let of_tables = pinned.filter(|_| self.settings.lock().snapshot().is_none());
         let answer = answer.map_err(|error| tables::with_way_on(error, of_tables));
-        let query::Answer { rows, stats } =
+        let query::Answer { mut rows, stats } =
             answer.map_err(|error| Error::of_query(error, prefix_len, text.text))?;
         self.zone().check_answer(&zone_use, &rows)?;
+        if let Some(model) = model {
+            fit::add_tests(&mut rows, model.family);
+        }
         Ok(Answer { note: self.settings.lock().note_on(stats.snapshot), ..rows.into() })
     }
 
     async fn explain(&self, text: &Text<'_>) -> Result<Rows, Error> {
-        let ((sql, _), pinned) = self.spelled_out(&Text::new(&self.dated(text).0)?).await?;
+        let ((sql, _), pinned) = self.spelled_out(&Text::new(&self.dated(text).0)?, None).await?;
         let forecast = explain::run_on(&self.network.profile, &sql, pinned).await;
         let description = forecast
             .map_err(|error| Error::of_query(error, usize::MAX, ""))?

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crate::catalog::SERVER_VERSION;
 use crate::control;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_OBJECT};
-use crate::text::Text;
+use crate::text::{Text, is_fit};
 use crate::words::Words;
 use crate::zone::Zone;
 
@@ -117,19 +117,6 @@ impl Setting {
             Some(text.list_from(words.at).ok_or_else(usage)?)
         };
         Ok(Setting::Value { name, value, is_local })
-    }
-
-    /// The settings with which one of the [`commands`] begins, and its last statement.
-    pub fn leading(command: &str) -> Result<(Vec<Setting>, Text<'_>), Error> {
-        let text = Text::new(command)?;
-        match &Vec::from_iter(text.statements())[..] {
-            // A `COPY` may have settings inside its parentheses.
-            [settings @ .., last] if text.word(0) == "set" && !settings.is_empty() => {
-                let settings = settings.iter().map(|setting| Setting::parse(&Text::new(setting)?));
-                Ok((settings.collect::<Result<_, _>>()?, Text::new(last)?))
-            }
-            _ => Ok((Vec::new(), text)),
-        }
     }
 }
 
@@ -311,7 +298,7 @@ impl Settings {
     }
 }
 
-/// The statements of `text`, but a query is one command with the query settings before it, as it is on the command line.
+/// The statements of `text`, but a query is one command with the query settings and the `FIT` before it, as it is on the command line.
 /// Drivers give their callers only the first result of a text, or prepare only a text of one command.
 pub fn commands<'a>(text: &Text<'a>) -> Result<Vec<&'a str>, Error> {
     // ADBC puts its caller's whole text into a COPY.
@@ -327,7 +314,7 @@ pub fn commands<'a>(text: &Text<'a>) -> Result<Vec<&'a str>, Error> {
         let is_setting = statement.word(0) == "set"
             && QUERY_SETTINGS.iter().chain([&SNAPSHOT, &EXTRACT]).any(|name| *name == statement.word(1));
         match commands.last_mut() {
-            Some(query) if is_query && is_setting => query.start = place.start,
+            Some(query) if is_query && (is_setting || is_fit(statement.text)) => query.start = place.start,
             _ => {
                 is_query = statement.is_query();
                 commands.push(place);

@@ -38,6 +38,11 @@ pub struct Text<'a> {
     tokens: Vec<(Token, Range<usize>)>,
 }
 
+/// Whether a statement asks for a model of the next one's rows.
+pub(crate) fn is_fit(statement: &str) -> bool {
+    statement.split_whitespace().next().is_some_and(|word| word.eq_ignore_ascii_case("fit"))
+}
+
 impl<'a> Text<'a> {
     /// Fails if a string, a name or a comment is left open.
     pub fn new(text: &'a str) -> Result<Text<'a>, Error> {
@@ -75,14 +80,29 @@ impl<'a> Text<'a> {
         statements.filter_map(|tokens| Some(tokens.first()?.1.start..tokens.last()?.1.end))
     }
 
+    /// The same statements, but a `FIT` is one with the query of its rows.
+    pub fn statements_with_models(&self) -> Vec<&'a str> {
+        let mut places = Vec::<Range<usize>>::new();
+        let mut is_model = false;
+        for place in self.statement_places() {
+            let follows_model = std::mem::replace(&mut is_model, is_fit(&self.text[place.clone()]));
+            match places.last_mut().filter(|_| follows_model) {
+                Some(model) => model.end = place.end,
+                None => places.push(place),
+            }
+        }
+        places.into_iter().map(|place| &self.text[place]).collect()
+    }
+
     /// Whether it begins as a query does.
     pub fn is_query(&self) -> bool {
         !self.tokens.is_empty() && matches!(self.word(0).as_str(), "" | "select" | "with" | "values")
     }
 
-    /// Whether no statement has been begun and not ended.
+    /// Whether no statement has been begun and not ended. A `FIT` ends with its query.
     pub fn is_finished(&self) -> bool {
         self.tokens.last().is_none_or(|(token, _)| *token == Token::SemiColon)
+            && !self.statements().last().is_some_and(is_fit)
     }
 
     /// Token number `index` as a name: folded to lower case unless it is quoted. Empty if it is no word.

@@ -204,8 +204,9 @@ impl Views {
         })
     }
 
-    pub fn replace_table(&self, old: &View, new: View) -> Result<(), Error> {
-        self.change(self.is_temporary(&old.name), &old.name, None, |views| {
+    /// With a `schema`, the `new` one may have other columns, and must break no view.
+    pub fn replace_table(&self, old: &View, new: View, schema: Option<&Arc<Schema>>) -> Result<(), Error> {
+        self.change(self.is_temporary(&old.name), &old.name, schema, |views| {
             *views.iter_mut().find(|view| view.is_same(old)).ok_or_else(|| conflict(&old.name))? = new;
             Ok(())
         })

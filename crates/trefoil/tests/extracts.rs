@@ -30,6 +30,14 @@ fn value(network: &Network, sql: &str) -> String {
     study(network, sql).succeeds().lines().last().unwrap().to_owned()
 }
 
+/// What the shell writes for these `lines`, as CSV.
+fn in_shell(network: &Network, lines: &str) -> String {
+    let mut shell = network.client("shell", "approved");
+    let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    writeln!(shell.stdin.take().unwrap(), "\\format csv\n{lines}").unwrap();
+    String::from_utf8(shell.wait_with_output().unwrap().stdout).unwrap()
+}
+
 fn withdraw(network: &Network, person: u32) {
     let leaving = network.write("leaving.csv", &format!("person\n{person}\n"));
     Ended::of(network.client("withdraw --wait", "hospital-1").arg("--patients").arg(leaving)).succeeds();
@@ -58,10 +66,7 @@ fn an_extract_is_read_only_where_it_is_set_and_lasts_until_it_is_dropped() {
         Ended::of(network.client("fetch --format csv", "approved").arg(ticket.trim())).succeeds(),
         "n\n60\n"
     );
-    let mut shell = network.client("shell", "approved");
-    let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
-    write!(shell.stdin.take().unwrap(), "\\format csv\n{COUNT};\n\\d\n").unwrap();
-    let shown = String::from_utf8(shell.wait_with_output().unwrap().stdout).unwrap();
+    let shown = in_shell(&network, &format!("{COUNT};\n\\d"));
     assert!(shown.starts_with("n\n60\n") && shown.contains("extract of snapshot 1, for 60 rows"), "{shown}");
     assert_eq!(files(&network, 0), stored);
 
@@ -128,6 +133,8 @@ fn views_tables_models_and_other_extracts_are_made_under_an_extract() {
     let mut fit = network.client("fit --format csv --model linear --table calm --extract few", "approved");
     let fitted = Ended::of(fit.arg("cost ~ 1")).succeeds();
     assert!(fitted.contains("(Intercept),3.050"), "{fitted}");
+    let model = "SET extract = 'few';\n-- The mean.\nFIT linear 'cost ~ 1';\nSELECT * FROM calm;";
+    assert_eq!(in_shell(&network, model), fitted);
 }
 
 #[test]
@@ -172,16 +179,19 @@ fn lost_shares_are_made_again_and_explain_and_the_statistics_count_that() {
         let asked =
             Ended::of(network.client("query --format csv", "approved").arg("--stats").arg(&file).arg(COUNT));
         assert_eq!(asked.succeeds(), "n\n60\n");
-        serde_json::from_slice::<Value>(&std::fs::read(file).unwrap()).unwrap()["bytes_sent"][0].clone()
+        serde_json::from_slice::<Value>(&std::fs::read(file).unwrap()).unwrap()["bytes_sent"][0]
+            .as_u64()
+            .unwrap()
     };
     let usual = explained();
-    assert_eq!((&usual["stored_first"], &usual["bytes_sent"]), (&Value::Array(Vec::new()), &sent()));
+    assert!(usual["stored_first"] == Value::Array(Vec::new()) && usual["bytes_sent"] == sent(), "{usual}");
 
     network.upload(1, "second", "0,1,2022-01-01,a,1\n").succeeds();
     restart(&network, || std::fs::remove_dir_all(network.path().join("party-1/store/tables")).unwrap());
     let first = explained();
-    assert_eq!((&first["stored_first"][0], &first["bytes_sent"]), (&Value::from("ill"), &sent()));
-    assert!(first["bytes_sent"].as_u64() > usual["bytes_sent"].as_u64());
+    let [planned, alone] = [&first, &usual].map(|plan| plan["bytes_sent"].as_u64().unwrap());
+    assert!(first["stored_first"][0] == "ill" && planned > 2 * alone, "{first}");
+    assert!((planned..planned + planned / 20).contains(&sent()));
     assert_eq!(explained(), usual);
 
     let beside = "CREATE TABLE t WITH (max_rows = 9) AS SELECT * FROM visits; SELECT COUNT(*) FROM t JOIN visits USING (person)";
@@ -209,4 +219,30 @@ fn no_backup_has_an_extract_and_no_party_lends_one() {
     restart(&network, || std::fs::remove_dir_all(network.path().join("party-0/store/tables")).unwrap());
     assert_eq!(value(&network, COUNT), "60");
     assert!(names_in(&network.path().join("party-0/store/tables")).is_disjoint(&shares));
+}
+
+#[test]
+fn a_replacement_is_all_or_nothing() {
+    let network = with_extract();
+    let replace =
+        |kind: &str, rows: &str| format!("CREATE OR REPLACE {kind} WITH (max_rows = 99) AS SELECT {rows}");
+    let script = [
+        replace("TABLE t", "person FROM visits WHERE ward = 'a'"),
+        "CREATE VIEW people AS SELECT person FROM t".into(),
+        replace("TABLE t", "* FROM t WHERE person < 40"),
+        replace("EXTRACT ill", "person FROM people"),
+    ];
+    study(&network, &script.join("; ")).succeeds();
+    for (sql, why) in [
+        (replace("EXTRACT ill", "person + 1 FROM visits"), "must give the patients"),
+        (replace("TABLE t", "persons FROM visits"), "no column persons"),
+        (replace("TABLE t", "ward FROM visits"), "no column person"),
+        (replace("TABLE ill", "person FROM visits"), "already exists"),
+        (replace("EXTRACT t", "person FROM visits"), "already exists"),
+        (replace("TABLE people", "person FROM visits"), "already exists"),
+        (replace("TEMP TABLE IF NOT EXISTS t", "person FROM visits"), "IF NOT EXISTS"),
+    ] {
+        study(&network, &sql).fails(2, &[why]);
+    }
+    assert_eq!([value(&network, COUNT), value(&network, "SELECT COUNT(*) FROM people")], ["70", "40"]);
 }

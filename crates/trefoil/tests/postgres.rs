@@ -119,11 +119,14 @@ fn saved_tables_serve_psql_pandas_and_dbplyr() {
 }
 
 #[test]
-fn a_study_on_an_extract_runs_from_r_and_psql() {
+fn a_study_on_an_extract_runs_from_r_python_and_psql() {
     let network = Network::loaded(&[]);
     let proxy = Proxy::start(&network);
     Ended::of(proxy.client("Rscript").arg("extract.R")).succeeds();
     assert!(!proxy.psql("\\dt").succeeds().contains("spenders"));
+    Ended::of(proxy.client("python3").arg("extract.py")).succeeds();
+    proxy.psql("FIT linear 'cost ~ 1'").fails(1, &["just before the query"]);
+    proxy.psql("FIT probit 'cost ~ 1'; SELECT * FROM visits").fails(1, &["not understood"]);
     let counted = proxy.psql("SET extract = 'spenders'; SELECT COUNT(*) FROM visits");
     assert!(counted.stderr.contains("This answer is of snapshot 2."), "{counted:?}");
     assert_eq!(counted.succeeds(), "2\n");

@@ -168,7 +168,7 @@ impl Extracting<'_> {
     fn overflow(&self) -> String {
         let Stored { name, max_rows, .. } = self.stored;
         format!(
-            "the extract {name} has more than {max_rows} rows; drop it, and make it again with a larger max_rows. To count \
+            "the extract {name} has more than {max_rows} rows; CREATE OR REPLACE it with a larger max_rows. To count \
              the rows, RESET extract and add up SELECT COUNT(*) FROM table WHERE patient IN (the extract's query) over the tables"
         )
     }

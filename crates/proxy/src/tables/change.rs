@@ -127,7 +127,7 @@ impl Tables<'_> {
 
     /// Fails unless the table is still the `old` one that the statement has read.
     pub(super) fn replace(&self, old: &View, new: View) -> Result<(), Error> {
-        self.views.replace_table(old, new).map(|()| self.shares.doubt(old))
+        self.views.replace_table(old, new, None).map(|()| self.shares.doubt(old))
     }
 
     pub fn own(&self, name: &str) -> Result<(View, Table), Error> {
@@ -157,14 +157,31 @@ impl Tables<'_> {
     }
 
     async fn create(&self, create: Create<'_>, progress: impl FnMut(Progress)) -> Result<(), Error> {
-        let Create { name, is_extract, is_temporary, is_optional, columns, max_rows, query, with_data } =
-            create;
+        let Create {
+            name,
+            is_extract,
+            replaces,
+            is_temporary,
+            is_optional,
+            columns,
+            max_rows,
+            query,
+            with_data,
+        } = create;
+        if replaces && is_optional {
+            return Err(Error::new(BAD_QUERY, "write either OR REPLACE or IF NOT EXISTS"));
+        }
+        let is_alike =
+            |old: &View| old.is_extract() == is_extract && self.views.is_temporary(&name) == is_temporary;
+        let old = replaces.then(|| self.own_or_extract(&name).ok()).flatten().map(|it| it.0).filter(is_alike);
+        old.iter().for_each(|old| self.shares.doubt(old));
         let free = self.views.check_free(&name, &self.schema);
-        let is_hiding = is_temporary
-            && !self.views.is_temporary(&name)
-            && free.as_ref().is_err_and(|error| error.code == DUPLICATE_TABLE);
+        let is_hiding = old.as_ref().is_some_and(View::is_hiding)
+            || is_temporary
+                && !self.views.is_temporary(&name)
+                && free.as_ref().is_err_and(|error| error.code == DUPLICATE_TABLE);
         match free {
-            _ if is_hiding => {}
+            _ if is_hiding || old.is_some() => {}
             // A script would take a temporary table for its lasting one.
             Err(error)
                 if is_optional
@@ -228,8 +245,20 @@ impl Tables<'_> {
                 ))
                 .into())
             }
-            (view, _) => self.views.add_table(view?, is_temporary),
+            (view, _) => match old {
+                Some(old) => self.supersede(old, view?),
+                None => self.views.add_table(view?, is_temporary),
+            },
         }
+    }
+
+    /// As to drop the `old` table and make a `new` one, but the views that read it stay.
+    fn supersede(&self, old: View, new: View) -> Result<(), Error> {
+        block_in_place(|| self.views.replace_table(&old, new, Some(&self.schema)))?;
+        if !old.is_extract() && !self.views.is_temporary(&old.name) {
+            self.views.in_draft(|draft| dropped::add(&mut draft.dropped, old));
+        }
+        Ok(())
     }
 
     /// A new table, which is in shares if it has `max_rows`.

@@ -45,6 +45,8 @@ pub enum Statement<'a> {
 pub struct Create<'a> {
     pub name: String,
     pub is_extract: bool,
+    /// Whether it takes the place of one of its kind and name.
+    pub replaces: bool,
     pub is_temporary: bool,
     pub is_optional: bool,
     /// Before a query they have only names.
@@ -60,6 +62,7 @@ impl<'a> Statement<'a> {
         let mut words = Words { text, at: 0 };
         match words.take(&["create"]) {
             true => {
+                words.take(&["or", "replace"]);
                 words.lifetime();
                 ["table", "extract", "index", "unique"].iter().any(|kind| words.take(&[kind]))
             }
@@ -220,9 +223,10 @@ impl<'a> Words<'_, 'a> {
                 Error::new(NOT_SUPPORTED, why).with_hint("write it in lower case, or in double quotes")
             );
         }
-        let is_temporary = self.take(&["create"]) && self.lifetime();
+        let replaces = self.take(&["create"]) && self.take(&["or", "replace"]);
+        let is_temporary = self.lifetime();
         if self.take(&["extract"]) {
-            return self.extract(is_temporary);
+            return self.extract(replaces, is_temporary);
         }
         self.take(&["table"]).then_some(()).ok_or_else(usage)?;
         let (is_optional, name) = (self.take(&["if", "not", "exists"]), self.name()?);
@@ -249,6 +253,7 @@ impl<'a> Words<'_, 'a> {
         Ok(Create {
             name,
             is_extract: false,
+            replaces,
             is_temporary,
             is_optional,
             columns,
@@ -259,7 +264,7 @@ impl<'a> Words<'_, 'a> {
     }
 
     /// `[IF NOT EXISTS] name WITH (max_rows = N) AS query`. Its room is exactly what is asked for.
-    fn extract(&mut self, is_temporary: bool) -> Result<Create<'a>, Error> {
+    fn extract(&mut self, replaces: bool, is_temporary: bool) -> Result<Create<'a>, Error> {
         let usage = || Error::new(BAD_QUERY, "write CREATE EXTRACT name WITH (max_rows = N) AS query");
         let (is_optional, name) = (self.take(&["if", "not", "exists"]), self.name()?);
         let options = self.take(&["with"]).then(|| self.list()).flatten();
@@ -269,6 +274,7 @@ impl<'a> Words<'_, 'a> {
         Ok(Create {
             name,
             is_extract: true,
+            replaces,
             is_temporary,
             is_optional,
             columns: Vec::new(),

@@ -20,6 +20,7 @@ use crate::script::{Interrupts, close, execute, failure_in};
 
 const HISTORY_FILE: &str = "shell-history";
 const HELP: &str = r"SELECT ...;                    ask a query; Tab completes, and Ctrl-C cancels it on the cluster
+FIT model 'y ~ x'; SELECT ...; fit a model to a query's rows
 EXPLAIN SELECT ...;            its plan and its cost, without running it
 CREATE VIEW name AS ...;       name a query for later; with TEMPORARY, for this run alone
 CREATE TABLE name AS ...;      save a cohort as it is now; WITH (max_rows = N) before AS keeps it in shares
@@ -101,7 +102,7 @@ impl Shell {
 
     async fn obey(&mut self, entry: &str) -> Result<(), Failure> {
         let Some(command) = entry.strip_prefix('\\') else {
-            for statement in Text::new(entry)?.statements() {
+            for statement in Text::new(entry)?.statements_with_models() {
                 execute(&self.session, statement, self.format, &mut self.interrupts).await?;
             }
             return Ok(());
