@@ -1,4 +1,4 @@
-"""What `--tables` adds: a study that stores tables on the kept snapshots, reads them and fits models, and the judging of that."""
+"""What `--tables` adds: a study that stores tables and extracts on the kept snapshots, reads them and fits models, and the judging of that."""
 
 import csv
 import io
@@ -6,6 +6,7 @@ import math
 import shutil
 from typing import Any
 
+import files
 import models
 
 Event = dict[str, Any]
@@ -15,6 +16,8 @@ DEFINITIONS = [
     "SELECT patient_id, hospital_id, length_of_stay AS y, provider_id AS x FROM encounters WHERE dx_group > {} + 4",
     "SELECT patient_id, MIN(hospital_id % 2) AS hospital_id, MAX(length_of_stay) AS y, MIN(provider_id) AS x FROM encounters WHERE dx_group <= {} GROUP BY 1",
 ]
+# Under an extract of these patients, the definition is a view.
+COHORT = "SELECT patient_id FROM medications WHERE patient_id % 8 < {}"
 READINGS = ["SELECT hospital_id, COUNT(*), SUM(y), COUNT(x) FROM saved GROUP BY 1 ORDER BY 1", "SELECT COUNT(DISTINCT patient_id), SUM(x) FROM saved"]
 MOMENTS = "SELECT regr_count(y, x), regr_intercept(y, x), regr_slope(y, x), regr_avgx(y, x), regr_sxx(y, x), regr_sxy(y, x), regr_syy(y, x) FROM saved"
 
@@ -28,7 +31,8 @@ def study(recorder: Any) -> None:
 
     def read(**about: Any) -> Any:
         sql = dice.choice(READINGS)
-        return call("query", ["query", "--format", "csv", sql.replace("saved", "saved call_@TAG")], "--stats", name="table", sql=table["prefix"] + sql, **about)
+        text = "SET extract = 'part'; " * is_extract + sql.replace("saved", "saved call_@TAG")
+        return call("query", ["query", "--format", "csv", text], "--stats", name="table", sql=table["prefix"] + sql, **about)
 
     while not recorder.over.wait(dice.uniform(0.5, 2)):
         with recorder.tabling:
@@ -39,15 +43,20 @@ def study(recorder: Any) -> None:
             number, room, definition = dice.choice(recorder.holds), dice.choice([1024, 2048, 4096]), dice.choice(DEFINITIONS).format(dice.randrange(1, 4))
             table: Event = {"pinned": number, "room": room, "prefix": f"WITH saved AS ({definition}) /* in {room} rows */ "}
             create = f"SET snapshot = {number}; CREATE TABLE saved WITH (max_rows = {room}) AS {definition}"
+            if is_extract := dice.random() < 0.4:
+                cohort = COHORT.format(dice.randrange(1, 7))
+                table |= of_extract(cohort, definition, room)
+                create = f"SET snapshot = {number}; CREATE EXTRACT part WITH (max_rows = {room}) AS {cohort}; CREATE VIEW saved AS {definition}"
+            fit = ["fit", "--table", "saved", "--format", "csv", *["--extract", "part"] * is_extract, "--model"]
             if call("table", ["query", create])["code"] != 0:
                 continue
         while not recorder.over.wait(dice.uniform(0.2, 2)):
             # A model takes too long for a release to wait for it.
             if dice.random() < 0.12:
-                call("fit", ["fit", "--model", "linear", "--table", "saved", "--format", "csv", "y ~ x"])
+                call("fit", [*fit, "linear", "y ~ x"])
             elif dice.random() < 0.08:
                 model = dice.choice(sorted(models.FORMULAS))
-                call("fit", ["fit", "--model", model, "--table", "saved", "--format", "csv", models.FORMULAS[model][0]], model=model)
+                call("fit", [*fit, model, models.FORMULAS[model][0]], model=model)
             with recorder.tabling:
                 if number not in recorder.holds:
                     read(is_released=True)
@@ -56,12 +65,19 @@ def study(recorder: Any) -> None:
                 if dice.random() < (0.5 if is_overflow(end) else 0.15):
                     # Half are left behind, for a withdrawal to find.
                     if dice.random() < 0.5:
-                        call("drop", ["query", "DROP TABLE saved"])
+                        call("drop", ["query", "DROP EXTRACT part" if is_extract else "DROP TABLE saved"])
                     break
 
 
+def of_extract(cohort: str, definition: str, room: int) -> Event:
+    """What PostgreSQL is given before a query under an extract, and the query of the rows that take up its room."""
+    restricted = "".join(f"{name} AS (SELECT * FROM {name} WHERE patient_id IN (TABLE members)), " for name in files.PLAIN)
+    return {"prefix": f"WITH members AS ({cohort}), {restricted}saved AS ({definition}) /* in {room} rows */ ",
+            "rows": "SELECT " + " + ".join(f"(SELECT COUNT(*) FROM {name})" for name in files.PLAIN)}
+
+
 def is_overflow(call: Event) -> bool:
-    return "room" in call and call.get("code") == 2 and f"has more than {call['room']} rows" in call["err"].replace("│ ", "")
+    return "room" in call and call.get("code") == 2 and f"has more than {call['room']} rows" in " ".join(call["err"].replace("│", "").split())
 
 
 def least_squares(moments: list[float]) -> dict[str, tuple[float, float]]:
@@ -91,7 +107,7 @@ def check(judge: Any) -> None:
             is_erased = any(judge.acknowledged.get(("withdraw", batch), math.inf) < call["began"] for batch in batches)
             judge.require(172, call["code"] == 2 or not is_erased, call, f"the erased snapshot {number} was read")
         if call["kind"] != "table" and (call["code"] == 0 or is_overflow(call)):
-            [(rows,)] = judge.plaintext.answer(call["prefix"] + "SELECT COUNT(*) FROM saved", contents)
+            [(rows,)] = judge.plaintext.answer(call["prefix"] + call.get("rows", "SELECT COUNT(*) FROM saved"), contents)
             judge.require(171, (rows > call["room"]) == is_overflow(call), call, f"exit {call['code']}, with {rows} rows in a room of {call['room']}")
         if "model" in call and call["code"] == 0:
             used = tuple(judge.plaintext.answer(call["prefix"] + models.ROWS, contents))
