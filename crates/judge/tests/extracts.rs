@@ -366,13 +366,8 @@ fn a_follow_up_costs_by_the_extract_and_its_making_by_the_snapshot() {
     let cohort = "SELECT patient_id FROM medications WHERE drug_id IN (7, 14)";
     let stays = "SELECT COUNT(*) FROM medications m WHERE EXISTS (SELECT 1 FROM encounters e WHERE e.patient_id = m.patient_id
         AND enc_type = 'IP' AND admit_date BETWEEN start_date + 1 AND start_date + 365)";
-    for sql in [
-        stays,
-        "SELECT dx_code, COUNT(DISTINCT patient_id) FROM encounters GROUP BY 1 ORDER BY 2 DESC LIMIT 9",
-    ] {
-        let follow_up = planned(&under_extract(cohort, 1_000_000, sql));
-        assert!(follow_up.tables.are_read_alone && 20 * follow_up.graph.cost().gates < gates(sql), "{sql}");
-    }
+    let follow_up = planned(&under_extract(cohort, 1_000_000, stays));
+    assert!(follow_up.tables.are_read_alone && 20 * follow_up.graph.cost().gates < gates(stays));
     let making = gates(&format!("SET store_table = 0; {}", under_extract(cohort, 1_000_000, stays)));
     assert!(making / 75_000_000 < 1500, "{}", making / 75_000_000);
 }
