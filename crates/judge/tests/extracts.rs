@@ -337,11 +337,32 @@ fn shares_are_read_only_for_an_equal_digest() {
 }
 
 #[test]
+fn a_cohort_may_be_all_stays_whatever_share_of_the_network_they_are() {
+    let mut oracle = Oracle::open().unwrap();
+    let mut data = Data::hostile(&oracle.schema, 1, 4);
+    let setting = oracle.schema.tables[1].column_number("enc_type").unwrap();
+    for row in &mut data.tables[1] {
+        row[setting] = Datum::Text(if row[0] == Datum::Integer(1) { "IP" } else { "AV" }.into());
+    }
+    oracle.load(&data).unwrap();
+    let cohort = "SELECT patient_id FROM encounters WHERE enc_type = 'IP'";
+    let sql = "SELECT admit_date, COUNT(*) FROM encounters WHERE enc_type = 'IP' GROUP BY 1";
+    let rows = data.tables.iter().flatten().filter(|row| row[0] == Datum::Integer(1)).count();
+    let [expected, found] =
+        [sql.to_owned(), under_extract(cohort, rows, sql)].map(|sql| sorted(&oracle.plain, &sql));
+    assert!(found == expected && found.is_ok_and(|rows| !rows.is_empty()));
+}
+
+#[test]
 fn no_bound_and_no_order_of_the_snapshot_carries_over() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let rows = vec![6_000_000, 60_000_000, 9_000_000];
     let (own, sizes) = schema.of_extract(&rows, 7_000_000);
-    assert!(own.tables.iter().all(|table| !table.is_partitioned() && table.further_indexes.is_empty()));
+    assert!(
+        own.tables.iter().all(|table| !table.is_partitioned()
+            && table.caps.is_empty()
+            && table.further_indexes.is_empty())
+    );
     let table_groups = sizes.table_groups.clone();
     assert_eq!(
         sizes,

@@ -35,6 +35,7 @@ impl Schema {
             table_group: 0,
             further_indexes: Vec::new(),
             partitioning: Partitioning::default(),
+            caps: Vec::new(),
             ..self.tables[number].clone()
         };
         let timeline =

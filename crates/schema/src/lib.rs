@@ -10,6 +10,7 @@
 
 mod alter;
 pub mod calendar;
+mod cap;
 mod change;
 mod check;
 mod clauses;
@@ -21,6 +22,7 @@ mod ddl;
 mod derived_columns;
 mod extract;
 mod foreign_keys;
+mod keys;
 mod layout;
 mod legacy;
 mod lists;
@@ -44,12 +46,14 @@ use serde::{Deserialize, Serialize};
 
 use structure::sorted;
 
+pub use cap::Cap;
 pub use change::Change;
 pub use column::{Column, Domain, Encoding};
 pub use counts::{Counts, Grid};
 pub use datum::{Datum, Type};
 pub use ddl::SchemaError;
 pub use derived_columns::DerivedColumn;
+pub use keys::KeyBounds;
 pub use layout::{Field, Layout, TableGroup, TableLayout, Year};
 pub use legacy::Capacity;
 pub use lists::{List, WITHDRAWN_PATIENTS};
@@ -60,7 +64,7 @@ pub use rule::Rule;
 pub use saved::{Fraction, SavedColumn, SavedTable};
 pub use set::{Set, SizedSet};
 pub use sizes::{Extent, Sizes};
-pub use structure::{Order, STRUCTURES_FORMAT, Selection, Structure};
+pub use structure::{Moves, Order, STRUCTURES_FORMAT, Selection, Structure};
 pub use token_check::TokenCheck;
 pub use unique_key::UniqueKey;
 pub use version::{Definition, SchemaRecord, SchemaVersion};
@@ -125,6 +129,9 @@ pub struct Table {
     pub further_indexes: Vec<Vec<usize>>,
     /// The columns by which batches declare their counts.
     pub partitioning: Partitioning,
+    /// The caps on the listed one of those. A planner goes by what batches have proved, so it is not sent them.
+    #[serde(skip)]
+    pub caps: Vec<Cap>,
     /// What the disclosure policy takes the whole table for.
     pub privacy: TablePrivacy,
 }
@@ -164,6 +171,11 @@ impl Schema {
     /// No query may read such a table.
     pub fn why_unknown(&self, table: &str) -> Option<&String> {
         self.misread.get(table).or_else(|| self.reference(table)?.unknown.as_ref())
+    }
+
+    /// Whether its stored format lets a batch claim caps, and a bound on its keys.
+    pub fn records_bounds(&self) -> bool {
+        self.stores_structures
     }
 
     /// The number of the table with exactly this name.

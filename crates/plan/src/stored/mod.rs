@@ -55,11 +55,18 @@ pub struct TableOptions {
     pub to_store: Option<usize>,
     /// The dataset, the plane and the shape of each flag that fails the query, with its message.
     flags: Vec<(usize, usize, Shape, String)>,
+    /// The number of the first table group that is a stored table or an extract, if any is.
+    first_timeline: Option<usize>,
 }
 
 impl TableOptions {
     pub fn new(stored: BTreeMap<TableId, TableLayout>) -> TableOptions {
         TableOptions { stored: Some(stored), ..TableOptions::default() }
+    }
+
+    /// Whether this table group is a stored table or an extract.
+    pub(crate) fn has_timeline(&self, table_group: usize) -> bool {
+        self.first_timeline.is_some_and(|first| first <= table_group)
     }
 
     /// The faults that a circuit begins with.

@@ -141,6 +141,7 @@ impl Tables {
             let flag = |(plane, message)| (dataset, plane, Shape::new(extent.chunks, extent.len), message);
             options.tables.flags.extend(planes.zip(table.layout.faults.clone()).map(flag));
         }
+        options.tables.first_timeline = Some(first_dataset);
         options.sets = if are_read_alone { Sets::Never } else { options.sets };
         let read = self.found.iter().map(|table| table.id).collect();
         Source {

@@ -232,7 +232,17 @@ impl<'l, 'a> Translator<'l, 'a> {
     fn scan(&mut self, table: usize, columns: &[(ColumnId, usize)]) -> Planned<Branch> {
         let described = &self.search.lowering.schema.tables[table];
         if described.table_group != self.memo.table_group() {
-            return Err(Obstacle::OtherTimeline(described.name.clone()));
+            let has_stored = self
+                .search
+                .lowering
+                .options
+                .tables
+                .has_timeline(described.table_group.max(self.memo.table_group()));
+            return Err(if has_stored {
+                Obstacle::StoredTable
+            } else {
+                Obstacle::OtherTimeline(described.name.clone())
+            });
         }
         let row = self.form.new_row_of(table);
         let mut branch = Branch { select: Select::of(row, Vec::new()), columns: BTreeMap::new() };
