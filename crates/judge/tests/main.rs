@@ -3,6 +3,7 @@
 mod analysts;
 mod behaviour;
 mod duplicates;
+mod extracts;
 mod float_text;
 mod groups;
 mod keys;
