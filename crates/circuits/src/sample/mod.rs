@@ -325,14 +325,35 @@ fn order(
         let (new_rows, pivots) =
             (rows.window(c, sorted as isize..(sorted + new) as isize), pick(c, &rows, order, 0));
         let gaps = if sorted == 0 { zeros(new_rows.shape) } else { search(c, &new_rows, &pivots, prices) };
-        let pairs = c.steer(Steer::Pairs { sorted, room }, &[bounds, gaps]);
-        let (both, room) = (pick(c, &new_rows, pairs, 0), room as isize);
-        let (firsts, seconds) = (both.window(c, 0..room), both.window(c, room..2 * room));
-        let is_less = compare(c, &firsts, &seconds, prices);
+        let is_less = compare_pairs(c, &new_rows, (sorted, room), [bounds, gaps], prices);
         order = c.steer(Steer::Insert { sorted }, &[bounds, gaps, order, is_less]);
     }
     c.notes::<KnownOrders>().0.insert(name, order);
     order
+}
+
+/// The results for the list of [`Steer::Pairs`]. Many pairs are compared in several steps, so that they take less memory.
+fn compare_pairs(
+    c: &mut Circuit,
+    rows: &Lanes,
+    (sorted, room): (usize, usize),
+    controls: [List; 2],
+    prices: Prices,
+) -> List {
+    let (steps, each) = prices.parts(room);
+    let (all, _) = c.steer(Steer::Pairs { sorted, room: steps * each }, &controls);
+    let (shape, mut results) = (rows.shape.with_len(each), Vec::new());
+    for step in 0..steps {
+        let [firsts, seconds] = [step, steps + step].map(|part| {
+            let places = (c.slice(all, part * each * PLACE_BITS, each * PLACE_BITS), zeros(shape).1);
+            // To add nothing to the places makes them wait for the step before.
+            let after = |&(last, _)| c.steer(Steer::Advance { by: 0 }, &[places, (last, shape)]);
+            let places = results.last().map_or(places, after);
+            pick(c, rows, places, 0)
+        });
+        results.push((compare(c, &firsts, &seconds, prices).0, each));
+    }
+    (c.concat(shape.chunks, &results), shape.with_len(steps * each))
 }
 
 /// What [`order`] has made. A sort that moves other wires has the same gates, but to find them again takes long.

@@ -1,5 +1,6 @@
 //! How a sample sort trades gates for flights: its levels, the steps of its searches, and the depth of its comparisons.
 
+use trefoil_bits::Line;
 use trefoil_gates::rows::RowOp;
 use trefoil_gates::{Cost, CostModel, Moves, Shape};
 
@@ -10,9 +11,10 @@ use crate::word::bits_for;
 
 /// About the flights of one comparison in the clear, with its proof.
 pub(super) const COMPARISON_FLIGHTS: u64 = 12 + RowOp::OPENING_FLIGHTS as u64;
-/// One step compares at most so many pairs for each row of a chunk, or else [`FEW_PAIRS`]. That bounds its memory.
-const MAX_PAIRS_PER_ROW: usize = 3;
+/// One step compares at most about a pair for each row of a chunk, or else so many. That bounds its memory.
 const FEW_PAIRS: usize = 1 << 20;
+/// The pairs of a level take at most so many steps, which bounds the memory of their list.
+const MAX_STEPS_OF_PAIRS: usize = 3;
 /// A step of a search that settles `n` bits of a row's gap takes `2^n - 1` comparisons.
 const MAX_BITS_A_STEP: u32 = 5;
 /// A sort's flight counts so many times, since the whole table waits for it in memory. See `journal/shorter-sorts.md`.
@@ -29,6 +31,8 @@ pub(super) struct Prices {
     chunks: usize,
     len: usize,
     key_bits: u64,
+    /// What one step may compare in each chunk.
+    pub most_pairs: usize,
 }
 
 /// What some steps take.
@@ -54,7 +58,8 @@ impl Tally {
 impl Prices {
     /// For a table of this `shape`, whose key has the rows' numbers.
     pub fn new(costs: CostModel, shape: Shape, key_bits: u64) -> Prices {
-        Prices { costs, chunks: shape.chunks, len: shape.len, key_bits }
+        let most_pairs = FEW_PAIRS.max(shape.len + shape.len / 8);
+        Prices { costs, chunks: shape.chunks, len: shape.len, key_bits, most_pairs }
     }
 
     /// The rounds in which to compare so many `pairs` in each chunk.
@@ -76,8 +81,12 @@ impl Prices {
         (depth, Tally { price, comparisons: pairs as u64, steps: 1 })
     }
 
-    fn fits(self, pairs: usize) -> bool {
-        pairs <= FEW_PAIRS.max(MAX_PAIRS_PER_ROW * self.len)
+    /// How many steps of equal size it takes to compare so many `pairs` in each chunk, and that size.
+    pub fn parts(self, pairs: usize) -> (usize, usize) {
+        match pairs.div_ceil(self.most_pairs) {
+            ..=1 => (1, pairs),
+            steps => (steps, pairs.div_ceil(steps).next_multiple_of(self.most_pairs.min(Line::BITS))),
+        }
     }
 
     /// For each step of a search by so many `rows` of each chunk, how many of the `bits` of their gaps it settles.
@@ -89,7 +98,8 @@ impl Prices {
     /// The cheapest search. Its steps differ by at most one bit.
     fn search(self, rows: usize, bits: u32) -> Tally {
         let pairs = |bits: u32| ((1 << bits) - 1) * rows;
-        let widths = (1..=MAX_BITS_A_STEP.min(bits)).take_while(|&bits| bits == 1 || self.fits(pairs(bits)));
+        let widths =
+            (1..=MAX_BITS_A_STEP.min(bits)).take_while(|&bits| bits == 1 || pairs(bits) <= self.most_pairs);
         let by_width = Vec::from_iter(widths.map(|bits| self.step(pairs(bits)).1));
         let in_steps = |steps: u32| {
             let (narrow, wider) = (bits / steps, bits % steps);
@@ -108,9 +118,11 @@ impl Prices {
         for target in (least + 1..=bits_for(rows as u128)).map(|power| rows.min((1 << power) - 1)) {
             let way = |(power, (before, tally)): (usize, &(Vec<Level>, Tally))| {
                 let level = Level::new((1 << power) - 1, target + 1 - (1 << power));
-                (self.fits(level.pairs) || level.new <= level.sorted + 1).then(|| {
-                    let tally =
-                        tally.plus(self.search(level.new, power as u32), 1).plus(self.step(level.pairs).1, 1);
+                let (steps, pairs) = self.parts(level.pairs);
+                (steps <= MAX_STEPS_OF_PAIRS || level.new <= level.sorted + 1).then(|| {
+                    let tally = tally
+                        .plus(self.search(level.new, power as u32), 1)
+                        .plus(self.step(pairs).1, steps as u64);
                     ([&before[..], &[level]].concat(), tally)
                 })
             };

@@ -56,10 +56,12 @@ proptest! {
     #[test]
     fn sorts_any_shape_and_keeps_equal_keys_in_order(
         (chunks, len, buckets, doubles) in (1..6usize, 2..60usize, 0..4u32, any::<bool>()),
+        most_pairs in prop_oneof![Just(1 << 20), 500..3000usize],
         keys in prop::collection::vec(prop_oneof![0..4u128, 4090..4096u128, 0..4096u128], 300),
     ) {
         let shape = Shape::new(chunks, len);
         let mut sizes = Sizes::new(Default::default(), shape.rows(), 1 << buckets, 12, 32);
+        sizes.prices.most_pairs = most_pairs;
         if doubles {
             sizes.levels = doubling(&sizes);
         }
