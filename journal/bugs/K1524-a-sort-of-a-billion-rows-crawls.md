@@ -7,3 +7,4 @@ Two queries of 47 and 95 GB that came after it had not ended either. Cheap queri
 So they run in many waves, each of thousands of rounds, while the links idle. A long job that lacks room also keeps later long ones from beginning.
 
 **What to try.** Several times the memory; or smaller tasks with fewer rounds where they must run in waves. Since that run, long queries go by least work left, which should free the two smaller ones.
+A sort now weighs its flights by its waves, and takes a third to a half as many where it has several ([counted](../shorter-sorts.md)). That has not been run at a billion rows, where the buckets still lay out several times their rows.
