@@ -35,7 +35,7 @@ A query of several stored moves has few other flights. `recruiting_providers` we
 **One request fetches from all tasks at a worker.** An exchange took two calls for each pair of tasks. With 32 chunks the workers' control threads went from 0.30 of the gates' time to 0.26 (one profile each), which is 3% of the query.
 We had expected far more. Most of that control is for each task, and not for each pair. The scheduler's `Job::review` is another 3%.
 
-On real nodes with 7.5 million rows and 5 ms, `recruiting_providers` took 2.7 to 3.1 ns a bit before and 2.2 to 2.9 after, in four runs each, in turn. The machine's load moved those figures as much as the change did.
+On real nodes with 7.5 million rows and 5 ms, `recruiting_providers` took 2.7 to 3.1 ns a bit before and 2.2 to 2.9 after, in four runs each, in turn. The machine's load moved those figures as much as the change did: at a still higher load the new build took 3.0 and 3.3.
 
 ## A sort
 
@@ -55,7 +55,7 @@ On real nodes with 7.5 million rows and 5 ms, `recruiting_providers` took 2.7 to
 - **One price** (`sample/prices.rs`) replaces three choices that weighed a flight differently. It counts waves, and the idle processors of a stage with few tasks. On paper twice the weight gives the shortest wait at half load, and the optimum is flat.
   It has a cost: with 6 million encounters that query sends 15% more, for 582 flights in place of 1,060. On four cores, which its gates fill, it is no faster.
 - **A chain of blocks** compares `w` bits in about `sqrt(2w)` rounds, and sends no more than a ripple. The old tree sent an eighth more at that depth. All comparisons may take it, which changed the bits of other queries by under 0.1% on average.
-- **A bucket begins with its rows of the sample**, whose order is known already. It used to sort them again, in 20 to 30 steps.
+- **A bucket begins with its rows of the sample**, whose order is known already. It used to sort them again.
 - **A step of a search is one wide comparison**, and not one for each pivot, so wide steps do not lengthen the circuit.
 - **Pairs are compared in up to three steps.** Shallow comparisons keep more planes alive. The largest bucket task of `dbplyr_stay_quartiles` had grown from 179 MB to 378, and now takes 289.
 - **Fewer buckets for huge tables.** A splitter strays by 0.5% of the table, so 256 buckets laid out 3.4 times their rows. `sas_standardised_mortality` keeps 22 GB between stages, and kept 31.
@@ -64,7 +64,7 @@ On real nodes with 7.5 million rows and 5 ms, `recruiting_providers` took 2.7 to
 
 | idea | why not |
 | --- | --- |
-| Sort only the keys, and move the rest once | Two thirds of what `transfer_flows` keeps are outputs of earlier stages, which this would not free. It keeps 30 GB without caps and 16 with them. No other query of its set keeps over 10 with caps (counted). |
+| Sort only the keys, and move the rest once | `transfer_flows` keeps 30 GB without caps, and 16 with them. At one of its two peaks 25 of 29 GB are outputs of earlier stages, which this would not free. No other query of its set keeps over 10 with caps (counted). |
 | Open in the flight of the verdicts, with the hash under a key that the checker releases | It saves one flight of about 18 for each step (paper), but a share would leave before both peers' accepts are heard. |
 | Let all rows search at once, and refine their gaps level by level | It saves about a quarter of the remaining steps for 4% more comparisons, and needs new bounds on room (paper). |
 | Five variables in the gates' second round | A product takes 0 to 8% less without sockets, about 3% on average, for up to 3.2% more bytes (timed side by side). Sockets would take part of that back. |
