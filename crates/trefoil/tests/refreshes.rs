@@ -139,7 +139,11 @@ fn a_bad_or_partial_refresh_changes_nothing() {
 fn interrupt(network: &Network, interrupted: &mut Command) {
     network.kill(|node| node["role"] == "worker");
     let mut interrupted = interrupted.spawn().unwrap();
-    let has_start = |file: fs::DirEntry| file.metadata().is_ok_and(|it| it.len() > 64);
+    // The token is first written under another name.
+    let has_start = |file: fs::DirEntry| {
+        file.path().extension().is_some_and(|it| it == "ticket")
+            && file.metadata().is_ok_and(|it| it.len() > 64)
+    };
     eventually(|| {
         fs::read_dir(network.path().join("uploads-work")).into_iter().flatten().flatten().any(has_start)
     });
