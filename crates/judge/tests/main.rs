@@ -3,8 +3,10 @@
 mod analysts;
 mod behaviour;
 mod duplicates;
+mod extracts;
 mod float_text;
 mod groups;
+mod keys;
 mod models;
 mod numbers;
 mod omop;

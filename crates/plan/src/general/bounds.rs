@@ -34,6 +34,8 @@ pub struct SortOptions {
     pub chunk_len: usize,
     /// Whether sorts shuffle, or use the merging network.
     pub shuffles: Shuffles,
+    /// Whether tables move to the timeline of keys even where that costs more, as it does at the sizes of tests.
+    pub prefers_keys: bool,
 }
 
 impl Default for SortOptions {
@@ -45,12 +47,14 @@ impl Default for SortOptions {
             counts_small_groups: true,
             chunk_len: 1 << 20,
             shuffles: Shuffles::WhereCheaper,
+            prefers_keys: false,
         }
     }
 }
 
 impl General<'_> {
-    pub(super) fn side<'r>(&self, rel: &'r Rel, table: Table) -> Side<'r> {
+    pub(super) fn side<'r>(&mut self, rel: &'r Rel, table: Table) -> Side<'r> {
+        self.bounds.false_if.iter().for_each(|&flag| self.faults.raise_false_bound(self.c, flag));
         let mut stored_rows = 0;
         rel.walk(&mut |node| {
             if let Rel::Scan { .. } | Rel::Values { .. } = node {
@@ -109,7 +113,7 @@ impl General<'_> {
 
     /// Compacts a table with at most `rows` valid rows, if that makes it much smaller.
     pub(super) fn tighten(&mut self, table: Table, rows: usize) -> Table {
-        let to = self.shape_for(rows);
+        let (table, to) = (self.on_keys(table), self.shape_for(rows));
         if self.is_worth_compacting(table.shape, to) { table.compact(self.c, to) } else { table }
     }
 

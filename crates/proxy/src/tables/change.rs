@@ -13,10 +13,12 @@ use trefoil_schema::Schema;
 
 use super::statement::{Create, Statement};
 use super::{
-    Leases, Part, Reading, Shares, Table, assignment, cast, dropped, leases, legacy, lineage, listed, quoted,
-    readable, refresh, type_of, zoned,
+    Leases, Part, Reading, Shares, Table, assignment, cast, dropped, leases, legacy, lineage, listed,
+    readable, refresh, type_of, under_extract, zoned,
 };
-use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_TABLE};
+use crate::error::{
+    BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_OBJECT, UNDEFINED_TABLE,
+};
 use crate::session::{Network, read_only, schema_of};
 use crate::settings::Settings;
 use crate::sources;
@@ -44,8 +46,12 @@ impl Tables<'_> {
     ) -> Result<&'static str, Error> {
         match statement {
             Statement::Create(create) => {
-                let tag = if create.query.is_some() { "CREATE TABLE AS" } else { "CREATE TABLE" };
-                let lasting = (!create.is_temporary).then(|| create.name.clone());
+                let tag = match create.query {
+                    _ if create.is_extract => "CREATE EXTRACT",
+                    Some(_) => "CREATE TABLE AS",
+                    None => "CREATE TABLE",
+                };
+                let lasting = (!create.is_temporary && !create.is_extract).then(|| create.name.clone());
                 match (self.create(create, progress).await, lasting) {
                     (Err(error), Some(name)) => Err(self.with_way_back(&name, error)),
                     (created, _) => created.map(|()| tag),
@@ -63,6 +69,19 @@ impl Tables<'_> {
             }
             Statement::Refresh { names, keeps_sources } => {
                 self.refresh(names, keeps_sources).await.map(|()| "REFRESH TABLE")
+            }
+            Statement::Repair => self.repair().await.map(|()| "REPAIR TABLES"),
+            Statement::DropExtract { names, is_optional } => {
+                for name in BTreeSet::from_iter(names) {
+                    match self.own_extract(&name) {
+                        Err(error) if is_optional && error.code == UNDEFINED_OBJECT => {}
+                        extract => {
+                            self.shares.doubt(&extract?);
+                            block_in_place(|| self.views.remove(&name, &self.schema))?;
+                        }
+                    }
+                }
+                Ok("DROP EXTRACT")
             }
             Statement::Revert(name) => self.revert(&name).await.map(|()| "REVERT TABLE"),
             Statement::Index(name) => self.own(&name).map(|_| "CREATE INDEX"),
@@ -108,10 +127,19 @@ impl Tables<'_> {
 
     /// Fails unless the table is still the `old` one that the statement has read.
     pub(super) fn replace(&self, old: &View, new: View) -> Result<(), Error> {
-        self.views.replace_table(old, new).map(|()| self.shares.doubt(old))
+        self.views.replace_table(old, new, None).map(|()| self.shares.doubt(old))
     }
 
     pub fn own(&self, name: &str) -> Result<(View, Table), Error> {
+        let (view, table) = self.own_or_extract(name)?;
+        if view.is_extract() {
+            return Err(Error::new(BAD_QUERY, format!("\"{name}\" is an extract, and not a table"))
+                .with_hint("an extract takes REFRESH EXTRACT and DROP EXTRACT"));
+        }
+        Ok((view, table))
+    }
+
+    pub(super) fn own_or_extract(&self, name: &str) -> Result<(View, Table), Error> {
         match self.views.all()?.into_iter().find(|view| view.name == name) {
             Some(view) => match view.table.clone() {
                 Some(table) => Ok((view, table)),
@@ -129,18 +157,37 @@ impl Tables<'_> {
     }
 
     async fn create(&self, create: Create<'_>, progress: impl FnMut(Progress)) -> Result<(), Error> {
-        let Create { name, is_temporary, is_optional, columns, max_rows, query, with_data } = create;
+        let Create {
+            name,
+            is_extract,
+            replaces,
+            is_temporary,
+            is_optional,
+            columns,
+            max_rows,
+            query,
+            with_data,
+        } = create;
+        if replaces && is_optional {
+            return Err(Error::new(BAD_QUERY, "write either OR REPLACE or IF NOT EXISTS"));
+        }
+        let is_alike =
+            |old: &View| old.is_extract() == is_extract && self.views.is_temporary(&name) == is_temporary;
+        let old = replaces.then(|| self.own_or_extract(&name).ok()).flatten().map(|it| it.0).filter(is_alike);
+        old.iter().for_each(|old| self.shares.doubt(old));
         let free = self.views.check_free(&name, &self.schema);
-        let is_hiding = is_temporary
-            && !self.views.is_temporary(&name)
-            && free.as_ref().is_err_and(|error| error.code == DUPLICATE_TABLE);
+        let is_hiding = old.as_ref().is_some_and(View::is_hiding)
+            || is_temporary
+                && !self.views.is_temporary(&name)
+                && free.as_ref().is_err_and(|error| error.code == DUPLICATE_TABLE);
         match free {
-            _ if is_hiding => {}
+            _ if is_hiding || old.is_some() => {}
             // A script would take a temporary table for its lasting one.
             Err(error)
                 if is_optional
                     && error.code == DUPLICATE_TABLE
-                    && is_temporary == self.views.is_temporary(&name) =>
+                    && is_temporary == self.views.is_temporary(&name)
+                    && is_extract == self.own_extract(&name).is_ok() =>
             {
                 return Ok(());
             }
@@ -151,6 +198,8 @@ impl Tables<'_> {
             snapshot,
             digest,
             max_rows,
+            is_extract,
+            is_set: false,
             join_rows,
             columns,
             is_declared: query.is_none(),
@@ -175,6 +224,7 @@ impl Tables<'_> {
                 is_never_null: false,
                 ..given
             }));
+            let reading = if is_extract { self.of_extract(reading, &mut table).await? } else { reading };
             if with_data {
                 let targets = table.own_targets();
                 self.add(&mut table, reading, targets, is_temporary).await?;
@@ -195,8 +245,20 @@ impl Tables<'_> {
                 ))
                 .into())
             }
-            (view, _) => self.views.add_table(view?, is_temporary),
+            (view, _) => match old {
+                Some(old) => self.supersede(old, view?),
+                None => self.views.add_table(view?, is_temporary),
+            },
         }
+    }
+
+    /// As to drop the `old` table and make a `new` one, but the views that read it stay.
+    fn supersede(&self, old: View, new: View) -> Result<(), Error> {
+        block_in_place(|| self.views.replace_table(&old, new, Some(&self.schema)))?;
+        if !old.is_extract() && !self.views.is_temporary(&old.name) {
+            self.views.in_draft(|draft| dropped::add(&mut draft.dropped, old));
+        }
+        Ok(())
     }
 
     /// A new table, which is in shares if it has `max_rows`.
@@ -297,8 +359,19 @@ impl Tables<'_> {
         self.read_among(views, query).await
     }
 
-    /// A table has the date of the day on which it was filled.
+    /// The session's extract becomes a part of the query only if that reads a table under it. A list of codes has no snapshot.
     async fn read_among(&self, views: Vec<View>, query: &str) -> Result<Reading, Error> {
+        if let Some(extract) = self.settings.extract().filter(|_| cells(query).is_none()) {
+            let reading = self.read_dated(under_extract(views.clone(), Some(extract))?, query).await?;
+            if reading.found.saved.iter().any(|name| name == extract) {
+                return Ok(reading);
+            }
+        }
+        self.read_dated(views, query).await
+    }
+
+    /// A table has the date of the day on which it was filled.
+    async fn read_dated(&self, views: Vec<View>, query: &str) -> Result<Reading, Error> {
         let views = lineage::marked(views, self.views);
         // A list of constants needs no word from the parties.
         let known = cells(query).map(|_| &self.schema);
@@ -361,9 +434,9 @@ impl Tables<'_> {
     pub(super) async fn view_of(&self, name: &str, table: Table) -> Result<View, Error> {
         let schema = schema_of(&self.network.profile, table.snapshot).await?;
         let view = View::of_table(name, readable::sendable(table.definition(name))?, table, &schema)?;
-        let select = format!("SELECT * FROM {}", quoted(name));
-        let described =
-            views::describe(std::slice::from_ref(&view), &Text::new(&select)?, schema, false).await;
+        let (views, select) =
+            (under_extract(vec![view.clone()], view.is_extract().then_some(name))?, view.select("*"));
+        let described = views::describe(&views, &Text::new(&select)?, schema, false).await;
         Ok(View { columns: described.map_err(Error::without_place)?.0, ..view })
     }
 }
