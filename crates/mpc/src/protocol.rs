@@ -41,7 +41,7 @@ impl Protocol {
         }
     }
 
-    /// Returns once every gate is verified.
+    /// Returns once every gate and move is verified.
     pub fn finish(mut self, arena: &Arena) -> Result<Lane, Error> {
         self.confirm()?;
         self.proofs.finish(arena)?;
@@ -102,8 +102,14 @@ impl Protocol {
         self.assert_consistent();
         self.confirm()?;
         match op {
-            RowOp::Permute(pass) => self.rows.permute(pass, draw, chunk, planes),
+            RowOp::Permute(pass) => {
+                let (moved, proof) = self.rows.permute(pass, draw, chunk, controls, planes)?;
+                self.proofs.begin_move(proof);
+                Ok(moved)
+            }
             RowOp::Open => self.rows.open(self.proofs.finish(arena)?, planes),
+            &RowOp::Reveal { share } => self.rows.reveal(self.proofs.finish(arena)?, share, planes),
+            &RowOp::ByPair { share, rule } => Ok(vec![self.rows.by_pair(share, rule, chunk, controls)?]),
             RowOp::Pick { .. } | RowOp::Steer(_) => crate::rows::alone(op, chunk, controls, planes),
         }
     }

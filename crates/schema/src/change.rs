@@ -144,7 +144,7 @@ impl Comparison {
     /// Whoever signs must see what becomes public.
     fn partitions(&mut self, old: Option<&Table>, new: &Table) {
         let names = |table: &Table| {
-            let columns = table.partitioning.listed.into_iter().chain(table.partitioning.date);
+            let columns = table.partitioning.counted().into_iter().chain(table.partitioning.date);
             Vec::from_iter(columns.map(|column| format!("{}.{}", table.name, table.columns[column].name)))
         };
         let (before, now) = (old.map(names).unwrap_or_default(), names(new));
@@ -156,6 +156,14 @@ impl Comparison {
                 name,
                 "becomes a partition: the parties will learn each later batch's rough counts by it",
             );
+        }
+        match (old.and_then(Table::describe_caps), new.describe_caps()) {
+            (before, now) if before == now => {}
+            (_, None) => self.allow(&new.name, "loses its caps"),
+            (_, Some(now)) => {
+                let effect = "later batches are padded to them, and a cap that binds shows its count";
+                self.allow(&new.name, format!("now has the caps {now}: {effect}"));
+            }
         }
     }
 
@@ -218,7 +226,11 @@ impl Comparison {
             self.allow(&new.name, format!("loses the {key}"));
         }
         for key in now.iter().filter(|key| !before.contains(key)) {
-            self.allow(&new.name, format!("gains the {key}, which no row of a later batch may repeat"));
+            let description = format!(
+                "gains the {key}, which no row of a later batch may repeat. Stored rows are not checked, and any that \
+                 share it count twice until their hospital runs `trefoil upload --refresh`"
+            );
+            self.allow(&new.name, description);
         }
         match [old, new].map(Table::describe_row_key) {
             [before, now] if before == now => {}

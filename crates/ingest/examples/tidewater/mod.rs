@@ -1,5 +1,6 @@
 //! What a hospital of `workload/analysts/generate.sql` declares of its partitions.
 
+use trefoil_ingest::Padding;
 use trefoil_schema::{Cells, Schema, Sizes};
 
 /// The shares of the values of a listed partition, and those of the years up to `LAST_YEAR`.
@@ -9,8 +10,10 @@ const YEARS: [f64; 17] = [
     0.1178, 0.1431, 0.1785, 0.0035,
 ];
 const LAST_YEAR: i32 = 2026;
+/// For so many rows of `patients`, it pads that table by one.
+const ROWS_PER_UNLISTED_KEY: usize = 20;
 
-/// A batch with so many rows of each table.
+/// A batch with so many rows of each table. No cap binds.
 pub fn batch(schema: &Schema, table_rows: Vec<usize>) -> Sizes {
     let mut batch = Sizes::new(schema, table_rows).without_derived_structures();
     for (table, &rows) in batch.table_rows.iter().enumerate() {
@@ -22,7 +25,16 @@ pub fn batch(schema: &Schema, table_rows: Vec<usize>) -> Sizes {
             };
             ((0..values.len()).flat_map(of_value).sum::<f64>() * rows as f64) as usize
         };
-        batch.counts.extend(trefoil_ingest::declared_counts(schema, table, rows, LAST_YEAR + 1, &count));
+        batch.counts.extend(trefoil_ingest::declared_counts(
+            schema,
+            table,
+            rows,
+            LAST_YEAR + 1,
+            Padding::ToBounds,
+            &count,
+        ));
     }
+    batch.keys = trefoil_ingest::claimed_keys(schema, &batch.table_rows);
+    batch.keys.values_mut().for_each(|keys| *keys += *keys / ROWS_PER_UNLISTED_KEY);
     batch
 }
