@@ -47,10 +47,10 @@ fn long_share(cores: u64, memory_bytes: u64) -> f64 {
     (1.0 - for_short_jobs).clamp(MIN_LONG_SHARE, MAX_LONG_SHARE)
 }
 
-/// The part of that memory which their outputs may take. The rest keeps their own tasks going.
+/// The part of that memory which their outputs may take. The rest keeps their own tasks going, if at half speed.
 fn long_outputs_bytes(cores: u64, memory_bytes: u64) -> u64 {
     let long_bytes = (long_share(cores, memory_bytes) * memory_bytes as f64) as u64;
-    long_bytes.saturating_sub(WORKING_BYTES_PER_CORE.saturating_mul(cores)).max(memory_bytes / 2)
+    long_bytes.saturating_sub(WORKING_BYTES_PER_CORE.saturating_mul(cores) / 2).max(memory_bytes / 2)
 }
 
 /// The memory that one party's workers have for the outputs of a query that runs alone.

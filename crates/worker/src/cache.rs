@@ -24,6 +24,8 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 /// read. A read from S3 is slow, so there it should also hold the planes that most queries read.
 const OWN_TWELFTHS_WITH_FOLDER: u64 = 1;
 const OWN_TWELFTHS_WITH_S3: u64 = 3;
+/// The twelfths that neither gets: for plans, tapes and messages, and for the gaps between blocks.
+const SLACK_TWELFTHS: u64 = 1;
 /// The twelfths up to which it grows while attempts leave them free.
 const MAX_TWELFTHS: u64 = 5;
 
@@ -49,7 +51,7 @@ impl Memory {
 
     /// What the scheduler may give to attempts and their outputs.
     pub fn for_attempts_bytes(&self) -> u64 {
-        self.bytes - self.bytes / 12 * self.own_twelfths
+        self.bytes / 12 * (12 - SLACK_TWELFTHS - self.own_twelfths)
     }
 
     pub fn claim(&self, bytes: u64) -> Claim {
@@ -58,7 +60,8 @@ impl Memory {
     }
 
     fn for_cache_bytes(&self) -> u64 {
-        let free_bytes = self.bytes.saturating_sub(self.claimed_bytes.load(Relaxed));
+        let free_bytes =
+            (self.bytes / 12 * (12 - SLACK_TWELFTHS)).saturating_sub(self.claimed_bytes.load(Relaxed));
         free_bytes.clamp(self.bytes / 12 * self.own_twelfths, self.bytes / 12 * MAX_TWELFTHS)
     }
 }
@@ -235,8 +238,8 @@ mod tests {
     fn attempts_push_the_cache_out_of_all_but_its_own_part() {
         for (is_store_remote, own_bytes) in [(false, 100), (true, 300)] {
             let memory = Memory::new(1200, is_store_remote);
-            assert_eq!(memory.for_attempts_bytes(), 1200 - own_bytes);
-            let first = memory.claim(800);
+            assert_eq!(memory.for_attempts_bytes(), 1100 - own_bytes);
+            let first = memory.claim(700);
             assert_eq!(memory.for_cache_bytes(), 400);
             let second = memory.claim(800);
             assert_eq!(memory.for_cache_bytes(), own_bytes);
