@@ -113,7 +113,7 @@ impl Grant {
         let now = space_left(job, taken, fleet);
 
         let peak_bytes = job.peak_bytes_left();
-        let own_bytes = if job.is_confined { fleet.lane_outputs_bytes() } else { u64::MAX };
+        let own_bytes = if job.is_confined() { fleet.lane_outputs_bytes() } else { u64::MAX };
         let checkpoints_all = job.grant.is_some_and(|grant| grant.checkpoints_all)
             || must_checkpoint(job, now.memory, fleet) && (peak_bytes <= now.store || job.is_background());
         let memory_bytes = match checkpoints_all {

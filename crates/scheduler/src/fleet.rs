@@ -71,8 +71,9 @@ pub struct Claim {
     /// What it keeps.
     pub output_bytes: u64,
     pub is_long: bool,
-    /// Whether its job keeps to the lane's part of the memory.
-    pub is_confined: bool,
+    pub is_in_lane: bool,
+    /// Whether it may have memory that is otherwise kept for more urgent jobs.
+    pub may_borrow: bool,
     /// How many stages of gates it waits for.
     pub ahead: u32,
 }
@@ -174,15 +175,15 @@ impl Worker {
         self.homes.get(&chunks).map_or(0.0, |&count| count.into())
     }
 
-    fn has_room(&self, need: &Need, is_contended: bool) -> bool {
+    fn has_room(&self, need: &Need) -> bool {
         let (load, claim) = (&self.load, &need.claim);
         // One attempt of each kind is always taken, so that too little memory means slow and never stuck.
         let is_first = load.attempts[usize::from(claim.is_long)] == 0
             || need.is_protected && !load.levels.contains_key(&claim.job);
-        is_first && claim.ahead == 0 || self.can_hold(claim, need.reserved_share, is_contended)
+        is_first && claim.ahead == 0 || self.can_hold(claim, need.reserved_share)
     }
 
-    fn can_hold(&self, claim: &Claim, reserved_share: f64, is_contended: bool) -> bool {
+    fn can_hold(&self, claim: &Claim, reserved_share: f64) -> bool {
         let (load, capacity, extra_bytes) = (&self.load, self.member.capacity, self.load.extra_bytes(claim));
         let within = |bytes: u64, share: f64| {
             (bytes + extra_bytes + claim.output_bytes) as f64 <= share * capacity.memory_bytes as f64
@@ -193,9 +194,12 @@ impl Worker {
             f64::from(load.attempts[kind]) < max_attempts * if is_early { EARLY_SHARE } else { 1.0 };
         let has_memory = match claim.is_long {
             true => {
-                let share =
-                    if is_contended { long_share(capacity.cores.into(), capacity.memory_bytes) } else { 1.0 };
-                let own_share = match (is_early, claim.is_confined) {
+                let share = if claim.may_borrow {
+                    1.0
+                } else {
+                    long_share(capacity.cores.into(), capacity.memory_bytes)
+                };
+                let own_share = match (is_early, claim.is_in_lane && !claim.may_borrow) {
                     (true, _) => LONG_EARLY_SHARE,
                     (false, true) => LANE_WORKING_SHARE,
                     (false, false) => 1.0,
@@ -233,7 +237,7 @@ impl Crew {
 
     /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are. Other tasks
     /// go to the worker at the place `partner` if they can: each new pair of workers costs a dozen connections.
-    fn choose(&mut self, need: &Need, partner: Option<usize>, is_contended: bool) -> Option<WorkerId> {
+    fn choose(&mut self, need: &Need, partner: Option<usize>) -> Option<WorkerId> {
         let home = if need.has_home { self.home(need.chunk, need.chunks) } else { None };
         let avoided = |worker: &Worker| need.avoid.iter().filter(|&&id| id == worker.member.id).count();
         // If none is large enough, the party's coordinator refuses the task, and says why.
@@ -254,7 +258,7 @@ impl Crew {
                 && !crowded(home)
                 && !is_too_small(home)
         }) {
-            match (home.has_room(need, is_contended), home.load.has_stuck) {
+            match (home.has_room(need), home.load.has_stuck) {
                 (true, _) => return Some(home.member.id),
                 (false, false) => return None,
                 // Its room may be long in coming.
@@ -262,8 +266,7 @@ impl Crew {
             }
         }
         let busy = |worker: &Worker| f64::from(worker.load.attempts.iter().sum::<u32>() + 1) / worker.speed();
-        let candidates =
-            self.available().filter(|worker| worker.has_room(need, is_contended) && !is_too_small(worker));
+        let candidates = self.available().filter(|worker| worker.has_room(need) && !is_too_small(worker));
         let partner = partner.and_then(|place| self.workers.keys().nth(place % self.workers.len().max(1)));
         let cost = |worker: &Worker| {
             busy(worker) / if Some(&worker.member.id) == partner { PARTNER_SLACK } else { 1.0 }
@@ -296,8 +299,6 @@ impl Crew {
 pub struct Fleet {
     crews: [Crew; PARTIES],
     last_pass: Time,
-    /// Whether queries have lately had to share the workers. If not, any job may borrow all of the memory.
-    pub is_contended: bool,
     /// What the party with least has: cores, bytes of memory, and megabits a second.
     cores: u64,
     memory_bytes: u64,
@@ -455,7 +456,7 @@ impl Fleet {
     /// Whether `claim` fits on each of `workers`, beside what they have been charged.
     pub fn can_hold(&self, workers: &[WorkerId; PARTIES], claim: &Claim) -> bool {
         let mut workers = self.crews.iter().zip(workers).filter_map(|(crew, id)| crew.workers.get(id));
-        workers.all(|worker| worker.can_hold(claim, 0.0, self.is_contended))
+        workers.all(|worker| worker.can_hold(claim, 0.0))
     }
 
     /// Makes `workers` the homes of a chunk that has none: an earlier scheduler has filled their caches with it.
@@ -473,10 +474,9 @@ impl Fleet {
     /// Takes room on one worker of each party, or on none.
     pub fn reserve(&mut self, need: &Need) -> Option<[WorkerId; PARTIES]> {
         let [a, b, c] = &mut self.crews;
-        let first = a.choose(need, None, self.is_contended)?;
+        let first = a.choose(need, None)?;
         let place = Some(a.workers.range(..first).count());
-        let workers =
-            [first, b.choose(need, place, self.is_contended)?, c.choose(need, place, self.is_contended)?];
+        let workers = [first, b.choose(need, place)?, c.choose(need, place)?];
         self.charge(&workers, &Charge::Working(need.claim));
         Some(workers)
     }

@@ -43,6 +43,8 @@ const MAX_BACKOFF: [Duration; 2] = [Duration::from_secs(120), Duration::from_sec
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
 const EARLY_TRIES: u32 = 3;
 const HEDGING_TRIES: u32 = 8;
+/// Only so many attempts at a task may borrow memory. Each may be ended for that, and a task's tries are few.
+const BORROWING_TRIES: u32 = 2;
 /// A review follows every link between two tasks, and a large merge has millions. So a long job rests this long for
 /// each between two reviews, and short ones need not wait for the scheduler.
 const REST_PER_LINK: Duration = Duration::from_nanos(50);
@@ -218,10 +220,6 @@ pub struct Job {
     pub is_protected: bool,
     /// Whether it has waited so long that no later job may take the room which it needs.
     pub is_overdue: bool,
-    /// Whether it is in the lane, and has to keep to the lane's part of the memory.
-    pub is_confined: bool,
-    /// Whether it has been lent more memory than it may now have.
-    pub must_shrink: bool,
     /// When no other job last came before it.
     pub last_led: Time,
     /// How fast its own clock goes. Its tasks take as long as other jobs leave them, and that does not make them late.
@@ -240,6 +238,9 @@ pub struct Job {
     pub upcoming_bytes: u64,
     /// The memory for the attempts that it has only from the parties' reports.
     pub adopted_bytes: usize,
+    may_borrow: bool,
+    /// It may have borrowed memory, and has to give that back.
+    must_shrink: bool,
     /// The earliest stage that had a task left at its last review.
     first_stage_left: usize,
     work_left: u64,
@@ -278,6 +279,16 @@ impl Job {
     /// Whether it is an expensive query, or a long check or merge.
     pub fn is_in_lane(&self) -> bool {
         self.kind == Some(Kind::Expensive) || self.is_long() && self.is_background()
+    }
+
+    pub fn set_may_borrow(&mut self, may_borrow: bool) {
+        self.must_shrink |= self.may_borrow && !may_borrow && self.is_long() && self.grant.is_some();
+        self.may_borrow = may_borrow;
+    }
+
+    /// Whether it has to keep to the lane's part of the memory.
+    pub fn is_confined(&self) -> bool {
+        self.is_in_lane() && !self.may_borrow
     }
 
     /// Its place in the order in which room is promised. Unlike its rank, that never changes.
@@ -480,7 +491,9 @@ impl Job {
     pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
         let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
-        Claim { job: id, bytes, output_bytes, is_long: self.is_long(), is_confined: self.is_confined, ahead }
+        let (is_long, is_in_lane) = (self.is_long(), self.is_in_lane());
+        let may_borrow = self.may_borrow && self.tasks[task].tries < BORROWING_TRIES;
+        Claim { job: id, bytes, output_bytes, is_long, is_in_lane, may_borrow, ahead }
     }
 
     /// The size of its checkpoints that are, or will be, in the workers' memory too.
@@ -518,7 +531,8 @@ impl Job {
                 continue;
             }
             let fits = || fleet.can_hold(&placement.workers, &self.claim(id, name.task, attempt.ahead));
-            if must_shrink && !attempt.has_reached(Progress::Computed) && !fits() {
+            let may_have_borrowed = must_shrink && self.tasks[name.task].tries <= BORROWING_TRIES;
+            if may_have_borrowed && !attempt.has_reached(Progress::Computed) && !fits() {
                 evicted.push(*name);
                 continue;
             }

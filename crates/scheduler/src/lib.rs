@@ -45,6 +45,10 @@ pub const SCHEDULING_PARTY: Party = 0;
 
 /// Time since the scheduler started.
 type Time = Duration;
+/// For each job that was reviewed, the tasks that lack an attempt.
+type Missing = BTreeMap<JobId, Vec<TaskIndex>>;
+/// Once a job has to wait for room or for the lane, no later one of its kind is admitted. This says what they wait for.
+type Closed = BTreeMap<Option<Kind>, Wait>;
 
 /// A new scheduler admits this many new jobs at once, and one more in each [`SLOW_START_PERIOD`]. After a takeover all
 /// clients ask again together, and caches and connections may be cold.
@@ -183,7 +187,7 @@ impl Scheduler {
         if self.is_ready() {
             self.fleet.begin_pass(now);
             self.welcome_new_jobs();
-            self.contention.review(&mut self.jobs, &mut self.fleet, now);
+            self.contention.review(&mut self.jobs, now);
             let mut order = priority::order(&mut self.jobs, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
             let missing = self.review(now);
@@ -206,7 +210,7 @@ impl Scheduler {
     }
 
     /// Judges the attempts, and charges them to their workers. Returns the tasks that lack one.
-    fn review(&mut self, now: Time) -> BTreeMap<JobId, Vec<TaskIndex>> {
+    fn review(&mut self, now: Time) -> Missing {
         let mut missing = BTreeMap::new();
         for id in Vec::from_iter(self.jobs.iter().filter(|(_, job)| job.has_begun()).map(|(&id, _)| id)) {
             missing.extend(self.review_job(id, now).map(|tasks| (id, tasks)));
@@ -235,26 +239,31 @@ impl Scheduler {
         }
     }
 
-    /// Admits the jobs that may begin, and places their tasks, the most urgent first.
-    fn place_in_order(&mut self, order: &[JobId], mut missing: BTreeMap<JobId, Vec<TaskIndex>>, now: Time) {
-        // Once a job has to wait for room, no later one of its kind is admitted.
-        let mut closed = BTreeMap::new();
+    /// Admits the overdue jobs, and places the lane's tasks, however many more urgent jobs there are. Returns the kinds of
+    /// job of which no more may begin.
+    fn serve_protected(&mut self, order: &[JobId], missing: &mut Missing, now: Time) -> Closed {
+        let mut closed = Closed::new();
         for &id in order {
             if self.jobs[&id].is_overdue && self.has_room_for_plan(id) && !self.admit(id, &[], now) {
                 let kind = self.jobs[&id].kind;
                 closed.extend([kind, kind.min(Some(Kind::Long))].map(|kind| (kind, Wait::Room)));
             }
         }
-        // The lane has its part of the memory, however many more urgent jobs would fill it.
-        let in_lane = |job: &Job| job.kind == Some(Kind::Expensive) && job.has_begun();
-        if let Some(&id) = order.iter().find(|id| in_lane(&self.jobs[id])) {
+        let has_lane = |job: &Job| job.kind == Some(Kind::Expensive) && job.has_begun();
+        if let Some(&id) = order.iter().find(|id| has_lane(&self.jobs[id])) {
             self.jobs.entry(id).and_modify(|job| job.is_protected = true);
-            if self.fleet.is_contended
+            if self.jobs[&id].is_confined()
                 && let Some(tasks) = missing.remove(&id)
             {
                 self.place(id, tasks, 0.0, now);
             }
         }
+        closed
+    }
+
+    /// Admits the jobs that may begin, and places their tasks, the most urgent first.
+    fn place_in_order(&mut self, order: &[JobId], mut missing: Missing, now: Time) {
+        let mut closed = self.serve_protected(order, &mut missing, now);
         let (mut reserved_bytes, mut is_crowded) = (0, false);
         let (mut ahead, mut all) = (Crowd::default(), Crowd::default());
         // Long jobs stand back in any case.
@@ -293,7 +302,7 @@ impl Scheduler {
             if is_new {
                 all.add(job, &self.fleet, &self.slowdown);
             }
-            if is_expensive || job.lacks_room {
+            if is_expensive && !job.is_starving() || job.lacks_room {
                 closed.entry(kind).or_insert(if is_expensive { Wait::Lane } else { Wait::Room });
             }
             reserved_bytes += if job.is_long() { job.upcoming_bytes } else { 0 };

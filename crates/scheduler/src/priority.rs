@@ -72,17 +72,13 @@ pub struct Contention {
 
 impl Contention {
     /// Confines the lane, and takes back what was lent, while a query outside the lane has lately met another job.
-    pub fn review(&mut self, jobs: &mut BTreeMap<JobId, Job>, fleet: &mut Fleet, now: Time) {
+    pub fn review(&mut self, jobs: &mut BTreeMap<JobId, Job>, now: Time) {
         let mut open = jobs.values().filter(|job| job.can_run() && job.size.work >= MIN_TELLING_WORK);
         if open.clone().count() > 1 && open.any(|job| !job.is_background() && !job.is_in_lane()) {
             self.last_seen = Some(now);
         }
         let is_contended = self.last_seen.is_some_and(|seen| now - seen < CONTENTION_LASTS);
-        let was_contended = std::mem::replace(&mut fleet.is_contended, is_contended);
-        for job in jobs.values_mut() {
-            job.is_confined = is_contended && job.is_in_lane();
-            job.must_shrink |= is_contended && !was_contended && job.is_long() && job.grant.is_some();
-        }
+        jobs.values_mut().for_each(|job| job.set_may_borrow(!is_contended));
     }
 }
 

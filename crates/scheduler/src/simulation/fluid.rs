@@ -198,7 +198,9 @@ impl Network {
         for Attempt { placement, cost, progress, .. } in self.attempts.values() {
             *bytes.entry(placement.workers[0].run).or_default() += match progress {
                 Progress::Placed => 0,
-                Progress::Running | Progress::Computed => cost.working_bytes,
+                Progress::Running => cost.working_bytes,
+                // Its last proofs have some more for a few flights, which is left to the worker's slack.
+                Progress::Computed => cost.output_bytes,
                 Progress::Settled => cost.output_bytes * u64::from(placement.stays_in_memory()),
             };
             stored_bytes +=

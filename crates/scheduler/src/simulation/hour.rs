@@ -78,8 +78,7 @@ fn hour(expensive: &[Arc<GraphSummary>]) -> Outcome {
 
 fn assert_within(party: Hardware, outcome: &Outcome) {
     let Outcome { peak_bytes, peak_stored_bytes, .. } = *outcome;
-    // A short job's next tasks begin while the proofs of its last ones still have their memory.
-    assert!(peak_bytes < party.each.memory_bytes / 100 * 115, "a worker held {peak_bytes} bytes");
+    assert!(peak_bytes < party.each.memory_bytes / 10 * 11, "a worker held {peak_bytes} bytes");
     assert!(peak_stored_bytes < party.store_bytes / 10 * 11, "the store held {peak_stored_bytes} bytes");
 }
 

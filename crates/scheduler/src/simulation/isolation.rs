@@ -55,6 +55,25 @@ fn a_sort_alone_has_all_the_memory_and_gives_way_at_once() {
 }
 
 #[test]
+fn cheap_queries_that_keep_taking_lent_memory_back_do_not_use_up_a_task_s_tries() {
+    let (mut world, query) = (World::new([1; PARTIES]), scan_keeping(16, 40, [8, 0]));
+    let (_, usual) = ask(&mut world, &query);
+    let mut summary = GraphSummary::default();
+    summary.add_stage(TaskCost { working_bytes: 140 * MIB, ..cost(8000, 5000, 0) }, vec![vec![]; 14]);
+    summary.set_outputs([0].into_iter());
+    let long = world.submit(&Arc::new(summary), researcher("bo"));
+    while world.jobs[&long].took.is_none() {
+        assert!(world.now < Duration::from_secs(600), "the long query is starved");
+        // The contention ends after 20 s.
+        world.run_for(Duration::from_secs(22));
+        let (_, took) = ask(&mut world, &query);
+        assert!(took < 2 * usual, "{took:?} against {usual:?}");
+    }
+    let tries = |task| world.jobs[&long].placements.iter().filter(|placed| placed.name.task == task).count();
+    assert_eq!((0..14).map(tries).max(), Some(3));
+}
+
+#[test]
 fn an_endless_stream_of_cheap_queries_starves_nothing() {
     let (mut world, cheap) = (World::new([1; PARTIES]), scan_keeping(16, 100, [1, 0]));
     let mut stream: Vec<_> = (0..6).map(|_| world.submit(&cheap, researcher("ada"))).collect();
