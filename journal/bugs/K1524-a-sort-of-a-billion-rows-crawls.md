@@ -7,3 +7,4 @@ Two queries of 47 and 95 GB that came after it had not ended either. Cheap queri
 So they run in many waves, each of thousands of rounds, while the links idle. A long job that lacks room also keeps later long ones from beginning.
 
 **What to try.** Several times the memory; or smaller tasks with fewer rounds where they must run in waves. Since that run, long queries go by least work left, which should free the two smaller ones.
+Tasks now have 10/12 of a worker's memory, or 8/12 beside S3, and not 7/12 ([the lane](../the-lane.md)). That was not run at this size.

@@ -20,7 +20,7 @@ const WORKING_BYTES_PER_CORE: u64 = 224 << 20;
 const MIN_LONG_SHARE: f64 = 0.6;
 const MAX_LONG_SHARE: f64 = 0.9;
 /// The lane's shares of the memory, for the outputs that wait and for the tasks that run.
-const LANE_OUTPUTS_SHARE: f64 = 0.25;
+const LANE_OUTPUTS_SHARE: f64 = 0.4;
 const LANE_WORKING_SHARE: f64 = 0.15;
 /// The share of a worker's memory and threads up to which attempts are placed before their inputs exist.
 const EARLY_SHARE: f64 = 0.8;

@@ -168,7 +168,7 @@ fn expensive_queries_take_turns_and_hear_what_they_wait_for() {
     world.report_all(Report::Store(StoreRoom { bytes: 0, is_remote: false }));
     let cheap = || scan_keeping(16, 100, [0, 0]);
     (0..2).for_each(|_| _ = world.submit(&cheap(), researcher("ada")));
-    // The last has outputs for twice the lane's part of the memory.
+    // The outputs of the last are more than the lane's part of the memory.
     let expensive = [(8000, 0), (9000, 0), (7000, 120)];
     let [first, second, large] =
         expensive.map(|(work_ms, mib)| world.submit(&scan_keeping(16, work_ms, [mib, 0]), researcher("ada")));
