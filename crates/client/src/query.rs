@@ -57,13 +57,15 @@ pub struct Answer {
     pub stats: Stats,
 }
 
-/// What a query read and cost, by the parties' own account.
+/// What a query read and cost, by the parties' own account. It includes the tables and extracts that were stored for it.
 #[derive(Clone, Debug, Serialize)]
 pub struct Stats {
     /// The number of the snapshot that was read.
     pub snapshot: u64,
     /// What each party sent to the other two in the attempts whose output was used, proofs included.
     pub bytes_sent: [u64; PARTIES],
+    /// The part of that which stored tables and extracts.
+    pub bytes_storing: [u64; PARTIES],
     /// What all three sent in the other attempts.
     pub bytes_wasted: u64,
     /// Flights between parties on the longest dependent path.
@@ -129,15 +131,18 @@ pub async fn run(
     pinned: Option<u64>,
     mut progress: impl FnMut(Progress),
 ) -> Result<Answer, QueryError> {
-    let (nonce, switches) = (Digest(random_bytes()), Switches::default());
+    let (nonce, switches, mut storings) = (Digest(random_bytes()), Switches::default(), Vec::new());
     loop {
         let delivery = async {
             let (request, basis) = (request(nonce, sql, pinned), basis_of(profile, sql));
-            let admitted = submit(profile, request, basis, &switches, &mut progress).await?;
+            let admitted = submit(profile, request, basis, &switches, &mut storings, &mut progress).await?;
             await_shares(profile, admitted, &mut progress).await
         };
         match delivery.await {
-            Ok(sealed) => return sealed.open(profile).await,
+            Ok(sealed) => {
+                let Answer { rows, stats } = sealed.open(profile).await?;
+                return Ok(Answer { rows, stats: storings.iter().fold(stats, Stats::after) });
+            }
             Err(error) if !switches.await_next_try().await => return Err(error),
             Err(_) => {}
         }
@@ -200,7 +205,8 @@ async fn detach_on(
     let error = loop {
         let detach = async {
             let (submission, _) =
-                submit(profile, request.clone(), basis.clone(), &switches, &mut drop).await?;
+                submit(profile, request.clone(), basis.clone(), &switches, &mut Vec::new(), &mut drop)
+                    .await?;
             was_admitted = true;
             leave_to_parties(&retention, submission).await
         };
@@ -249,11 +255,13 @@ async fn leave_to_parties(retention: &RetentionClient, mut submission: Submissio
 }
 
 /// Has a query admitted. A saved table that any party lacks is first stored again, [`MAX_STORINGS`] times at most.
+/// What each of those jobs cost is added to the `storings`.
 async fn submit(
     profile: &Profile,
     request: Request,
     basis: Basis,
     switches: &Switches,
+    storings: &mut Vec<Stats>,
     progress: &mut impl FnMut(Progress),
 ) -> Result<(Submission, Admission), QueryError> {
     let (mut missed, mut pending) = (Vec::new(), Vec::new());
@@ -290,8 +298,9 @@ async fn submit(
                 return Err(QueryError::Sql { message, span: None, help });
             }
             Ok(storing) if pending.pop().is_some() => match await_shares(profile, storing, progress).await {
+                Ok(stored) => storings.push(Stats::of(&stored.admission, stored.outcomes.each_ref())),
                 // A coordinator that has taken over before its vote knows nothing of the table, and will say that it is missing.
-                Ok(_) | Err(QueryError::Failed(Failure::Unavailable(_))) => {}
+                Err(QueryError::Failed(Failure::Unavailable(_))) => {}
                 Err(error) => return Err(error),
             },
             other => return other,
@@ -623,11 +632,26 @@ pub(crate) fn alike([a, b, c]: [&Admission; PARTIES]) -> Result<&Admission, Fail
 }
 
 impl Stats {
+    /// With the cost of an `earlier` job, which had to end first.
+    fn after(self, earlier: &Stats) -> Stats {
+        let added = |own: [u64; PARTIES]| {
+            std::array::from_fn(|party| own[party].saturating_add(earlier.bytes_sent[party]))
+        };
+        Stats {
+            snapshot: self.snapshot,
+            bytes_sent: added(self.bytes_sent),
+            bytes_storing: added(self.bytes_storing),
+            bytes_wasted: self.bytes_wasted.saturating_add(earlier.bytes_wasted),
+            rounds: self.rounds.saturating_add(earlier.rounds),
+        }
+    }
+
     fn of(admission: &Admission, outcomes: [&Outcome; PARTIES]) -> Stats {
         let traffic = outcomes.map(|outcome| outcome.traffic);
         Stats {
             snapshot: admission.snapshot.number,
             bytes_sent: traffic.map(|traffic| traffic.bytes_sent),
+            bytes_storing: [0; PARTIES],
             bytes_wasted: traffic.iter().fold(0, |sum, traffic| traffic.bytes_wasted.saturating_add(sum)),
             rounds: traffic.iter().fold(0, |most, traffic| traffic.rounds.max(most)),
         }

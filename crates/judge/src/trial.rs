@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use trefoil_schema::Schema;
@@ -17,9 +18,25 @@ use crate::{
 const SEEDS_PER_DATA: u64 = 10;
 /// How many simpler cases are tried for one failure.
 const SHRINK_TRIES: usize = 400;
+/// A run says nothing until it ends, except of queries that take longer than this.
+const SLOW: Duration = Duration::from_secs(10);
 
 /// In place of a CTE's `AS`, it makes that a stored table. PostgreSQL is given the CTE.
 pub const STORED: &str = "AS TABLE WITH (max_rows = 1024)";
+
+/// The text that a client sends for `sql` under the extract of a `cohort`.
+pub fn under_extract(cohort: &str, max_rows: usize, sql: &str) -> String {
+    format!("WITH e AS EXTRACT WITH (max_rows = {max_rows}) ({cohort}\n) ({sql}\n)")
+}
+
+/// What that means, with no extract. The cohort is a common table expression that is made `how`.
+pub fn with_cohort_written_out(schema: &Schema, cohort: &str, how: &str, sql: &str) -> String {
+    let restricted = schema.tables.iter().filter_map(|table| {
+        let (name, patient) = (&table.name, &table.columns[table.patient_column()?].name);
+        Some(format!(", {name} AS (SELECT * FROM {name} WHERE {patient} IN (SELECT * FROM members))"))
+    });
+    format!("WITH members {how} ({cohort}\n){} SELECT * FROM ({sql}\n) answer", String::from_iter(restricted))
+}
 
 /// The engine and PostgreSQL, holding the same data.
 pub struct Oracle {
@@ -115,6 +132,17 @@ impl Oracle {
 
     /// Runs `sql` on both sides.
     pub fn judge(&mut self, sql: &str) -> Result<Verdict> {
+        self.judge_by(sql, &sql.replace(STORED, "AS"))
+    }
+
+    /// Runs `sql` under the extract of a `cohort`. PostgreSQL runs it on tables that have only the rows of those patients.
+    pub fn judge_under_extract(&mut self, cohort: &str, sql: &str) -> Result<Verdict> {
+        let theirs = with_cohort_written_out(&self.schema, cohort, "AS MATERIALIZED", sql);
+        self.judge_by(&under_extract(cohort, 1 << 14, sql), &theirs.replace(STORED, "AS"))
+    }
+
+    /// Runs `sql` in the engine, and `theirs` in PostgreSQL.
+    fn judge_by(&mut self, sql: &str, theirs: &str) -> Result<Verdict> {
         let outcome = match catch_unwind(AssertUnwindSafe(|| self.run(sql))) {
             Ok(outcome) => outcome.map_err(|error| error.to_string()),
             Err(panic) => {
@@ -123,7 +151,7 @@ impl Oracle {
                 return Ok(Verdict::Refused(format!("panicked: {}", message.unwrap_or_default())));
             }
         };
-        Ok(match (self.postgres.run(&sql.replace(STORED, "AS"))?, outcome) {
+        Ok(match (self.postgres.run(theirs)?, outcome) {
             (Ok(mut answer), Ok(run)) => {
                 answer.may_have_residue = self.is_of_trials && has_sums(sql);
                 // A translation has names and types of its own.
@@ -288,7 +316,11 @@ impl Trials {
                 oracle.load(&data)?;
                 let ours = (group * SEEDS_PER_DATA..).take(SEEDS_PER_DATA as usize);
                 for seed in ours.filter(|seed| seeds.contains(seed)) {
+                    let started = Instant::now();
                     let (mut case, choices) = self.try_one(&mut oracle, &data, seed)?;
+                    if started.elapsed() > SLOW {
+                        eprintln!("-- seed {seed} took {} s", started.elapsed().as_secs());
+                    }
                     if matches!(case.verdict, Verdict::Wrong(_) | Verdict::Refused(_))
                         && next(&shrinks).is_some()
                     {

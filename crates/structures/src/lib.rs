@@ -8,6 +8,7 @@ mod calendar;
 mod clustered;
 mod cut;
 mod derived;
+mod keys;
 mod moves;
 mod sorted;
 mod subset;
@@ -24,6 +25,8 @@ pub use building::{Building, build_one, finish_timeline};
 pub use clustered::Clustered;
 pub use cut::{SetPlanes, is_in};
 pub use derived::with_derived_planes;
+use keys::Keys;
+pub use keys::WayToKeys;
 pub use sorted::{STORED_RANK_BITS, Sorted};
 use subset::Subset;
 pub use way::Way;
@@ -60,6 +63,9 @@ pub fn open(c: &mut Circuit, schema: &Schema, sizes: &Sizes, structure: &Structu
         }
         (Selection::All { .. }, Order::Clustered { key }) => {
             Arc::new(Clustered::new(c, layout, timeline, structure, key))
+        }
+        (&Selection::Keys { extent, .. }, Order::Timeline) => {
+            Arc::new(Keys::new(timeline, structure, extent))
         }
         (rows, order) => unreachable!("no merge stores {rows:?} in the order {order:?}"),
     }

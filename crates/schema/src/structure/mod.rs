@@ -6,6 +6,7 @@
 //! The fields are [numbered](mod@crate::numbered), and a new variant of an enum goes last. So every manifest keeps its bytes.
 
 mod clustered;
+mod keys;
 mod moves;
 mod projection;
 pub(crate) mod sorted;
@@ -44,6 +45,8 @@ pub enum Selection {
     All { table_group: usize },
     /// The rows of some tables or partitions, and then padding.
     Set(SizedSet),
+    /// The first row of each key, and then padding. The rows of the `extent` are the bound on the keys.
+    Keys { table_group: usize, extent: Extent },
 }
 
 impl Default for Selection {
@@ -82,7 +85,9 @@ impl Structure {
     /// The table group whose timeline it is made from.
     pub fn table_group(&self) -> usize {
         match &self.rows {
-            Selection::All { table_group } | Selection::Set(SizedSet { table_group, .. }) => *table_group,
+            Selection::All { table_group }
+            | Selection::Set(SizedSet { table_group, .. })
+            | Selection::Keys { table_group, .. } => *table_group,
         }
     }
 
@@ -94,7 +99,10 @@ impl Structure {
     /// The number and the extent of each of its datasets.
     pub fn datasets(&self, sizes: &Sizes) -> Vec<(usize, Extent)> {
         let timeline = sizes.table_groups[self.table_group()];
-        let own = if let Selection::Set(set) = &self.rows { set.extent } else { timeline };
+        let own = match self.rows {
+            Selection::All { .. } => timeline,
+            Selection::Set(SizedSet { extent, .. }) | Selection::Keys { extent, .. } => extent,
+        };
         let switches = self.switches.map(|number| (number, timeline));
         let moves = self.moves.map(|moves| (moves.dataset, Moves::extent(timeline)));
         [(self.dataset, own)].into_iter().chain(switches).chain(moves).collect()
@@ -104,8 +112,9 @@ impl Structure {
     pub fn is_like(&self, other: &Structure) -> bool {
         let unnumbered = |structure: &Structure| {
             let mut copy = structure.clone();
-            let (Selection::All { table_group } | Selection::Set(SizedSet { table_group, .. })) =
-                &mut copy.rows;
+            let (Selection::All { table_group }
+            | Selection::Set(SizedSet { table_group, .. })
+            | Selection::Keys { table_group, .. }) = &mut copy.rows;
             *table_group = 0;
             copy.dataset_numbers().for_each(|number| *number = 0);
             copy
@@ -113,7 +122,7 @@ impl Structure {
         unnumbered(self) == unnumbered(other)
     }
 
-    fn dataset_numbers(&mut self) -> impl Iterator<Item = &mut usize> {
+    pub(crate) fn dataset_numbers(&mut self) -> impl Iterator<Item = &mut usize> {
         [&mut self.dataset]
             .into_iter()
             .chain(&mut self.switches)
@@ -139,6 +148,7 @@ impl Sizes {
             sorted::chosen(schema, &self, choice),
             clustered::chosen(schema, &self, choice),
             projections,
+            keys::chosen(schema, &self, choice),
         ]
         .concat();
         moves::choose_sizes(&mut self);

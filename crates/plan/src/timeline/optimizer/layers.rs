@@ -1,16 +1,20 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
+use std::collections::BTreeMap;
+
 use trefoil_gates::{Circuit, Cost, Mark, Moves, Wire};
+use trefoil_operators::dated::TagRange;
 use trefoil_operators::{Grouping, Table, Value};
 use trefoil_sql::{ColumnId, Scalar, Type};
 
 use super::{Optimizer, projections};
+use crate::general::OneRow;
 use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::layers::{AccessPath, Layer};
 use crate::timeline::logical::pairs;
 use crate::timeline::logical::parts::Parts;
-use crate::timeline::physical::{NodeId, Relation};
+use crate::timeline::physical::{NodeId, PerKey, Relation};
 use crate::timeline::{Obstacle, Planned};
 
 /// So many cases are always worth it.
@@ -55,14 +59,40 @@ impl Optimizer<'_, '_> {
             (columns.collect::<Planned<Vec<_>>>()?, rows.valid.expect("a filter has a node"));
         let min_distance =
             if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
-        let rows = |marks| Relation::Rows { columns: columns.clone(), valid, min_distance, marks };
-        let Some(marks) = self.marks(layer).filter(|_| min_distance == 1) else { return Ok(rows(None)) };
+        let per_key = self.on(layer.path).one_row_per_key(layer.row, &layer.filter).map(|which| {
+            let (nodes, known) = (&mut self.memo.nodes, &mut BTreeMap::new());
+            let columns = columns.iter().map(|&(id, node)| (id, nodes.row_by_row(node, known))).collect();
+            PerKey { which, valid: nodes.row_by_row(valid, known), columns }
+        });
+        let rows = |marks| Relation::Rows {
+            columns: columns.clone(),
+            valid,
+            min_distance,
+            marks,
+            per_key: per_key.clone(),
+        };
+        let Some(marks) = self.marks(layer).filter(|_| min_distance == 1) else {
+            return Ok(rows(None));
+        };
         self.memo.roll_back(start);
         let keys = Vec::from_iter(columns[..layer.keys.len()].iter().map(|&(id, _)| id));
         let rows = self.unless_by_pairs(rows(None), rows(Some(marks)), &keys)?;
         let wires = needed_wires(&self.memo.table(&rows)?);
         self.memo.tally.include(wires);
         Ok(rows)
+    }
+
+    /// Which row of its key each of the rows `row` that pass `filter` is, if they could move to the timeline of keys.
+    pub(super) fn one_row_per_key(&mut self, row: Row, filter: &[Scalar]) -> Option<OneRow> {
+        self.memo
+            .scratch
+            .whole
+            .keys_of(self.memo.table_group())
+            .filter(|_| self.path == AccessPath::Timeline)?;
+        if self.form.range(row).tags == TagRange::HEAD {
+            return Some(OneRow::First);
+        }
+        (self.form.is_pick(row) || self.form.is_unique_on(row, filter, &[])).then_some(OneRow::Any)
     }
 
     /// As [`Optimizer::layer`], for rows of which only the totals of the parts are wanted.

@@ -24,6 +24,7 @@ use trefoil_sql::{Aggregate, ColumnId, Scalar, Type, WindowFunction};
 
 use super::logical::form::Kind;
 use super::logical::layers::AccessPath;
+use crate::general::OneRow;
 pub use emit::{Emitted, Emitter};
 
 /// Most keys have no more rows than this. It is a power of two.
@@ -298,6 +299,8 @@ pub struct WindowAcrossKeys {
     pub partition: Vec<NodeId>,
     pub order: Vec<TieBreaker>,
     pub max_rows: usize,
+    /// Whether each of the rows is the first of its key in the timeline.
+    pub is_at_heads: bool,
 }
 
 /// A key of a window's order that the timeline does not follow.
@@ -346,6 +349,7 @@ pub enum Relation {
         /// If set, this is true in all of them, and never in the row after one. Their expressions are then computed for
         /// only one row of each pair of neighbours.
         marks: Option<NodeId>,
+        per_key: Option<PerKey>,
     },
     /// A row for each pair of neighbours in the input, with these folds of the two. They are alike in all other columns.
     FoldPairs {
@@ -388,6 +392,29 @@ pub enum Relation {
     },
 }
 
+/// Rows of the timeline of which no key has two, so that they can move to the timeline of keys.
+#[derive(Clone, Debug)]
+pub struct PerKey {
+    pub which: OneRow,
+    /// Their flag and their columns, by nodes that work on each row alone. Only such gates can move with the rows.
+    pub valid: NodeId,
+    pub columns: Vec<(ColumnId, NodeId)>,
+}
+
+impl Relation {
+    /// If its rows can move to the timeline of keys: those rows, neither taken by pairs nor otherwise shortened.
+    pub fn unshortened(&self) -> Option<Relation> {
+        match self {
+            Relation::Rows { per_key: Some(rows), .. } => {
+                let (valid, columns, per_key) = (rows.valid, rows.columns.clone(), Some(rows.clone()));
+                Some(Relation::Rows { valid, columns, min_distance: 1, marks: None, per_key })
+            }
+            Relation::FoldPairs { input, .. } => input.unshortened(),
+            _ => None,
+        }
+    }
+}
+
 /// What an aggregation computes.
 #[derive(Clone, Debug)]
 pub struct Totals {
@@ -413,6 +440,25 @@ impl Nodes {
             self.nodes.push(node.clone());
             NodeId(self.nodes.len() - 1)
         })
+    }
+
+    /// A node with the same value, whose formulas take no advantage of [`Expression::least_rows`].
+    pub fn row_by_row(&mut self, id: NodeId, known: &mut BTreeMap<NodeId, NodeId>) -> NodeId {
+        if let Some(&twin) = known.get(&id) {
+            return twin;
+        }
+        let mut node = self[id].clone();
+        let inputs: Vec<&mut NodeId> = match &mut node.operator {
+            Operator::Compute(expression) | Operator::Filter(expression) => {
+                expression.least_rows = 1;
+                expression.inputs.values_mut().chain(&mut expression.rows).collect()
+            }
+            Operator::NotNegative(input) | Operator::Step { input, .. } => vec![input],
+            Operator::NullUnless { value, present } => vec![value, present],
+            _ => Vec::new(),
+        };
+        inputs.into_iter().for_each(|input| *input = self.row_by_row(*input, known));
+        *known.entry(id).or_insert(self.add(node))
     }
 }
 
