@@ -152,6 +152,25 @@ fn a_definition_with_fifty_concept_sets_can_be_planned() {
 }
 
 #[test]
+fn the_presets_definitions_can_be_planned_on_an_extract_of_one_of_them() {
+    let preset = Preset::new(1000, "").unwrap();
+    let sizes = Sizes::new(&preset.schema, vec![1 << 16; preset.schema.tables.len()]);
+    let options = Options { disclosure: Some(Disclosure::approved(11)), ..Options::default() };
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../presets/omop/cohorts");
+    let read =
+        |file: &Path| trefoil_atlas::Definition::parse(&std::fs::read_to_string(file).unwrap()).unwrap();
+    let cohort = format!(
+        "SELECT subject_id FROM ({}) c",
+        read(&folder.join("incident_events.json")).cohort().unwrap()
+    );
+    for file in folder.read_dir().unwrap() {
+        let sql =
+            trefoil_judge::under_extract(&cohort, 5000, &read(&file.unwrap().path()).attrition().unwrap());
+        assert!(compile(&preset.schema, &sizes, &sql, &options).unwrap().tables.are_read_alone);
+    }
+}
+
+#[test]
 fn the_presets_definitions_are_self_service() {
     let preset = Preset::new(1000, "").unwrap();
     let sizes = Sizes::new(&preset.schema, vec![1 << 16; preset.schema.tables.len()]);

@@ -185,6 +185,17 @@ fn a_query_on_a_set_fails_if_its_bound_is_false() {
             }
         }
     }
+
+    // An extract's cohort is found on the whole timeline. A table that was cut short passes its flag on to the extract.
+    let (stays, options) = ("SELECT patient_id FROM encounters WHERE enc_type = 'IP'", &honest.options);
+    let options = Options { sets: Sets::Stored, ..options.clone() };
+    let of = |plain: &Plain, cohort: &str| {
+        let sql = trefoil_judge::under_extract(cohort, 999, &count("'IP'"));
+        plain.run_with(&sql, &options).map(|run| run.rows).map_err(|error| error.to_string())
+    };
+    assert_eq!(of(&false_bound, stays), Ok(honest.run(&count("'IP'")).unwrap().rows));
+    let saved = format!("WITH t {} ({stays}) SELECT * FROM t", trefoil_judge::STORED);
+    assert!(of(&false_bound, &saved).is_err_and(|error| error.starts_with("a stored bound")));
 }
 
 /// Self-service also counts those whom a filter leaves out.

@@ -6,6 +6,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::backup::back_up;
@@ -165,6 +166,32 @@ fn a_withdrawal_deletes_every_extract_and_one_command_makes_all_again_from_their
     assert_eq!([value(&network, COUNT), value(&network, paid)], ["58", "40,103.00"]);
     let audited = Ended::of(&mut network.client("audit", "auditor")).succeeds();
     assert!(audited.contains("AS EXTRACT"), "{audited}");
+}
+
+#[test]
+fn an_extract_that_is_being_made_when_a_patient_withdraws_is_deleted_too() {
+    let network = with_extract();
+    let nodes: Vec<Value> =
+        serde_json::from_str(&Ended::of(network.dev("ps").arg("--json")).succeeds()).unwrap();
+    let worker = nodes.into_iter().find(|node| node["role"] == "worker").unwrap();
+    let worker: trefoil_chaos::Node = serde_json::from_value(worker).unwrap();
+    worker.signal(Signal::STOP);
+    let ended = std::thread::scope(|scope| {
+        let making = scope.spawn(|| study(&network, &CREATE.replace("ill", "late")));
+        let audit = || Ended::of(&mut network.client("audit", "auditor")).stdout;
+        eventually(|| making.is_finished() || audit().contains("\"late\""));
+        let withdrawal = scope.spawn(|| withdraw(&network, 0));
+        worker.signal(Signal::CONT);
+        withdrawal.join().unwrap();
+        making.join().unwrap()
+    });
+    eventually(|| has_no_shares(&network));
+    study(&network, "REPAIR TABLES").succeeds();
+    let count = COUNT.replace("ill", "late");
+    match ended.code {
+        Some(0) => assert_eq!(value(&network, &count), "58"),
+        _ => study(&network, &count).fails(2, &["does not exist"]),
+    }
 }
 
 #[test]

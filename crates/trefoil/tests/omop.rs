@@ -202,6 +202,17 @@ fn a_definition_from_atlas_is_counted_on_synthetic_hospitals() {
     let wanted = Vec::from_iter(postgres.run(&inline).unwrap().unwrap().rows.concat().into_iter().flatten());
     let saved = call("query --profile net/profiles/researcher.toml --format csv --file totals.sql");
     assert_eq!(saved.lines().nth(1), Some(&*wanted.join(",")));
+
+    // Among its own people a definition finds the same cohort, and nobody who is left out of it.
+    network
+        .run("CREATE EXTRACT people WITH (max_rows = 9999) AS SELECT subject_id FROM events; SELECT 1")
+        .unwrap();
+    let again = call(
+        "cohort --profile net/profiles/researcher.toml --format csv --extract people --save again events.json",
+    );
+    let people = attrition.lines().last().unwrap().rsplit(',').next();
+    assert!(again.lines().skip(1).all(|line| line.rsplit(',').next() == people), "{again}");
+    assert_eq!(network.run(&totals.replace("events", "again")).unwrap(), network.run(totals).unwrap());
 }
 
 /// See journal/bugs/W2418.
