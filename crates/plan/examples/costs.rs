@@ -6,6 +6,7 @@
 //! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
 //! If the schema has partitions, 18 hospitals declare the shares that `workload/analysts/generate.sql` gives them.
 //! `--nights` adds so many small batches of each hospital to the first load. The figures are for each row of them all.
+//! `--without-keys` counts them without the timeline of keys.
 //! `--obstacles` ranks the causes of sorts by their part of the weighted mean.
 
 #[path = "../../ingest/examples/tidewater/mod.rs"]
@@ -18,7 +19,7 @@ use std::time::Instant;
 
 use rayon::prelude::*;
 use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
-use trefoil_schema::{Schema, Sizes};
+use trefoil_schema::{Schema, Selection, Sizes};
 
 /// As in `trefoil`, so that planning takes as long as it does there.
 #[global_allocator]
@@ -50,7 +51,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let schema = Schema::parse(ddl.as_deref().unwrap_or(include_str!("../../../workload/schema.sql")), 18)?;
     let number = |name: &str| option(name).map(str::parse::<u64>).transpose();
     let encounters = number("--encounters=")?.unwrap_or(60_000_000) as usize;
-    let sizes = sizes(&schema, encounters, number("--nights=")?.unwrap_or(0) as usize);
+    let mut sizes = sizes(&schema, encounters, number("--nights=")?.unwrap_or(0) as usize);
+    if has("--without-keys") {
+        sizes.structures.retain(|it| !matches!(it.rows, Selection::Keys { .. }));
+    }
     let per_row = |count: u64| count as f64 / sizes.table_rows.iter().sum::<usize>() as f64;
     let disclosure = match (has("--guarded"), has("--self-service")) {
         (true, _) => Some(Disclosure { suppresses: true, ..Disclosure::approved(11) }),

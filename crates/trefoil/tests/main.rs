@@ -18,6 +18,7 @@ mod extracts;
 mod faults;
 mod faults_in_turn;
 mod keeping;
+mod keys;
 mod links;
 mod list_reach;
 mod lists;

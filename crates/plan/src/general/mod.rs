@@ -19,22 +19,27 @@ mod large_groups;
 mod listed;
 mod max_rows;
 mod pairs;
+mod per_key;
 mod summary;
 mod together;
 mod window;
 mod witnesses;
 
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::{Faults, Number, Page, Table, Value, first_rows};
+use trefoil_operators::{Faults, Grouping, Number, Page, Table, Value, first_rows};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Rel, Type};
+use trefoil_sql::{
+    Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Frame, Rel, Type, WindowFunction,
+};
 
+use crate::explain::Steps;
 use crate::key_numbers::{is_numbered, is_token};
 pub use bounds::SortOptions;
 use condition::Term;
 pub(crate) use keys::Orders;
 pub(crate) use large_groups::{LeastCounts, filtered_out, off_the_page};
 pub(crate) use max_rows::Bounds;
+pub(crate) use per_key::{Input, OneRow, Placed};
 
 /// Builds the circuits of operators that sort.
 pub(crate) struct General<'a> {
@@ -44,6 +49,7 @@ pub(crate) struct General<'a> {
     pub lists_pairs: &'a mut bool,
     pub ids: &'a mut ColumnIds,
     pub orders: &'a mut Orders,
+    pub steps: &'a mut Steps,
     pub bounds: &'a mut Bounds,
     /// What is asked of the groups that it makes.
     pub least_counts: LeastCounts,
@@ -71,6 +77,11 @@ struct Side<'a> {
 impl Side<'_> {
     fn of(table: Table) -> Side<'static> {
         Side { rows: table.shape.rows(), stored_rows: table.shape.rows(), table, rel: None }
+    }
+
+    /// The same rows, which may have moved to fewer.
+    fn moved_to(&self, table: Table) -> Self {
+        Side { rows: self.rows.min(table.shape.rows()), table, ..*self }
     }
 
     /// Its table, without the derived columns that is not worth moving.
@@ -110,10 +121,30 @@ impl General<'_> {
             Rel::Values { columns, rows } => Table::literal(self.c, columns, rows),
             Rel::Filter { predicate, .. } => input().table.filter(self.c, self.faults, predicate),
             Rel::Project { columns, .. } => input().table.project(self.c, self.faults, columns),
-            Rel::Join { kind, on, .. } => self.join(kind, input(), input(), on),
-            Rel::Aggregate { keys, aggregates, .. } => self.aggregate(input(), keys, aggregates),
+            Rel::Join { kind, on, .. } => {
+                let [left, right] = [input(), input()].map(|side| self.bounded_by_keys(side));
+                self.join(kind, left, right, on)
+            }
+            Rel::Aggregate { keys, aggregates, .. } => {
+                let input = input();
+                let aggregate = |general: &mut Self, rows: &[Placed]| {
+                    Some(general.aggregate(input.moved_to(rows[0].table.clone()), keys, aggregates))
+                };
+                let is_expensive = is_expensive(&input.table, keys, aggregates);
+                let groups = self
+                    .in_cheaper_rows(&[input.table.clone().into()], is_expensive, aggregate)
+                    .expect("it can sort");
+                self.most_groups_by_key(&input, keys)
+                    .into_iter()
+                    .for_each(|rows| self.bounds.note(&groups, rows));
+                groups
+            }
             Rel::Window { partition, order, functions, .. } => {
-                self.window(input(), partition, order, functions)
+                let (input, sorts) = (input(), !functions.iter().all(|(_, function)| is_total(function)));
+                let window = |general: &mut Self, rows: &[Placed]| {
+                    Some(general.window(input.moved_to(rows[0].table.clone()), partition, order, functions))
+                };
+                self.in_cheaper_rows(&[input.table.clone().into()], sorts, window).expect("it can sort")
             }
             Rel::UnionAll { columns, .. } => self.union_all(sides.collect(), columns),
             Rel::Sort { offset: 0, limit: None, .. } => input().table,
@@ -151,7 +182,12 @@ impl General<'_> {
                 columns.iter().map(|(id, sources)| (*id, table.columns[&sources[at]].clone())).collect();
             Table { columns, ..table }
         };
-        self.append(&inputs.into_iter().enumerate().map(renamed).collect::<Vec<_>>())
+        let tables = self.all_on_keys(inputs.into_iter().enumerate().map(renamed).collect());
+        self.append(&tables)
+    }
+
+    fn bounded_by_keys<'r>(&mut self, side: Side<'r>) -> Side<'r> {
+        Side { rows: self.most_keys(&side.table).map_or(side.rows, |keys| keys.min(side.rows)), ..side }
     }
 
     /// GROUP BY, on a table with at most `max_rows` valid rows that is no part of the query's tree.
@@ -177,6 +213,17 @@ impl General<'_> {
 pub(crate) fn is_holistic(aggregate: &Aggregate) -> bool {
     use AggregateFunction::{PercentileCont, PercentileDisc};
     aggregate.distinct || matches!(aggregate.function, PercentileDisc { .. } | PercentileCont { .. })
+}
+
+/// Whether a GROUP BY takes a sort, or a search for percentiles.
+pub(crate) fn is_expensive(table: &Table, keys: &[ColumnId], aggregates: &[(ColumnId, Aggregate)]) -> bool {
+    let values = Vec::from_iter(keys.iter().map(|key| table.columns[key].clone()));
+    Grouping::size_of(&values).is_none() || aggregates.iter().any(|(_, call)| is_holistic(call))
+}
+
+/// Whether a window function is an aggregate of its whole partition, which may need no sort.
+pub(crate) fn is_total(function: &WindowFunction) -> bool {
+    matches!(function, WindowFunction::Aggregate(_, Frame::WHOLE))
 }
 
 /// The integer that `bits` spell.

@@ -180,6 +180,7 @@ impl Saving<'_> {
         let gates_a_row = (gates / self.rows_read.max(1) as u64).saturating_add(self.earlier_gates);
         let (index, is_sorted) = self.index(lowering, &rows, &columns, &places);
 
+        let rows = lowering.general().on_keys(rows);
         let Lowering { circuit: c, faults, .. } = lowering;
         let overflow =
             format!("the table {name} has more than {max_rows} rows; make it again with a larger max_rows");

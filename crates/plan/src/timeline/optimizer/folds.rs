@@ -11,12 +11,13 @@ use trefoil_sql::{Scalar, Type};
 
 use super::layers::FEW_CASES;
 use super::{Optimizer, across_keys, periods, sorted};
+use crate::timeline::logical::choices;
 use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null};
 use crate::timeline::physical::{BandScan, NodeId, Operator, Periods, Scan};
 use crate::timeline::rules::enumerate_values::Case;
-use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, nest_join};
+use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, latest_row, nest_join};
 use crate::timeline::{Obstacle, Planned};
 
 /// With fewer values than this, a scan for each costs less than one by kind.
@@ -36,10 +37,12 @@ struct Rewritten {
 /// The value of a fold at the rows `target`.
 pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<NodeId> {
     let Some(source) = fold.select.only_row() else {
-        let nestings = nest_join::nestings(o.form, fold);
-        let nested = o.cheapest(nestings, |o, nested| o.value_at(target, &nested));
-        let nested = nested.or_else(|obstacle| by_alternatives(o, fold, target).ok_or(obstacle));
-        return nested.or_else(|obstacle| enumerate(o, fold, target).map_err(|_| obstacle));
+        let by_choices = choices::is_better_in_parts(o.form, fold).then(|| choices::parts(o.form, fold));
+        let by_choices = by_choices.flatten().map(|parts| ("make each choice", parts));
+        let parts = by_choices.or_else(|| Some(("each row as the latest", latest_row::parts(o.form, fold)?)));
+        let Some((rule, parts)) = parts else { return nested(o, fold, target) };
+        let in_parts = Rewritten { rule, value: enumerate_values::combine(o.form, fold, parts) };
+        return unless_dear(o, |o| plan_rewritten(o, target, in_parts), |o| nested(o, fold, target));
     };
     let mut lookups = vec![Lookup::new(o.form, fold, source, target)];
     if o.form.is_of_any_key(source) {
@@ -59,6 +62,14 @@ pub fn fold(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<Node
         Some(turned) => unless_dear(o, as_written, |o| o.value_at(target, &turned)),
         None => as_written(o),
     }
+}
+
+/// A fold over several rows, as a fold over one of them.
+fn nested(o: &mut Optimizer<'_, '_>, fold: &Fold, target: Row) -> Planned<NodeId> {
+    let nestings = nest_join::nestings(o.form, fold);
+    let nested = o.cheapest(nestings, |o, nested| o.value_at(target, &nested));
+    let nested = nested.or_else(|obstacle| by_alternatives(o, fold, target).ok_or(obstacle));
+    nested.or_else(|obstacle| enumerate(o, fold, target).map_err(|_| obstacle))
 }
 
 /// What `usual` plans, unless that costs as much as a sort and `other` costs less.
