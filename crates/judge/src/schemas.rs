@@ -1,5 +1,5 @@
 //! Random schemas. They have Tidewater's names, so that one generator writes the queries of all, but other types,
-//! domains and indexes, and a Boolean and a timestamp in each table.
+//! domains, indexes and caps, and a Boolean and a timestamp in each table.
 
 use crate::choices::Choices;
 use crate::data::pool;
@@ -119,6 +119,13 @@ pub fn random_schema(seed: u64) -> String {
             0 | 1 => String::new(),
             _ => continue,
         };
+        // The judge's bounds are exact whatever the share is.
+        let is_listed =
+            |name: &&str| columns.iter().any(|it| it.starts_with(&format!("{name} VARCHAR(8) CHECK")));
+        let capped = own.iter().map(|it| it.0).filter(is_listed).find(|name| !second.ends_with(name));
+        tables.extend(capped.map(|name| {
+            format!("COMMENT ON TABLE {table} IS 'trefoil: cap {name} (''{}'' 50%)';\n", pool(name)[0])
+        }));
         indexes += &format!("CREATE INDEX {table}_by_patient ON {table} (patient_id{second});\n");
     }
     tables + &indexes
