@@ -61,7 +61,7 @@ The overflow flags add less than 0.1 to the mean. OMOP's preset has no column of
 **Which batches pad to their patients.** Nearly every row of a night has its own patient, so that padding would double it. Padding only where it is cheap would show one more bit of the rows.
 So the rule reads only padded sizes. The price is that a year of nights takes the bound from 8% of the rows to 25%. A large batch whose rows nearly all have different patients is still doubled, and `upload --check` says so.
 
-**Where a cap is declared.** Release 0.4 refuses to read a schema with an unknown word in a column's comment, and takes `partition` with further words for a partition. In a table's comment it only marks the table as sensitive, which its uploader ignores.
+**Where a cap is declared.** 2fc72f49 refuses to read a schema with an unknown word in a column's comment, and takes `partition` with further words for a partition. In a table's comment it only marks the table as sensitive, which its uploader ignores.
 
 **A batch's MAC covers its padding.** So a batch of the earlier uploader would have looked like other rows when it was repeated, and could not have been sent again once it was lost.
 The uploader now compares under both paddings, and the parties tell it which one a lost batch had. To let a batch return with other claims would have been simpler. But a later withdrawal would then add up claims about rows that the timeline does not have.
