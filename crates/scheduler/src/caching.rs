@@ -5,7 +5,6 @@
 
 use trefoil_protocol::summary::GraphSummary;
 
-use crate::admission::Storage;
 use crate::fleet::Fleet;
 use crate::job::Job;
 
@@ -52,15 +51,16 @@ impl CacheRoom {
             return Self::default();
         }
         let taken: u64 = all.clone().map(Job::cached_bytes).sum();
-        let in_s3 = all.filter(|job| {
-            fleet.has_remote_store() && job.storage == Some(Storage::Checkpoints) && !job.finished
-        });
+        let in_s3 = all.filter(|job| fleet.has_remote_store() && job.checkpoints_all() && !job.finished);
         let awaited: u64 =
             in_s3.map(|job| job.pieces.scattered_bytes.saturating_sub(job.cached_scattered_bytes())).sum();
         let most = if fleet.has_remote_store() { room.max(fleet.long_jobs_bytes()) } else { room };
+        // Beside S3 a cached checkpoint is worth more than another job's room.
+        let spare =
+            job.grant.filter(|_| !fleet.has_remote_store()).map_or(u64::MAX, |grant| grant.spare_bytes);
         Self {
-            usual_bytes: room.min(most.saturating_sub(awaited)).saturating_sub(taken),
-            scattered_bytes: most.saturating_sub(taken),
+            usual_bytes: room.min(most.saturating_sub(awaited)).saturating_sub(taken).min(spare),
+            scattered_bytes: most.saturating_sub(taken).min(spare),
         }
     }
 
@@ -81,10 +81,11 @@ impl CacheRoom {
 /// there it gets most of the room, unless it could hold only a small part of the job's checkpoints.
 fn cache_bytes(job: &Job, fleet: &Fleet) -> u64 {
     let spare = fleet.long_jobs_bytes().saturating_sub(job.size.peak_working_bytes);
-    match job.storage {
-        Some(Storage::Checkpoints) if job.size.peak_output_bytes > fleet.memory_bytes() => 0,
-        Some(Storage::Checkpoints) if fleet.has_remote_store() => spare.max(fleet.memory_bytes() / 12 * 5),
-        Some(Storage::Checkpoints) => spare,
-        Some(Storage::Memory) | None => 0,
+    if !job.checkpoints_all() || job.size.peak_output_bytes > fleet.memory_bytes() {
+        0
+    } else if fleet.has_remote_store() {
+        spare.max(fleet.memory_bytes() / 12 * 5)
+    } else {
+        spare
     }
 }
