@@ -26,10 +26,13 @@ const TWO_CHUNKS: [usize; 3] = [768, 8192, 1024];
 /// What a hospital's rows are like.
 #[derive(Clone, Copy)]
 enum Data {
-    /// Made-up patients, who fill each table to its padded size.
+    /// Made-up patients, who fill each table to its padded size. Rows that would pass a cap are left out.
     Lifelike,
     /// One patient, with one row again and again that is NULL wherever it may be. There are as few as fit the size.
+    /// No cap is on that row's setting.
     OnePatient,
+    /// The same, but the encounters are just the stays that their cap allows. So the cap alone gives the padded size.
+    OnlyStays,
 }
 
 /// What happens to the first gate of each upload and query.
@@ -55,7 +58,10 @@ struct Run {
 
 impl Run {
     fn csv(&self, network: &Tapped, hospital: u32, table: usize) -> String {
-        let (padded, columns) = (self.rows[table], &network.cluster.schema.tables[table].columns);
+        let (padded, described) = (self.rows[table], &network.cluster.schema.tables[table]);
+        let (columns, settings) = (&described.columns, described.partition_values());
+        let mut room = vec![padded; settings.len()];
+        described.caps.iter().for_each(|cap| room[cap.value] = cap.of(padded));
         let population = Population {
             encounters: 8 * self.rows[1] as u64,
             hospitals: 2,
@@ -67,11 +73,18 @@ impl Run {
         let records = population.records(hospital).filter(|record| record.table == table);
         let rows: Vec<String> = match self.data {
             Data::Lifelike => records
+                .filter(|it| {
+                    let left = &mut room[described.cell_of(&settings, &it.values).0];
+                    std::mem::replace(left, left.saturating_sub(1)) > 0
+                })
                 .take(padded)
                 .map(|it| it.values.iter().map(field).collect::<Vec<_>>().join(","))
                 .collect(),
-            Data::OnePatient => {
-                let row = ["1,H,2155,U,,,", "1,H,0,1990-01-01,,TH,530,Z,,", "1,H,,2069-12-31,4095,"][table];
+            Data::OnlyStays if let Ok(stays) = settings.binary_search(&Datum::Text("IP".into())) => {
+                vec![format!("1,{hospital},0,2020-01-01,,IP,530,Z,,"); room[stays]]
+            }
+            Data::OnePatient | Data::OnlyStays => {
+                let row = ["1,H,2155,U,,,", "1,H,0,1990-01-01,,AV,530,Z,,", "1,H,,2069-12-31,4095,"][table];
                 let fewest = (1..=padded).find(|&rows| trefoil_ingest::padded(rows) == padded).unwrap();
                 vec![row.replace(",H,", &format!(",{hospital},")); fewest]
             }
@@ -229,6 +242,26 @@ async fn assert_equal_traffic_with_checkpoints(queries: &[PathBuf]) {
 #[tokio::test(flavor = "multi_thread")]
 async fn queries_that_write_checkpoints_make_the_same_traffic_on_other_data() {
     assert_equal_traffic_with_checkpoints(&workload(&["queries/cohort"])[..3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cap_that_binds_makes_the_same_traffic_as_no_capped_row() {
+    let folder = tempfile::tempdir().unwrap();
+    let query = |sets: &str| {
+        let sql = "SELECT COUNT(*), COUNT(DISTINCT patient_id) FROM encounters WHERE enc_type = 'IP'";
+        std::fs::write(folder.path().join(sets), format!("SET row_sets = '{sets}'; {sql}")).unwrap();
+        folder.path().join(sets)
+    };
+    let queries = ["cheapest", "working"].map(query);
+    let run = |data| Run {
+        data,
+        rows: TWO_CHUNKS,
+        policy: Policy::Open,
+        fault: Fault::None,
+        queries: queries.to_vec(),
+        checkpoints: false,
+    };
+    assert_eq!(compare(run(Data::OnlyStays), run(Data::OnePatient)).await, None);
 }
 
 /// The leak is a hospital that pads less, and so gives away how many rows it has.
