@@ -22,6 +22,8 @@ use super::message::Message;
 use super::tapped::Tapped;
 
 const TWO_CHUNKS: [usize; 3] = [768, 8192, 1024];
+/// A smaller table claims no cap.
+const LEAST_CAPPED_ROWS: usize = 1024;
 
 /// What a hospital's rows are like.
 #[derive(Clone, Copy)]
@@ -61,7 +63,8 @@ impl Run {
         let (padded, described) = (self.rows[table], &network.cluster.schema.tables[table]);
         let (columns, settings) = (&described.columns, described.partition_values());
         let mut room = vec![padded; settings.len()];
-        described.caps.iter().for_each(|cap| room[cap.value] = cap.of(padded));
+        let caps = described.caps.iter().filter(|_| padded >= LEAST_CAPPED_ROWS);
+        caps.for_each(|cap| room[cap.value] = cap.of(padded));
         let population = Population {
             encounters: 8 * self.rows[1] as u64,
             hospitals: 2,
