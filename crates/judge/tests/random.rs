@@ -58,6 +58,56 @@ mod shape {
     }
 
     #[test]
+    fn choices_between_rows() {
+        check("choices between rows");
+    }
+
+    #[test]
+    fn needless_duplicates() {
+        check("needless duplicates");
+    }
+
+    #[test]
+    fn between_two_rows() {
+        check("between two rows");
+    }
+
+    #[test]
+    fn windows_over_pairs() {
+        check("windows over pairs");
+    }
+
+    #[test]
+    fn tests_of_extremes() {
+        check("tests of extremes");
+    }
+
+    #[test]
+    fn three_tied_rows() {
+        check("three tied rows");
+    }
+
+    #[test]
+    fn sides_apart() {
+        check("sides apart");
+    }
+
+    #[test]
+    fn chosen_index_dates() {
+        check("chosen index dates");
+    }
+
+    #[test]
+    fn halves_of_a_left_join() {
+        check("halves of a left join");
+    }
+
+    #[test]
+    fn periods_between() {
+        check("periods between");
+    }
+
+    #[test]
     fn narrow_bands() {
         check("narrow bands");
     }

@@ -12,6 +12,8 @@ pub(crate) enum Obstacle {
     NoIndex(Option<String>),
     /// It reads this table beside one whose index begins with another column.
     OtherTimeline(String),
+    /// The same, where one of the two timelines is a stored table or an extract.
+    StoredTable,
     JoinOffKey,
     GroupOffKey,
     WindowOffKey,
@@ -87,6 +89,7 @@ impl Obstacle {
             Obstacle::OtherTimeline(table) => {
                 return Some(format!("ask for an index on {table} that begins with the column of the join"));
             }
+            Obstacle::StoredTable => "save the join's result with max_rows, if several queries read it",
             Obstacle::JoinOffKey => "add an equality of the indexed key to the join, if the rows share it",
             Obstacle::GroupOffKey => "group by the indexed key too, or by columns with fewer values",
             Obstacle::WindowOffKey => "partition by the indexed key, or aggregate before the window",
@@ -140,6 +143,9 @@ impl Display for Obstacle {
             Obstacle::NoIndex(Some(table)) => return write!(f, "{table} has no index"),
             Obstacle::OtherTimeline(table) => {
                 return write!(f, "{table} is not indexed by the same key as the other tables");
+            }
+            Obstacle::StoredTable => {
+                "the shares of a saved table or an extract lie apart from the other rows"
             }
             Obstacle::JoinOffKey => "the join is not on the indexed key",
             Obstacle::GroupOffKey => "the groups are not within the indexed key",
