@@ -208,8 +208,8 @@ impl General<'_> {
                 let costs = [&first, &second].map(|outcome| self.costs([&outcome.wires()])[0]);
                 // The rounds that both take would count again for each wave of a move.
                 let common = costs[0].rounds.min(costs[1].rounds);
-                let [of_first, of_second] =
-                    costs.map(|cost| self.c.costs.weigh_counted(Cost { rounds: cost.rounds - common, ..cost }));
+                let [of_first, of_second] = costs
+                    .map(|cost| self.c.costs.weigh_counted(Cost { rounds: cost.rounds - common, ..cost }));
                 if of_second < of_first { second } else { first }
             }
             (first, second) => first.or(second)?,

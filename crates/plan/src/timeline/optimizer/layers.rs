@@ -64,7 +64,13 @@ impl Optimizer<'_, '_> {
             let columns = columns.iter().map(|&(id, node)| (id, nodes.row_by_row(node, known))).collect();
             PerKey { which, valid: nodes.row_by_row(valid, known), columns }
         });
-        let rows = |marks| Relation::Rows { columns: columns.clone(), valid, min_distance, marks, per_key: per_key.clone() };
+        let rows = |marks| Relation::Rows {
+            columns: columns.clone(),
+            valid,
+            min_distance,
+            marks,
+            per_key: per_key.clone(),
+        };
         let Some(marks) = self.marks(layer).filter(|_| min_distance == 1) else {
             return Ok(rows(None));
         };

@@ -402,6 +402,17 @@ pub struct PerKey {
 }
 
 impl Relation {
+    /// The same rows, where whatever reads them can move them to the timeline of keys if it wants.
+    pub fn movable(self) -> Relation {
+        match self {
+            Relation::Rows { valid, columns, per_key: per_key @ Some(_), .. } => {
+                Relation::Rows { valid, columns, min_distance: 1, marks: None, per_key }
+            }
+            Relation::Append(layers) => Relation::Append(layers.into_iter().map(Relation::movable).collect()),
+            other => other,
+        }
+    }
+
     /// If its rows can move to the timeline of keys: those rows, neither taken by pairs nor otherwise shortened.
     pub fn unshortened(&self) -> Option<Relation> {
         match self {
@@ -442,7 +453,7 @@ impl Nodes {
         })
     }
 
-    /// A node with the same value, whose formulas take no advantage of [`Expression::least_rows`].
+    /// A node with the same value, whose formulas take no advantage of [small keys](Expression::in_small_keys).
     pub fn row_by_row(&mut self, id: NodeId, known: &mut BTreeMap<NodeId, NodeId>) -> NodeId {
         if let Some(&twin) = known.get(&id) {
             return twin;
@@ -450,7 +461,7 @@ impl Nodes {
         let mut node = self[id].clone();
         let inputs: Vec<&mut NodeId> = match &mut node.operator {
             Operator::Compute(expression) | Operator::Filter(expression) => {
-                expression.least_rows = 1;
+                (expression.in_small_keys, expression.least_rows) = (Bounds::new(), 1);
                 expression.inputs.values_mut().chain(&mut expression.rows).collect()
             }
             Operator::NotNegative(input) | Operator::Step { input, .. } => vec![input],

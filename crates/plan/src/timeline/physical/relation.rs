@@ -83,7 +83,11 @@ impl Emitter<'_, '_> {
 
     fn layer(&mut self, relation: &Relation) -> Planned<Input> {
         let table = self.relation(relation)?;
-        Ok(Input { table, unshortened: relation.unshortened().map(|rows| self.relation(&rows)).transpose()? })
+        // Those are the same formulas of the same rows, so they could only raise the same faults again.
+        let faults = std::mem::take(&mut self.lowering.faults);
+        let unshortened = relation.unshortened().map(|rows| self.relation(&rows)).transpose();
+        self.lowering.faults = faults;
+        Ok(Input { table, unshortened: unshortened? })
     }
 
     fn rows(&mut self, valid: NodeId, columns: &[(ColumnId, NodeId)]) -> Planned<Table> {

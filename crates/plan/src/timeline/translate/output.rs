@@ -45,12 +45,7 @@ impl Translator<'_, '_> {
         let (columns, parts) = (Vec::from_iter(needed & &rel.columns()), Parts::default());
         let contributions = self.contributions(&branches, &columns, &parts)?;
         let layers = self.cheapest_layers(contributions, &columns, &parts)?;
-        // Whatever reads them can then move them to the timeline of keys.
-        let unshortened = |rows: Relation| rows.unshortened().unwrap_or(rows);
-        let input = Box::new(match self.appended(&layers, &columns, &parts)? {
-            Relation::Append(layers) => Relation::Append(layers.into_iter().map(unshortened).collect()),
-            rows => unshortened(rows),
-        });
+        let input = Box::new(self.appended(&layers, &columns, &parts)?.movable());
         Ok(Relation::WithNulls { input, columns: Vec::from_iter(&rel.columns() - needed) })
     }
 
