@@ -453,7 +453,7 @@ impl Nodes {
         })
     }
 
-    /// A node with the same value, whose formulas take no advantage of [small keys](Expression::in_small_keys).
+    /// A node with the same value, whose formulas take no advantage of [`Expression::least_rows`].
     pub fn row_by_row(&mut self, id: NodeId, known: &mut BTreeMap<NodeId, NodeId>) -> NodeId {
         if let Some(&twin) = known.get(&id) {
             return twin;
@@ -461,7 +461,7 @@ impl Nodes {
         let mut node = self[id].clone();
         let inputs: Vec<&mut NodeId> = match &mut node.operator {
             Operator::Compute(expression) | Operator::Filter(expression) => {
-                (expression.in_small_keys, expression.least_rows) = (Bounds::new(), 1);
+                expression.least_rows = 1;
                 expression.inputs.values_mut().chain(&mut expression.rows).collect()
             }
             Operator::NotNegative(input) | Operator::Step { input, .. } => vec![input],
