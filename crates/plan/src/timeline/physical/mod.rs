@@ -402,6 +402,17 @@ pub struct PerKey {
 }
 
 impl Relation {
+    /// The same rows, where whatever reads them can move them to the timeline of keys if it wants.
+    pub fn movable(self) -> Relation {
+        match self {
+            Relation::Rows { valid, columns, per_key: per_key @ Some(_), .. } => {
+                Relation::Rows { valid, columns, min_distance: 1, marks: None, per_key }
+            }
+            Relation::Append(layers) => Relation::Append(layers.into_iter().map(Relation::movable).collect()),
+            other => other,
+        }
+    }
+
     /// If its rows can move to the timeline of keys: those rows, neither taken by pairs nor otherwise shortened.
     pub fn unshortened(&self) -> Option<Relation> {
         match self {
