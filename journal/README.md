@@ -41,6 +41,9 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [grouped-counts](grouped-counts.md): counts, sums, maxima and percentiles by group, with no sort.
 - [clustered-indexes](clustered-indexes.md): stored copies in the order of the hospital and of the widest code.
 - [one-structure](one-structure.md): orders, sets, projections and indexes as one kind of structure, and where the next ones plug in.
+- [stored-moves](stored-moves.md): a structure's permutation kept as two seeds and a list.
+- [caps](caps.md): bounds on settings and on patients that padding pays for.
+- [extracts](extracts.md): all rows of one cohort's patients, as a saved table.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.
 - [stored-orders](stored-orders.md): rows partitioned at night, so that a bit is counted once and not once for each group.
 - [saved-cohorts](saved-cohorts.md): a saved table's shares are a cache of its SQL, as the policy has left it.
@@ -56,9 +59,11 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [sorting](sorting.md): the cost of the merging network, and why three general queries missed their budget.
 - [shuffle](shuffle.md): a sort that opens comparisons, in a graph that is fixed beforehand; a proof in place of MACs.
 - [faster-move](faster-move.md): a shuffle's move, proved in two rounds by tables of inner products.
+- [shorter-sorts](shorter-sorts.md): cheaper moves, and sorts of half the flights.
 
 ## SQL and planning
 
+- [needless-duplicates](needless-duplicates.md): choices between rows, and joins that list no pairs.
 - [one-search](one-search.md): one search over a query's parts, in place of five nested retries.
 - [lost-values](lost-values.md): one rule for the patients whose values do not reach a cell.
 - [saved-tables-in-time](saved-tables-in-time.md): a saved table's drop, time zone, types and sources.
@@ -106,6 +111,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [scheduler](scheduler.md): place early, keep no recovery code, and trust it with nothing.
 - [overload](overload.md): telling slow nodes from dead ones, even shares, and merges that wait for each other.
 - [busiest-hour](busiest-hour.md): who gets the processors, links and memory when queries overlap.
+- [the-lane](the-lane.md): memory by promise, and a lane for expensive queries.
 - [the-hour-at-full-size](the-hour-at-full-size.md): fewer checkpoints, no deferrals, and six trials of the runtime.
 - [long-jobs-memory](long-jobs-memory.md): the hour with and without faults, more memory for long jobs, and no fewer turns.
 - [long-jobs](long-jobs.md): checkpoints by time, long stages in pieces, and waiting for an absent party.

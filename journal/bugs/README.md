@@ -548,7 +548,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W4167 | fixed | An old table's temporary source is taken for a lasting one |
 | L4168 | open | `REVERT TABLE` misses a dropped table after release 0.3.0 has used the notes |
 | B4169 | open | Any word that is a zoned column's name counts as reading it |
-| S4185 | open | Another group's losses hide the one patient who loses a value |
+| S4185 | open in part | Another group's losses hide the one patient who loses a value |
 | B4200 | fixed | A full etcd stayed full for ten minutes if one member was slow to compact |
 | K4220 | open | A sum by setting within a cohort takes more gates than in 0.3.0 |
 | S4260 | fixed | A refresh under a new token key brought a withdrawn patient back |
@@ -557,9 +557,16 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W4263 | open in part | Some guards for spreadsheets were still stored |
 | W4264 | open | The uploader of 0.3.0 does not check its token key |
 | W4265 | fixed | An interrupted upload counted twice after a refresh |
-| B4266 | open in part | A lost superseded batch was to be uploaded again |
+| B4266 | fixed | A lost superseded batch was to be uploaded again |
 | B4267 | fixed | A refresh that was in could not be repeated after a table was added |
 | S4269 | fixed | A refused refresh kept its shares past an erasure |
-| B4280 | open | A refresh under a lost list's name leaves a step that is refused |
-| B4281 | open | If a list's shares are lost, the advised refresh stays pending |
-| B4282 | open | A hospital that has refreshed is said not to have |
+| B4280 | fixed | A refresh under a lost list's name leaves a step that is refused |
+| B4281 | fixed | If a list's shares are lost, the advised refresh stays pending |
+| B4282 | fixed | A hospital that has refreshed is said not to have |
+| B4400 | fixed | A query was refused for want of room because others ran |
+| B4401 | fixed | A long query went to disk on an idle network |
+| B4402 | fixed | A job's branches were counted as sharing their memory |
+| W4440 | fixed | A new unique key left stored duplicates, and no command said so |
+| B4441 | fixed | A few patients' loss in one group masked that column in every group |
+| B4442 | fixed | A short answer was said to have too many rows |
+| S4443 | open | NULLs pad a count whose condition implies a value |
