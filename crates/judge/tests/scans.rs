@@ -108,7 +108,7 @@ fn groups_in_a_clustered_index_are_right() {
 fn the_workload_keeps_to_its_gates_and_rounds() {
     let budgets = [
         ("comorbidity", 112, 160),
-        ("cost_by_exposure", 176, 312),
+        ("cost_by_exposure", 148, 312),
         ("drug_after_diagnosis", 65, 150),
         ("feasibility", 35, 78),
         ("late_adverse_event", 91, 132),

@@ -5,8 +5,8 @@ use trefoil_circuits::word;
 use trefoil_gates::rows::{Shuffles, StoredMove};
 use trefoil_gates::{Circuit, Wire};
 
-/// From so many wires on, a stored move takes less time than switches do. See `journal/stored-moves.md`.
-const LEAST_WIRES_TO_MOVE: usize = 16;
+/// From so many wires on, a stored move takes about the time that switches do, and a third of their bits. See `journal/stored-moves.md`.
+const LEAST_WIRES_TO_MOVE: usize = 12;
 
 /// The way from a timeline's rows to those of a structure, and back.
 pub enum Way {

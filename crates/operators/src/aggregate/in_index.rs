@@ -20,10 +20,9 @@ use super::digit::{Digit, picked, picking};
 use crate::Value;
 use crate::clustered::Clusters;
 
-/// The processor's time to take the rows through the index's three passes, and the gates to move each wire.
-/// Both are for a row of the index, which has an eighth more than the timeline.
-const GATES_TO_MOVE_ROWS: usize = 60;
-const GATES_TO_MOVE_A_WIRE: usize = 3;
+/// The passes of an index's stored move, and the gates that they take for each wire and each row of the index.
+const PASSES_TO_MOVE: u64 = 3;
+const GATES_TO_MOVE_A_WIRE: usize = 2;
 /// To find the first row of each of the timeline's keys in one class.
 const GATES_TO_TELL_KEYS: usize = 9;
 /// These bound the plan's size: the planes times the classes that are counted, and the classes that each have a circuit.
@@ -84,7 +83,7 @@ impl Fit {
             {
                 0 => 0,
                 _ if !stored.can_move() => return None,
-                moved => GATES_TO_MOVE_ROWS + moved * GATES_TO_MOVE_A_WIRE,
+                moved => c.costs.weigh_moves(1, PASSES_TO_MOVE) as usize + moved * GATES_TO_MOVE_A_WIRE,
             };
             let is_key = |key: &Value| key.null == Wire::ZERO && key.ordered(c).0 == originals.key;
             Some(Fit {
