@@ -1,9 +1,6 @@
-# K4220. A sum by setting within a cohort takes more gates than in 0.3.0 (open)
+# K4220. A sum by setting within a cohort took more gates than in 0.3.0
 
-**How it shows.** `cost_by_exposure` takes 175 gates a row, where it took 135. About five more queries of `workload` take 60 to 170 more.
-
-**Cause.** The secondary index moved the cohort's flag by stored switches, for 29 gates a row. The clustered index in its place shuffles and opens its ranks, for about 74.
-
-**What to try.** A stored move takes about 7 ([one-structure](../one-structure.md)).
-
-**Test.** `scans::the_workload_keeps_to_its_gates_and_rounds` had a limit of 148 for that query, and now has 176. Lower it again with the fix.
+- **How it showed.** `cost_by_exposure` took 175 gates a row, where it had taken 135. About five more queries of `workload` took 60 to 170 more.
+- **Cause.** The secondary index moved the cohort's flag by stored switches, for 29 gates a row. The clustered index in its place shuffled and opened its ranks, for about 74.
+- **Fix.** The index has a [stored move](../stored-moves.md), which takes about 2 gates for the flag. Its three passes still take processor time, as 75 gates would.
+- **Test.** `scans::the_workload_keeps_to_its_gates_and_rounds` has its limit of 148 for that query again.

@@ -111,3 +111,22 @@ fn a_sort_for_groups_says_which_part_of_the_query_needs_it() {
         );
     }
 }
+
+/// See journal/bugs/B4300.
+#[test]
+fn an_order_by_a_narrow_column_makes_no_join_on_a_wide_one_dearer() {
+    let ddl = include_str!("../../../workload/schema.sql");
+    let without = ddl.replace("CREATE INDEX encounters_by_hospital", "--");
+    let sql = "SELECT COUNT(DISTINCT m.patient_id) FROM medications m
+        JOIN encounters e USING (patient_id, hospital_id, encounter_id) WHERE m.drug_id = 7";
+    let [with_order, without_order] = [ddl, &without].map(|ddl| {
+        let schema = Schema::parse(ddl, 18).unwrap();
+        let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+        let gates = compile(&schema, &sizes, sql, &Options::default()).unwrap().graph.cost().gates;
+        (sizes.orders_of(0).count(), gates)
+    });
+    assert!(
+        with_order.0 > without_order.0 && with_order.1 <= without_order.1,
+        "{with_order:?} {without_order:?}"
+    );
+}
