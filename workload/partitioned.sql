@@ -50,6 +50,8 @@ CREATE INDEX encounters_by_id       ON encounters  (encounter_id);
 CREATE INDEX medications_by_visit   ON medications (encounter_id);
 CREATE INDEX encounters_by_code     ON encounters  (dx_code);
 CREATE INDEX encounters_by_provider ON encounters  (provider_id);
+CREATE INDEX encounters_by_hospital ON encounters  (hospital_id);
+CREATE INDEX encounters_by_group    ON encounters  (dx_group);
 
 -- A hospital names the rows that it corrects by these columns. Several rows may have one key.
 COMMENT ON TABLE patients    IS 'trefoil: key (patient_id)';

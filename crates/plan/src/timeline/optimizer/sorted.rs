@@ -125,21 +125,24 @@ impl Optimizer<'_, '_> {
         };
         let bits = match key {
             SortKey::Range(_) => bits_for(shape.rows() as u128),
-            SortKey::Values(nodes) => nodes.iter().map(|&node| self.bits_to_sort(node)).sum(),
+            SortKey::Values(nodes) => {
+                // The rows can take only one stored order.
+                let values = Vec::from_iter(nodes.iter().map(|&node| self.bits_to_sort(node)));
+                let ordered = values.iter().filter(|(_, has_order)| *has_order).map(|it| it.0).max();
+                values.iter().map(|it| it.0).sum::<usize>() - ordered.unwrap_or(0)
+            }
         };
         sort::least_cost(self.memo.circuit(), shape.rows(), bits) + 2 * self.memo.least_to_move(shape.rows())
     }
 
-    /// The bits of a value that no stored order has sorted by.
-    fn bits_to_sort(&mut self, node: NodeId) -> usize {
-        let Ok(value) = self.memo.value(node) else { return 0 };
+    /// The bits of a value, and whether it has a stored order.
+    fn bits_to_sort(&mut self, node: NodeId) -> (usize, bool) {
+        let Ok(value) = self.memo.value(node) else { return (0, false) };
         let (c, value) = (self.memo.circuit(), value.with_null(Wire::ZERO));
         let bits = value.stored_key(c);
-        if Regrouped::has_stored_order(c, &bits) {
-            return 0;
-        }
         let secret = bits.iter().filter(|bit| bit.as_constant().is_none()).count();
-        value.domain_size().map_or(secret, |size| secret.min(bits_for(size.max(1) as u128 - 1)))
+        let least = value.domain_size().map_or(secret, |size| secret.min(bits_for(size.max(1) as u128 - 1)));
+        (least, Regrouped::has_stored_order(c, &bits))
     }
 }
 
