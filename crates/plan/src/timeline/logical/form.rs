@@ -226,14 +226,14 @@ pub struct Storage {
     pub rows: usize,
     /// For each of its tables, where the rows lie, and a bound on their number.
     pub tables: BTreeMap<usize, (TagRange, usize)>,
-    /// The columns, with their tables, that have a stored order.
-    pub ordered: BTreeSet<(usize, usize)>,
+    /// The columns, with their tables, that have a stored order; and the bits of each.
+    pub ordered: BTreeMap<(usize, usize), usize>,
 }
 
 /// The rows and columns of one query. Equal definitions are one column, whatever the rows that they bind.
 pub struct Form {
     /// See [`Storage::ordered`].
-    ordered: BTreeSet<(usize, usize)>,
+    ordered: BTreeMap<(usize, usize), usize>,
     ids: ColumnIds,
     ranges: Vec<Range>,
     signatures: Signatures,
@@ -286,8 +286,18 @@ impl Form {
 
     /// Whether it is a column that has a stored order.
     pub fn is_ordered(&self, value: &Scalar) -> bool {
-        matches!(self.definition_of(value), Some(&Definition::Stored { table, column, .. })
-            if self.ordered.contains(&(table, column)))
+        self.ordered_bits(value).is_some()
+    }
+
+    /// Whether it also has too many values for its groups to be counted where they lie.
+    pub fn is_wide_and_ordered(&self, value: &Scalar) -> bool {
+        const MAX_COUNTED_BITS: usize = 10;
+        self.ordered_bits(value).is_some_and(|bits| bits > MAX_COUNTED_BITS)
+    }
+
+    fn ordered_bits(&self, value: &Scalar) -> Option<usize> {
+        let &Definition::Stored { table, column, .. } = self.definition_of(value)? else { return None };
+        self.ordered.get(&(table, column)).copied()
     }
 
     /// Whether all the rows `row` are the table's.

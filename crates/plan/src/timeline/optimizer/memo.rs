@@ -118,7 +118,7 @@ impl<'a> Memo<'a> {
         let [is_key_nullable, is_date_nullable] = [&layout.key, &layout.order]
             .map(|field| field.as_ref().is_some_and(|field| field.null.is_some()));
         let place = |table: usize| (table, (timeline.tags_of(table), self.scratch.sizes.table_rows[table]));
-        let mut ordered = BTreeSet::new();
+        let mut ordered = BTreeMap::new();
         for (order, member) in self
             .scratch
             .sizes
@@ -126,7 +126,7 @@ impl<'a> Memo<'a> {
             .flat_map(|it| layout.tables.iter().map(move |member| (it, member)))
         {
             let column = member.columns.iter().position(|field| order == [field.value.clone()]);
-            ordered.extend(column.map(|column| (member.table, column)));
+            ordered.extend(column.map(|column| ((member.table, column), order[0].len())));
         }
         Storage {
             ordered,

@@ -55,10 +55,12 @@ impl Translator<'_, '_> {
         Ok(vec![branch.with(columns)])
     }
 
-    /// Whether groups by `keys` that are not within a key may stay in the timeline. In a stored order they do so anyway.
+    /// Whether groups by `keys` that are not within a key may stay in the timeline. In the stored order of a wide column they
+    /// do so anyway. Groups by a narrow one cost less where they lie.
     pub(super) fn may_group_across_keys(&mut self, branches: &[Branch], keys: &[ColumnId]) -> bool {
-        let has_order =
-            |key: &ColumnId| branches.iter().all(|branch| self.form.is_ordered(&branch.columns[key]));
+        let has_order = |key: &ColumnId| {
+            branches.iter().all(|branch| self.form.is_wide_and_ordered(&branch.columns[key]))
+        };
         !keys.is_empty() && (self.groups_across_keys || keys.iter().all(has_order) && self.may_cross_keys())
     }
 
