@@ -2,6 +2,8 @@
 
 mod analysts;
 mod behaviour;
+mod duplicates;
+mod extracts;
 mod float_text;
 mod groups;
 mod keys;

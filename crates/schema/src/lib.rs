@@ -20,6 +20,7 @@ mod counts;
 mod datum;
 mod ddl;
 mod derived_columns;
+mod extract;
 mod foreign_keys;
 mod keys;
 mod layout;

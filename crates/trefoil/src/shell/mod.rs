@@ -20,9 +20,13 @@ use crate::script::{Interrupts, close, execute, failure_in};
 
 const HISTORY_FILE: &str = "shell-history";
 const HELP: &str = r"SELECT ...;                    ask a query; Tab completes, and Ctrl-C cancels it on the cluster
+FIT model 'y ~ x'; SELECT ...; fit a model to a query's rows
 EXPLAIN SELECT ...;            its plan and its cost, without running it
 CREATE VIEW name AS ...;       name a query for later; with TEMPORARY, for this run alone
 CREATE TABLE name AS ...;      save a cohort as it is now; WITH (max_rows = N) before AS keeps it in shares
+CREATE EXTRACT name WITH (max_rows = N) AS SELECT ...;
+                               keep all rows of a cohort's patients in shares
+SET extract = 'name';          read only those patients, until RESET extract
 SET small_cells = 'suppress';  mask small cells, where the policy would withhold the answer
 SET snapshot = N;              read a kept snapshot, until RESET snapshot
 \d                             list the tables and views
@@ -98,7 +102,7 @@ impl Shell {
 
     async fn obey(&mut self, entry: &str) -> Result<(), Failure> {
         let Some(command) = entry.strip_prefix('\\') else {
-            for statement in Text::new(entry)?.statements() {
+            for statement in Text::new(entry)?.statements_with_models() {
                 execute(&self.session, statement, self.format, &mut self.interrupts).await?;
             }
             return Ok(());
@@ -126,7 +130,8 @@ impl Shell {
             vec![table.name.clone(), kind.to_owned(), order.join(", ")]
         });
         let views = self.session.views()?.into_iter().map(|view| {
-            let mut kind = if view.table.is_some() { "saved table" } else { "view" }.to_owned();
+            let kind = if view.table.is_some() { "saved table" } else { "view" };
+            let mut kind = if view.is_extract() { "extract" } else { kind }.to_owned();
             kind.extend(view.snapshot().map(|number| format!(" of snapshot {number}")));
             kind.extend(view.table.and_then(|table| table.max_rows).map(|rows| format!(", for {rows} rows")));
             vec![view.name, kind, String::new()]

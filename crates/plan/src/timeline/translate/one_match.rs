@@ -3,8 +3,10 @@
 
 use trefoil_sql::{ColumnId, ColumnSet, Comparison, Scalar, SortKey, WindowFunction};
 
+use super::first_of_sets::is_not_after;
 use super::{Branch, Translator};
 use crate::timeline::logical::cases::find_pieces;
+use crate::timeline::logical::choices::{Extremes, as_case};
 use crate::timeline::logical::form::{Form, Kind, Ordering, Row, Select, Window};
 use crate::timeline::logical::linear::Linear;
 
@@ -12,6 +14,8 @@ use crate::timeline::logical::scalars::{as_is_true, is_true, not_null};
 
 /// With so few groups in a key, it costs less to pick the row of each.
 const FEW_GROUPS: usize = 8;
+/// The choice among a row's nearest matches grows several times larger with each.
+const MAX_CANDIDATES: usize = 3;
 
 impl Translator<'_, '_> {
     /// The same combinations, with lookups in place of each row of which the others can match only one.
@@ -41,8 +45,9 @@ impl Translator<'_, '_> {
         Some(Branch { columns, select: Select { rows, filter } })
     }
 
-    /// Where only the first pair of each partition is wanted, the partitions are by one row, and the other row is
-    /// ordered by its date: the former, each with its nearest match. The branches may be the halves of a left join.
+    /// Where only the first pair of each partition is wanted, the partitions are by one row at most, and the other row is
+    /// ordered by its date: the former, each with its nearest match. The branches may be the halves of a left join,
+    /// or those of a join with a union.
     pub fn nearest_matches(
         &mut self,
         branches: &[Branch],
@@ -50,21 +55,33 @@ impl Translator<'_, '_> {
         order: &[SortKey],
         read: &ColumnSet,
     ) -> Option<Branch> {
-        let (pairs, unmatched) = match branches {
-            [pairs] => (pairs, None),
-            [pairs, unmatched] => (pairs, Some(unmatched)),
-            _ => return None,
+        let (all_pairs, unmatched) = match branches {
+            [pairs, unmatched] if unmatched.select.only_row().is_some() => {
+                (std::slice::from_ref(pairs), Some(unmatched))
+            }
+            _ => (branches, None),
         };
-        let [a, b] = Vec::from_iter(pairs.select.rows.iter().copied())[..] else { return None };
+        let pairs = all_pairs.first()?;
         let by = self.form.free_in(partition.iter().map(|id| &pairs.columns[id]));
-        let (outer, inner) = [(a, b), (b, a)].into_iter().find(|&(outer, _)| by == [outer].into())?;
-        let mut nearest = pairs.clone();
-        nearest.columns.retain(|id, _| read.contains(id));
-        let mut keys = self.orderings(pairs, order);
-        keys.retain(|key| self.form.reads(&key.value, inner));
-        nearest.select = self.on_nearest_day(&pairs.select, inner, &keys)?;
-        let mut matched = self.without_match(&nearest, inner)?;
-        matched.select = Select::of(outer, self.form.exists(pairs.select.given(outer)));
+        let is_outer = |row: &Row| {
+            by.is_subset(&[*row].into())
+                && all_pairs.iter().all(|it| it.select.rows.len() == 2 && it.select.rows.contains(row))
+        };
+        let outer = pairs.select.rows.iter().copied().find(is_outer)?;
+        let is_alike = |other: &Branch| partition.iter().all(|id| other.columns[id] == pairs.columns[id]);
+        (all_pairs.iter().all(is_alike) && all_pairs.len() <= MAX_CANDIDATES).then_some(())?;
+        let mut nearest = Vec::new();
+        for pairs in all_pairs {
+            let inner = pairs.select.given(outer).only_row()?;
+            for side in self.on_each_side(pairs, order, inner) {
+                nearest.push(self.nearest_match(side, [outer, inner], order, read)?);
+            }
+        }
+        let mut matched = nearest.into_iter().reduce(|a, b| first_of_two(a, b, order))?;
+        matched.select.filter = match all_pairs {
+            [only] => self.form.exists(only.select.given(outer)),
+            _ => self.form.conjuncts(matched.select.filter),
+        };
         let mut whole = match unmatched {
             Some(unmatched) => self.both_halves(matched, unmatched)?,
             None => matched,
@@ -73,6 +90,38 @@ impl Translator<'_, '_> {
             whole.columns.entry(*id).or_insert(Scalar::null(id.ty()));
         }
         Some(whole)
+    }
+
+    /// Each row `outer` that is in any of the `pairs`, with the columns of its first match in `order`.
+    fn nearest_match(
+        &mut self,
+        mut pairs: Branch,
+        [outer, inner]: [Row; 2],
+        order: &[SortKey],
+        read: &ColumnSet,
+    ) -> Option<Branch> {
+        let select = Select::of(outer, self.form.exists(pairs.select.given(outer)));
+        pairs.columns.retain(|id, _| read.contains(id));
+        let mut keys = self.orderings(&pairs, order);
+        keys.retain(|key| self.form.reads(&key.value, inner));
+        pairs.select = self.on_nearest_day(&pairs.select, inner, &keys)?;
+        Some(Branch { select, ..self.without_match(&pairs, inner)? })
+    }
+
+    /// The pairs in two halves, if the `order` by `row` begins with a choice, as `ABS(days)` is. Otherwise all of them.
+    fn on_each_side(&self, pairs: &Branch, order: &[SortKey], row: Row) -> Vec<Branch> {
+        let halves = || {
+            let first = order.iter().find(|key| self.form.reads(&pairs.columns[&key.column], row))?.column;
+            let (branches, otherwise) = as_case(&self.form, &pairs.columns[&first], Extremes::OfDates)?;
+            let [(when, then)] = <[_; 1]>::try_from(branches).ok()?;
+            let half = |(condition, value)| {
+                Branch { select: pairs.select.and([condition]), ..pairs.clone() }.with([(first, value)])
+            };
+            let can_fail = pairs.columns.values().any(Scalar::can_fail);
+            (!can_fail)
+                .then(|| [(self.form.not_true(when.clone()), otherwise), (when, then)].map(half).into())
+        };
+        halves().unwrap_or_else(|| vec![pairs.clone()])
     }
 
     /// The pairs whose `row` is the first in the order of `keys`, of which the first must go by its date.
@@ -129,6 +178,18 @@ impl Translator<'_, '_> {
         };
         (all == own).then(|| Branch { select, columns: matched.columns.into_iter().map(either).collect() })
     }
+}
+
+/// Of two candidates for each row, the columns of the one that is first in `order`. Each has the rows that pass its filter.
+fn first_of_two(a: Branch, b: Branch, order: &[SortKey]) -> Branch {
+    let [has_a, has_b] = [&a, &b].map(|it| is_true(Scalar::all(it.select.filter.clone())));
+    let filter = vec![Scalar::any([has_a.clone(), has_b.clone()])];
+    let is_first = Scalar::all([has_a, Scalar::any([!has_b, is_not_after(&a, &b, order)])]);
+    let either = |(id, ours): (&ColumnId, &Scalar)| match &b.columns[id] {
+        theirs if theirs == ours => (*id, ours.clone()),
+        theirs => (*id, is_first.clone().choose(ours.clone(), theirs.clone())),
+    };
+    Branch { columns: a.columns.iter().map(either).collect(), select: Select { filter, ..a.select } }
 }
 
 /// The one row that some conditions leave, given another.

@@ -1,0 +1,20 @@
+# A study on an extract, through DBI and dbplyr.
+suppressMessages({
+  library(DBI)
+  library(dplyr)
+})
+db <- dbConnect(RPostgreSQL::PostgreSQL(), host = Sys.getenv("PGHOST"), port = Sys.getenv("PGPORT"))
+rows <- function(table) as.numeric(tbl(db, table) |> count() |> pull(n))
+
+invisible(dbExecute(db, "CREATE EXTRACT spenders WITH (max_rows = 10) AS SELECT person FROM visits WHERE cost > 50"))
+stopifnot(rows("visits") == 4)
+invisible(dbExecute(db, "SET extract = 'spenders'"))
+stopifnot(rows("visits") == 2, dbGetQuery(db, "SELECT SUM(cost) AS paid FROM visits")$paid == 109.5)
+invisible(dbExecute(db, "CREATE TABLE stays WITH (max_rows = 10) AS SELECT * FROM visits"))
+invisible(dbExecute(db, "CREATE OR REPLACE EXTRACT payers WITH (max_rows = 10) AS SELECT 1 UNION ALL SELECT 3"))
+invisible(dbExecute(db, "SET extract = 'payers'"))
+model <- dbGetQuery(db, "FIT linear 'cost ~ 1'; SELECT * FROM visits")
+expected <- coef(summary(lm(c(10.5, 99, 0.25) ~ 1)))
+stopifnot(model$term == "(Intercept)", abs(unlist(model[2:5]) - expected) < 0.01, model$n == 3)
+invisible(dbExecute(db, "RESET extract"))
+stopifnot(rows("visits") == 4, rows("stays") == 2)
