@@ -30,7 +30,9 @@ All are gates a row, counted by `costs --guarded` at 75 million rows over 1,422 
 | stored moves | 313 to 293 | 965 to 940 | 66,590 to 35,085 |
 | stored moves, caps and the new sorts | 228 to 206 | 776 to 752 | 67,822 to 26,651 |
 
-About 35 queries gain. Deciles of spending go from 2,628 to 757, and a weighted comparison from 6,479 to 901. They keep nearly all their rounds, so deciles still wait for about 2,600.
+In self-service the last row is 323 to 275, 1,262 to 1,219, and 114,351 to 37,192. On the queries that both modes answer, it costs 1.8 times a study's mean, where it cost 2.1. **The goal of 1.3 is missed.**
+
+About 35 queries gain under a study. Deciles of spending go from 2,628 to 757, and a weighted comparison from 6,479 to 901. They keep nearly all their rounds, so deciles still wait for about 2,600.
 
 `risk_set_sizes_for_bleeds` goes from 67,822 to 6,708, which is much of the mean's gain. **Its join has less room**, since the default is 1.5 times the inputs' bounds, and those are now the patients'. Such a query may have to state `join_rows`.
 
@@ -40,7 +42,7 @@ The structure takes about 0.6 GB for all three parties, and twice that while a m
 
 ## What failed, and wrong guesses
 
-- **The policy's counts of patients do not gain.** Each takes about 5 gates a row where it lies. Self-service is dear because of a few sorts, above all for the courses along a list. Those now run on patients, at a fifth to a sixteenth of their cost.
+- **The policy's counts of patients do not gain.** Each takes about 5 gates a row where it lies. Self-service is dear because of a few sorts, above all for the courses along a list. Those now run on patients, at a seventh to a nineteenth of their cost.
 - To take no pairs of rows wherever a table could move made 49 queries dearer. An operator now gets both forms.
 - The first comparison left out the gates below the cut, though pairs halve them. It moved 13 queries that should have stayed.
 - The cost model counts all rounds again for each wave of a move. A query with 3,000 rounds before a move therefore stayed. The comparison now leaves out the rounds that both plans take.
