@@ -42,6 +42,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [clustered-indexes](clustered-indexes.md): stored copies in the order of the hospital and of the widest code.
 - [one-structure](one-structure.md): orders, sets, projections and indexes as one kind of structure, and where the next ones plug in.
 - [stored-moves](stored-moves.md): a structure's permutation kept as two seeds and a list.
+- [timeline-of-keys](timeline-of-keys.md): one row for each patient, and what moves there.
 - [caps](caps.md): bounds on settings and on patients that padding pays for.
 - [extracts](extracts.md): all rows of one cohort's patients, as a saved table.
 - [counting-sort](counting-sort.md): many groups and narrow keys, without comparisons.

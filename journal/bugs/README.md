@@ -550,7 +550,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B4169 | open | Any word that is a zoned column's name counts as reading it |
 | S4185 | open in part | Another group's losses hide the one patient who loses a value |
 | B4200 | fixed | A full etcd stayed full for ten minutes if one member was slow to compact |
-| K4220 | open | A sum by setting within a cohort takes more gates than in 0.3.0 |
+| K4220 | fixed | A sum by setting within a cohort takes more gates than in 0.3.0 |
 | S4260 | fixed | A refresh under a new token key brought a withdrawn patient back |
 | L4261 | fixed | The repeat of an interrupted refresh undid a later change |
 | W4262 | fixed | A line feed in a last text column made a second row |
@@ -563,6 +563,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B4280 | fixed | A refresh under a lost list's name leaves a step that is refused |
 | B4281 | fixed | If a list's shares are lost, the advised refresh stays pending |
 | B4282 | fixed | A hospital that has refreshed is said not to have |
+| B4300 | fixed | A second order made a join more expensive |
 | B4400 | fixed | A query was refused for want of room because others ran |
 | B4401 | fixed | A long query went to disk on an idle network |
 | B4402 | fixed | A job's branches were counted as sharing their memory |

@@ -147,6 +147,7 @@ pub struct Answer {
     #[serde(default)]
     pub lines: Vec<String>,
     pub snapshot: u64,
+    /// Without the saved tables that had to be stored again first, which depends on the faults.
     pub bytes_sent: [u64; 3],
 }
 

@@ -363,26 +363,29 @@ fn a_batch_fails_just_if_it_repeats_a_key_among_its_hospital_s_rows_that_stay() 
     assert!(counts.iter().all(|&it| it > 40), "{counts:?}");
 }
 
-/// The bytes of the plan that checks a key of this `length` in so many `batches` of so many `rows`.
-fn size_of_check(length: usize, batches: usize, rows: usize) -> u64 {
+/// The plan that checks a key of this `length` in so many `batches` of so many `rows`.
+fn check_of(length: usize, batches: usize, rows: usize) -> trefoil_gates::Graph {
     let schema =
         &Schema::parse(&format!("CREATE TABLE t (id VARCHAR({length}) PRIMARY KEY)"), HOSPITALS).unwrap();
     let batch = Source { schema, sizes: &batch_sizes(schema, &[padded(rows)]).unwrap() };
     let batches = (0..batches).rev().map(|turn| (batch, Stamp { hospital: 1, turn })).collect();
     let check =
         KeyCheck { schema, batches, new: 1, whole: [1].into(), timelines: None, guarded: Default::default() };
-    check.graph(trefoil_gates::rows::Shuffles::WhereCheaper).memory_bytes()
+    check.graph(trefoil_gates::rows::Shuffles::WhereCheaper)
 }
 
 #[test]
 fn the_check_s_plan_grows_far_less_than_its_key() {
-    let [short, long] = [13, 130].map(|length| size_of_check(length, 2, 4000));
-    assert!(long < 3 * short, "the plan grows from {short} to {long} bytes");
+    let [short, long] = [13, 130].map(|length| check_of(length, 2, 4000));
+    let [few, many] = [&short, &long].map(|it| it.cost().gates);
+    assert!(many < few + few / 20, "the gates grow from {few} to {many}");
+    // Only the hash grows with the key.
+    assert!(long.memory_bytes() < 2_700_000, "the plan grows to {} bytes", long.memory_bytes());
 }
 
 #[test]
 #[should_panic(expected = "the plan grows")]
 fn known_issue_the_check_of_keys_grows_with_the_batches_of_a_table_without_hospitals() {
-    let [few, many] = [50, 2000].map(|batches| size_of_check(36, batches, 32_000 / batches));
+    let [few, many] = [50, 2000].map(|batches| check_of(36, batches, 32_000 / batches).memory_bytes());
     assert!(many < 2 * few, "the plan grows from {few} to {many} bytes");
 }
