@@ -63,13 +63,14 @@ Each was counted by itself, before there were caps. The night is in gates for ea
 | `drug_id` | 0.5; 0 | 1,830 | 1.3 | It draws queries from the short table of medications to all rows, and their work rises. |
 | `hospital_id` after `encounter_id`, in place of that order | a rise of 41 | | | Rows of one encounter are then not in the patient's order, so most uses sort again. |
 
-With caps, the two that were added take 222; 829 to 218; 799, for 12% more gates at night. They about repay that, and are for the p95. An order by `dx_code` within the patient, and one of medications alone, need new kinds of structure, and were not built.
+With caps, the two that were added take 222; 829 to 219; 799, for 12% more gates at night. At 400 queries a day that repays only 60% of their night, so they are for the p95. An order by `dx_code` within the patient, and one of medications alone, need new kinds of structure, and were not built.
 
 The moves themselves add 4% to a night's gates. With the two orders, the disk's peak grows by 3.9 GB (counted). An order keeps five low bits of each rank beside its move, which `Heads::fetch` reads.
 
 ## Wrong guesses
 
 - We expected the new orders to harm no query. With an order by the hospital, joins on the hospital and the encounter took the first column that had an order, and cost three times as much (B4300).
+- With that order, every total by the hospital was also planned in it. That doubled the planning, and sorted a tiny table. Only a column of over ten bits is now grouped in its order, which gives up 1 gate of the mean.
 - We expected a lower bound in the planner to be in the way, and the switches to go. Neither was so.
 
 ## What is left
