@@ -85,6 +85,12 @@ impl Timeline {
         Timeline { sizes, table_groups }
     }
 
+    /// The same rows under another bound on a table group's keys, which may be false.
+    pub fn with_most_keys(mut self, schema: &Schema, table_group: usize, keys: usize) -> Timeline {
+        self.sizes.keys.insert(table_group, keys);
+        self.with_every_structure(schema)
+    }
+
     /// The same rows as a kept snapshot of an earlier release may have them: in blocks of this length, or of a chunk's
     /// if that is less. Some days end in a whole block of spare rows, as they did after uploads.
     pub fn in_blocks(mut self, schema: &Schema, block: usize) -> Timeline {
@@ -157,6 +163,7 @@ pub fn structure_planes(
             Some(set_planes(schema, rows, &structure.planes, timeline))
         }
         (Selection::All { .. }, Order::Sorted { columns }) => Some(order_planes(layout, columns, timeline)),
+        (&Selection::Keys { extent, .. }, _) => Some(keys_planes(layout, extent, timeline)),
         _ => None,
     };
     let mut datasets = BTreeMap::from_iter(defined.map(|planes| (structure.dataset, planes)));
@@ -193,6 +200,15 @@ fn set_planes(schema: &Schema, rows: &SizedSet, planes: &[usize], timeline: &[Pl
         Plane::from_fn(extent.chunks * extent.len, |_| kept.len() > extent.rows),
     );
     planes.iter().map(|&plane| all[plane].clone()).collect()
+}
+
+/// The flag of the real keys, and that of too many.
+fn keys_planes(layout: &Layout, extent: Extent, timeline: &[Plane]) -> Vec<Plane> {
+    let is_first = |&row: &usize| layout.first_of_key.is_some_and(|plane| timeline[plane].get(row));
+    let is_real = |&row: &usize| layout.tables.iter().any(|member| timeline[member.tag].get(row));
+    let (keys, rows) =
+        ((0..timeline[0].len()).filter(is_first).filter(is_real).count(), extent.chunks * extent.len);
+    vec![Plane::from_fn(rows, |row| row < keys), Plane::filled(rows, keys > extent.rows)]
 }
 
 /// The low bits of the ranks, and the flags of the order by these `columns`.

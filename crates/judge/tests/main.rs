@@ -2,8 +2,11 @@
 
 mod analysts;
 mod behaviour;
+mod duplicates;
+mod extracts;
 mod float_text;
 mod groups;
+mod keys;
 mod models;
 mod numbers;
 mod omop;
