@@ -1,8 +1,7 @@
 # Status
 
-This round has four stages. The first is over. Its aims were the known losses and wrong answers, the tests that fail by chance, one stored structure and one search.
-
-**The busiest hour has not been timed since 2fc72f49, where its p95 was 232 s.** No change below was timed on nodes. All costs are counted by `costs`.
+This round has four stages, and two are over. The first had the known losses and wrong answers, one stored structure and one search.
+The second had memory and the lane, caps, the patients' timeline, stored moves and extracts.
 
 ## Done
 
@@ -10,35 +9,48 @@ This round has four stages. The first is over. Its aims were the known losses an
 | --- | --- |
 | `upload --refresh`, and numbered fields in the log (stored format 4) | [refresh](refresh.md) |
 | After a restore a hospital refreshes or confirms. The replay is deleted | [after-a-restore](after-a-restore.md) |
-| The token key's check value, TLS to PostgreSQL, soft deletion, spreadsheets' guards | [token-keys](token-keys.md), bugs 4140 to 4145 |
+| The token key's check value, TLS to PostgreSQL, soft deletion, spreadsheets' guards | [token-keys](token-keys.md) |
 | Dropped tables, time zones, types and sources of saved tables | [saved-tables-in-time](saved-tables-in-time.md) |
 | One rule for values that a few patients lose; OMOP's keys | [lost-values](lost-values.md) |
-| One kind of stored structure. Sets' means moved by −4.9% to +2.4% | [one-structure](one-structure.md) |
-| One search over a query's parts. Guarded mean 327 to 326 gates a row, self-service 476 to 464 | [one-search](one-search.md) |
-| Reserved ports, stretched deadlines, the densest faults in the simulator, T3883 and B3853 | [test-time](test-time.md) |
-| Archives of 2fc72f49, one of them with structures. Clients before it are not served | `crates/trefoil/tests/releases` |
+| One kind of stored structure, and one search over a query's parts | [one-structure](one-structure.md), [one-search](one-search.md) |
+| Reserved ports, stretched deadlines, and archives of 2fc72f49 | [test-time](test-time.md) |
+| Tasks push the cache out, queries wait for room, and expensive ones have a lane | [the-lane](the-lane.md) |
+| Caps, and a proved bound on the patients | [caps](caps.md) |
+| A timeline of patients | [timeline-of-keys](timeline-of-keys.md) |
+| Stored moves, joined passes, and orders by the hospital and the diagnosis group | [stored-moves](stored-moves.md) |
+| Cheaper moves, and sorts of half the flights | [shorter-sorts](shorter-sorts.md) |
+| Fewer joins that list their pairs | [needless-duplicates](needless-duplicates.md) |
+| Extracts, `REPAIR TABLES`, `FIT` in the proxy, `CREATE OR REPLACE` | [extracts](extracts.md) |
 
 Stored format 4 is this round's one new format. Later changes add numbered fields to it.
 
 ## Left
 
-**Losses and wrong answers.** [The list](bugs/README.md) has each open one. Most concern the programs or data of earlier releases.
+**Losses and wrong answers.** [The list](bugs/README.md) has each open one. Most concern the programs or data of earlier releases. S4185 and S4443 are leaks in self-service.
 
-**The procedure after a restore has had only two short tests by somebody else.** Eleven scenarios and 16 random recoveries gave the right rows. B4280 to B4282 are open, and come first. A real upgrade of 300,000 rows, with a rollback, gave the right answers.
-The search and the structure have had no finished test by somebody else.
-Four promises may have lost their tests with the replay: a patient column's change of type across a restore, `log compare` on receipts from both sides of a loss, a list that is lost across `finalize`, and lost shares beside lost changes.
-The repeat of an interrupted refresh or upload is known only by its resume token (L4261, W4265). Without that it is a new change.
+**The hour.** Its p95 is close to what that query takes alone, so cheaper plans come next.
+- A sort still moves its other columns with its keys, and a bit of a large sort takes 2.2 to 3.3 ns.
+- Joins on the patient and the hospital, fills joined to visits, and windows from a discharge are as expensive as before.
+- Self-service costs 1.8 times a study's mean, against a goal of 1.3.
+- Some queries plan for seconds. Sorts are no nodes of the search, and joins, windows and counts still exist twice.
+- A query whose outputs exceed the store's room has no checkpoints, so a lost worker can cost it all its work.
+
+**Caps.** Data that repeats one row makes a cap bind, so its padded sizes differ from those of ordinary data of as many rows. A comparison of traffic must use equal padded sizes, or a schema without caps.
+Small nights count in full towards the bound on patients, which so grows from 8% to 25% of the rows in a year (paper). Bounds that only size a counter or a sort have no overflow flag.
+
+**Extracts.** A cheap saved table is computed again when it is joined to the network's tables, and a join to a matched cohort costs 4.8 times the plain query. A ranked cohort's extract takes 2,900 gates a row. Their waits were not timed.
+
+**The night** is not spliced, and the new structures have made it longer. An entry of the log should name its parent's manifest where that is unchanged.
 
 **Checks.**
-- No run of `.ci/run` has been made on an idle machine beside four others in a row, and some tests take over two minutes under load.
-- Deadlines are stretched for about 200 tests, and `harm` and `await_settled` are used only where a race was found by reading.
-- `Failure` has no typed causes. The proxy (`tables/change.rs`, `tables/mod.rs`, `tables/assignment.rs`, `connection.rs`, `prepared.rs`, `error.rs`), `sandbox/src/planning.rs` and `wire/src/error.rs` still branch on words.
-- The long tests of cheating and traffic were not run. Many new tests had fewer than 20 runs under load.
-- The archive of 2fc72f49 has no index, since that needs four million rows.
-- Not all code for older programs is gone: `client/src/retention/claims.rs` still tends leases of earlier clients.
+- Five runs of `.ci/run` in a row have not been made, and some tests take over two minutes beside the others.
+- The whole-network tests of cheating and traffic are too small to have structures. Stored moves are tested on shares and on workers, and the timeline of keys has no such test of its own. The long tests of cheating and traffic were not run.
+- The outside check has extracts, but has not met them beside withdrawals of patients, and has no structures at its size.
+- Four promises may have lost their tests with the replay: a patient column's change of type across a restore, `log compare` on receipts from both sides of a loss, a list that is lost across `finalize`, and lost shares beside lost changes.
+- The repeat of an interrupted refresh or upload is known only by its resume token (L4261, W4265).
+- `Failure` has no typed causes. The proxy, `sandbox/src/planning.rs` and `wire/src/error.rs` still branch on words.
+- The archive of 2fc72f49 has no index, since that needs four million rows. No real uploader of 2fc72f49 has met a schema with caps.
+- `client/src/retention/claims.rs` still tends leases of earlier clients.
+- In the profile `quick`, the proxy overflows its stack unless `RUST_MIN_STACK` is set, as cargo does here. A release build does not.
 
-**The structure.** Projections keep their switches until moves are stored, and operators find structures through the circuit's notes. An entry of the log has grown from 7 to about 64 KB, and should name its parent's manifest where that is unchanged. K4220 waits for stored moves.
-
-**The search.** No goal asks for an order, sorts are no nodes, and joins, windows and counts still exist twice. A query that runs out of steps is still planned again by sorting. Eleven constants still guess at costs. About 70 queries plan for over a second on a loaded machine. Two send over 5% more than before.
-
-**Not begun.** Memory and the lane, stored moves, caps, the patients' timeline, extracts, the spliced night, scale, and the first hour. Both journal entries above say where the new structures plug in.
+**Not begun.** The spliced night, scale, and the first hour.

@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-392 are fixed, 23 are open in part, and 15 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+404 are fixed, 23 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
