@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-404 are fixed, 23 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+406 are fixed, 23 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -571,3 +571,5 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B4441 | fixed | A few patients' loss in one group masked that column in every group |
 | B4442 | fixed | A short answer was said to have too many rows |
 | S4443 | open | NULLs pad a count whose condition implies a value |
+| B4460 | fixed | `REPAIR TABLES` said nothing of the tables that stayed unreadable |
+| B4461 | fixed | `REFRESH EXTRACT` answered with the tag `REFRESH TABLE` |

@@ -64,6 +64,8 @@ pub struct Portal {
 pub enum Reply {
     Empty,
     Done(String),
+    /// A tag, which comes after these warnings.
+    Warned(&'static str, Vec<String>),
     /// With the command's tag, unless rows may be left.
     Rows(Answer, Option<String>),
     Copy(Answer, copy::Options),
@@ -244,6 +246,10 @@ impl Connection {
                 self.close_portals(false);
                 tag
             }
+            Outcome::Warned(tag, warnings) => {
+                self.close_portals(false);
+                return Ok(Reply::Warned(tag, warnings));
+            }
             Outcome::Ended(tag) => {
                 self.close_portals(true);
                 tag
@@ -270,6 +276,7 @@ impl Connection {
                     .map_err(Error::without_place)?
                 {
                     Outcome::Rows(answer) => return all_of(sql, answer),
+                    Outcome::Warned(tag, warnings) => return Ok(Reply::Warned(tag, warnings)),
                     Outcome::Done(tag) | Outcome::Ended(tag) => tag,
                 }
             }

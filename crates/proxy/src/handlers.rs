@@ -65,6 +65,10 @@ fn notice(text: impl ToString) -> Message {
     Message::NoticeResponse(ErrorInfo::new("NOTICE".into(), "00000".into(), text.to_string()).into())
 }
 
+fn warning(text: String) -> Message {
+    Message::NoticeResponse(ErrorInfo::new("WARNING".into(), "01000".into(), text).into())
+}
+
 /// `pgwire` puts U+FFFD in the place of bytes that are not UTF-8, and the query would then ask for another text.
 fn text_of(sql: &str) -> Result<Text<'_>, Error> {
     if sql.contains(char::REPLACEMENT_CHARACTER) {
@@ -81,6 +85,9 @@ fn messages(reply: Reply, formats: Option<&[FieldFormat]>) -> Result<Vec<Message
     let (answer, mut messages, end) = match reply {
         Reply::Empty => return Ok(vec![Message::EmptyQueryResponse(EmptyQueryResponse::new())]),
         Reply::Done(tag) => return Ok(vec![complete(tag)]),
+        Reply::Warned(tag, warnings) => {
+            return Ok(warnings.into_iter().map(warning).chain([complete(tag.to_owned())]).collect());
+        }
         Reply::Load(columns) => {
             return Ok(vec![Message::CopyInResponse(CopyInResponse::new(
                 0,

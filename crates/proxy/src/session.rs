@@ -60,6 +60,8 @@ pub enum Outcome {
     Rows(Answer),
     /// Only the command's tag.
     Done(&'static str),
+    /// The command's tag, and a warning for each thing that it had to leave undone.
+    Warned(&'static str, Vec<String>),
     /// A transaction has ended, with this tag.
     Ended(&'static str),
 }
@@ -374,8 +376,8 @@ impl Session {
                 })?;
                 self.is_unsettled.store(true, Ordering::Relaxed);
                 let (query, tables) = (change.query().unwrap_or_default(), self.tables().await);
-                let tag = self.in_time(tables.run(change, progress)).await;
-                Outcome::Done(tag.map_err(|error| error.within(&query, statement))?)
+                let outcome = self.in_time(tables.run(change, progress)).await;
+                outcome.map_err(|error| error.within(&query, statement))?
             }
             Action::DiscardAll if self.status() != Status::Implicit => {
                 return Err(Error::new(

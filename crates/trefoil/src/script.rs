@@ -138,6 +138,10 @@ pub async fn execute(
             answer.note.inspect(|note| eprintln!("{note}"));
             eprintln!("Time: {:.2} s", started.elapsed().as_secs_f64());
         }
+        Outcome::Warned(tag, warnings) => {
+            warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
+            eprintln!("{tag}");
+        }
         Outcome::Done(tag) | Outcome::Ended(tag) => eprintln!("{tag}"),
     }
     tokio::select! {

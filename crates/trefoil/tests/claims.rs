@@ -208,6 +208,8 @@ fn a_table_is_not_read_from_another_snapshot_that_has_got_its_number() {
     ] {
         sql(&network, DESK, text).fails(2, &["is lost"]);
     }
+    let repaired = sql(&network, DESK, "REPAIR TABLES");
+    assert!(repaired.stderr.contains("REFRESH TABLE \"cohort\""), "{repaired:?}");
     shell(&network, AS_EARLIER);
     count(&network, DESK, "cohort").fails(2, &["restore"]);
     sql(&network, DESK, "REFRESH TABLE cohort").succeeds();

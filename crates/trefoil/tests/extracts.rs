@@ -10,6 +10,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::backup::back_up;
+use crate::postgres::Proxy;
 use crate::saved_tables::{files, restart, study};
 use crate::support::{Ended, Network, eventually};
 
@@ -166,6 +167,43 @@ fn a_withdrawal_deletes_every_extract_and_one_command_makes_all_again_from_their
     assert_eq!([value(&network, COUNT), value(&network, paid)], ["58", "40,103.00"]);
     let audited = Ended::of(&mut network.client("audit", "auditor")).succeeds();
     assert!(audited.contains("AS EXTRACT"), "{audited}");
+}
+
+/// See journal/bugs/B4460.
+#[test]
+fn a_repair_names_the_tables_and_extracts_that_stay_unreadable() {
+    let network = with_extract();
+    network.upload(1, "second", "60,1,2022-01-01,a,1\n").succeeds();
+    let table = "CREATE TABLE people AS SELECT person FROM visits";
+    study(&network, &format!("{}; {table}", CREATE.replace("ill", "late"))).succeeds();
+    let proxy = Proxy::start(&network);
+    proxy.psql(table).succeeds();
+    assert_eq!(study(&network, "REPAIR TABLES").stderr, "REPAIR TABLES\n");
+
+    // The snapshot of the first extract lacks this batch, so it is only revised.
+    Ended::of(&mut network.client("withdraw --batch second", "hospital-1")).succeeds();
+    withdraw(&network, 0);
+    let steps = ["REFRESH EXTRACT \"late\"", "REFRESH TABLE \"people\""];
+    let repaired = study(&network, "REPAIR TABLES");
+    assert!(steps.iter().all(|step| repaired.stderr.contains(step)), "{repaired:?}");
+    assert!(!repaired.stderr.contains("\"ill\""), "{repaired:?}");
+    repaired.succeeds();
+    assert_eq!(value(&network, COUNT), "58");
+    let repaired = proxy.psql("REPAIR TABLES");
+    assert!(repaired.stderr.starts_with("WARNING:") && repaired.stderr.contains(steps[1]), "{repaired:?}");
+    assert_eq!(repaired.succeeds(), "REPAIR TABLES\n");
+
+    study(&network, &steps.join("; ")).succeeds();
+    assert_eq!(study(&network, "REPAIR TABLES").stderr, "REPAIR TABLES\n");
+    assert_eq!(value(&network, &COUNT.replace("ill", "late")), "58");
+}
+
+/// See journal/bugs/B4461.
+#[test]
+fn a_refresh_answers_with_the_tag_that_was_written() {
+    let network = with_extract();
+    let script = "CREATE TABLE t AS SELECT person FROM visits; REFRESH TABLE t; REFRESH EXTRACT ill";
+    assert_eq!(study(&network, script).stderr, "CREATE TABLE AS\nREFRESH TABLE\nREFRESH EXTRACT\n");
 }
 
 #[test]

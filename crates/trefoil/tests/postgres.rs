@@ -7,13 +7,13 @@ use crate::support::{Ended, Network};
 
 const PASSWORD: &str = "open sesame";
 
-struct Proxy {
+pub struct Proxy {
     process: Child,
     port: String,
 }
 
 impl Proxy {
-    fn start(network: &Network) -> Proxy {
+    pub fn start(network: &Network) -> Proxy {
         let mut command = network.client("proxy", "researcher");
         command.args(["--port", "0"]).env("TREFOIL_PROXY_PASSWORD", PASSWORD).stderr(Stdio::piped());
         let mut process = command.spawn().unwrap();
@@ -33,7 +33,7 @@ impl Proxy {
         Ended::of(self.client("java").args(["-cp", "/usr/share/java/postgresql.jar", file]))
     }
 
-    fn psql(&self, command: &str) -> Ended {
+    pub fn psql(&self, command: &str) -> Ended {
         Ended::of(self.client("psql").args(["-XAt", "-c", command]))
     }
 }

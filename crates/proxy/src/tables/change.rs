@@ -19,7 +19,7 @@ use super::{
 use crate::error::{
     BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_OBJECT, UNDEFINED_TABLE,
 };
-use crate::session::{Network, read_only, schema_of};
+use crate::session::{Network, Outcome, read_only, schema_of};
 use crate::settings::Settings;
 use crate::sources;
 use crate::text::Text;
@@ -43,8 +43,8 @@ impl Tables<'_> {
         &self,
         statement: Statement<'_>,
         progress: impl FnMut(Progress),
-    ) -> Result<&'static str, Error> {
-        match statement {
+    ) -> Result<Outcome, Error> {
+        let tag = match statement {
             Statement::Create(create) => {
                 let tag = match create.query {
                     _ if create.is_extract => "CREATE EXTRACT",
@@ -67,10 +67,10 @@ impl Tables<'_> {
             Statement::Delete { name, condition: Some(condition) } => {
                 self.delete(&name, condition).await.map(|()| "DELETE")
             }
-            Statement::Refresh { names, keeps_sources } => {
-                self.refresh(names, keeps_sources).await.map(|()| "REFRESH TABLE")
+            Statement::Refresh { names, keeps_sources, tag } => {
+                self.refresh(names, keeps_sources).await.map(|()| tag)
             }
-            Statement::Repair => self.repair().await.map(|()| "REPAIR TABLES"),
+            Statement::Repair => return self.repair().await,
             Statement::DropExtract { names, is_optional } => {
                 for name in BTreeSet::from_iter(names) {
                     match self.own_extract(&name) {
@@ -113,7 +113,8 @@ impl Tables<'_> {
                 }
                 Ok("DROP TABLE")
             }
-        }
+        };
+        tag.map(Outcome::Done)
     }
 
     fn with_way_back(&self, name: &str, error: Error) -> Error {

@@ -7,8 +7,10 @@ use tokio::time::{Instant, sleep};
 use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::Failure;
 
-use super::{Tables, leases};
+use super::{Tables, leases, quoted};
 use crate::error::{Error, NOT_SUPPORTED};
+use crate::session::Outcome;
+use crate::views::View;
 
 /// The parties merge a kept snapshot again when it is first asked for, which takes as long as a first load.
 const LONGEST_REVISION: Duration = Duration::from_secs(3600);
@@ -16,40 +18,53 @@ const POLL_PERIOD: Duration = Duration::from_secs(1);
 
 impl Tables<'_> {
     /// Each keeps its SQL, with its sources and its dates. The next query that reads one has it stored, after those that it
-    /// is made from. A table whose snapshot is whole, or is gone for another reason, stays as it is.
-    pub(super) async fn repair(&self) -> Result<(), Error> {
-        let (profile, mut successors) = (&self.network.profile, BTreeMap::new());
+    /// is made from. A table whose snapshot is gone for good is named in a warning, since an error would undo the repair of
+    /// the others.
+    pub(super) async fn repair(&self) -> Result<Outcome, Error> {
+        let (profile, mut successors, mut warnings) = (&self.network.profile, BTreeMap::new(), Vec::new());
         for view in self.views.all()? {
             let Some(number) = view.snapshot() else { continue };
-            match leases::verify(profile, &[&view]).await {
-                Err(lost) if lost.code == NOT_SUPPORTED => continue,
-                verified => verified?,
-            }
-            let successor = match successors.get(&number) {
-                Some(&known) => known,
-                None => successor_of(&RetentionClient::new(profile)?, number).await?,
+            let present = match (leases::verify(profile, &[&view]).await, successors.get(&number)) {
+                (Err(lost), _) if lost.code == NOT_SUPPORTED => None,
+                (Err(error), _) => return Err(error),
+                (Ok(()), Some(&known)) => known,
+                (Ok(()), None) => {
+                    let present = present_number(&RetentionClient::new(profile)?, number).await?;
+                    *successors.entry(number).or_insert(present)
+                }
             };
-            successors.insert(number, successor);
-            if let Some(successor) = successor {
-                let mut settings = self.settings.clone();
-                settings.start_on(successor);
-                Tables { settings, schema: self.schema.clone(), ..*self }
-                    .refresh(vec![view.name], true)
-                    .await?;
+            match present {
+                None => warnings.push(unreadable(&view, number)),
+                Some(present) if present == number => {}
+                Some(successor) => {
+                    let mut settings = self.settings.clone();
+                    settings.start_on(successor);
+                    Tables { settings, schema: self.schema.clone(), ..*self }
+                        .refresh(vec![view.name], true)
+                        .await?;
+                }
             }
         }
-        Ok(())
+        Ok(Outcome::Warned("REPAIR TABLES", warnings))
     }
 }
 
-/// The snapshot that has taken the place of this one, if any has.
-async fn successor_of(parties: &RetentionClient, number: u64) -> Result<Option<u64>, Failure> {
+fn unreadable(view: &View, snapshot: u64) -> String {
+    let (kind, name) = (if view.is_extract() { "extract" } else { "table" }, quoted(&view.name));
+    format!(
+        "the {kind} {name} still cannot be read, since its snapshot {snapshot} is gone. REFRESH {} {name} makes it again on the newest snapshot",
+        kind.to_uppercase()
+    )
+}
+
+/// The number under which this snapshot, or what is left of it, can be read now. There is none if it is gone.
+async fn present_number(parties: &RetentionClient, number: u64) -> Result<Option<u64>, Failure> {
     let deadline = Instant::now() + LONGEST_REVISION;
     loop {
         // Only a snapshot that is being revised is waited for. While a party is away, this fails too.
         let present = parties.identify(number).await?.map_or(number, |identity| identity.present_number);
         match parties.is_retained(present).await {
-            Ok(true) => return Ok(Some(present).filter(|&present| present != number)),
+            Ok(true) => return Ok(Some(present)),
             Ok(false) if parties.identify(present).await?.is_none_or(|it| it.present_number == present) => {
                 return Ok(None);
             }

@@ -27,6 +27,8 @@ pub enum Statement<'a> {
         names: Vec<String>,
         /// Whether the tables and views that they were made from are read as they were then.
         keeps_sources: bool,
+        /// `REFRESH TABLE` or `REFRESH EXTRACT`, as it was written.
+        tag: &'static str,
     },
     Repair,
     Revert(String),
@@ -105,8 +107,9 @@ impl<'a> Statement<'a> {
             let is_optional = words.take(&["if", "exists"]);
             return Ok(Statement::DropExtract { names: words.names()?, is_optional });
         } else if words.take(&["refresh", "table"]) || words.take(&["refresh", "extract"]) {
+            let tag = if text.word(1) == "extract" { "REFRESH EXTRACT" } else { "REFRESH TABLE" };
             let (names, keeps_sources) = (words.listed_names()?, words.take(&["keep", "sources"]));
-            return words.end().map(|()| Statement::Refresh { names, keeps_sources });
+            return words.end().map(|()| Statement::Refresh { names, keeps_sources, tag });
         } else if words.take(&["revert", "table"]) {
             let name = words.name()?;
             return words.end().map(|()| Statement::Revert(name));

@@ -1,0 +1,9 @@
+# B4460. `REPAIR TABLES` said nothing of the tables that stayed unreadable
+
+It took a snapshot with no successor for one that needs no repair. But a snapshot also has none after a whole batch is withdrawn, after a restore has lost it, or after its release.
+
+It now tells a whole snapshot from one that is gone, and names each table and extract of the latter in a warning, with the `REFRESH` that makes it again. The proxy sends a `WARNING`.
+
+The exit code is still 0. An error would roll back the statement, and with it the tables that could be repaired.
+
+Fixed. The test is `a_repair_names_the_tables_and_extracts_that_stay_unreadable`.
