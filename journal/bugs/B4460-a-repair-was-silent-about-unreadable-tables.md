@@ -6,4 +6,4 @@ It now tells a whole snapshot from one that is gone, and names each table and ex
 
 The exit code is still 0. An error would roll back the statement, and with it the tables that could be repaired.
 
-Fixed. The test is `a_repair_names_the_tables_and_extracts_that_stay_unreadable`.
+Fixed. The tests are `a_repair_names_the_tables_and_extracts_that_stay_unreadable` and, for a restore, `a_table_is_not_read_from_another_snapshot_that_has_got_its_number`.
