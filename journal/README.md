@@ -112,6 +112,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [scheduler](scheduler.md): place early, keep no recovery code, and trust it with nothing.
 - [overload](overload.md): telling slow nodes from dead ones, even shares, and merges that wait for each other.
 - [busiest-hour](busiest-hour.md): who gets the processors, links and memory when queries overlap.
+- [the-hour-with-caps](the-hour-with-caps.md): a new set at full size, which asks for more work than the machine has.
 - [the-lane](the-lane.md): memory by promise, and a lane for expensive queries.
 - [the-hour-at-full-size](the-hour-at-full-size.md): fewer checkpoints, no deferrals, and six trials of the runtime.
 - [long-jobs-memory](long-jobs-memory.md): the hour with and without faults, more memory for long jobs, and no fewer turns.

@@ -200,3 +200,17 @@ The other 528 queries of the held-out sets and of `workload/analysts` cost what 
 - *The stored order by code* has each letter's rows together, but not each patient's within a letter. The policy's count of patients needs that.
 - *One sort for both.* For the same reason, the count wants a letter's rows by patient, and the percentile wants them by value.
 - *A key of 21 bits in place of 32* is right only for valid UTF-8, and would save an estimated fifth of one sort.
+
+## `held-out-6`
+
+This set was written for the benchmark's own generator, and counted before anybody read it. No rule has been written for it. Gates a row, by `costs`:
+
+| | weighted mean | weighted p95 | worst | weight over 3,000 |
+| --- | --- | --- | --- | --- |
+| 48f3a9b1, under a study | 803 | 3,561 | 12,383 | |
+| **with caps, stored moves and the timeline of patients** | 503 | 2,293 | 7,035 | 4% |
+| the same without caps | 757 | 3,336 | 12,326 | |
+| 48f3a9b1, in self-service, which refuses 8 queries | 684 | 3,978 | 6,070 | |
+| with the new structures, where it refuses 7 | 530 | 3,029 | 4,024 | |
+
+So the caps carry over to a new author, and all the rest gives this one 6%. The sets that we had seen fell from 326 and 1,110 to 196 and 677.

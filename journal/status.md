@@ -3,6 +3,9 @@
 This round has four stages, and two are over. The first had the known losses and wrong answers, one stored structure and one search.
 The second had memory and the lane, caps, the patients' timeline, stored moves and extracts.
 
+**The goal of the hour is missed by far.** On a new set its median was 3.4 s, and its p95 243 s in one run and over 300 s in another ([the-hour-with-caps](the-hour-with-caps.md)).
+That set costs a mean of 503 gates a row, where it cost 803. The sets that we had seen cost 196, where they cost 326.
+
 ## Done
 
 | | where |
@@ -28,11 +31,11 @@ Stored format 4 is this round's one new format. Later changes add numbered field
 
 **Losses and wrong answers.** [The list](bugs/README.md) has each open one. Most concern the programs or data of earlier releases. S4185 and S4443 are leaks in self-service.
 
-**The hour.** Its p95 is close to what that query takes alone, so cheaper plans come next.
+**The hour.** The new set asks for about 1.5 times the processor time that six minutes have, so cheaper plans come next. `held-out-6` has now been counted and timed, so the next count needs another set.
 - A sort still moves its other columns with its keys, and a bit of a large sort takes 2.2 to 3.3 ns.
 - Joins on the patient and the hospital, fills joined to visits, and windows from a discharge are as expensive as before.
 - Self-service costs 1.8 times a study's mean, against a goal of 1.3.
-- Some queries plan for seconds. Sorts are no nodes of the search, and joins, windows and counts still exist twice.
+- About 150 of the workload's queries plan for over a second in the profile `quick`, where about 90 did. Sorts are no nodes of the search, and joins, windows and counts still exist twice.
 - A query whose outputs exceed the store's room has no checkpoints, so a lost worker can cost it all its work.
 
 **Caps.** Data that repeats one row makes a cap bind, so its padded sizes differ from those of ordinary data of as many rows. A comparison of traffic must use equal padded sizes, or a schema without caps.
@@ -50,6 +53,8 @@ Small nights count in full towards the bound on patients, which so grows from 8%
 - The repeat of an interrupted refresh or upload is known only by its resume token (L4261, W4265).
 - `Failure` has no typed causes. The proxy, `sandbox/src/planning.rs` and `wire/src/error.rs` still branch on words.
 - The archive of 2fc72f49 has no index, since that needs four million rows. No real uploader of 2fc72f49 has met a schema with caps.
+- The anchor `ANSWERED` in `crates/chaos/mutants` matches nothing, so the mutant that leaks cannot be planted.
+- The floor on shown cells in `policy/generated.rs`'s tests of digits is now met with the help of added queries. The tests of cheating no longer meet a send that fails after a rejection.
 - `client/src/retention/claims.rs` still tends leases of earlier clients.
 - In the profile `quick`, the proxy overflows its stack unless `RUST_MIN_STACK` is set, as cargo does here. A release build does not.
 

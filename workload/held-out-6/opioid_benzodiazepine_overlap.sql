@@ -1,0 +1,12 @@
+-- How many patients had overlapping opioid and benzodiazepine supplies each year?
+-- weight: 1
+SELECT CAST(EXTRACT(YEAR FROM GREATEST(o.start_date, b.start_date)) AS INTEGER) AS overlap_year,
+       COUNT(DISTINCT o.patient_id) AS patients
+FROM medications o
+JOIN medications b
+  ON b.patient_id = o.patient_id
+ AND b.start_date < o.start_date + o.days_supply
+ AND o.start_date < b.start_date + b.days_supply
+WHERE o.drug_id IN (1, 2, 84) AND b.drug_id IN (3, 63, 91)
+GROUP BY 1
+ORDER BY 1;
