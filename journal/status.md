@@ -31,7 +31,7 @@ Stored format 4 is this round's one new format. Later changes add numbered field
 
 **Losses and wrong answers.** [The list](bugs/README.md) has each open one. Most concern the programs or data of earlier releases. S4185 and S4443 are leaks in self-service.
 
-**The hour.** The new set asks for about 1.5 times the processor time that six minutes have, so cheaper plans come next. `held-out-6` has now been counted and timed, so the next count needs another set.
+**The hour.** The new set asks for about twice the processor time that six minutes have, so cheaper plans come next. Over half of its mean is four joins by a range that does not follow the indexed date. `held-out-6` has now been counted and timed, so the next count needs another set.
 - A sort still moves its other columns with its keys, and a bit of a large sort takes 2.2 to 3.3 ns.
 - Joins on the patient and the hospital, fills joined to visits, and windows from a discharge are as expensive as before.
 - Self-service costs 1.8 times a study's mean, against a goal of 1.3.

@@ -10,7 +10,7 @@ Every answer that came was right by DuckDB. A query was given up after 300 s, an
 
 | | median | p90 | p95 | unanswered | core-seconds, with DuckDB's | scratch of all three |
 | --- | --- | --- | --- | --- | --- | --- |
-| the hour | 3.3 s | 72 s | 243 s | 5 | 17,700 | none beyond the load's |
+| the hour | 3.3 s | 72 s | 243 s | 5 | 17,700 | not measured |
 | with other arrivals | 3.4 s | 68 s | over 300 s | 6 | 17,700 | 23 GB |
 
 The load took 690 s, and a night 447 s, in which each party sent 2,512 bytes a row. The disk grew by 54 GB at its peak, with the hospitals' files. The machine held up to 104 GB.
@@ -33,9 +33,9 @@ This run ended after 47 of the 60.
 ## What follows
 
 - **The wait is now in proportion to the bytes**: about 0.13 s for each byte a row, or 2.3 ns of a core for each bit of each party. The query of 258 bytes that took 120 s has no counterpart here.
-- **No order can give 10 s.** The sixth slowest takes 41 s alone, and that needs about 75 bytes a row.
-- **The lane cannot help this set.** Ten queries in the hour cost over 2,000 gates a row, and together ask for about 600 s of the whole machine. They queue behind each other, so the p95 is the end of that queue. It also made the last of them wait longer than its client did.
-- So the next gain has to come from these plans. Most sort all 75 million rows, for a key that no order has, or for a join on several columns.
+- **No order can give 10 s.** The sixth slowest takes at least 41 s alone, and 10 s would need about 75 bytes a row.
+- **The lane cannot help this set.** Eleven queries in the hour cost over 2,000 gates a row, and together ask for about 650 s of the whole machine. They queue behind each other, so the p95 is the end of that queue.
+- So the next gain has to come from these plans. By `costs --obstacles`, four queries that match rows by a range which does not follow the indexed date are 275 of the mean of 503. Rows of a patient that are matched or grouped by a column with many values are 57. The 48 queries that sort nothing are 144.
 
 ## A scaled hour misleads
 
