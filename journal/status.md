@@ -25,6 +25,9 @@ That set costs a mean of 503 gates a row, where it cost 803. The sets that we ha
 | Fewer joins that list their pairs | [needless-duplicates](needless-duplicates.md) |
 | Extracts, `REPAIR TABLES`, `FIT` in the proxy, `CREATE OR REPLACE` | [extracts](extracts.md) |
 
+A real network of 2fc72f49 with 500,000 encounters was upgraded, finalized, given caps, and took a night from each release's uploader. All 60 queries of `held-out-6` answered as that release does, at each step and with either client.
+The judge ran 1,000 new seeds of each class, and as many under the policy, with no wrong answer. Seeds 7700714 and 7700927 of `failing` raise a division by zero that PostgreSQL does not, and were not traced. They look like W14.
+
 Stored format 4 is this round's one new format. Later changes add numbered fields to it.
 
 ## Left
@@ -47,12 +50,12 @@ Small nights count in full towards the bound on patients, which so grows from 8%
 
 **Checks.**
 - Five runs of `.ci/run` in a row have not been made, and some tests take over two minutes beside the others.
-- The whole-network tests of cheating and traffic are too small to have structures. Stored moves are tested on shares and on workers, and the timeline of keys has no such test of its own. The long tests of cheating and traffic were not run.
+- The whole-network tests of cheating and traffic are too small to have structures. Stored moves are tested on shares and on workers, and the timeline of keys has no such test of its own. **The long test of cheating fails** after over 750 trials, with right rows of a snapshot that it did not expect (T2701). Trace that first.
 - The outside check has extracts, but has not met them beside withdrawals of patients, and has no structures at its size.
 - Four promises may have lost their tests with the replay: a patient column's change of type across a restore, `log compare` on receipts from both sides of a loss, a list that is lost across `finalize`, and lost shares beside lost changes.
 - The repeat of an interrupted refresh or upload is known only by its resume token (L4261, W4265).
 - `Failure` has no typed causes. The proxy, `sandbox/src/planning.rs` and `wire/src/error.rs` still branch on words.
-- The archive of 2fc72f49 has no index, since that needs four million rows. No real uploader of 2fc72f49 has met a schema with caps.
+- The archive of 2fc72f49 has no index, since that needs four million rows.
 - The anchor `ANSWERED` in `crates/chaos/mutants` matches nothing, so the mutant that leaks cannot be planted.
 - The floor on shown cells in `policy/generated.rs`'s tests of digits is now met with the help of added queries. The tests of cheating no longer meet a send that fails after a rejection.
 - `client/src/retention/claims.rs` still tends leases of earlier clients.
