@@ -168,7 +168,7 @@ impl Arena {
     }
 
     /// Waits until no batch of hospital 2 is left to be rewritten or discarded.
-    async fn await_upkeep(&mut self) {
+    pub async fn await_upkeep(&mut self) {
         let cluster = &self.network.cluster;
         let is_over = |party| {
             let ledger = cluster.ledger(party);

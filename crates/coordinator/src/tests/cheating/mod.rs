@@ -238,6 +238,20 @@ async fn no_false_gate_or_verdict_spoils_a_refresh() {
     alter_first("reply: Check", &[Operation::Refresh]).await;
 }
 
+/// The entry that discards what a refresh has superseded comes after the refresh's own.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_after_a_refresh_reads_the_snapshot_that_the_arena_knows() {
+    let mut lane = Lane { visits: FEW_VISITS, last: None };
+    for (number, operation) in (0..).zip([Operation::Refresh, Operation::Query]) {
+        let report = lane.run(Setting { operation, mishap: None, cheat: 0 }, None, number).await;
+        assert_eq!(report.ending, Ending::Right);
+        let (arena, _) = lane.last.as_mut().unwrap();
+        let known = arena.newest.position();
+        arena.await_upkeep().await;
+        assert_eq!(arena.newest.position(), known, "a late entry: {:?}", arena.newest.change);
+    }
+}
+
 /// Each party forges its first reply to this `errand`. A slow party may not be asked, and then the trial is repeated.
 async fn lie_after_a_loss(operation: Operation, errand: &str, way: Way) {
     let target = Target { kind: format!("errand's reply: {errand}"), count: 1, way };

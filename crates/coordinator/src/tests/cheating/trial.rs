@@ -177,6 +177,9 @@ pub async fn run(
     let may_go_on = is_quiet && (outcome.is_ok() || is_a_query);
     if !may_go_on {
         (0..PARTIES).for_each(|party| arena.network.cluster.kill_party(party));
+    } else if operation == Operation::Refresh {
+        // A further entry discards the superseded batches.
+        arena.await_upkeep().await;
     }
 
     let State { forger, witness, said, earlier: before, .. } = std::mem::take(&mut *state.lock());
