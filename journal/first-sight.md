@@ -214,3 +214,8 @@ This set was written for the benchmark's own generator, and counted before anybo
 | with the new structures, where it refuses 7 | 530 | 3,029 | 4,024 | |
 
 So the caps carry over to a new author, and all the rest gives this one 6%. The sets that we had seen fell from 326 and 1,110 to 196 and 677.
+
+## `held-out-7`
+
+This set too was counted before anybody read it, with the planner of f97a855a. Under a study its weighted mean is 808 gates a row, its p95 1,867 and its worst 49,741. The weight over 3,000 is 3%.
+Most of its cliffs join `encounters` to `patients` on both the patient and the hospital, as those of `held-out-6` do. The planner was then tuned on both sets.

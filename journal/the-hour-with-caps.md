@@ -15,6 +15,10 @@ Every answer that came was right by DuckDB. A query was given up after 300 s, an
 
 The load took 690 s, and a night 447 s, in which each party sent 2,512 bytes a row. The disk grew by 54 GB at its peak, with the hospitals' files. The machine held up to 104 GB.
 
+**A later run had all of that stage's engine**, with the timeline of patients and the orders by hospital and diagnosis group. It used the same queries, seed and kind of machine, and gave a query up after 420 s.
+Its median was 5.5 s by the acceptance check, and 3.2 s by the client's own clock. Its p95 was 209 s, two queries had no answer, and the other 98 were right. It took 23,900 core-seconds.
+The load took 866 s, and the night 596 s and 2,834 bytes a row. The disk grew by 61,995 MiB, which passes the limit of 60 GB.
+
 ## Each query alone
 
 This run ended after 47 of the 60.

@@ -24,10 +24,10 @@ Beside such a value, the other side of a join is computed once more, to count it
 
 **Still open.** Of 2,000 queries of `judge random --class failing --seed 27010800`, 12 failed where PostgreSQL answers. The guards mend 9 of those. The error is still raised
 
-- by a condition on one table, or a grouped subquery, on a row that then finds no match. PostgreSQL does the same under a hash join, and not under a merge join that stops early
+- by a condition on one table, or a grouped subquery, on a row that then finds no match (seed 7700927). PostgreSQL does the same under a hash join, and not under a merge join that stops early
   (`postgresqls_plan_decides_whether_a_row_without_a_match_raises_its_error`). A guard by the join's key would only swap which of the two plans we differ from;
 - by the first of two conditions that can both fail, on a row that the second drops (seed 373100158). PostgreSQL orders them by their costs, and tries equalities late;
-- by a row after those that an `EXISTS` or a `LIMIT` needs. PostgreSQL stops early or not by the order of the rows on its disk, which no other system can know;
+- by a row after those that an `EXISTS` or a `LIMIT` needs (seed 7700714). PostgreSQL stops early or not by the order of the rows on its disk, which no other system can know;
 - if the other side is emptied only by something that can fail otherwise than by a plain divisor: a root, a logarithm, a cast, a divisor that has a divisor, or a quotient in the condition of a join.
   The first four would each need a form that the planners know to be safe, as they know `NULLIF`. The zeros of the last would have to be sought among all pairs;
 - if the guards would read over 48 tables, or the error is inside a CTE that is too large to copy. Guards without a bound made queries too long ([W270](W270-guards-broke-queries.md));
