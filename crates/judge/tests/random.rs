@@ -83,6 +83,16 @@ mod shape {
     }
 
     #[test]
+    fn tested_aggregates() {
+        check("tested aggregates");
+    }
+
+    #[test]
+    fn least_keys_of_groups() {
+        check("least keys of groups");
+    }
+
+    #[test]
     fn three_tied_rows() {
         check("three tied rows");
     }

@@ -3,6 +3,7 @@
 mod bounded_branches;
 mod count_of_distinct;
 mod group_has_a_row;
+mod tested_aggregates;
 mod tiles;
 
 use trefoil_policy::Guarded;
@@ -12,6 +13,14 @@ use trefoil_sql::{ColumnIds, ColumnSet, Field, Rel, normalize};
 /// A query with the same answer that costs less.
 pub fn refine(mut query: Guarded, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Guarded {
     let wanted = ColumnSet::from_iter(fields.iter().map(|field| field.column).chain(query.flags()));
+    let mut with_tests = |rel: Rel, wanted: &ColumnSet| {
+        let simpler = tested_aggregates::apply(rel.clone(), wanted, ids);
+        if simpler == rel { rel } else { normalize(simpler, wanted, schema, ids) }
+    };
+    query.rel = with_tests(query.rel.take(), &wanted);
+    for (rel, flag) in &mut query.withholding {
+        *rel = with_tests(rel.take(), &ColumnSet::from([*flag]));
+    }
     let mut apply = |rel: Rel, identity: &mut dyn FnMut(Rel) -> Rel| {
         let simpler = rel.clone().rewrite(identity);
         if simpler == rel { rel } else { normalize(simpler, &wanted, schema, ids) }

@@ -249,7 +249,10 @@ impl Translator<'_, '_> {
             if let (true, &[id]) = (parts.are_across_keys, &ids[..]) {
                 having = having
                     .into_iter()
-                    .map(|rows| self.matched_rows(&rows, keys, id).unwrap_or(rows))
+                    .map(|rows| {
+                        let nearer = self.matched_rows(&rows, keys, id);
+                        nearer.or_else(|| self.at_least_keys(&rows, keys, id)).unwrap_or(rows)
+                    })
                     .collect();
             }
             let by = [keys, &ids].concat();
@@ -370,7 +373,7 @@ impl Translator<'_, '_> {
 
 /// A key or a term of an unmatched row of an outer join, whose NULLs may decide its conditions.
 fn without_nulls(term: Scalar) -> Scalar {
-    let mut has_null_operand = false;
+    let mut has_null_operand = term.columns().is_empty();
     let passes_on = |node: &Scalar| node.is_strict() || matches!(node, Scalar::Call(Function::Coalesce, _));
     term.walk(&mut |node| has_null_operand |= passes_on(node) && node.children().into_iter().any(is_null));
     if has_null_operand { simplify(term) } else { term }

@@ -86,6 +86,9 @@ impl Translator<'_, '_> {
         {
             let has_parts = !aggregate.distinct
                 || branches.iter().all(|branch| self.is_key_or_null(branch, &aggregate.argument))
+                || branches
+                    .iter()
+                    .all(|branch| self.as_least_key(&branch.read(&aggregate.argument)).is_some())
                 || self.is_wide(branches, &aggregate.argument)
                     && (self.has_order_in_several(branches, &aggregate.argument) || self.may_cross_keys());
             if !(has_parts && parts.add(&mut self.search.lowering.ids, *id, aggregate)) {
