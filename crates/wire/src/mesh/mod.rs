@@ -2,8 +2,8 @@
 //!
 //! An attempt is a thread, and its [`Line`] to the attempt's other two workers blocks. The thread encrypts and
 //! writes its own messages, while they are still in its cache, on any idle connection of a small pool. Messages
-//! are numbered, so they may take different connections. A thread for each incoming connection sorts them into
-//! the lines' inboxes.
+//! are numbered, so they may take different connections. A few threads read all incoming connections, and sort them
+//! into the lines' inboxes.
 //!
 //! A tag comes from the scheduler, which can have one used twice. So each line also stamps its messages with a
 //! random mark, and a line hears only one line of each peer. Otherwise an honest party's late "accept" from one
@@ -15,6 +15,7 @@ mod inbox;
 mod pool;
 mod reader;
 mod records;
+mod threads;
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener};
@@ -27,7 +28,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use self::inbox::{Inbox, Inboxes};
-use self::pool::Pools;
+use self::pool::{Dialler, Pools};
+use self::threads::Threads;
 use crate::limits::Guests;
 use crate::{Endpoint, PARTIES, Party, WireError, random_bytes};
 
@@ -35,6 +37,11 @@ use crate::{Endpoint, PARTIES, Party, WireError, random_bytes};
 pub const LANES: usize = 2;
 /// The longest message.
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
+/// Threads share connections only with threads of like priority, in these bands of niceness. One that seldom runs
+/// on a busy machine would otherwise hold a connection that a more urgent one needs.
+const BAND_LIMITS: [i32; 2] = [4, 6];
+/// Of each band's readers. One that stood far above the writers would be woken for every packet.
+const READER_NICENESS: [u8; BAND_LIMITS.len() + 1] = [0, 3, 5];
 
 /// Names one attempt's traffic, the same at its three workers.
 pub type Tag = [u8; 16];
@@ -61,8 +68,8 @@ pub fn lower_priority(niceness: i32) {
 
 /// One worker's connections to the other parties' workers.
 pub struct Mesh {
-    endpoint: Endpoint,
-    address: Address,
+    dialler: Arc<Dialler>,
+    _listener: Threads,
     inboxes: Arc<Inboxes>,
     pool_size: usize,
     pools: Mutex<HashMap<(Party, Address), Arc<Pools>>>,
@@ -79,19 +86,19 @@ impl Mesh {
     ) -> Result<Self, WireError> {
         let address = Address { socket: advertised, run: u64::from_le_bytes(random_bytes()) };
         let inboxes = Arc::new(Inboxes::default());
-        reader::accept(endpoint.clone(), listener, Guests::default(), Arc::downgrade(&inboxes))?;
-        Ok(Self {
-            endpoint: endpoint.clone(),
-            address,
-            inboxes,
-            pool_size: cores.clamp(2, 8),
-            pools: Mutex::default(),
-        })
+        let pool_size = cores.clamp(2, 8);
+        // A thread decrypts far more than a core's gates send.
+        let readers = cores.div_ceil(2).max(1);
+        let _listener =
+            reader::accept(endpoint.clone(), listener, Guests::default(), Arc::downgrade(&inboxes), readers)?;
+        let thread = Threads::start("gate dialler", 1, 0)?;
+        let dialler = Arc::new(Dialler { endpoint: endpoint.clone(), from: address, thread });
+        Ok(Self { dialler, _listener, inboxes, pool_size, pools: Mutex::default() })
     }
 
     /// What peers need in order to reach this worker.
     pub fn address(&self) -> Address {
-        self.address
+        self.dialler.from
     }
 
     /// Breaks all lines to a worker, and gives up the connections to it. Later lines dial afresh.
@@ -108,12 +115,12 @@ impl Mesh {
     /// Opens the line of the attempt `tag` to `workers`, one of each party. A peer that gets more than
     /// `ahead_bytes` ahead of what was read breaks it.
     pub fn open(&self, tag: Tag, workers: [Address; PARTIES], ahead_bytes: usize) -> Line {
-        let own = self.endpoint.party();
+        let own = self.dialler.endpoint.party();
         let mut pools = self.pools.lock();
         let peers = pools.len();
         pools.retain(|_, pools| !Pools::are_forgotten(pools, peers));
         let mut pools_to = |party| {
-            let new = || Pools::new(&self.endpoint, self.address, (party, workers[party]), self.pool_size);
+            let new = || Pools::new(&self.dialler, (party, workers[party]), self.pool_size);
             pools.entry((party, workers[party])).or_insert_with(new).clone()
         };
         Line {
@@ -272,6 +279,24 @@ mod tests {
     }
 
     #[test]
+    #[cfg(target_os = "linux")]
+    fn a_worker_has_no_more_threads_for_many_peers_than_for_two() {
+        let ([a, b, _c], mut addresses) = three();
+        let threads = || std::fs::read_dir("/proc/self/task").unwrap().count();
+        let before = threads();
+        let greet = |run: u8| {
+            // To the sender, each run is another worker, which gets connections of its own.
+            addresses[1].run = run.into();
+            let lines = [&a, &b].map(|mesh| mesh.open([run; 16], addresses, 1000));
+            lines[0].send(1, 0, &[run]).unwrap();
+            assert_eq!(lines[1].recv(0, 0, LONG).unwrap(), [run][..]);
+            lines
+        };
+        let _open = Vec::from_iter((0..12).map(greet));
+        assert_eq!(threads(), before);
+    }
+
+    #[test]
     fn a_line_hears_one_line_of_each_peer() {
         let ([a, b, _c], addresses) = three();
         let listener = b.open([1; 16], addresses, 1000);
@@ -310,7 +335,7 @@ mod tests {
         thiefs_line.send(2, 0, b"before").unwrap();
         assert!(thiefs_line.recv(2, 0, LONG).is_ok() && line.recv(1, 0, LONG).is_ok());
         std::fs::write(&list, world.revoke(1, stolen).to_string()).unwrap();
-        while !honest.endpoint.revocations().is_revoked(1, &stolen) {
+        while !honest.dialler.endpoint.revocations().is_revoked(1, &stolen) {
             std::thread::sleep(Duration::from_millis(20));
         }
         check(&honest, addresses, line, thiefs_line);
@@ -358,16 +383,16 @@ mod tests {
     }
 
     /// The inbox of an attempt at party 1, behind a listener that counts in `guests`; and party 0's line to it.
-    fn counted(guests: &Guests) -> (Arc<Inboxes>, Arc<Inbox>, Line) {
+    fn counted(guests: &Guests) -> (impl Sized + use<>, Arc<Inbox>, Line) {
         let (world, inboxes) = (World::new(vec![]), Arc::new(Inboxes::default()));
         let [near, far] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let [from, to] = [&near, &far].map(|listener| listener.local_addr().unwrap());
         let sender = Mesh::start(&world.node(0, Role::Worker), near, from, 2).unwrap();
-        reader::accept(world.node(1, Role::Worker), far, guests.clone(), Arc::downgrade(&inboxes)).unwrap();
+        let listener = reader::accept(world.node(1, Role::Worker), far, guests.clone(), Arc::downgrade(&inboxes), 1);
         let nobody = Address { run: 0, socket: ([127, 0, 0, 1], 1).into() };
         let addresses = [sender.address(), Address { run: 0, socket: to }, nobody];
         let inbox = inboxes.open([1; 16], addresses, 1 << 30);
-        (inboxes, inbox, sender.open([1; 16], addresses, 0))
+        ((inboxes, listener.unwrap()), inbox, sender.open([1; 16], addresses, 0))
     }
 
     const SENDER: Peer = Peer { party: 0, role: Role::Worker };

@@ -7,8 +7,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use rustls::ClientConnection;
+use tokio_rustls::TlsConnector;
 
-use super::{Address, Greeting};
+use super::threads::Threads;
+use super::{Address, BAND_LIMITS, Greeting, READER_NICENESS};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
 use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, stretched, tls};
 
@@ -25,25 +27,27 @@ const FORGET_SURPLUS_AFTER: Duration = Duration::from_secs(20);
 const USUAL_PEERS: usize = 8;
 /// Small messages are soon written, so they need few connections.
 const SMALL_POOL_SIZE: usize = 2;
-/// The buffers at both ends of a connection, and the stack of its reader.
+/// The buffers at both ends of a connection.
 const CONNECTION_BYTES: usize = 512 << 10;
 /// Messages up to this long have connections of their own, so that they never wait behind long ones.
 const SMALL_MESSAGE_BYTES: usize = 16 << 10;
-/// Threads share connections only with threads of like priority, in these bands of niceness. One that seldom runs
-/// on a busy machine would otherwise hold a connection that a more urgent one needs.
-const BAND_LIMITS: [i32; 2] = [4, 6];
-/// Of each band's readers. One that stood far above the writers would be woken for every packet.
-const READER_NICENESS: [u8; BAND_LIMITS.len() + 1] = [0, 3, 5];
+
+/// What all of a worker's pools dial with.
+pub(super) struct Dialler {
+    pub endpoint: Endpoint,
+    pub from: Address,
+    pub thread: Threads,
+}
 
 /// All connections to one worker: for each band, a pool for long messages and one for small.
 pub(super) struct Pools([[Arc<Pool>; 2]; BAND_LIMITS.len() + 1]);
 
 impl Pools {
-    pub fn new(endpoint: &Endpoint, from: Address, (party, to): (Party, Address), size: usize) -> Arc<Self> {
+    pub fn new(dialler: &Arc<Dialler>, (party, to): (Party, Address), size: usize) -> Arc<Self> {
         let pool = |band: usize, size: usize| {
             let state = Mutex::new(State { idle: Vec::new(), count: 0, last_used: Instant::now() });
             let route = Route { party, to, niceness: READER_NICENESS[band] };
-            Arc::new(Pool { endpoint: endpoint.clone(), from, route, size, state, changed: Condvar::new() })
+            Arc::new(Pool { dialler: dialler.clone(), route, size, state, changed: Condvar::new() })
         };
         let pools = Self(std::array::from_fn(|band| [pool(band, size), pool(band, SMALL_POOL_SIZE)]));
         // A connection takes two round trips, which no urgent gate should wait for.
@@ -88,8 +92,7 @@ impl Route {
 }
 
 pub(super) struct Pool {
-    endpoint: Endpoint,
-    from: Address,
+    dialler: Arc<Dialler>,
     route: Route,
     size: usize,
     state: Mutex<State>,
@@ -107,8 +110,8 @@ impl Pool {
     fn fill(self: &Arc<Self>, state: &mut State) {
         for _ in state.count..self.size {
             let pool = self.clone();
-            let dial = move || pool.give_back(Connection::dial(&pool).ok());
-            state.count += usize::from(std::thread::Builder::new().name("dial".into()).spawn(dial).is_ok());
+            self.dialler.thread.spawn(async move || pool.give_back(Connection::dial(&pool).await.ok()));
+            state.count += 1;
         }
     }
 
@@ -126,7 +129,7 @@ impl Pool {
         cancelled: impl Fn() -> bool,
     ) -> Result<(), WireError> {
         let mut connection = self.borrow(cancelled)?;
-        let trusted = self.endpoint.revocations().check(&self.route.peer(), &connection.peer_key);
+        let trusted = self.dialler.endpoint.revocations().check(&self.route.peer(), &connection.peer_key);
         let written = trusted.and_then(|()| connection.write(head, body));
         if written.is_err() {
             // Whatever broke this one has broken the others, and each would cost an attempt to find that out.
@@ -173,34 +176,35 @@ struct Connection {
 }
 
 impl Connection {
-    fn dial(pool: &Pool) -> Result<Self, WireError> {
+    async fn dial(pool: &Pool) -> Result<Self, WireError> {
+        let Dialler { endpoint, from, .. } = &*pool.dialler;
         let (peer, address) = (pool.route.peer(), pool.route.to.socket);
-        if !pool.endpoint.network().parties[peer.party].may_have_worker_at(address.ip()) {
+        if !endpoint.network().parties[peer.party].may_have_worker_at(address.ip()) {
             tracing::warn!(%address, party = peer.party, "told to dial outside the party's worker networks");
             return Err(WireError::Refused(format!("{peer} cannot be at {address}")));
         }
-        let mut socket = TcpStream::connect_timeout(&address, stretched(HANDSHAKE_TIMEOUT))?;
-        endpoint::configure((&socket).into())?;
-        socket.set_read_timeout(Some(stretched(HANDSHAKE_TIMEOUT)))?;
+        let handshake = async {
+            let socket = tokio::net::TcpStream::connect(address).await?;
+            endpoint::configure((&socket).into())?;
+            TlsConnector::from(endpoint.dialling[peer.party].clone()).connect(tls::server_name(&peer), socket).await
+        };
+        let (socket, mut tls) = tokio::time::timeout(stretched(HANDSHAKE_TIMEOUT), handshake).await??.into_inner();
+        let socket = socket.into_std()?;
+        socket.set_nonblocking(false)?;
         socket.set_write_timeout(Some(stretched(WRITE_TIMEOUT)))?;
         // Otherwise a connection that was cut with bytes in flight would swallow messages for a quarter of an hour.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(stretched(WRITE_TIMEOUT)))?;
-        let config = pool.endpoint.dialling[peer.party].clone();
-        let mut tls =
-            ClientConnection::new(config, tls::server_name(&peer)).map_err(WireError::credentials)?;
-        while tls.is_handshaking() {
-            tls.complete_io(&mut socket)?;
-        }
         let (_, peer_key) = tls::authenticated(&tls)?;
-        let admitted = pool.endpoint.revocations().admit(&peer, &peer_key);
+        let admitted = endpoint.revocations().admit(&peer, &peer_key);
         admitted.inspect_err(|error| tracing::warn!(%address, %error, "no gates are sent there"))?;
         tls.set_buffer_limit(None);
-        std::thread::sleep(pool.endpoint.shaper.connected(&peer).saturating_duration_since(Instant::now()));
+        tokio::time::sleep_until(endpoint.shaper.connected(&peer).into()).await;
 
         let mut connection = Self { tls, socket, peer_key };
-        let greeting = Greeting { version: crate::engine(), from: pool.from, niceness: pool.route.niceness };
+        let greeting = Greeting { version: crate::engine(), from: *from, niceness: pool.route.niceness };
         let greeting = postcard::to_stdvec(&greeting)?;
+        // The socket's buffer is empty, so this does not block.
         connection.write(&[greeting.len() as u8], &[&greeting])?;
         Ok(connection)
     }

@@ -1,14 +1,15 @@
 //! The receiving end of a TLS connection. Records are decrypted where the socket has put them: rustls's usual reader
 //! would first copy them, 4 KiB at a time, into a buffer that it clears each time.
 
-use std::io::{self, Read, Write};
-use std::net::TcpStream;
+use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
 use rustls::server::UnbufferedServerConnection;
 use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
 use rustls::{CommonState, ServerConfig};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::WireError;
 
@@ -18,26 +19,30 @@ const RECORD_BYTES: usize = 17 << 10;
 
 pub(super) struct Records {
     tls: UnbufferedServerConnection,
-    pub socket: TcpStream,
     buffer: Box<[u8]>,
     /// The part of `buffer` that rustls has yet to finish with.
     unread: Range<usize>,
     /// What is left of the last record's plaintext.
     rest: Vec<u8>,
+    /// What rustls has to say to the peer.
+    unsent: Vec<u8>,
 }
 
 impl Records {
     /// Returns when the handshake has ended.
-    pub fn accept(config: Arc<ServerConfig>, socket: TcpStream) -> Result<Self, WireError> {
+    pub async fn accept(config: Arc<ServerConfig>, socket: &mut TcpStream) -> Result<Self, WireError> {
         let tls = UnbufferedServerConnection::new(config).map_err(WireError::credentials)?;
         let buffer = vec![0; BUFFER_BYTES].into();
-        let mut records = Self { tls, socket, buffer, unread: 0..0, rest: Vec::new() };
+        let mut records = Self { tls, buffer, unread: 0..0, rest: Vec::new(), unsent: Vec::new() };
         loop {
-            let went_on = records.advance(0, |_| ()).inspect_err(|_| records.send_alert())?.is_some();
+            let step = records.advance(0, |_| ()).inspect_err(|_| records.encode_alert());
+            let sent = socket.write_all(&std::mem::take(&mut records.unsent)).await;
+            let went_on = step?.is_some();
+            sent?;
             if !records.tls.is_handshaking() {
                 return Ok(records);
             } else if !went_on {
-                records.fill()?;
+                records.fill(socket).await?;
             }
         }
     }
@@ -46,15 +51,17 @@ impl Records {
         &self.tls
     }
 
-    /// Gives `take` the next bytes, `most` at most, and returns their number. That may be zero. It reads from the socket
-    /// once at most.
-    pub fn read(&mut self, most: usize, take: impl FnOnce(&[u8])) -> io::Result<usize> {
+    /// Gives `take` the next bytes, `most` at most, and returns their number. That may be zero. With `None`, call
+    /// [`Records::fill`] first.
+    pub fn read(&mut self, most: usize, take: impl FnOnce(&[u8])) -> io::Result<Option<usize>> {
         if self.rest.is_empty() {
-            return self.advance(most, take)?.map_or_else(|| self.fill().map(|()| 0), Ok);
+            // The other end reads nothing after the handshake.
+            self.unsent.clear();
+            return self.advance(most, take);
         }
         let taken = self.rest.drain(..most.min(self.rest.len()));
         take(taken.as_slice());
-        Ok(taken.len())
+        Ok(Some(taken.len()))
     }
 
     /// Lets rustls take one step. Returns how many bytes `take` got, or `None` if more must come from the socket first.
@@ -75,7 +82,7 @@ impl Records {
             ConnectionState::EncodeTlsData(mut data) => {
                 let mut record = vec![0; RECORD_BYTES];
                 let len = data.encode(&mut record).map_err(invalid)?;
-                self.socket.write_all(&record[..len])?;
+                self.unsent.extend_from_slice(&record[..len]);
             }
             ConnectionState::TransmitTlsData(data) => data.done(),
             ConnectionState::BlockedHandshake | ConnectionState::WriteTraffic(_) => return Ok(None),
@@ -84,20 +91,23 @@ impl Records {
         Ok(Some(0))
     }
 
-    fn fill(&mut self) -> io::Result<()> {
+    /// Reads from the socket once. Nothing is lost if it is cancelled.
+    pub async fn fill(&mut self, socket: &mut TcpStream) -> io::Result<()> {
+        // A busy connection lets the others on its thread go first.
+        if self.unread.end == self.buffer.len() {
+            tokio::task::yield_now().await;
+        }
         self.buffer.copy_within(self.unread.clone(), 0);
         self.unread = 0..self.unread.len();
-        match self.socket.read(&mut self.buffer[self.unread.end..]) {
-            Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-            Ok(len) => self.unread.end += len,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
-            Err(error) => return Err(error),
+        match socket.read(&mut self.buffer[self.unread.end..]).await? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            len => self.unread.end += len,
         }
         Ok(())
     }
 
-    /// Tells the peer why its handshake has failed.
-    fn send_alert(&mut self) {
+    /// Prepares to tell the peer why its handshake has failed.
+    fn encode_alert(&mut self) {
         while self.tls.wants_write() && self.advance(0, |_| ()).is_ok() {}
     }
 }
@@ -108,6 +118,7 @@ fn invalid(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
     use std::net::TcpListener;
 
     use super::*;
@@ -122,7 +133,7 @@ mod tests {
         let send = || {
             let name = tls::server_name(&Peer { party: 1, role: Role::Worker });
             let mut tls = rustls::ClientConnection::new(sender.dialling[1].clone(), name).unwrap();
-            let (mut socket, mut wire) = (TcpStream::connect(address).unwrap(), Vec::new());
+            let (mut socket, mut wire) = (std::net::TcpStream::connect(address).unwrap(), Vec::new());
             tls.complete_io(&mut socket).unwrap();
             for piece in sent.chunks(50_001).chain([&b"altered"[..]]) {
                 tls.refresh_traffic_keys().unwrap();
@@ -136,10 +147,20 @@ mod tests {
         std::thread::scope(|scope| {
             let _sending = scope.spawn(send);
             let config = world.node(1, Role::Worker).server().1.clone();
-            let mut records = Records::accept(config, listener.accept().unwrap().0).unwrap();
-            let mut read = Vec::new();
-            let step = |most| records.read(most, |piece| read.extend_from_slice(piece)).err();
-            let error = [1, 33, 5000, 40_000].into_iter().cycle().find_map(step).unwrap();
+            let (socket, mut read) = (listener.accept().unwrap().0, Vec::new());
+            socket.set_nonblocking(true).unwrap();
+            let error = tokio::runtime::Runtime::new().unwrap().block_on(async {
+                let mut socket = TcpStream::from_std(socket).unwrap();
+                let mut records = Records::accept(config, &mut socket).await.unwrap();
+                let mut lens = [1, 33, 5000, 40_000].into_iter().cycle();
+                loop {
+                    match records.read(lens.next().unwrap(), |piece| read.extend_from_slice(piece)) {
+                        Ok(Some(_)) => {}
+                        Ok(None) => records.fill(&mut socket).await.unwrap(),
+                        Err(error) => return error,
+                    }
+                }
+            });
             assert!(read == sent && error.kind() == io::ErrorKind::InvalidData);
         });
     }
