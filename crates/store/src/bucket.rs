@@ -7,14 +7,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, coalesce_ranges};
+use object_store::{
+    OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, WriteMultipart, coalesce_ranges,
+};
 use trefoil_wire::stretched;
 
 use crate::StoreError;
 
 const READS_AT_ONCE: usize = 16;
+/// S3 takes no more than 5 GB in one request, and the index of a backup has the whole log.
+const MAX_REQUEST_BYTES: usize = 1 << 30;
+const PART_BYTES: usize = 64 << 20;
 /// A store that takes longer over one small file is not in order.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -67,11 +73,64 @@ impl Bucket {
         Ok(self.objects.list(Some(&folder.into())).map_ok(|meta| meta.location).try_collect().await?)
     }
 
+    /// The files in the folders of `root` that have these names, which must be in order, and perhaps other files.
+    /// On S3 one page of a listing serves all the folders that it reaches, and the next begins at the next of them.
+    pub(crate) async fn files_in_each(&self, root: &str, names: &[String]) -> Result<Vec<Path>, StoreError> {
+        let (mut files, mut rest) = (Vec::<Path>::new(), names);
+        let Some(s3) = &self.s3 else {
+            for name in names {
+                files.extend(self.files_in(&format!("{root}/{name}")).await?);
+            }
+            return Ok(files);
+        };
+        let (prefix, mut page_token) = (format!("{root}/"), None);
+        while let Some(name) = rest.first() {
+            let offset = page_token.is_none().then(|| format!("{prefix}{name}"));
+            let options = PaginatedListOptions { offset, page_token, ..Default::default() };
+            let page = s3.objects.list_paginated(Some(&prefix), options).await?;
+            let first_new = files.len();
+            files.extend(page.result.objects.into_iter().map(|meta| meta.location));
+            page_token = page.page_token;
+            if page_token.is_none() {
+                break;
+            }
+            if let Some(last) = files[first_new..].last().map(Path::as_ref) {
+                // All files of a folder come before its name and the character that follows the slash.
+                rest = &rest[rest.partition_point(|name| *last > *format!("{prefix}{name}0"))..];
+                page_token.take_if(|_| rest.first().is_some_and(|name| *last < *format!("{prefix}{name}")));
+            }
+        }
+        Ok(files)
+    }
+
+    /// Whether `folder` is there. An empty one counts only in a file system.
+    pub(crate) async fn has_folder(&self, folder: &str) -> Result<bool, StoreError> {
+        match self.local_path(folder) {
+            Some(path) => unless_absent(tokio::fs::try_exists(path).await),
+            None => Ok(self.objects.list(Some(&folder.into())).try_next().await?.is_some()),
+        }
+    }
+
     /// Writes a file for [`Bucket::get_checked`].
     pub(crate) async fn put_checked(&self, path: &Path, mut bytes: Vec<u8>) -> Result<(), StoreError> {
         // It may be a digest of shares, and never leaves the file.
         bytes.extend(blake3::hash(&bytes).as_bytes());
+        if bytes.len() > MAX_REQUEST_BYTES {
+            return self.put_in_parts(path, bytes.into()).await;
+        }
         self.objects.put(path, bytes.into()).await?;
+        Ok(())
+    }
+
+    /// The file appears whole, or not at all.
+    async fn put_in_parts(&self, path: &Path, mut bytes: Bytes) -> Result<(), StoreError> {
+        let mut upload =
+            WriteMultipart::new_with_chunk_size(self.objects.put_multipart(path).await?, PART_BYTES);
+        while !bytes.is_empty() {
+            upload.wait_for_capacity(2).await?;
+            upload.put(bytes.split_to(PART_BYTES.min(bytes.len())));
+        }
+        upload.finish().await?;
         Ok(())
     }
 

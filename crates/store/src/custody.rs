@@ -68,6 +68,11 @@ impl<F: Copy + Ord> Custody<F> {
         self.covered.get(&folder).is_some_and(|&number| number <= stored)
     }
 
+    /// The folders of which anything is known.
+    pub fn known(&self) -> impl Iterator<Item = F> {
+        self.covered.keys().copied()
+    }
+
     /// The folders that this party has signed for, or may have.
     pub fn signed(&self) -> impl Iterator<Item = F> {
         self.covered.iter().filter(|(_, number)| **number > 0).map(|(folder, _)| *folder)

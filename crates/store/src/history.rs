@@ -155,6 +155,8 @@ impl Fate {
 #[derive(Default)]
 pub struct History {
     entries: Vec<(Position, Entry)>,
+    /// See [`History::format`].
+    format: u32,
     /// Each batch's fate, and where its newest sharing is listed.
     batches: BTreeMap<BatchName, (Fate, Place)>,
     /// See [`History::turn_of`].
@@ -177,6 +179,8 @@ pub struct History {
     revisions: BTreeMap<u64, u64>,
     /// Where the sharing in each folder is listed, and the number of the entry that withdrew or replaced it, if any.
     uploads: BTreeMap<Folder, (Place, Option<u64>)>,
+    /// The folders that have such an end, in the order of the entries that ended them.
+    ended: Vec<(u64, Folder)>,
 }
 
 /// The number of an entry, and an index into the batches that it adds.
@@ -186,6 +190,11 @@ impl History {
     /// The newest snapshot's place.
     pub fn head(&self) -> Position {
         self.entries.last().map_or_else(Position::default, |(position, _)| *position)
+    }
+
+    /// The highest stored format that any entry [states](Change::format).
+    pub fn format(&self) -> u32 {
+        self.format
     }
 
     /// The places of all snapshots, oldest first.
@@ -226,6 +235,12 @@ impl History {
         self.batches.values().map(|place| self.look_up(place))
     }
 
+    /// Every batch that one hospital has ever added, by name.
+    pub fn batches_of(&self, hospital: u32) -> impl Iterator<Item = (&Batch, Fate)> {
+        let later = self.batches.range(BatchName { hospital, name: String::new() }..);
+        later.take_while(move |(name, _)| name.hospital == hospital).map(|(_, place)| self.look_up(place))
+    }
+
     /// The batches in the newest snapshot.
     pub fn live_batches(&self) -> impl Iterator<Item = &Batch> {
         self.stored_batches().filter(|batch| !self.superseded.contains_key(&batch.name))
@@ -258,9 +273,8 @@ impl History {
         hospital: u32,
         refresh: &'a Refresh,
     ) -> impl Iterator<Item = &'a BatchName> {
-        let own = self.batches.range(BatchName { hospital, name: String::new() }..).map(|(name, _)| name);
-        own.take_while(move |name| name.hospital == hospital)
-            .filter(|name| self.is_live(name) && (!self.stands(name) || refresh.ends.contains(&name.name)))
+        let own = self.batches_of(hospital).map(|(batch, _)| &batch.name);
+        own.filter(|name| self.is_live(name) && (!self.stands(name) || refresh.ends.contains(&name.name)))
     }
 
     /// The batches of the newest snapshot that a snapshot with this `change` would lack.
@@ -421,6 +435,16 @@ impl History {
         self.uploads.get(&folder)?.1
     }
 
+    /// The folders that the entries after number `number` have [ended](History::end_of).
+    pub fn ended_after(&self, number: u64) -> impl Iterator<Item = Folder> {
+        self.ended[self.ended.partition_point(|&(end, _)| end <= number)..].iter().map(|&(_, folder)| folder)
+    }
+
+    /// Whether `folder` has the present shares of a stored batch.
+    pub fn is_current(&self, folder: Folder) -> bool {
+        self.uploads.get(&folder).is_some_and(|(_, end)| end.is_none())
+    }
+
     /// The rewritten batch that has since taken the place of the shares in `folder`.
     pub fn rewrite_of(&self, folder: Folder) -> Option<&Batch> {
         let (batch, _) = self.batch(&self.sharing_since(folder, 0)?.name)?;
@@ -464,6 +488,7 @@ impl History {
         assert_eq!(entry.snapshot.parent, self.head(), "an entry follows the head");
         let (position, snapshot) = (entry.snapshot.position(), entry.snapshot.clone());
         self.entries.push((position, entry));
+        self.format = self.format.max(snapshot.change.format);
         let refreshes = self.refreshes_in(&snapshot.change);
         let superseded =
             Vec::from_iter(refreshes.flat_map(|(hospital, it)| self.superseded_by(hospital, it)).cloned());
@@ -506,6 +531,7 @@ impl History {
     fn end_sharing(&mut self, name: &BatchName, number: u64) -> Option<Fate> {
         let (folder, fate) = self.batch(name).map(|(batch, fate)| (batch.folder(), fate))?;
         self.uploads.entry(folder).and_modify(|(_, end)| _ = end.get_or_insert(number));
+        self.ended.push((number, folder));
         Some(fate)
     }
 }

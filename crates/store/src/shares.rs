@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use trefoil_bits::Plane;
@@ -14,6 +14,8 @@ use crate::{Commitment, Dataset, Digest, Folder, Object, ObjectId, Salt, StoreEr
 
 /// More folders than one merge ever takes in.
 const MAX_SINGLE_LISTINGS: usize = 200;
+/// About as many batches as one page of a listing has the objects of.
+const FOLDERS_PER_PAGE: usize = 100;
 /// Of listings and small reads, whose time is all latency.
 const REQUESTS_AT_ONCE: usize = 50;
 
@@ -93,21 +95,37 @@ impl Shares {
         }
     }
 
-    /// The folders of saved tables.
+    /// The folders of saved tables. Some may be empty, as in the listings below.
     pub async fn table_folders(&self) -> Result<Vec<Folder>, StoreError> {
-        Ok(self
-            .0
-            .folders_in(Folder::TABLES)
-            .await?
-            .iter()
-            .filter_map(|path| Folder::parse(path.as_ref()))
-            .collect())
+        self.folders_in(Folder::TABLES).await
     }
 
-    /// All other folders that exist. Some may be empty.
+    /// The folders of timelines.
+    pub async fn timeline_folders(&self) -> Result<Vec<Folder>, StoreError> {
+        self.folders_in(Folder::TIMELINES).await
+    }
+
+    /// The folders of batches. There is one for each, so no call should wait for this listing.
+    pub async fn raw_folders(&self) -> Result<Vec<Folder>, StoreError> {
+        self.folders_in(Folder::UPLOADS).await
+    }
+
+    /// The folders of batches and of timelines.
     pub async fn folders(&self) -> Result<Vec<Folder>, StoreError> {
-        let paths = [self.0.folders_in(Folder::UPLOADS).await?, self.0.folders_in(Folder::TIMELINES).await?];
-        Ok(paths.iter().flatten().filter_map(|path| Folder::parse(path.as_ref())).collect())
+        Ok([self.raw_folders().await?, self.timeline_folders().await?].concat())
+    }
+
+    async fn folders_in(&self, root: &str) -> Result<Vec<Folder>, StoreError> {
+        Ok(self.0.folders_in(root).await?.iter().filter_map(|path| Folder::parse(path.as_ref())).collect())
+    }
+
+    /// Those of `folders` that exist.
+    pub async fn existing(&self, folders: BTreeSet<Folder>) -> Result<BTreeSet<Folder>, StoreError> {
+        let look = |folder: Folder| async move {
+            Ok(self.0.has_folder(&folder.to_string()).await?.then_some(folder))
+        };
+        let found = futures::stream::iter(folders).map(look).buffer_unordered(REQUESTS_AT_ONCE);
+        found.try_filter_map(|folder| std::future::ready(Ok(folder))).try_collect().await
     }
 
     /// The names of the objects in a folder. They have not been checked.
@@ -116,24 +134,28 @@ impl Shares {
         Ok(files.iter().filter_map(|file| Digest::parse(file.filename()?)).collect())
     }
 
-    /// The names of the objects in these folders, and perhaps in others. Years of uploads are listed in one sweep.
+    /// The names of the objects in these folders, and perhaps in others. Years of uploads are listed in many stretches at once.
     pub async fn list_all(
         &self,
-        folders: BTreeSet<Folder>,
+        mut folders: BTreeSet<Folder>,
     ) -> Result<BTreeSet<(Folder, Commitment)>, StoreError> {
         let is_sweep = folders.len() > MAX_SINGLE_LISTINGS;
-        let prefix = |folder: Folder| match folder {
-            _ if is_sweep && folder.is_raw() => Folder::UPLOADS.to_owned(),
-            _ => folder.to_string(),
-        };
+        let name = |folder: Folder| folder.to_string()[Folder::UPLOADS.len() + 1..].to_owned();
+        let mut raw = Vec::from_iter(folders.extract_if(.., |it| is_sweep && it.is_raw()).map(name));
+        raw.sort();
+        let mut listings = Vec::new();
+        for stretch in raw.chunks(raw.len().div_ceil(REQUESTS_AT_ONCE).max(FOLDERS_PER_PAGE)) {
+            listings.push(self.0.files_in_each(Folder::UPLOADS, stretch).boxed());
+        }
+        for folder in folders {
+            listings.push(async move { self.0.files_in(&folder.to_string()).await }.boxed());
+        }
         let parse = |file: &Path| {
             let (folder, name) = file.as_ref().rsplit_once('/')?;
             Some((Folder::parse(folder)?, Digest::parse(name)?))
         };
-        let mut found = BTreeSet::new();
-        let list = |prefix: String| async move { self.0.files_in(&prefix).await };
-        let prefixes = BTreeSet::from_iter(folders.into_iter().map(prefix));
-        let mut listings = futures::stream::iter(prefixes).map(list).buffer_unordered(REQUESTS_AT_ONCE);
+        let (mut found, mut listings) =
+            (BTreeSet::new(), futures::stream::iter(listings).buffer_unordered(REQUESTS_AT_ONCE));
         while let Some(files) = listings.try_next().await? {
             found.extend(files.iter().filter_map(parse));
         }

@@ -6,6 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -34,6 +35,40 @@ async fn s3_is_a_store() {
     until_ok(|| shares.folders()).await;
     is_a_store(&servers.store()).await;
     assert!(matches!(&shares.inspect().await[..], [warning] if warning.contains("SeaweedFS")));
+}
+
+#[tokio::test]
+async fn the_objects_of_many_batches_are_found_among_those_of_others() {
+    let (folder, servers, local) = (TempDir::new().unwrap(), servers(), TempDir::new().unwrap());
+    let _server = Server::start(servers.s3(folder.path()));
+    for location in [&servers.store(), path_of(&local)] {
+        let shares = &Shares::open(location).unwrap();
+        until_ok(|| shares.folders()).await;
+        let folders = Vec::from_iter((0..1500_u64).map(|number| match Digest::of("a folder", &number) {
+            id if number % 2 == 0 => Folder::Upload(id),
+            id => Folder::Rewrite { snapshot: number % 20, id },
+        }));
+        // One folder has more objects than a page of a listing, and each seventh is lost.
+        let objects =
+            (0..).zip(&folders).filter(|(number, _)| number % 7 != 6).flat_map(|(number, &folder)| {
+                (0..if number == 0 { 1100_u16 } else { 2 })
+                    .map(move |salt| (folder, Digest::of("a salt", &salt)))
+            });
+        let put = async |(folder, salt): (Folder, Digest)| {
+            let id = shares.put(folder, &Object::from_planes(0, &salt.0, &[Plane::zeros(8)])).await.unwrap();
+            (folder, id.commitment)
+        };
+        let stored: BTreeSet<_> =
+            futures::stream::iter(objects).map(put).buffer_unordered(16).collect().await;
+        for step in [1, 5] {
+            let wanted = BTreeSet::from_iter(folders.iter().copied().step_by(step));
+            let found = shares.list_all(wanted.clone()).await.unwrap();
+            assert!(found.is_subset(&stored));
+            assert!(stored.iter().all(|it| found.contains(it) || !wanted.contains(&it.0)), "some are missed");
+        }
+        let some = shares.existing(folders[5..7].iter().copied().collect()).await.unwrap();
+        assert_eq!(some, [folders[5]].into());
+    }
 }
 
 /// Passes connections on to `server`, but of the first only the head of its request. Returns once the client has hung up

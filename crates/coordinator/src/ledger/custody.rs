@@ -9,15 +9,16 @@ use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
 use trefoil_store::catalog::Term;
 use trefoil_store::custody::Custody;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Merge, Mirrored, Position, StoreError, Versioned};
+use trefoil_store::{Folder, Merge, Mirrored, Position, Shares, StoreError, Versioned};
 
-use super::Ledger;
 use super::collect::Collector;
 use super::merge::{Commit, MergeCommand};
+use super::{Ledger, POLL};
 
 const KEY: &str = "signed/folders";
 const CUT_KEY: &str = "cut/log";
@@ -77,7 +78,8 @@ struct Drafts {
 }
 
 pub(super) struct Custodian {
-    rules: Mutex<Custody<Folder>>,
+    rules: Arc<Mutex<Custody<Folder>>>,
+    _opening: AbortOnDropHandle<()>,
     record: Mirrored<Signed>,
     /// The last that an operator has made.
     cut: Option<Cut>,
@@ -89,15 +91,29 @@ pub(super) struct Custodian {
 }
 
 impl Custodian {
-    pub(super) async fn open(term: Arc<Term>, store: &str, present: &[Folder]) -> Result<Self, StoreError> {
+    /// The rules stay locked until the store has shown how far earlier runs have come. That takes a listing of all
+    /// folders, for which queries need not wait.
+    pub(super) async fn open(term: Arc<Term>, store: &str, shares: Shares) -> Result<Self, StoreError> {
         let cut = Mirrored::<Versioned<Cut>>::open(term.clone(), store, CUT_KEY).await?.get("");
         let record = Mirrored::<Signed>::open(term, store, KEY).await?;
         let Signed { number, folders } = record.get("").unwrap_or_default();
-        let mut rules = Custody::recover(folders.into_iter().map(|folder| (folder, number)).collect());
-        present.iter().filter_map(|folder| folder.made_for()).for_each(|number| rules.note_reached(number));
+        let rules = Custody::recover(folders.into_iter().map(|folder| (folder, number)).collect());
+        let rules = Arc::new(Mutex::new(rules));
+        let mut locked = rules.clone().lock_owned().await;
+        let opening = tokio::spawn(async move {
+            let present = loop {
+                match shares.folders().await {
+                    Ok(present) => break present,
+                    Err(error) => tracing::warn!(%error, "cannot list the store"),
+                }
+                sleep(POLL).await;
+            };
+            present.iter().filter_map(|it| it.made_for()).for_each(|number| locked.note_reached(number));
+        });
         let (drafts, unclaimed, lacks_room) = Default::default();
         Ok(Self {
-            rules: Mutex::new(rules),
+            rules,
+            _opening: AbortOnDropHandle::new(opening),
             record,
             cut: cut.map(|it| it.value),
             drafts,
@@ -224,7 +240,7 @@ impl Commit {
         }
         let mut rules = self.ledger.custodian.lock().await;
         // The first sweep may be yet to come.
-        let present = self.ledger.parts.shares.folders().await?.into_iter();
+        let present = self.ledger.parts.shares.timeline_folders().await?.into_iter();
         present.filter(|&it| is_draft(it, number)).for_each(|it| rules.note_found(it, number));
         let room = check_room_for_draft(&rules, number, &[order.folder()].into());
         drop(rules);

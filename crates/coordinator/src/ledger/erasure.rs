@@ -25,6 +25,7 @@ use trefoil_store::{
 use super::merge::{Commit, Draft, MergeCommand};
 use super::pacing::LONGEST_GATHERING;
 use super::proposer::{BATCH_BYTES_PER_MERGE, random_number};
+use super::running::Readings;
 use super::{Ledger, POLL, blocking};
 use crate::audit::DAY_S;
 
@@ -58,6 +59,8 @@ pub(super) struct Erasures {
     is_wanted: Notify,
     /// Every party has these.
     waits: proof::Waits,
+    /// Of all folders of batches, for the patients of a list.
+    searches: Readings<bool>,
 }
 
 impl Erasures {

@@ -153,6 +153,11 @@ impl<T: Clone + Send + Sync + 'static> Readings<T> {
         *failure = ending.as_ref().err().cloned();
         ending
     }
+
+    /// Stops a reading, and forgets its result.
+    pub(super) fn stop(&self, name: &Digest) {
+        self.running.stop(name);
+    }
 }
 
 #[cfg(test)]

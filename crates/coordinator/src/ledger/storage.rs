@@ -8,7 +8,7 @@ use trefoil_store::commit::PROPOSER;
 use trefoil_store::{Log, LogCopy, LogParts, StoreError};
 use trefoil_wire::{Channel, PARTIES, Role, rpc};
 
-use super::collect::Collector;
+use super::collect::{Collector, Leftovers};
 use super::custody::Custodian;
 use super::intake::Intake;
 use super::merge::Commit;
@@ -35,7 +35,7 @@ impl Storage {
         let log =
             Log::open(LogParts { term: term.clone(), copy: LogCopy::open(store)?, party, key, keys }).await?;
         let intake = Intake::open(term.clone(), seconds(timers.abandon_s), parts.clock.clone()).await?;
-        let custodian = Custodian::open(term, store, &parts.shares.folders().await?).await?;
+        let custodian = Custodian::open(term, store, parts.shares.clone()).await?;
         let storage = Arc::new_cyclic(|storage| {
             let (pins, empty_entries, caught_up, conflict, log_scrub_due) = Default::default();
             let (parties, log) = (
@@ -69,6 +69,7 @@ impl Storage {
             ledger: ledger.clone(),
             repair: repair.clone(),
             merges: Arc::clone(&merges),
+            leftovers: Leftovers::after(ledger.head().number),
         });
         let commit = Arc::new(Commit::new(ledger.clone(), repair.clone(), collector.clone(), merges));
         let uploads =

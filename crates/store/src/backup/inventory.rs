@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::Catalog;
-use crate::{Batch, BatchKind, Folder, History, ObjectId, Position, StoreError, decode, encode};
+use crate::{Batch, BatchKind, Change, Folder, History, ObjectId, Position, StoreError, decode, encode};
 
 pub(super) const KEY: &str = "backup/inventory";
 /// The cell in which a party notes snapshot 1 before it signs that. A catalog without it may have lost an [`Inventory`].
@@ -19,8 +19,23 @@ pub const FIRST_SNAPSHOT_KEY: &str = "backup/first-snapshot";
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     head: Position,
-    /// For each of the log's [`sharings`] up to there, whether the backup has all of its objects.
-    held: Vec<bool>,
+    /// The log's [`sharings`] up to there, as the lengths of runs. The backup lacks some object of each sharing in the
+    /// first run, has all objects of the second, and so on in turn. Sharings that it has dropped thus take no room.
+    runs: Vec<usize>,
+}
+
+/// The catalog's cell. Before stored format 4 it has a flag for each sharing, and since then no flags and the runs.
+type Cell = (Position, Vec<bool>);
+
+fn runs_of(held: impl IntoIterator<Item = bool>) -> Vec<usize> {
+    let mut runs = vec![0];
+    for is_held in held {
+        if is_held == (runs.len() % 2 == 1) {
+            runs.push(0);
+        }
+        *runs.last_mut().expect("there is a first run") += 1;
+    }
+    runs
 }
 
 /// What is known of another party's backup.
@@ -58,31 +73,47 @@ impl Inventory {
             let mut own = batch.manifest.datasets.iter().flat_map(|it| it.objects_of_party(party));
             own.all(|(_, id)| objects.contains(&id))
         };
-        Self { head: history.head(), held: sharings(history).map(is_held).collect() }
+        Self { head: history.head(), runs: runs_of(sharings(history).map(is_held)) }
     }
 
     /// That of the backup which this party has last taken, or was restored from.
     pub async fn read(catalog: &dyn Catalog) -> Result<Option<Self>, StoreError> {
         let Some(bytes) = catalog.get(KEY).await? else { return Ok(None) };
-        decode(&bytes)
+        Self::from_cell(&bytes)
             .map(Some)
             .ok_or_else(|| StoreError::Catalog("its note of the last backup is damaged".into()))
     }
 
-    pub(super) async fn publish(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
-        catalog.swap(&[], &[(KEY, Some(&encode(self)))]).await.map(drop)
+    pub(super) async fn publish(&self, catalog: &dyn Catalog, history: &History) -> Result<(), StoreError> {
+        catalog.swap(&[], &[(KEY, Some(&self.to_cell(history.format())))]).await.map(drop)
+    }
+
+    fn to_cell(&self, format: u32) -> Vec<u8> {
+        match format {
+            Change::NUMBERED_FORMAT.. => encode(&((self.head, Vec::<bool>::new()), &self.runs)),
+            _ => encode(&(self.head, Vec::from_iter(self.held()))),
+        }
+    }
+
+    fn from_cell(bytes: &[u8]) -> Option<Self> {
+        let ((head, held), rest) = postcard::take_from_bytes::<Cell>(bytes).ok()?;
+        Some(Self { head, runs: if rest.is_empty() { runs_of(held) } else { decode(rest)? } })
+    }
+
+    /// For each sharing, whether the backup has all of its objects.
+    fn held(&self) -> impl Iterator<Item = bool> {
+        self.runs.iter().enumerate().flat_map(|(run, &length)| std::iter::repeat_n(run % 2 == 1, length))
     }
 
     /// The snapshots of which the backup has every batch that is not withdrawn since.
     fn snapshots(&self, history: &History) -> BTreeSet<u64> {
-        let mut sharings =
-            sharings(history).zip(self.held.iter().chain(std::iter::repeat(&false))).peekable();
+        let mut sharings = sharings(history).zip(self.held().chain(std::iter::repeat(false))).peekable();
         let mut lacking = BTreeSet::new();
         let is_whole = |number: &u64| {
             for name in history.snapshot(*number).iter().flat_map(|it| &it.change.discarded) {
                 lacking.remove(name);
             }
-            while let Some(((_, batch), &is_held)) = sharings.next_if(|((first, _), _)| first == number) {
+            while let Some(((_, batch), is_held)) = sharings.next_if(|((first, _), _)| first == number) {
                 match is_held || !is_live(history, batch) {
                     true => lacking.remove(&batch.name),
                     false => lacking.insert(&batch.name),
@@ -90,7 +121,7 @@ impl Inventory {
             }
             lacking.is_empty()
         };
-        (1..=self.head.number).filter(is_whole).collect()
+        (1..=self.head.number.min(history.head().number)).filter(is_whole).collect()
     }
 
     /// Whether the two backups together give back the snapshot with this number, or a later one.
@@ -157,7 +188,7 @@ mod tests {
     use trefoil_wire::PrivateKey;
 
     use super::*;
-    use crate::{BatchName, Change, Dataset, Digest, Entry, Manifest, Snapshot};
+    use crate::{BatchName, Dataset, Digest, Entry, Manifest, Snapshot};
 
     /// Adds a batch, or shares it anew.
     fn share(history: &mut History, hospital: u32) {
@@ -174,6 +205,25 @@ mod tests {
         let change = Change { added: vec![batch], ..Change::default() };
         let snapshot = Snapshot { parent, change, ..Snapshot::default() }.into();
         history.push(Entry { snapshot, signatures: [(); 3].map(|()| parent.sign(&PrivateKey::generate())) });
+    }
+
+    /// See journal/bugs/L4580.
+    #[test]
+    fn the_catalog_s_cell_does_not_grow_with_the_sharings_that_a_backup_has_dropped() {
+        let (mut history, mut sizes) = (History::default(), Vec::new());
+        let empty = vec![Location { objects: BTreeSet::new(), said: PeerBackup::Absent }; 3];
+        for _ in 0..3 {
+            (0..200).for_each(|number| share(&mut history, 1 + number % 4));
+            let PeerBackup::Known(own) = run(&history, 0, &empty).said else { unreachable!() };
+            sizes.push(own.to_cell(Change::NUMBERED_FORMAT).len());
+            for format in [Change::STANDING_LISTS_FORMAT, Change::NUMBERED_FORMAT] {
+                let read = Inventory::from_cell(&own.to_cell(format)).unwrap();
+                assert_eq!(read.restorable(&history), [history.head().number..=history.head().number]);
+            }
+            let (_, flags): Cell = decode(&own.to_cell(Change::STANDING_LISTS_FORMAT)).unwrap();
+            assert_eq!(flags.len(), sharings(&history).count(), "an earlier release cannot read it");
+        }
+        assert_eq!(sizes, [sizes[0]; 3]);
     }
 
     #[derive(Clone)]

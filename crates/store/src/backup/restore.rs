@@ -70,7 +70,7 @@ pub async fn restore(disks: &Disks<'_>, location: &str, up_to: Option<u64>) -> R
         owner.begin_restore(&attempt).await?;
         owner.claim_catalog(disks.catalog).await?;
         damaged = fill(disks, &store, (&runs, &run), &index, &history).await?;
-        inventory.publish(disks.catalog).await?;
+        inventory.publish(disks.catalog, &history).await?;
     }
     let (snapshot, restorable) = (history.head().number, inventory.restorable(&history));
     Ok(Restored {

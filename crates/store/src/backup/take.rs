@@ -379,7 +379,7 @@ impl<'a> Run<'a> {
             let why = "a later backup to this location has begun meanwhile, and takes this one's place";
             return Err(BackupError::Incomplete(why.into()));
         }
-        inventory.publish(self.disks.catalog).await?;
+        inventory.publish(self.disks.catalog, history).await?;
         for run in runs.iter().filter(|run| **run != self.name) {
             self.runs.0.delete_folder(&format!("{RUNS}/{run}")).await?;
         }

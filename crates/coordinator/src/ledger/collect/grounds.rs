@@ -344,3 +344,31 @@ async fn a_rewritten_batch_s_old_shares_go_by_a_later_entry_alone_but_stay_while
     ledger.collector.sweep_folder(old, evidence(4, 4, 4)).await.unwrap();
     assert!(path.exists());
 }
+
+/// See journal/bugs/X4581.
+#[tokio::test]
+async fn a_store_of_many_batches_is_swept_by_the_log_and_searched_afresh_for_an_erasure() {
+    let mut cluster = Cluster::stopped(crate::ledger::tests::cluster::SCHEMA, trefoil_wire::Policy::Open);
+    cluster.timers.sweep_s = 3600;
+    let cluster = cluster.started();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    let (first, ledger) = (cluster.newest(1).await.change.added[0].folder(), cluster.ledger(1));
+    // With so many folders the next census is an hour away. They are for a number that is not taken, and stay.
+    for number in 0..1000_u32 {
+        put_folder(&cluster, Folder::Rewrite { snapshot: 99, id: Digest::of("a folder", &number) });
+    }
+    ledger.collector.census().await.unwrap();
+    let stray = Folder::Rewrite { snapshot: 1, id: Digest::default() };
+    let stray = put_folder(&cluster, stray).join(Digest::default().to_string());
+    fs::write(&stray, "shares").unwrap();
+
+    cluster.correct(1, "list", trefoil_client::files::Action::Withdraw, &[1], None).await.unwrap();
+    eventually(async || !cluster.path(1, &format!("store/{first}")).exists()).await;
+    assert!(stray.exists(), "a sweep has listed all folders");
+    let list = trefoil_store::BatchName { hospital: 1, name: "list".into() };
+    while ledger.commit.has_erased(&list).await != Ok(true) {
+        ledger.custodian.lacks_room.store(true, Ordering::Relaxed);
+        sleep(RETRY_PAUSE).await;
+    }
+    assert!(!stray.exists());
+}

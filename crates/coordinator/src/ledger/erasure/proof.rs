@@ -1,21 +1,24 @@
 //! What a hospital that waits for an erasure is told: that no object with its patients is left, or why that does not come.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use trefoil_store::upload::Failure;
-use trefoil_store::{BatchKind, BatchName, Commitment, Entry, Folder, History};
+use trefoil_store::{BatchKind, BatchName, Commitment, Digest, Entry, Folder, History};
 
 use super::PATIENCE;
 use crate::ledger::merge::Commit;
-use crate::ledger::seconds;
+use crate::ledger::{Ledger, seconds};
 
 /// A wait ends after so many failed tries at rewriting, with none between them that succeeded.
 const MAX_FAILURES: usize = 8;
 /// And after so many entries in a row that are for no erasure. An honest proposer gives an erasure every second entry.
 const MAX_PASSED_OVER: usize = 8;
+/// So often one call waits a moment for a search of the store, which goes on when the call has been answered.
+const POLLS_PER_CALL: usize = 4;
 
 /// How far the erasure of one list has come.
 #[derive(Clone, Copy)]
@@ -34,6 +37,8 @@ struct Wait {
     begun: Progress,
     /// When this party last saw work that it has to wait for.
     active: Instant,
+    /// Whether a search of the store has found the patients at this stage. Further searches are no progress.
+    has_found: bool,
     failures: usize,
     last_failure: Option<(Instant, Failure)>,
 }
@@ -51,13 +56,28 @@ impl Waits {
         }
     }
 
+    fn note_found(&self, list: &BatchName) {
+        self.0.lock().entry(list.clone()).and_modify(|wait| wait.has_found = true);
+    }
+
+    fn has_found(&self, list: &BatchName) -> bool {
+        self.0.lock().get(list).is_some_and(|wait| wait.has_found)
+    }
+
     /// Fails if rewrites keep failing, or nothing has been under way for longer than `limit`.
     fn check(&self, list: &BatchName, progress: Progress, limit: Duration) -> Result<(), Failure> {
         let (mut waits, now) = (self.0.lock(), Instant::now());
         waits.retain(|name, wait| {
             now - wait.asked < PATIENCE && (name != list || wait.begun.stage == progress.stage)
         });
-        let new = Wait { asked: now, begun: progress, active: now, failures: 0, last_failure: None };
+        let new = Wait {
+            asked: now,
+            begun: progress,
+            active: now,
+            has_found: false,
+            failures: 0,
+            last_failure: None,
+        };
         let wait = waits.entry(list.clone()).or_insert(new);
         wait.asked = now;
         wait.begun.changes = wait.begun.changes.min(progress.changes);
@@ -81,6 +101,7 @@ fn not_erased(why: impl std::fmt::Display) -> Failure {
 }
 
 /// The entries between which the patients of one list may have been written anywhere.
+#[derive(Clone, Copy)]
 struct Span {
     hospital: u32,
     /// It has added the hospital's first batch.
@@ -95,9 +116,8 @@ impl Span {
     fn of(history: &History, list: &BatchName) -> Option<Self> {
         let (list, fate) = history.batch(list).filter(|(batch, _)| batch.kind == BatchKind::Patients)?;
         let (hospital, listed) = (list.name.hospital, fate.added.number.max(history.last_rematch()));
-        let own = history.batches().filter(|(it, _)| {
-            it.name.hospital == hospital && history.turn_of(it, 0) < history.turn_of(list, 0)
-        });
+        let own =
+            history.batches_of(hospital).filter(|(it, _)| history.turn_of(it, 0) < history.turn_of(list, 0));
         let rewritten = own.map(|(it, _)| history.last_change_of(&it.name)).fold(listed, u64::max);
         Some(Self { hospital, first: history.first_snapshot_of(hospital), listed, rewritten })
     }
@@ -125,6 +145,15 @@ impl Span {
         };
         is_suspect.then(BTreeSet::new)
     }
+
+    /// A folder's name shows nothing: some S3 servers list it long after its last object has gone.
+    async fn has_objects_in(&self, ledger: &Ledger, folders: &BTreeSet<Folder>) -> Result<bool, Failure> {
+        let suspect = |&folder: &Folder| {
+            Some((folder, self.clean_objects(&ledger.log.history(), ledger.party, folder)?))
+        };
+        let suspects = folders.iter().filter_map(suspect).collect();
+        Ok(ledger.parts.shares.any_has_more_than(suspects).await?)
+    }
 }
 
 impl Commit {
@@ -140,9 +169,11 @@ impl Commit {
             self.hasten(list);
             self.erasures.is_wanted.notify_one();
             self.is_merging()?
-        } else if self.has_objects_of(&span).await? {
+        } else if let found @ (None | Some(true)) = self.has_objects_of(span).await? {
+            found.inspect(|_| self.erasures.waits.note_found(list));
             // A query that had begun may put the erasure off, for a time that has its own limit.
             self.ledger.oldest_with_withdrawn() < span.listed
+                || found.is_none() && !self.erasures.waits.has_found(list)
         } else {
             self.check_erasing().await.map_err(not_erased)?;
             self.collector.tidy_intake().await.map_err(not_erased)?;
@@ -179,14 +210,23 @@ impl Commit {
         Ok(self.merges.any(|(folder, _)| folder.made_for() == Some(next)))
     }
 
-    /// A folder's name shows nothing: some S3 servers list it long after its last object has gone.
-    async fn has_objects_of(&self, span: &Span) -> Result<bool, Failure> {
+    /// Goes by fresh listings, and not by what this party remembers to have deleted. `None` while those are under way.
+    async fn has_objects_of(&self, span: Span) -> Result<Option<bool>, Failure> {
         let shares = &self.ledger.parts.shares;
-        let folders = [shares.folders().await?, shares.table_folders().await?].concat();
-        let suspect = |folder| {
-            Some((folder, span.clean_objects(&self.ledger.log.history(), self.ledger.party, folder)?))
-        };
-        Ok(shares.any_has_more_than(folders.into_iter().filter_map(suspect).collect()).await?)
+        let derived = [shares.timeline_folders().await?, shares.table_folders().await?].concat();
+        if span.has_objects_in(&self.ledger, &derived.into_iter().collect()).await? {
+            return Ok(Some(true));
+        }
+        let name = Digest::of("trefoil search", &(span.hospital, span.listed, span.rewritten));
+        for _ in 0..POLLS_PER_CALL {
+            let collector = Arc::clone(&self.collector);
+            let search =
+                async move { span.has_objects_in(&collector.ledger, &*collector.census().await?).await };
+            if let Some(found) = self.erasures.searches.poll(name, search).await? {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
     }
 }
 

@@ -129,8 +129,9 @@ async fn a_signature_is_remembered_in_this_run_and_the_next() {
     assert!(!ledger.custodian.lock().await.is_released(signed, 4));
 
     for (present, last) in [(vec![], 5), (vec![Folder::Timelines { snapshot: 8, nonce: 0 }], 8)] {
-        let next =
-            Custodian::open(ledger.parts.term.clone(), store.to_str().unwrap(), &present).await.unwrap();
+        present.iter().for_each(|folder| fs::create_dir_all(store.join(folder.to_string())).unwrap());
+        let next = Custodian::open(ledger.parts.term.clone(), store.to_str().unwrap(), cluster.shares(1));
+        let next = next.await.unwrap();
         let mut rules = next.lock().await;
         assert!(rules.signed().eq([signed, also_signed]));
         rules.note_found(found, 2);
