@@ -63,11 +63,19 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
     let list = with_lists(&schema, &empty, &empty, 0.0, 6);
     report("erasing them from the largest batch", &|| {
-        vec![erasure_graph(&schema, &[source(&history[0])], &[source(&list)], Shuffles::WhereCheaper)]
+        vec![erasure_graph(
+            &schema,
+            &[(source(&history[0]), 0)],
+            &[(source(&list), 0)],
+            Shuffles::WhereCheaper,
+        )]
     });
-    report("and from 32 nightly batches", &|| {
-        vec![erasure_graph(&schema, &[source(&night[0]); 32], &[source(&list)], Shuffles::WhereCheaper)]
-    });
+    for count in [32, 128, 512] {
+        report(&format!("and from {count} nightly batches of as many hospitals"), &|| {
+            let each = |sizes| Vec::from_iter((0..count).map(|set| (source(sizes), set)));
+            vec![erasure_graph(&schema, &each(&night[0]), &each(&list), Shuffles::WhereCheaper)]
+        });
+    }
     for nights in [30, 365] {
         let all: Vec<Sizes> =
             history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();

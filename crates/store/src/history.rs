@@ -173,6 +173,8 @@ pub struct History {
     last_changes: BTreeMap<u32, Position>,
     /// See [`History::superseded_in`].
     superseded: BTreeMap<BatchName, u64>,
+    /// See [`History::superseded_batches`].
+    to_discard: BTreeSet<BatchName>,
     /// The superseded batches whose shares are gone, each with the number of the entry that says so.
     discarded: BTreeMap<BatchName, u64>,
     /// For each snapshot that has been revised, the number of its latest revision.
@@ -181,6 +183,8 @@ pub struct History {
     uploads: BTreeMap<Folder, (Place, Option<u64>)>,
     /// The folders that have such an end, in the order of the entries that ended them.
     ended: Vec<(u64, Folder)>,
+    /// See [`History::unerased_batches`].
+    unerased: BTreeSet<BatchName>,
 }
 
 /// The number of an entry, and an index into the batches that it adds.
@@ -249,6 +253,21 @@ impl History {
     /// Whether the newest snapshot has the batch of this name.
     pub fn is_live(&self, name: &BatchName) -> bool {
         self.is_stored(name) && !self.superseded.contains_key(name)
+    }
+
+    /// Those of one hospital.
+    pub fn live_batches_of(&self, hospital: u32) -> impl Iterator<Item = &Batch> {
+        self.batches_of(hospital).map(|(batch, _)| batch).filter(|batch| self.is_live(&batch.name))
+    }
+
+    /// The superseded batches that are still stored, each with the number of its refresh.
+    pub fn superseded_batches(&self) -> impl Iterator<Item = (&Batch, u64)> {
+        self.to_discard.iter().filter_map(|name| Some((self.batch(name)?.0, self.superseded_in(name)?)))
+    }
+
+    /// The hospitals that have ever added a batch.
+    pub fn hospitals(&self) -> impl Iterator<Item = u32> {
+        self.first_snapshots.keys().copied()
     }
 
     /// The batches whose shares the parties hold: the live ones, and the superseded ones until they are discarded.
@@ -392,9 +411,14 @@ impl History {
             .filter_map(|(_, name)| Some(self.batch(name)?.0))
     }
 
+    /// The stored batches that have [lists to erase](History::lists_to_erase_from), by hospital and name.
+    pub fn unerased_batches(&self) -> impl Iterator<Item = &Batch> {
+        self.unerased.iter().filter_map(|name| Some(self.batch(name)?.0))
+    }
+
     /// Whether some raw batch may still have the patients of this list.
     pub fn is_being_erased(&self, list: &BatchName) -> bool {
-        let own = self.stored_batches().filter(|batch| batch.name.hospital == list.hospital);
+        let own = self.unerased_batches().filter(|batch| batch.name.hospital == list.hospital);
         self.batch(list).is_some_and(|(batch, _)| batch.kind == BatchKind::Patients)
             && own.flat_map(|batch| self.lists_to_erase_from(batch)).any(|it| it.name == *list)
     }
@@ -484,14 +508,18 @@ impl History {
         &self.snapshot(number).expect("a batch is indexed with its entry").change.added[index]
     }
 
-    pub(crate) fn push(&mut self, entry: Entry) {
+    pub(crate) fn push(&mut self, mut entry: Entry) {
         assert_eq!(entry.snapshot.parent, self.head(), "an entry follows the head");
+        if let Some((_, parent)) = self.entries.last() {
+            Snapshot::inherit(&mut entry.snapshot, &parent.snapshot);
+        }
         let (position, snapshot) = (entry.snapshot.position(), entry.snapshot.clone());
         self.entries.push((position, entry));
         self.format = self.format.max(snapshot.change.format);
         let refreshes = self.refreshes_in(&snapshot.change);
         let superseded =
             Vec::from_iter(refreshes.flat_map(|(hospital, it)| self.superseded_by(hospital, it)).cloned());
+        self.to_discard.extend(superseded.iter().cloned());
         self.superseded.extend(superseded.into_iter().map(|name| (name, position.number)));
         for (index, batch) in snapshot.change.added.iter().enumerate() {
             let (hospital, turn) = (batch.name.hospital, self.turn_of(batch, 0));
@@ -518,6 +546,7 @@ impl History {
         for name in snapshot.change.withdrawn.iter().chain(&snapshot.change.discarded) {
             self.patient_lists.retain(|_, list| list != name);
             self.standing.remove(name);
+            self.to_discard.remove(name);
             self.end_sharing(name, position.number);
         }
         self.discarded.extend(snapshot.change.discarded.iter().map(|name| (name.clone(), position.number)));
@@ -525,6 +554,26 @@ impl History {
             self.last_changes.insert(name.hospital, position);
             self.batches.entry(name.clone()).and_modify(|(fate, _)| fate.withdrawn = Some(position));
         }
+        self.update_unerased(&snapshot.change);
+    }
+
+    /// Looks again at each batch whose lists to erase the newest entry, which has this `change`, may have changed.
+    fn update_unerased(&mut self, change: &Change) {
+        let lists_or_refreshes = change.added.iter().filter(|it| {
+            it.kind == BatchKind::Patients || it.kind == BatchKind::Rows && it.refresh.is_some()
+        });
+        let names = lists_or_refreshes.map(|it| &it.name).chain(&change.withdrawn).chain(&change.discarded);
+        let mut hospitals = BTreeSet::from_iter(names.map(|name| name.hospital));
+        hospitals.extend(self.hospitals().filter(|_| change.rematches));
+        let mut unerased = std::mem::take(&mut self.unerased);
+        let whole = hospitals.into_iter().flat_map(|hospital| self.batches_of(hospital)).map(|(it, _)| it);
+        for batch in whole.chain(&change.added) {
+            match self.is_stored(&batch.name) && self.lists_to_erase_from(batch).next().is_some() {
+                true => unerased.insert(batch.name.clone()),
+                false => unerased.remove(&batch.name),
+            };
+        }
+        self.unerased = unerased;
     }
 
     /// Notes that the entry with this number ends the shares that a batch has had, and returns its fate until then.
@@ -533,5 +582,84 @@ impl History {
         self.uploads.entry(folder).and_modify(|(_, end)| _ = end.get_or_insert(number));
         self.ended.push((number, folder));
         Some(fate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::seq::IteratorRandom;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::{Digest, Manifest, decode};
+
+    fn entry(history: &History, change: Change, manifest: Arc<Manifest>) -> Entry {
+        let snapshot = Snapshot { parent: history.head(), time_s: 0, change, manifest };
+        let signature = Position::default().sign(&PrivateKey::generate());
+        Entry { snapshot: snapshot.into(), signatures: [(); 3].map(|()| signature.clone()) }
+    }
+
+    fn any_change(history: &History, random: &mut StdRng) -> Change {
+        let (number, mut manifest) = (history.head().number, Manifest::default());
+        manifest.sizes.table_rows = vec![1];
+        let name = BatchName { hospital: random.random_range(1..4), name: number.to_string() };
+        let new = Batch::new(name, Digest::default(), Digest::default(), manifest);
+        let mut change = Change { format: Change::NUMBERED_FORMAT, ..Change::default() };
+        match random.random_range(0..12) {
+            0 => change.added.push(Batch { kind: BatchKind::Patients, ..new }),
+            1 => change.added.push(Batch { kind: BatchKind::Patients, spares_later_batches: true, ..new }),
+            2 => change.added.push(Batch { refresh: Some(Refresh::default()), ..new }),
+            3 => change.withdrawn.extend(history.stored_batches().choose(random).map(|it| it.name.clone())),
+            4 => change
+                .discarded
+                .extend(history.superseded_batches().choose(random).map(|it| it.0.name.clone())),
+            5 => change.rematches = true,
+            6..9 => change.added.extend(history.unerased_batches().choose(random).map(|batch| {
+                let through = history.turn_of(history.lists_to_erase_from(batch).next().unwrap(), 0);
+                let folder = Folder::Rewrite { snapshot: number, id: Digest::default() };
+                Batch { kind: BatchKind::Rewritten { through, folder }, ..batch.clone() }
+            })),
+            _ => change.added.push(new),
+        }
+        change
+    }
+
+    #[test]
+    fn each_index_has_what_a_look_at_every_batch_finds() {
+        for seed in 0..50 {
+            let (mut random, mut history) = (StdRng::seed_from_u64(seed), History::default());
+            for _ in 0..80 {
+                history.push(entry(&history, any_change(&history, &mut random), Arc::default()));
+                let stored = || history.stored_batches();
+                let unerased = stored().filter(|it| history.lists_to_erase_from(it).next().is_some());
+                assert!(history.unerased_batches().eq(unerased), "seed {seed}");
+                let superseded = stored().filter(|it| !history.is_live(&it.name));
+                assert!(history.superseded_batches().map(|(it, _)| it).eq(superseded), "seed {seed}");
+                let current = history.uploads.keys().copied().filter(|&it| history.is_current(it));
+                assert!(current.eq(BTreeSet::from_iter(stored().map(Batch::folder))), "seed {seed}");
+                let ended = history.uploads.keys().copied().filter(|&it| !history.is_current(it));
+                assert!(ended.eq(BTreeSet::from_iter(history.ended_after(0))), "seed {seed}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_entry_that_keeps_its_parent_s_manifest_neither_repeats_it_nor_has_a_copy_in_memory() {
+        let datasets = vec![Dataset { chunks: vec![Default::default(); 1000], ..Dataset::empty() }];
+        let (mut history, manifest) =
+            (History::default(), Arc::new(Manifest { datasets, ..Manifest::default() }));
+        history.push(entry(&history, Change::default(), manifest.clone()));
+        for number in [2, 3] {
+            let change =
+                Change { format: Change::NUMBERED_FORMAT, keeps_manifest: true, ..Change::default() };
+            let signed = entry(&history, change, Manifest::clone(&manifest).into());
+            let bytes = encode(&signed);
+            assert!(bytes.len() < 400, "{} bytes", bytes.len());
+            let read: Entry = decode(&bytes).unwrap();
+            assert_eq!((&read, read.snapshot.position()), (&signed, signed.snapshot.position()));
+            history.push(read);
+            assert!(Arc::ptr_eq(&history.snapshot(number).unwrap().manifest, &manifest));
+        }
     }
 }

@@ -116,8 +116,8 @@ fn mark(flag: &str) -> BatchName {
 
 impl Serialize for Change {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Change { added, withdrawn, revision, format, rematches, discarded } = self;
-        if ![0, Change::STANDING_LISTS_FORMAT].contains(format) || !discarded.is_empty() {
+        let Change { added, withdrawn, revision, format, rematches, discarded, keeps_manifest } = self;
+        if ![0, Change::STANDING_LISTS_FORMAT].contains(format) || !discarded.is_empty() || *keeps_manifest {
             return (&[NUMBERED_CHANGE][..], Numbered(self)).serialize(serializer);
         }
         let marks = [self.has_standing_lists().then_some(FORMAT_3), rematches.then_some(REMATCHES)];

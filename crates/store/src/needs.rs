@@ -6,7 +6,7 @@ impl History {
     /// All that a party needs, if researchers keep the snapshots with these numbers: the newest timelines, which are
     /// replaced soonest; then each kept snapshot in its present form; and the raw batches.
     pub fn needed_datasets(&self, kept: impl IntoIterator<Item = u64>) -> impl Iterator<Item = &Dataset> {
-        let newest = self.snapshot(self.head().number).map(|snapshot| &snapshot.manifest);
+        let newest = self.snapshot(self.head().number).map(|snapshot| &*snapshot.manifest);
         let kept =
             kept.into_iter().filter_map(|number| Some(self.snapshot(self.form_of(number)?)?.readable()));
         let raw = self.stored_batches().map(|batch| &batch.manifest);

@@ -1,8 +1,9 @@
 //! The entries of the snapshot log. All of this is public.
 
 use std::fmt;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 use trefoil_schema::numbered;
 use trefoil_schema::numbered::{each, optional};
 
@@ -138,9 +139,19 @@ pub struct Change {
     pub rematches: bool,
     /// The [superseded](crate::History::superseded_in) batches whose shares nobody needs any more.
     pub discarded: Vec<BatchName>,
+    /// Whether the snapshot has its parent's manifest. The entry then does not repeat that.
+    pub keeps_manifest: bool,
 }
 
-numbered!(Change { 1: format, 2: added as each, 3: withdrawn, 4: revision, 5: rematches, 6: discarded });
+numbered!(Change {
+    1: format,
+    2: added as each,
+    3: withdrawn,
+    4: revision,
+    5: rematches,
+    6: discarded,
+    7: keeps_manifest
+});
 
 /// A kept snapshot that is made again, without the patients who have withdrawn since.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -184,7 +195,7 @@ impl Change {
 }
 
 /// An entry of the log: all that a query needs to know about the data that it reads.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, Deserialize)]
 pub struct Snapshot {
     /// The entry before.
     pub parent: Position,
@@ -192,14 +203,41 @@ pub struct Snapshot {
     pub time_s: u64,
     /// The batches that came and went.
     pub change: Change,
-    /// The timelines, which hold the rows of all batches in the snapshot, and how they are encoded.
-    pub manifest: Manifest,
+    /// The timelines, which hold the rows of all batches in the snapshot, and how they are encoded. If the entry
+    /// [keeps its parent's](Change::keeps_manifest), it is decoded with an empty one, and [`crate::History`] fills that in.
+    pub manifest: Arc<Manifest>,
+}
+
+impl Serialize for Snapshot {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (parent, time_s, change, manifest) = self.as_signed();
+        (parent, time_s, change, manifest.unwrap_or(&Manifest::default())).serialize(serializer)
+    }
+}
+
+impl PartialEq for Snapshot {
+    fn eq(&self, other: &Self) -> bool {
+        self.as_signed() == other.as_signed()
+    }
 }
 
 impl Snapshot {
+    /// The parent's digest covers a manifest that is left out.
+    fn as_signed(&self) -> (Position, u64, &Change, Option<&Manifest>) {
+        let Self { parent, time_s, change, manifest } = self;
+        (*parent, *time_s, change, (!change.keeps_manifest).then_some(manifest))
+    }
+
+    /// Gives a decoded snapshot the manifest of its `parent`, if it keeps that.
+    pub fn inherit(snapshot: &mut Arc<Self>, parent: &Self) {
+        if snapshot.change.keeps_manifest {
+            Arc::make_mut(snapshot).manifest = parent.manifest.clone();
+        }
+    }
+
     /// What a query on its number reads.
     pub fn readable(&self) -> &Manifest {
-        self.change.revision.as_ref().map_or(&self.manifest, |revision| &revision.manifest)
+        self.change.revision.as_ref().map_or(&*self.manifest, |revision| &revision.manifest)
     }
 
     /// Its timelines, and then those of its revision.
@@ -219,7 +257,11 @@ impl Snapshot {
         let Change { added, revision, .. } = &mut self.change;
         let others =
             revision.iter_mut().map(|it| &mut it.manifest).chain(added.iter_mut().map(|it| &mut it.manifest));
-        [&mut self.manifest].into_iter().chain(others).flat_map(|manifest| &mut manifest.datasets).collect()
+        [Arc::make_mut(&mut self.manifest)]
+            .into_iter()
+            .chain(others)
+            .flat_map(|manifest| &mut manifest.datasets)
+            .collect()
     }
 
     /// The place of this entry.

@@ -76,6 +76,7 @@ pub fn newest_sizes(network: &Network) -> Sizes {
     let entries = std::fs::read_dir(network.path().join("party-0/store/log")).unwrap().flatten();
     let newest =
         entries.filter_map(|it| Some((it.path(), decode::<Entry>(&std::fs::read(it.path()).ok()?)?)));
+    let newest = newest.filter(|(_, entry)| !entry.snapshot.change.keeps_manifest);
     newest.max_by_key(|it| it.0.clone()).unwrap().1.snapshot.manifest.sizes.clone()
 }
 

@@ -25,6 +25,7 @@ fn ask(network: &Network, options: &str) -> String {
 fn newest_move(network: &Network) -> (Dataset, usize) {
     let files = fs::read_dir(network.path().join("party-0/store/log")).unwrap().flatten();
     let entries = files.filter_map(|file| decode::<Entry>(&fs::read(file.path()).ok()?));
+    let entries = entries.filter(|entry| !entry.snapshot.change.keeps_manifest);
     let manifest =
         entries.max_by_key(|entry| entry.snapshot.parent.number).unwrap().snapshot.manifest.clone();
     let [moves] = Vec::from_iter(manifest.sizes.structures.iter().filter_map(|it| it.moves))[..] else {

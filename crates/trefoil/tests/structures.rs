@@ -13,7 +13,8 @@ use crate::support::site::Site;
 fn newest(site: &Site) -> Manifest {
     let files = site.folder.path().join("store-0/log").read_dir().unwrap().flatten();
     let entries = files.filter_map(|file| decode::<Entry>(&std::fs::read(file.path()).ok()?));
-    entries.max_by_key(|entry| entry.snapshot.parent.number).unwrap().snapshot.manifest.clone()
+    let entries = entries.filter(|entry| !entry.snapshot.change.keeps_manifest);
+    Manifest::clone(&entries.max_by_key(|entry| entry.snapshot.parent.number).unwrap().snapshot.manifest)
 }
 
 /// The files of a snapshot's objects at party 0.

@@ -21,8 +21,7 @@ const DISCARDED_PER_ENTRY: usize = 4096;
 
 impl Ledger {
     pub(super) fn has_superseded_batches(&self) -> bool {
-        let history = self.log.history();
-        history.stored_batches().any(|batch| !history.is_live(&batch.name))
+        self.log.history().superseded_batches().next().is_some()
     }
 
     /// The superseded batches from which no snapshot can have to be made again, each with the number of its refresh.
@@ -31,8 +30,7 @@ impl Ledger {
         let (pinned, mut origins) = (self.pinned_before(u64::MAX), self.saved_origins());
         let history = self.log.history();
         origins.extend(pinned.into_iter().map(|number| history.origin_of(number)));
-        let superseded =
-            || history.stored_batches().filter_map(|it| Some((it, history.superseded_in(&it.name)?)));
+        let superseded = || history.superseded_batches();
         let lists = superseded().flat_map(|(batch, _)| history.lists_to_erase_from(batch));
         let lists = BTreeSet::from_iter(lists.map(|list| &list.name));
         let unneeded = superseded().filter(|(batch, _)| match batch.kind {

@@ -24,7 +24,7 @@ struct Earlier<'a> {
 
 impl<'a> Earlier<'a> {
     fn new(history: &'a History, hospital: u32, offered: &'a [Arc<Batch>]) -> Self {
-        let mut logged = Vec::from_iter(history.batches().filter(|(it, _)| it.name.hospital == hospital));
+        let mut logged = Vec::from_iter(history.batches_of(hospital));
         logged.sort_by_key(|(_, fate)| std::cmp::Reverse(fate.added));
         let waiting = offered.iter().filter(|&it| !PendingChange::Add(it.clone()).is_settled_in(history));
         Self { history, logged, waiting: waiting.map(Arc::as_ref).collect() }

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -19,7 +20,7 @@ use trefoil_protocol::job::Sink;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId,
-    RecordedSchema, Snapshot, encode, shares_of,
+    RecordedSchema, SchemaId, Snapshot, encode, shares_of,
 };
 
 use super::merge::{Commit, Draft, MergeCommand};
@@ -29,8 +30,13 @@ use super::running::Readings;
 use super::{Ledger, POLL, blocking};
 use crate::audit::DAY_S;
 
-/// The plan has a compaction for each.
-const BATCHES_PER_REWRITE: usize = 32;
+/// One entry rewrites no more batches, and reads no more lists. The plan has a compaction for each batch.
+const BATCHES_PER_REWRITE: usize = 512;
+/// The proposer adds no batch to a rewrite of so many rows, since uploads wait for it and both sharings need room.
+const ROWS_PER_REWRITE: usize = 1 << 24;
+/// After so many more failures than successes, a rewrite is for one hospital alone.
+const MAX_DOUBT: u32 = 10;
+const READS_AT_ONCE: usize = 8;
 /// Each rewrite lists its batch in the log again. So none comes sooner after the last, unless the hospital waits for it.
 const REWRITE_PERIOD_S: u64 = 7 * DAY_S;
 /// A hospital that has not asked for this long no longer waits.
@@ -56,6 +62,9 @@ pub(super) struct Erasures {
     lists: Mutex<BTreeMap<(u32, usize), Instant>>,
     snapshots: Mutex<BTreeSet<u64>>,
     failed_at: Mutex<Option<Instant>>,
+    /// Each failure halves the hospitals of the next rewrite, and each success doubles them. So one hospital's batch that
+    /// keeps failing does not hold up the others'.
+    doubt: Mutex<u32>,
     is_wanted: Notify,
     /// Every party has these.
     waits: proof::Waits,
@@ -67,6 +76,13 @@ impl Erasures {
     pub(super) fn note_failure(&self) {
         *self.failed_at.lock() = Some(Instant::now());
         self.snapshots.lock().clear();
+        let mut doubt = self.doubt.lock();
+        *doubt = MAX_DOUBT.min(*doubt + 1);
+    }
+
+    pub(super) fn note_success(&self) {
+        let mut doubt = self.doubt.lock();
+        *doubt = doubt.saturating_sub(1);
     }
 }
 
@@ -76,15 +92,12 @@ impl MergeCommand {
         if let Some(Erasure::Batches(names)) = &self.erasure { names } else { &[] }
     }
 
-    fn folder_for(&self, batch: &BatchName) -> Folder {
-        let id = Digest::of("trefoil rewritten batch", &(self.first_label(), batch));
-        Folder::Rewrite { snapshot: self.parent.number.saturating_add(1), id }
-    }
-
-    /// All that it writes to.
+    /// All that it writes to: a folder for each batch that it rewrites, and then the merge's own.
     pub(super) fn folders(&self) -> Vec<Folder> {
-        let names = self.rewritten().iter().take(BATCHES_PER_REWRITE);
-        names.map(|name| self.folder_for(name)).chain([self.folder()]).collect()
+        let (label, snapshot) = (self.first_label(), self.parent.number.saturating_add(1));
+        let folder_for =
+            |name| Folder::Rewrite { snapshot, id: Digest::of("trefoil rewritten batch", &(label, name)) };
+        self.rewritten().iter().take(BATCHES_PER_REWRITE).map(folder_for).chain([self.folder()]).collect()
     }
 }
 
@@ -125,10 +138,10 @@ impl Commit {
             }
         }
         let discarded = self.discardable_everywhere().await;
-        if !self.due_batches(&BTreeSet::new()).is_empty() {
+        if self.next_rewrite(&BTreeSet::new()).is_some() {
             let mut spared = self.repair.batches_lost_anywhere().await;
             spared.extend(discarded.iter().cloned());
-            due.extend(self.due_batches(&spared).into_iter().map(Erasure::Batches));
+            due.extend(self.next_rewrite(&spared).map(Erasure::Batches));
         }
         due.extend((!discarded.is_empty()).then_some(Erasure::Superseded(discarded)));
         // By chance, so that one which keeps failing holds up no other.
@@ -136,31 +149,44 @@ impl Commit {
         Some(due.swap_remove(chosen))
     }
 
-    /// Sets of batches that can be rewritten next, without the `spared` ones. Those of a set have the same lists.
-    fn due_batches(&self, spared: &BTreeSet<BatchName>) -> Vec<Vec<BatchName>> {
+    /// As many of the batches that are due as one entry rewrites, without the `spared` ones. Hospitals that wait go first.
+    fn next_rewrite(&self, spared: &BTreeSet<BatchName>) -> Option<Vec<BatchName>> {
         let (history, now_s) = (self.ledger.log.history(), self.ledger.clock_s());
-        let is_waited_for = |list: &Batch| {
-            let [own, last] = [history.turn_of(list, 0), usize::MAX].map(|turn| (list.name.hospital, turn));
-            self.erasures.lists.lock().range(own..=last).any(|(_, at)| at.elapsed() < PATIENCE)
+        let is_waited_for = |hospital: u32, turn: usize| {
+            let lists = self.erasures.lists.lock();
+            lists.range((hospital, turn)..=(hospital, usize::MAX)).any(|(_, at)| at.elapsed() < PATIENCE)
         };
-        let mut by_list = BTreeMap::<_, (Vec<_>, usize)>::new();
-        for batch in history.stored_batches().filter(|batch| !spared.contains(&batch.name)) {
-            let lists = next_lists(&history, batch);
-            let Some(&list) = lists.first() else { continue };
+        let is_due = |batch: &&Batch| {
+            let Some(list) = history.lists_to_erase_from(batch).next() else { return false };
             // One rewrite may take only some of the lists that are due. The others follow at once.
             let has_rested = batch.kind == BatchKind::Rows
                 || history.last_change_of(&list.name) < history.last_change_of(&batch.name)
                 || now_s.saturating_sub(listed_s(&history, batch)) >= REWRITE_PERIOD_S;
-            if !spared.contains(&list.name) && (has_rested || is_waited_for(list)) {
-                let (names, bytes) =
-                    by_list.entry(Vec::from_iter(lists.iter().map(|it| &it.name))).or_default();
-                if names.len() < BATCHES_PER_REWRITE && *bytes < BATCH_BYTES_PER_MERGE {
-                    names.push(batch.name.clone());
-                    *bytes += encode(batch).len();
+            !spared.contains(&batch.name)
+                && !spared.contains(&list.name)
+                && (has_rested || is_waited_for(list.name.hospital, history.turn_of(list, 0)))
+        };
+        let due = Vec::from_iter(history.unerased_batches().filter(is_due));
+        let mut hospitals = Vec::from_iter(due.chunk_by(|one, next| one.name.hospital == next.name.hospital));
+        let doubt = *self.erasures.doubt.lock();
+        hospitals
+            .sort_by_cached_key(|it| (doubt == 0 && !is_waited_for(it[0].name.hospital, 0), random_number()));
+        hospitals.truncate((hospitals.len() >> doubt).max(1));
+
+        let (mut rewrite, mut bytes, mut rows) = (Rewrite::default(), 0, 0);
+        for batches in hospitals {
+            // The batches of one hospital may have lists of several schemas, and any of those may be the one that fails.
+            let (earlier, later) =
+                batches.split_at(if doubt > 0 { random_number() as usize % batches.len() } else { 0 });
+            for &batch in later.iter().chain(earlier) {
+                if bytes < BATCH_BYTES_PER_MERGE && rows < ROWS_PER_REWRITE && rewrite.add(&history, batch) {
+                    (bytes, rows) = (bytes + encode(batch).len(), rows + batch.manifest.rows());
                 }
             }
         }
-        by_list.into_values().map(|(names, _)| names).collect()
+        let mut names = Vec::from_iter(rewrite.batches.into_iter().map(|(batch, _)| batch.name));
+        names.sort();
+        (!names.is_empty()).then_some(names)
     }
 
     /// Whether a researcher keeps this snapshot, which patients have left, and it has no revision that can be read.
@@ -206,36 +232,38 @@ impl Commit {
         parent: &Manifest,
     ) -> Result<Draft, Failure> {
         self.share_anew(order, parent).await.inspect_err(|failure| {
-            if let Some(batch) = order.rewritten().first() {
-                self.erasures.waits.note_failure(batch.hospital, failure);
+            for hospital in BTreeSet::from_iter(order.rewritten().iter().map(|batch| batch.hospital)) {
+                self.erasures.waits.note_failure(hospital, failure);
             }
         })
     }
 
     async fn share_anew(self: &Arc<Self>, order: &MergeCommand, parent: &Manifest) -> Result<Draft, Failure> {
         let unneeded = || Failure::Unavailable("a rewrite was proposed of batches that need none".into());
-        let (batches, lists) =
-            rewrite_for(&self.ledger.log.history(), order.rewritten()).ok_or_else(unneeded)?;
-        let through = self.ledger.log.history().turn_of(&lists[lists.len() - 1], 0);
-        let added =
-            Vec::from_iter(batches.iter().map(|it| without_shares(it, through, order.folder_for(&it.name))));
+        let Rewrite { batches, lists, .. } =
+            Rewrite::of(&self.ledger.log.history(), order.rewritten()).ok_or_else(unneeded)?;
+        let rewritten = |((batch, set), folder): (&(Batch, usize), Folder)| {
+            let (last, _) = lists.iter().rfind(|(_, of)| of == set).expect("each set has a list");
+            without_shares(batch, self.ledger.log.history().turn_of(last, 0), folder)
+        };
+        let added = Vec::from_iter(batches.iter().zip(order.folders()).map(rewritten));
         let (schema, mut inputs) =
             (self.ledger.for_lists(self.ledger.schema_of(parent).await?).await?, Vec::new());
-        for batch in batches.into_iter().chain(lists) {
-            inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest));
+        for (batch, set) in batches.into_iter().chain(lists) {
+            inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest, set));
         }
         let seeds = parent.datasets.iter().find(|it| it.has_secret_salts());
         // A network without rows has no timeline, and so no seeds.
         let shuffles = if seeds.is_some() { Shuffles::WhereCheaper } else { Shuffles::Never };
         let datasets: Vec<Dataset> =
-            inputs.iter().flat_map(|(_, it)| &it.datasets).chain(seeds).cloned().collect();
+            inputs.iter().flat_map(|(_, it, _)| &it.datasets).chain(seeds).cloned().collect();
         self.prepare_job(order, &datasets).await?;
 
         let (newest, count) = (schema.clone(), added.len());
         let graph = blocking(move || {
-            let sources = inputs
-                .iter()
-                .map(|(recorded, it)| Source { schema: &recorded.version.schema, sizes: &it.sizes });
+            let sources = inputs.iter().map(|(recorded, it, set)| {
+                (Source { schema: &recorded.version.schema, sizes: &it.sizes }, *set)
+            });
             let sources = Vec::from_iter(sources);
             trefoil_ingest::erasure_graph(
                 &newest.version.schema,
@@ -248,20 +276,20 @@ impl Commit {
         let written = extents.zip(parent.datasets.len()..).filter(|(extent, _)| extent.rows > 0);
         let written = Vec::from_iter(written.map(|(_, place)| place));
         let change = Change { added, ..Change::default() };
-        let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: parent.clone() };
+        let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: parent.clone().into() };
         let new = snapshot.datasets_at(&written);
         let sink =
             Sink::StoreEach { merge: order.folder(), folders: new.iter().map(|it| it.folder).collect() };
         let own = self.run_job(order, graph.await?, datasets, sink, 0).await?;
 
         // The old shares go on the strength of the three signatures.
+        let mut objects = Vec::new();
         for (&Dataset { folder, size, .. }, chunks) in new.into_iter().zip(&own) {
-            for (share, commitment) in
-                chunks.iter().flat_map(|&pair| shares_of(self.ledger.party).into_iter().zip(pair))
-            {
-                self.ledger.parts.shares.get(&ObjectId { folder, share, commitment, size }).await?;
-            }
+            let shares = chunks.iter().flat_map(|&pair| shares_of(self.ledger.party).into_iter().zip(pair));
+            objects.extend(shares.map(|(share, commitment)| ObjectId { folder, share, commitment, size }));
         }
+        let read = |id| async move { self.ledger.parts.shares.get(&id).map_ok(drop).await };
+        futures::stream::iter(objects).map(Ok).try_for_each_concurrent(READS_AT_ONCE, read).await?;
         Ok(Draft { snapshot, schema, written, own, changes_no_row: true, is_part: false })
     }
 }
@@ -271,15 +299,50 @@ fn listed_s(history: &History, batch: &Batch) -> u64 {
     history.snapshot(history.last_change_of(&batch.name)).map_or(0, |it| it.time_s)
 }
 
-/// The batches with these names, and the next lists of patients that they have yet to lose, if those are the same for all.
-fn rewrite_for(history: &History, names: &[BatchName]) -> Option<(Vec<Batch>, Vec<Batch>)> {
-    (names.len() <= BATCHES_PER_REWRITE && names.is_sorted_by(|one, next| one < next)).then_some(())?;
-    let stored =
-        |name| history.batch(name).filter(|_| history.is_stored(name)).map(|(batch, _)| batch.clone());
-    let batches: Vec<Batch> = names.iter().map(stored).collect::<Option<_>>()?;
-    let lists = next_lists(history, batches.first()?);
-    let are_same = !lists.is_empty() && batches.iter().all(|batch| next_lists(history, batch) == lists);
-    are_same.then(|| (batches, lists.into_iter().cloned().collect()))
+/// What one entry rewrites. Batches that have the same lists to lose form a *set*, so no set has two hospitals.
+#[derive(Default)]
+struct Rewrite {
+    /// Each with the number of its set.
+    batches: Vec<(Batch, usize)>,
+    /// Likewise. The lists of a set are in their turn, and a list may be in several sets.
+    lists: Vec<(Batch, usize)>,
+    /// By the names of their lists.
+    sets: BTreeMap<Vec<BatchName>, usize>,
+    /// Of all the lists.
+    schema: Option<SchemaId>,
+}
+
+impl Rewrite {
+    /// That of the batches with these names, if each has lists to lose and one job can take them all.
+    fn of(history: &History, names: &[BatchName]) -> Option<Self> {
+        let mut rewrite = Self::default();
+        let add = |name| {
+            history.is_stored(name)
+                && history.batch(name).is_some_and(|(batch, _)| rewrite.add(history, batch))
+        };
+        (!names.is_empty() && names.is_sorted_by(|one, next| one < next) && names.iter().all(add))
+            .then_some(rewrite)
+    }
+
+    /// Adds a batch with the lists that follow from the log, and returns whether the job can take it.
+    fn add(&mut self, history: &History, batch: &Batch) -> bool {
+        if self.batches.len() == BATCHES_PER_REWRITE {
+            return false;
+        }
+        let lists = next_lists(history, batch);
+        let Some(schema) = lists.first().map(|it| it.manifest.schema) else { return false };
+        let names = Vec::from_iter(lists.iter().map(|it| it.name.clone()));
+        let has_room =
+            self.sets.contains_key(&names) || self.lists.len() + lists.len() <= BATCHES_PER_REWRITE;
+        if !has_room || *self.schema.get_or_insert(schema) != schema {
+            return false;
+        }
+        let new = self.sets.len();
+        let set = *self.sets.entry(names).or_insert(new);
+        self.lists.extend(lists.into_iter().filter(|_| set == new).map(|list| (list.clone(), set)));
+        self.batches.push((batch.clone(), set));
+        true
+    }
 }
 
 /// The lists whose patients the next rewrite of this batch takes out. One job reads lists of one schema.
@@ -303,7 +366,7 @@ impl Ledger {
     /// the proposer could just never begin.
     pub(crate) fn overdue_erasure(&self) -> Option<String> {
         let (history, due_s) = (self.log.history(), self.clock_s().saturating_sub(REWRITE_PERIOD_S + DAY_S));
-        history.stored_batches().find_map(|batch| {
+        history.unerased_batches().find_map(|batch| {
             let list = history.lists_to_erase_from(batch).next()?;
             (listed_s(&history, batch).max(listed_s(&history, list)) < due_s).then(|| {
                 format!("the patients of {} are overdue to be erased from {}", list.name, batch.name)
@@ -324,7 +387,7 @@ impl Ledger {
     fn lists_before_revision(&self, number: u64) -> BTreeSet<BatchName> {
         let history = self.log.history();
         let version = history.snapshot(number).map_or(0, |it| it.manifest.schema.version);
-        let batches = history.stored_batches().filter(|batch| history.was_in(&batch.name, number));
+        let batches = history.unerased_batches().filter(|batch| history.was_in(&batch.name, number));
         let lists = batches.flat_map(|batch| history.lists_to_erase_from(batch));
         let is_later =
             |list: &&Batch| list.manifest.schema.version > version || history.last_rematch() > number;

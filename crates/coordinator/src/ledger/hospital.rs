@@ -447,9 +447,10 @@ impl UploadSession {
         history: &'a History,
         after: Option<String>,
     ) -> impl Iterator<Item = (&'a Batch, Fate)> {
-        let wanted =
-            move |name: &BatchName| name.hospital == self.hospital && Some(&name.name) > after.as_ref();
-        history.batches().filter(move |(batch, _)| wanted(&batch.name)).take(RECEIPTS_PER_PAGE)
+        history
+            .batches_of(self.hospital)
+            .filter(move |(it, _)| Some(&it.name.name) > after.as_ref())
+            .take(RECEIPTS_PER_PAGE)
     }
 
     async fn logged(&self, after: Option<String>) -> Result<Vec<Receipt>, Failure> {
@@ -498,12 +499,12 @@ fn check_lists_stand(history: &History, lost: &Batch) -> Result<(), Failure> {
     let BatchKind::Rewritten { through, .. } = lost.kind else { return Ok(()) };
     let added = history.batch(&lost.name).map(|(_, fate)| fate.added);
     let was_applied = |(list, fate): &(&Batch, Fate)| {
-        (list.name.hospital, list.kind) == (lost.name.hospital, BatchKind::Patients)
+        list.kind == BatchKind::Patients
             && fate.withdrawn > added
             && history.superseded_in(&list.name).is_none_or(|end| Some(end) > added.map(|it| it.number))
             && history.turn_of(list, 0) <= through
     };
-    match history.batches().find(was_applied) {
+    match history.batches_of(lost.name.hospital).find(was_applied) {
         Some((list, _)) => Err(Failure::Refused(format!(
             "the patients of {:?} were erased from {}, and that list is withdrawn, so these rows would bring them back. \
              Leave those patients out, and upload the rest under a new name with --replaces",

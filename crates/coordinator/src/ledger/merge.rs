@@ -253,7 +253,7 @@ impl Commit {
         if changes_no_row {
             let (schema, manifest) =
                 (self.ledger.schema_of(&parent.manifest).await?, parent.manifest.clone());
-            let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
+            let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: manifest.into() };
             return Ok(Arc::new(Draft {
                 snapshot,
                 schema,
@@ -300,9 +300,10 @@ impl Commit {
             self.ledger.record_part(&order, earlier, made.clone()).await?;
         }
         let Part { manifest, mut written, own, .. } = made;
-        let mut snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
+        let mut snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: manifest.into() };
         if let (Some(of), false) = (revised, is_part) {
-            let manifest = std::mem::replace(&mut snapshot.manifest, parent.manifest.clone());
+            let manifest = std::mem::replace(&mut snapshot.manifest, parent.manifest.clone().into());
+            let manifest = Arc::unwrap_or_clone(manifest);
             snapshot.change.revision = Some(Revision { of, manifest });
             written.iter_mut().for_each(|place| *place += parent.manifest.datasets.len());
         }
@@ -477,6 +478,12 @@ impl Commit {
         };
         if format >= Change::NUMBERED_FORMAT && snapshot.change != Change::default() {
             snapshot.change.format = format;
+            snapshot.change.keeps_manifest = self
+                .ledger
+                .log
+                .history()
+                .snapshot(order.parent.number)
+                .is_some_and(|it| it.manifest == snapshot.manifest);
         }
         if !self.ledger.intake.not_passed(order.pending_changes.clone()).is_empty() {
             return Err(unavailable("a hospital has abandoned what that merge was for"));
@@ -573,7 +580,7 @@ mod tests {
             Definition { ddl: "CREATE TABLE t (a INT)".into(), hospitals: 1, capacities: Vec::new() };
         let schema = Arc::new(RecordedSchema::new(SchemaVersion::first(definition).unwrap()));
         for party in 0..3 {
-            let snapshot = Snapshot { manifest: Manifest::empty(&schema), ..Snapshot::default() };
+            let snapshot = Snapshot { manifest: Manifest::empty(&schema).into(), ..Snapshot::default() };
             let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
             let draft = Draft {
                 snapshot,

@@ -89,6 +89,7 @@ impl Commit {
                 }
                 Ok(Ending::Committed) => {
                     spoiled = 0;
+                    order.erasure.as_ref().inspect(|_| self.erasures.note_success());
                     self.announce(&order, began);
                 }
                 Ok(Ending::Postponed) => self.call_off(order).await,

@@ -36,7 +36,7 @@ impl Situation {
         restores: BTreeSet<Digest>,
         leased: &BTreeSet<u64>,
     ) -> Self {
-        let own = || history.batches().filter(|(batch, _)| batch.name.hospital == hospital);
+        let own = || history.batches_of(hospital);
         let acknowledged = own().flat_map(|(_, fate)| [fate.added, fate.latest()]).collect();
         let batches = own().map(|(batch, fate)| Logged {
             name: batch.name.name.clone(),

@@ -125,8 +125,8 @@ impl Repair {
         self.ledger.await_caught_up().await?;
         let lost = self.lost_batches();
         let history = self.ledger.log.history();
-        let names = history.batches().map(|(batch, _)| &batch.name);
-        let own = names.filter(|it| it.hospital == hospital && Some(&it.name) > after.as_ref());
+        let names = history.batches_of(hospital).map(|(batch, _)| &batch.name);
+        let own = names.filter(|it| Some(&it.name) > after.as_ref());
         let describe = |it: &BatchName| {
             let snapshot = history.superseded_in(it)?;
             Some(Superseded { name: it.name.clone(), snapshot, is_lost: lost.contains(it) })

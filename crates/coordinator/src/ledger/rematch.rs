@@ -62,7 +62,7 @@ impl Ledger {
         }
         let mut filled_tables = BTreeMap::<_, BTreeSet<usize>>::new();
         for entry in self.log.history().after(0) {
-            let Manifest { schema, sizes, .. } = &entry.snapshot.manifest;
+            let Manifest { schema, sizes, .. } = &*entry.snapshot.manifest;
             for (table, &rows) in sizes.table_rows.iter().enumerate() {
                 if rows > 0 && schema.version < recorded.id.version {
                     filled_tables.entry(*schema).or_default().insert(table);
@@ -97,7 +97,7 @@ impl Ledger {
         // The lists must reach the rows of superseded batches too, which the parent lacks.
         let superseded = {
             let history = self.log.history();
-            history.stored_batches().filter(|it| !history.is_live(&it.name)).cloned().collect()
+            history.superseded_batches().map(|(it, _)| it.clone()).collect()
         };
         let superseded = reader.logged(superseded).await?;
         let mut stored = Vec::from_iter(superseded.iter().map(Input::source));

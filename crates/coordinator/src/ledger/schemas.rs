@@ -304,8 +304,8 @@ impl Ledger {
     /// One of the standing lists of patients for each schema that has any.
     fn standing_lists_by_schema(&self) -> BTreeMap<SchemaId, BatchName> {
         let history = self.log.history();
-        let standing = history.live_batches().filter(|it| history.stands(&it.name));
-        standing.map(|it| (it.manifest.schema, it.name.clone())).collect()
+        let standing = history.hospitals().flat_map(|hospital| history.standing_lists(hospital));
+        standing.filter_map(|name| Some((history.batch(name)?.0.manifest.schema, name.clone()))).collect()
     }
 
     /// Why `next` may not follow `current`, if it would take a patient column from one of these `lists`.

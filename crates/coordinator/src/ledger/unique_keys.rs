@@ -112,7 +112,7 @@ impl Ledger {
         let (mut whole, mut standing) = (hospitals.clone(), BTreeSet::new());
         for (batch, hospital) in keyed.filter_map(|it| Some((it, it.hospital()?))) {
             let history = self.log.history();
-            let is_first = history.live_batches().all(|it| it.name.hospital != hospital);
+            let is_first = history.live_batches_of(hospital).next().is_none();
             let own = Vec::from_iter(change.added.iter().filter(|it| it.name.hospital == hospital));
             // These rows meet no others, and the hospital has compared them with each other.
             if is_first && own.len() == 1 || own.iter().all(|it| it.refresh.is_some()) {

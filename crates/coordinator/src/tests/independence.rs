@@ -109,7 +109,7 @@ async fn views(person: u64) -> [View; PARTIES] {
         cluster.upload_tables(hospital, "first", [&[person; ROWS], &[]]).await.unwrap();
         datasets.extend(cluster.newest(0).await.change.added[0].manifest.datasets.clone());
     }
-    datasets.extend(cluster.newest(0).await.manifest.datasets);
+    datasets.extend(cluster.newest(0).await.manifest.datasets.clone());
     let sql = "SELECT COUNT(DISTINCT person), SUM(person) FROM visits WHERE person > 500";
     trefoil_client::query::run(&network.researcher, sql, None, drop).await.unwrap();
 

@@ -13,23 +13,25 @@ use crate::convert::Source;
 use crate::convert::value::recode;
 use crate::stored::Stored;
 
-/// The job that takes the patients of `lists` out of `batches`: out of their rows, and out of their deletions. The lists
-/// are of one version of the schema, and `newest` is no older than any.
+/// The job that takes the patients of `lists` out of `batches`: out of their rows, and out of their deletions. Each comes
+/// with the number of its set, and a list applies only to the batches of its own set. The lists are of one version of the
+/// schema, and `newest` is no older than any.
 ///
 /// It reads the datasets of the batches and then those of the lists. It has an output for each dataset of
 /// the batches that has rows.
 pub fn erasure_graph(
     newest: &Schema,
-    batches: &[Source<'_>],
-    lists: &[Source<'_>],
+    batches: &[(Source<'_>, usize)],
+    lists: &[(Source<'_>, usize)],
     shuffles: Shuffles,
 ) -> Graph {
     let (mut circuit, mut datasets) = (Circuit::new(), 0..);
     circuit.shuffles = shuffles;
-    let (c, patients) = (&mut circuit, Patients::new(newest, lists[0].schema));
-    let schemas = Vec::from_iter(batches.iter().map(|batch| batch_schema(batch.schema, batch.sizes)));
+    let sets = batches.iter().chain(lists).map(|&(_, set)| set + 1).max().unwrap_or(1);
+    let (c, patients) = (&mut circuit, Patients::new(newest, lists[0].0.schema, sets));
+    let schemas = Vec::from_iter(batches.iter().map(|(batch, _)| batch_schema(batch.schema, batch.sizes)));
     let (mut tables, mut keys) = (Vec::new(), Vec::new());
-    for (batch, schema) in batches.iter().zip(&schemas) {
+    for (&(batch, set), schema) in batches.iter().zip(&schemas) {
         for ((group, &extent), dataset) in
             schema.table_groups.iter().zip(&batch.sizes.table_groups).zip(&mut datasets)
         {
@@ -37,18 +39,18 @@ pub fn erasure_graph(
                 let rows = Stored::new(c, dataset, &group.layout, extent);
                 keys.push((
                     extent,
-                    [vec![Wire::ZERO], patients.of_rows(c, batch.schema, schema, &rows)].concat(),
+                    [vec![Wire::ZERO], patients.of_rows(c, set, batch.schema, schema, &rows)].concat(),
                 ));
                 tables.push(rows);
             }
         }
     }
-    for &list in lists {
+    for &(list, set) in lists {
         for entries in Entries::all(list, Stamp { hospital: 0, turn: 0 }, datasets.start) {
             let planes = entries.planes(c);
             for (number, target) in patients.targets.iter().enumerate() {
                 let (is_entry, codes) = target.entries(c, newest, &planes);
-                let key = patients.key(c, number, &codes[0]);
+                let key = patients.key(c, set, number, &codes[0]);
                 keys.push((entries.extent, [vec![is_entry], word::mask(c, is_entry, &key)].concat()));
             }
         }
@@ -71,14 +73,16 @@ pub fn erasure_graph(
 struct Patients<'a> {
     newest: &'a Schema,
     targets: Vec<Target>,
+    sets: usize,
 }
 
 impl<'a> Patients<'a> {
-    fn new(newest: &'a Schema, of_lists: &Schema) -> Self {
+    fn new(newest: &'a Schema, of_lists: &Schema, sets: usize) -> Self {
         let list = of_lists.lists().into_iter().find(|list| list.name == WITHDRAWN_PATIENTS);
         Patients {
             newest,
             targets: Target::all(&list.expect("the schema has lists of patients"), of_lists, newest),
+            sets,
         }
     }
 
@@ -87,15 +91,24 @@ impl<'a> Patients<'a> {
         &self.newest.tables[*table].columns[columns[0].number]
     }
 
-    /// The number of the table, from 1, and the patient.
-    fn key(&self, c: &mut Circuit, target: usize, code: &[Wire]) -> Vec<Wire> {
-        let number = word::constant(target as u128 + 1, bits_for(self.targets.len() as u128));
+    /// A number from 1 that stands for the set and the table, and the patient.
+    fn key(&self, c: &mut Circuit, set: usize, target: usize, code: &[Wire]) -> Vec<Wire> {
+        let tables = self.targets.len();
+        let number =
+            word::constant((set * tables + target + 1) as u128, bits_for((self.sets * tables) as u128));
         let Target { table, columns, .. } = &self.targets[target];
         [number, comparable(c, code, &columns[0].of(&self.newest.tables[*table]))].concat()
     }
 
     /// Zero in a row with no patient. `schema` is `plain`, perhaps with its lists.
-    fn of_rows(&self, c: &mut Circuit, plain: &Schema, schema: &Schema, rows: &Stored<'_>) -> Vec<Wire> {
+    fn of_rows(
+        &self,
+        c: &mut Circuit,
+        set: usize,
+        plain: &Schema,
+        schema: &Schema,
+        rows: &Stored<'_>,
+    ) -> Vec<Wire> {
         let mut keys = Vec::new();
         for member in &rows.layout.tables {
             let list = member.table.checked_sub(plain.tables.len());
@@ -108,7 +121,7 @@ impl<'a> Patients<'a> {
             let is_null = field.null.map_or(Wire::ZERO, |plane| rows.planes[plane]);
             let code =
                 recode(c, &rows.wires(field.value.clone()), &table.columns[column], self.column(target));
-            let key = self.key(c, target, &code);
+            let key = self.key(c, set, target, &code);
             keys.push((c.and(rows.planes[member.tag], !is_null), key));
         }
         select(c, &keys)

@@ -249,8 +249,8 @@ fn patients_leave_a_raw_batch_of_an_earlier_schema_and_its_deletions() {
 
     let graph = erasure_graph(
         &new,
-        &sent.each_ref().map(|it| it.stamped().0),
-        &[Source { schema: &new, sizes: &list.sizes }],
+        &sent.each_ref().map(|it| (it.stamped().0, 0)),
+        &[(Source { schema: &new, sizes: &list.sizes }, 0)],
         trefoil_gates::rows::Shuffles::WhereCheaper,
     );
     let datasets = Vec::from_iter(sent.iter().map(|it| &it.batch).chain([&list]).flat_map(|it| &it.planes));

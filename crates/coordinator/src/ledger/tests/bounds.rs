@@ -96,7 +96,7 @@ async fn a_hospital_that_claims_a_bound_without_its_padding_is_refused() {
     );
 
     full.send_as(&cluster, "honest", sizes.clone()).await.unwrap();
-    let snapshot = cluster.newest(0).await.manifest.sizes;
+    let snapshot = cluster.newest(0).await.manifest.sizes.clone();
     assert_eq!((snapshot.counts, snapshot.keys), (sizes.counts, sizes.keys));
 }
 

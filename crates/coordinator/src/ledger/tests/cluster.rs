@@ -332,7 +332,13 @@ impl Cluster {
     pub async fn log(&self, party: Party) -> Vec<Snapshot> {
         let catalog = catalog::open(self.path(party, "catalog").to_str().unwrap()).await.unwrap();
         let entries = catalog.list("log/").await.unwrap();
-        entries.iter().map(|(_, bytes)| Snapshot::clone(&decode::<Entry>(bytes).unwrap().snapshot)).collect()
+        let mut log = Vec::<Snapshot>::new();
+        for (_, bytes) in entries {
+            let mut snapshot = decode::<Entry>(&bytes).unwrap().snapshot;
+            log.last().inspect(|parent| Snapshot::inherit(&mut snapshot, parent));
+            log.push(Arc::unwrap_or_clone(snapshot));
+        }
+        log
     }
 
     /// Waits until the proposer has called off a merge that has failed.

@@ -108,7 +108,7 @@ async fn on_the_disks(cluster: &Cluster) -> BTreeSet<u64> {
             folders.remove(&visits.folder);
         }
     }
-    let timelines = cluster.newest(0).await.manifest.datasets;
+    let timelines = cluster.newest(0).await.manifest.datasets.clone();
     assert!(
         folders.iter().all(|&folder| timelines.iter().any(|it| it.folder == folder)),
         "{folders:?} are in no entry"

@@ -105,3 +105,57 @@ async fn a_batch_does_not_rest_between_the_lists_of_two_schemas() {
     await_erasure(&cluster.hospitals[&1], "before").await.unwrap();
     eventually(async || !cluster.ledger(0).log.history().is_being_erased(&list("after"))).await;
 }
+
+/// Each hospital has withdrawn the person with its own number, and has then sent all four people.
+async fn with_a_night_under_lists(cluster: &Cluster) {
+    let lists = (1..=HOSPITALS)
+        .map(async |it| cluster.correct(it, "list", Action::Withdraw, &[it.into()], None).await);
+    try_join_all(lists).await.unwrap();
+    let ledger = cluster.ledger(0);
+    let keep_waiting = async {
+        while ledger.intake.arrived().len() < HOSPITALS as usize {
+            ledger.intake.announce(u64::MAX, true);
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        ledger.intake.announce(u64::MAX, false);
+    };
+    cluster.await_settled(|_| true).await;
+    eventually(async || ledger.intake.arrived().is_empty()).await;
+    let night = (1..=HOSPITALS).map(|hospital| cluster.upload(hospital, "night", &[1, 2, 3, 4]));
+    tokio::join!(keep_waiting, try_join_all(night)).1.unwrap();
+}
+
+/// The last entry has rewritten the night, each batch has lost its own hospital's person alone, and no old share is left.
+async fn assert_night_is_rewritten(cluster: &Cluster) {
+    cluster.await_settled(|it| it.change.is_upkeep()).await;
+    let newest = cluster.newest(1).await;
+    assert!(newest.change.keeps_manifest && newest.change.added.len() == HOSPITALS as usize);
+    for (batch, hospital) in newest.change.added.iter().zip(1..) {
+        let others = Vec::from_iter((1..=4).filter(|&person| person != hospital));
+        assert_eq!(cluster.first_column(0, &batch.manifest.datasets[0]).await, others);
+    }
+    for profile in cluster.hospitals.values() {
+        await_erasure(profile, "list").await.unwrap();
+    }
+    let mut folders = Vec::from_iter(cluster.ledger(1).log.history().stored_batches().map(Batch::folder));
+    folders.push(newest.manifest.datasets[0].folder);
+    cluster.await_folders(folders).await;
+}
+
+#[tokio::test]
+async fn one_entry_rewrites_all_hospitals_batches_and_each_loses_only_its_own_patients() {
+    let cluster = Cluster::start();
+    with_a_night_under_lists(&cluster).await;
+    assert_night_is_rewritten(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_rewrite_of_all_hospitals_outlasts_a_restart_of_all_parties_and_an_emptied_disk() {
+    let cluster = Cluster::start();
+    with_a_night_under_lists(&cluster).await;
+    // The rewrite begins with the night's receipts.
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    fs::remove_dir_all(cluster.path(2, "")).unwrap();
+    let cluster = cluster.started();
+    assert_night_is_rewritten(&cluster).await;
+}

@@ -106,7 +106,7 @@ async fn many_batches_are_merged_in_parts_that_are_never_signed_and_do_not_stay(
     tokio::join!(withdraw(&cluster.hospitals[&2], "b1"), restart).0.unwrap();
     cluster.assert_holds(&Vec::from_iter(2..BATCHES)).await;
 
-    let timelines = cluster.newest(0).await.manifest.datasets;
+    let timelines = cluster.newest(0).await.manifest.datasets.clone();
     let objects: usize = timelines.iter().map(|timeline| 2 * timeline.chunks.len()).sum();
     for party in 0..PARTIES {
         let stored = async || cluster.shares(party).list(timelines[0].folder).await;

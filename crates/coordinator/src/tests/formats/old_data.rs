@@ -169,7 +169,7 @@ async fn a_network_in_blocks_merges_anew_by_itself_and_loses_nothing() {
 
     // With this capacity, a withdrawal used to be followed by the opening of a bit, and by packing.
     withdraw(&cluster.hospitals[&2], "night").await.unwrap();
-    let sizes = cluster.newest(0).await.manifest.sizes;
+    let sizes = cluster.newest(0).await.manifest.sizes.clone();
     assert_eq!((sizes.has_spare_rows(), sizes.unread), (false, Default::default()));
     assert_patients(&cluster, None, 40).await;
     assert_patients(&cluster, Some(KEPT), 40).await;

@@ -111,7 +111,7 @@ async fn sets_make_the_same_traffic_on_other_rows_with_the_same_counts() {
 async fn sets_follow_a_night_and_a_withdrawal_and_no_party_can_alter_a_cut() {
     let network = Tapped::start_untimed(SCHEMA, Policy::Open).await;
     MANY.upload(&network, 1).await.unwrap();
-    let sizes = async || network.cluster.newest(0).await.manifest.sizes;
+    let sizes = async || network.cluster.newest(0).await.manifest.sizes.clone();
     let before = sizes().await;
     NIGHT.upload(&network, 2).await.unwrap();
     assert_right(&network, &[MANY, NIGHT]).await;
