@@ -8,6 +8,7 @@ pub mod export;
 pub mod files;
 pub mod fit;
 pub mod notes;
+pub mod outage;
 mod persist;
 pub mod query;
 pub mod remerge;

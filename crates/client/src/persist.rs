@@ -7,7 +7,9 @@ use trefoil_protocol::status::Status;
 use trefoil_store::upload::Failure;
 use trefoil_wire::{Endpoint, Party, stretched};
 
-/// How long a party may be out of reach before the client gives up. It covers a restart.
+use crate::outage;
+
+/// How long calls may fail before the client gives up, unless it [waits for the parties](outage). It covers a restart.
 const TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -21,7 +23,10 @@ where
         match step().await {
             Ok(Some(result)) => return Ok(result),
             Ok(None) => last_success = Instant::now(),
-            Err(Failure::Unavailable(_)) if last_success.elapsed() < stretched(TIMEOUT) => {
+            Err(failure @ Failure::Unavailable(_)) => {
+                if !outage::excuses(last_success).await && last_success.elapsed() >= stretched(TIMEOUT) {
+                    return Err(failure);
+                }
                 sleep(RETRY_PAUSE).await
             }
             Err(failure) => return Err(failure),

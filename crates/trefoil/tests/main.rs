@@ -25,6 +25,7 @@ mod lists;
 mod log;
 mod models;
 mod network_file;
+mod nights;
 mod obstacles;
 mod omop;
 mod operations;

@@ -183,8 +183,8 @@ pub async fn upload_after(
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
+    let hospital = Hospital::new(profile).map_err(verdict::undecided)?;
     let uploaded = async {
-        let hospital = Hospital::new(profile)?;
         let name = hospital.batch_name(name)?;
         let schema = hospital.schema_for(&name, &export).await?;
         let is_list = export.kind() == BatchKind::Patients;
@@ -196,7 +196,7 @@ pub async fn upload_after(
         }
         Ok(done)
     };
-    uploaded.await.map_err(verdict::undecided)
+    hospital.parties[PROPOSER].announcing(uploaded).await.map_err(verdict::undecided)
 }
 
 async fn send(
@@ -477,10 +477,7 @@ impl Hospital {
             }
             preparing.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
         };
-        tokio::select! {
-            both = try_join(prepared, self.earlier(input)) => both,
-            never = self.parties[PROPOSER].keep_announcing() => match never {},
-        }
+        try_join(prepared, self.earlier(input)).await
     }
 
     /// The receipts for a batch that was submitted. If it was in, and its shares are lost, it is sent again first.

@@ -47,19 +47,33 @@ pub(super) struct Conversation {
     pub(super) party: Party,
     keys: SigningKeys,
     client: rpc::Client<Request, Result<Reply, Failure>>,
+    /// Whether a batch has been submitted, after which the party knows of it without being told.
+    has_submitted: AtomicBool,
 }
 
 impl Conversation {
     pub(super) fn new(endpoint: &Endpoint, party: Party) -> Self {
         let keys = endpoint.network().parties[party].signing_keys();
-        Self { party, keys, client: rpc::Client::coordinator(endpoint, party, Service::Storage) }
+        Self {
+            party,
+            keys,
+            client: rpc::Client::coordinator(endpoint, party, Service::Storage),
+            has_submitted: false.into(),
+        }
     }
 
-    /// Keeps saying that a batch is on its way. It is only a hint, so failures do not matter.
-    pub(super) async fn keep_announcing(&self) -> std::convert::Infallible {
-        loop {
-            let _ = self.call(&Request::Announce, CALL_TIMEOUT).await;
-            sleep(ANNOUNCE_PERIOD).await;
+    /// Keeps saying during `work` that a batch is on its way, until it is submitted. That is only a hint, so failures do not matter.
+    pub(super) async fn announcing<T>(&self, work: impl Future<Output = T>) -> T {
+        let announce = async {
+            while !self.has_submitted.load(Ordering::Relaxed) {
+                let _ = self.call(&Request::Announce, CALL_TIMEOUT).await;
+                sleep(ANNOUNCE_PERIOD).await;
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            ended = work => ended,
+            never = announce => never,
         }
     }
 
@@ -153,6 +167,7 @@ impl Conversation {
             Offer::At(stamp) => Request::SubmitAt(batch, stamp),
         };
         let has_lacked = AtomicBool::new(true);
+        self.has_submitted.store(true, Ordering::Relaxed);
         let step = || async {
             if let Some(recheck) = recheck
                 && let Some(overtaken) = recheck.objection(has_lacked.load(Ordering::Relaxed)).await?

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 use trefoil_schema::Schema;
+use trefoil_store::commit::PROPOSER;
 use trefoil_store::recovery::Step;
 use trefoil_store::upload::{Stamp, Superseded, check_name};
 use trefoil_store::{BatchKind, Digest, OptOuts, Position, Refresh};
@@ -118,7 +119,8 @@ pub async fn refresh(
         let prepare = async |name: &str, export: &Export| {
             let hospital = Hospital::new(profile)?;
             let input = Input::new(profile, hospital.batch_name(name)?, export.clone(), workspace, &schema);
-            let (shared, earlier) = hospital.prepare(&input, &progress).await?;
+            let (shared, earlier) =
+                hospital.parties[PROPOSER].announcing(hospital.prepare(&input, &progress)).await?;
             Ok::<_, Failure>(Part { hospital, input, shared, earlier })
         };
         let mut rows = prepare(name, &export.tables).await?;

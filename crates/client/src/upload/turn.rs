@@ -5,13 +5,19 @@ use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Failure;
+use crate::outage;
 
-/// A turn takes a few calls to the parties.
+/// A turn takes a few calls to the parties, and longer only while one is away.
 const PATIENCE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(5);
+
+/// It looks for an outage well before its patience ends, or it would miss one that is just over.
+async fn may_wait(began: Instant) -> bool {
+    began.elapsed() < PATIENCE / 4 || outage::excuses(began).await || began.elapsed() < PATIENCE
+}
 
 /// It ends when it is dropped.
 pub(super) struct Turn {
@@ -22,15 +28,17 @@ impl Turn {
     /// `None` if the folder cannot be locked. A small upload needs none.
     pub(super) async fn take(folder: &Path) -> Result<Option<Self>, Failure> {
         let Ok(lock) = File::open(folder) else { return Ok(None) };
-        let taken = async {
-            loop {
-                match lock.try_lock() {
-                    Err(TryLockError::WouldBlock) => sleep(PAUSE).await,
-                    locked => return locked.ok().map(|()| Self { _lock: lock }),
+        let began = Instant::now();
+        loop {
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) if may_wait(began).await => sleep(PAUSE).await,
+                Err(TryLockError::WouldBlock) => {
+                    let why =
+                        format!("another upload keeps {} locked, so nothing was sent", folder.display());
+                    return Err(Failure::Unavailable(why));
                 }
+                locked => return Ok(locked.ok().map(|()| Self { _lock: lock })),
             }
-        };
-        let why = |_| format!("another upload keeps {} locked, so nothing was sent", folder.display());
-        timeout(PATIENCE, taken).await.map_err(why).map_err(Failure::Unavailable)
+        }
     }
 }

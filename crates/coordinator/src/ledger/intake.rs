@@ -26,6 +26,8 @@ const PREFIX: &str = "passed/";
 const LAST_PLACES_PREFIX: &str = "last-places/";
 /// Later changes wait this long for one whose hospital is silent, and whose shares some party lacks.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// A hospital gives up a call to a paused coordinator after 10 s, and then finds the next.
+const RECONNECTION: Duration = Duration::from_secs(12);
 /// Withdrawals do not count: each names a batch in the log, and those of lost batches must all wait together.
 const BATCHES_PER_HOSPITAL: usize = 64;
 /// Of more ended tries the oldest is forgotten, as all are at a restart.
@@ -176,6 +178,11 @@ impl Waiting {
             awaited: None,
             recorded: None,
         }
+    }
+
+    /// Whether it had passed under an earlier coordinator, and its hospital may still be waiting for an answer from that one.
+    pub(super) fn awaits_its_hospital(&self) -> bool {
+        self.touched < self.since && self.since.elapsed() < RECONNECTION
     }
 
     /// For what had passed under an earlier coordinator, and was last known to be asked for `age_s` ago.

@@ -9,16 +9,18 @@ use std::time::Duration;
 use futures::future::{join_all, try_join};
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::upload::{Failure, Reply, Wait};
 use trefoil_store::{Change, Digest, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, Signature, random_bytes, stretched};
 
-use super::intake::{PendingChange, PendingChanges, Stage};
+use super::intake::{PendingChange, PendingChanges, Stage, Waiting};
 use super::merge::{AllCommitments, Commit, MergeCommand, OwnCommitments};
 use super::pacing::{LONGEST_GATHERING, Ready};
 use super::parties::Request;
 use super::sources::Lost;
 use super::{Ledger, POLL, Pinned, seconds};
+use crate::audit::DAY_S;
 
 /// The latest job of the merge under way, kept so that a successor can carry it on.
 pub(super) const ORDER_KEY: &str = "merge/order";
@@ -305,6 +307,7 @@ impl Commit {
     /// Waits until there is something to merge, and nothing more is about to come.
     async fn gather(self: &Arc<Self>, called_off: &CalledOff) -> Vec<Digest> {
         let mut pending_changes = self.ledger.intake.subscribe();
+        self.pacing.lock().forget_outages();
         loop {
             let (admitted, is_more_under_way) = {
                 let pending_changes = pending_changes.borrow_and_update();
@@ -324,11 +327,17 @@ impl Commit {
                     && changes().all(|it| matches!(it, PendingChange::Add(_)))
                     && BTreeSet::from_iter(changes().map(|it| it.name().hospital)).len()
                         < network.hospitals.len(),
+                are_more_late: self.are_more_late(changes().map(|it| it.name().hospital).collect()),
             };
             let window =
                 network.upload_window.filter(|it| ready.may_linger && it.is_open(self.ledger.clock_s()));
+            let is_outage = self.is_outage();
             let delay = {
                 let mut pacing = self.pacing.lock();
+                match is_outage {
+                    Some(is_outage) => pacing.note_look(Instant::now(), is_outage),
+                    None => pacing.forget_outages(),
+                }
                 pacing.note_waiting(window.map_or(Wait::OtherUploads, Wait::Window));
                 if chosen.is_empty() || window.is_some() {
                     Some(POLL)
@@ -339,6 +348,37 @@ impl Commit {
             let Some(delay) = delay else { break chosen };
             let _ = timeout(delay.min(POLL), pending_changes.changed()).await;
         }
+    }
+
+    /// Whether uploads cannot get through just now. `None` if no hospital waits.
+    fn is_outage(&self) -> Option<bool> {
+        let (waiting, is_announced) = {
+            let pending_changes = self.ledger.intake.subscribe();
+            let PendingChanges { waiting, announced, .. } = &*pending_changes.borrow();
+            let is_awaited = |it: &&Waiting| {
+                matches!(it.stage, Stage::Admitted(_))
+                    || it.touched.elapsed() < MAX_OUTAGE && !matches!(it.stage, Stage::Failed(_))
+            };
+            let waiting =
+                waiting.values().filter(is_awaited).map(|it| (it.pending.clone(), it.awaits_its_hospital()));
+            (Vec::from_iter(waiting), !announced.is_empty())
+        };
+        let unsettled =
+            waiting.iter().filter(|(pending, _)| !pending.is_settled_in(&self.ledger.log.history()));
+        let is_inherited =
+            unsettled.map(|&(_, is_inherited)| is_inherited).max().or(is_announced.then_some(false))?;
+        Some(is_inherited || !self.ledger.parts.jobs.status().ready)
+    }
+
+    /// Whether tonight has had a merge, and a hospital is missing that sent something last night and is not `present`.
+    fn are_more_late(&self, present: BTreeSet<u32>) -> bool {
+        let (history, now_s) = (self.ledger.log.history(), self.ledger.clock_s());
+        let age_s = |hospital| {
+            Some(now_s.saturating_sub(history.snapshot(history.last_change_by(hospital).number)?.time_s))
+        };
+        let ages_s = Vec::from_iter(history.hospitals().filter(|it| !present.contains(it)).filter_map(age_s));
+        ages_s.iter().any(|&age_s| age_s < DAY_S / 2)
+            && ages_s.iter().any(|age_s| (DAY_S / 2..DAY_S * 3 / 2).contains(age_s))
     }
 
     /// What a hospital is told of a change that is not settled yet.

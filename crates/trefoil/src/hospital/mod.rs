@@ -8,9 +8,12 @@ pub mod totals;
 
 use std::io::Write;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use trefoil_client::files::{Action, Export, Problem, check_export};
+use trefoil_client::outage::waiting_for_parties;
 use trefoil_client::upload::{self, Acknowledgment, Done, Duplicates, Progress, Receipt, Wait, Workspace};
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_schema::{Schema, Table, TablePrivacy};
 use trefoil_store::BatchKind;
 use trefoil_wire::{Profile, Role, random_bytes};
@@ -71,6 +74,9 @@ struct Sending {
     /// The work folder, which also lets an interrupted upload resume [default: ~/.cache/trefoil]
     #[arg(long, value_name = "DIR", env = "TREFOIL_WORK_DIR")]
     work_dir: Option<PathBuf>,
+    /// How long to wait for a party that is away
+    #[arg(long, value_name = "SECONDS", env = "TREFOIL_PATIENCE_S", default_value_t = MAX_OUTAGE.as_secs())]
+    patience_s: u64,
 }
 
 #[derive(clap::Args)]
@@ -111,7 +117,22 @@ fn table_and_file(text: &str) -> Result<(String, String), &'static str> {
     Ok((table.to_owned(), file.into()))
 }
 
+/// Runs `work`, which waits for so many seconds for a party that is away.
+async fn patiently(
+    profile: Profile,
+    patience_s: u64,
+    work: impl Future<Output = Result<(), Failure>>,
+) -> Result<(), Failure> {
+    let on_wait = move |why: &str| warn(&format!("Waiting for up to {patience_s} s, since {why}."));
+    waiting_for_parties(&profile, Duration::from_secs(patience_s), on_wait, Box::pin(work)).await
+}
+
 pub async fn upload(arguments: Upload) -> Result<(), Failure> {
+    let patience_s = if arguments.check { 0 } else { arguments.sending.patience_s };
+    patiently(arguments.profile.load()?, patience_s, upload_files(arguments)).await
+}
+
+async fn upload_files(arguments: Upload) -> Result<(), Failure> {
     if arguments.refresh {
         return refresh::run(arguments).await;
     }
@@ -313,6 +334,10 @@ fn row(receipt: &Receipt) -> Vec<String> {
 }
 
 pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
+    patiently(arguments.profile.load()?, arguments.sending.patience_s, withdraw_named(arguments)).await
+}
+
+async fn withdraw_named(arguments: Withdraw) -> Result<(), Failure> {
     let profile = arguments.profile.load()?;
     let Some(batch) = &arguments.batch else { return withdraw_patients(&profile, arguments).await };
     let line = Line::new("The parties are rebuilding the timeline");

@@ -27,8 +27,11 @@ pub const SCHEMA: &str = "
 
 pub const HEADER: &str = "person,hospital_id,day,ward,cost\n";
 
+/// Many tests leave a party down, and read what an upload then says. So none waits for it, unless it gives `--patience-s`.
 pub fn trefoil() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_trefoil"))
+    let mut command = Command::new(env!("CARGO_BIN_EXE_trefoil"));
+    command.env("TREFOIL_PATIENCE_S", "0");
+    command
 }
 
 /// The program, for the network in `folder`. Uploads that share a work folder take turns, so each network has its own.
