@@ -270,7 +270,13 @@ impl Coordinator {
             self.audit.keep_writing(),
             self.audit.keep_archiving(),
             self.audit.keep_counting(),
-            audit::keep_restoring(&self.audit, endpoint, self.ledger.signing_key(), knows_revocations),
+            audit::keep_restoring(
+                &self.audit,
+                endpoint,
+                self.ledger.signing_key(),
+                self.ledger.result_days(),
+                knows_revocations
+            ),
             self.queries.sweep_detached(),
             self.queries.sweep_tables(),
             self.queries.keep_mending(),

@@ -69,6 +69,34 @@ impl Bucket {
         Ok(self.objects.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
     }
 
+    /// Those whose names lie in a range. All names must be equally long.
+    pub(crate) async fn folders_between(
+        &self,
+        folder: &str,
+        names: Range<&str>,
+    ) -> Result<Vec<Path>, StoreError> {
+        let is_wanted = |path: &Path| path.filename().is_some_and(|name| names.contains(&name));
+        let Some(s3) = &self.s3 else {
+            return Ok(self.folders_in(folder).await?.into_iter().filter(is_wanted).collect());
+        };
+        let (prefix, mut found, mut page_token) = (format!("{folder}/"), Vec::<Path>::new(), None);
+        loop {
+            let offset = page_token.is_none().then(|| format!("{prefix}{}", names.start));
+            let options = PaginatedListOptions {
+                offset,
+                page_token,
+                delimiter: Some("/".into()),
+                ..Default::default()
+            };
+            let page = s3.objects.list_paginated(Some(&prefix), options).await?;
+            found.extend(page.result.common_prefixes);
+            page_token = page.page_token;
+            if page_token.is_none() || found.last().and_then(Path::filename) >= Some(names.end) {
+                return Ok(found.into_iter().filter(is_wanted).collect());
+            }
+        }
+    }
+
     pub(crate) async fn files_in(&self, folder: &str) -> Result<Vec<Path>, StoreError> {
         Ok(self.objects.list(Some(&folder.into())).map_ok(|meta| meta.location).try_collect().await?)
     }

@@ -15,7 +15,7 @@ impl Digest {
     }
 
     /// Reads back what `Display` wrote.
-    pub(crate) fn parse(hex: &str) -> Option<Self> {
+    pub fn parse(hex: &str) -> Option<Self> {
         blake3::Hash::from_hex(hex).ok().map(|hash| Self(hash.into()))
     }
 }

@@ -1,5 +1,7 @@
 //! Named files in a party's store: results that wait to be fetched, full pages of the two logs, and schemas.
 
+use std::ops::Range;
+
 use object_store::path::Path;
 
 use crate::StoreError;
@@ -63,6 +65,12 @@ impl Files {
             .filter_map(Path::filename)
             .map(str::to_owned)
             .collect())
+    }
+
+    /// Those in a range, if all are equally long. On S3 its time does not depend on how many others there are.
+    pub async fn list_between(&self, names: Range<&str>) -> Result<Vec<String>, StoreError> {
+        let folders = self.bucket.folders_between(self.root, names).await?;
+        Ok(folders.iter().filter_map(Path::filename).map(str::to_owned).collect())
     }
 
     /// Deletes a file.

@@ -68,6 +68,16 @@ async fn the_objects_of_many_batches_are_found_among_those_of_others() {
         }
         let some = shares.existing(folders[5..7].iter().copied().collect()).await.unwrap();
         assert_eq!(some, [folders[5]].into());
+
+        let files = &trefoil_store::Files::audit_archive(location).unwrap();
+        let names = Vec::from_iter((0..1200).map(|number| format!("{number:020}")));
+        futures::stream::iter(&names)
+            .for_each_concurrent(16, async |it| files.put(it, vec![]).await.unwrap())
+            .await;
+        for [first, end] in [[0, 3], [100, 1150], [1190, 1199]] {
+            let found = BTreeSet::from_iter(files.list_between(&names[first]..&names[end]).await.unwrap());
+            assert!(found.iter().eq(&names[first..end]), "from {first} to {end}: {found:?}");
+        }
     }
 }
 

@@ -1,12 +1,15 @@
 //! `trefoil audit`: verifies the three parties' audit logs, and compares them.
 
+mod heads;
+
 use std::path::PathBuf;
 
-use trefoil_client::audit::{Account, AuditedQuery, Ending, Seen, audit};
+use trefoil_client::audit::{Account, Audit, AuditedQuery, Ending};
 use trefoil_schema::calendar::parse_date;
 
+use self::heads::Heads;
 use crate::failure::{Exit, Failure};
-use crate::files::{self, ProfileOption};
+use crate::files::ProfileOption;
 use crate::output::{excerpt, lines_of, moment, print_bytes};
 
 const DAY_S: u64 = 24 * 3600;
@@ -28,7 +31,7 @@ pub struct Arguments {
     json: bool,
 }
 
-/// Which queries are shown. The whole of each log is checked all the same.
+/// Which queries are shown.
 #[derive(clap::Args)]
 struct Filter {
     /// Shows only this researcher's queries
@@ -37,7 +40,7 @@ struct Filter {
     /// Shows only the queries of this study
     #[arg(long, value_name = "NAME")]
     study: Option<String>,
-    /// Shows only the queries from this day on, in UTC
+    /// Shows only the queries from this day on, in UTC. With --heads, what an audit has checked before that day is not read again
     #[arg(long, value_name = "YYYY-MM-DD", value_parser = day)]
     since: Option<u64>,
     /// Shows only the queries up to the end of this day
@@ -61,19 +64,31 @@ fn day(text: &str) -> Result<u64, &'static str> {
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
-    let earlier = arguments.heads.as_deref().filter(|path| path.exists());
-    let earlier: Seen = earlier.map(files::read_toml).transpose()?.unwrap_or_default();
-    let mut report = audit(&arguments.profile.load()?, &earlier).await?;
-    if arguments.acknowledge == Some(report.alarm().to_string()) {
-        report.acknowledge();
-    }
-    report.queries.retain(|query| arguments.filter.shows(query));
-    let text = if arguments.json {
-        serde_json::to_string_pretty(&report).expect("a report has a JSON form") + "\n"
-    } else {
-        report.queries.iter().map(describe).collect()
+    let (profile, shows) = (arguments.profile.load()?, |query: &AuditedQuery| arguments.filter.shows(query));
+    let mut heads = arguments.heads.clone().map(Heads::open).transpose()?;
+    let recent = match (&heads, arguments.filter.since) {
+        (Some(heads), Some(day)) => Audit::recent(&profile, &heads.seen, day * DAY_S, &shows).await?,
+        _ => None,
     };
-    print_bytes(text.as_bytes())?;
+    let mut audit = match recent {
+        Some(audit) => audit,
+        None => {
+            Audit::whole(
+                &profile,
+                heads.as_mut().map(Heads::take_all).transpose()?.unwrap_or_default(),
+                &shows,
+            )
+            .await?
+        }
+    };
+    if arguments.acknowledge == Some(audit.report.alarm().to_string()) {
+        audit.report.acknowledge();
+    }
+    match arguments.json {
+        true => print_json(&audit)?,
+        false => audit.for_each_query(|query| print_bytes(describe(&query).as_bytes()))?,
+    }
+    let report = audit.report;
     report.notes.iter().for_each(|note| eprintln!("Note: {}", printable(note)));
     if !report.findings.is_empty() {
         report.gaps.iter().for_each(|gap| eprintln!("Note: {}", printable(gap)));
@@ -84,13 +99,27 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         return Err(Failure::new(Exit::Tampered, format!("{findings}\n{remedy}")));
     }
     // Also beside a gap, which one party can claim for ever.
-    arguments.heads.map_or(Ok(()), |path| files::write_toml(&path, &report.seen))?;
+    let has_acknowledged = !report.seen.acknowledged.is_empty();
+    heads.map_or(Ok(()), |heads| heads.replace(report.seen))?;
     if !report.gaps.is_empty() {
         return Err(Failure::new(Exit::Unavailable, printable(&report.gaps.join("\n"))));
     }
-    let but = if report.seen.acknowledged.is_empty() { "" } else { ", but for what has been acknowledged" };
+    let but = if has_acknowledged { ", but for what has been acknowledged" } else { "" };
     eprintln!("The logs that were read agree on every query that was answered{but}.");
     Ok(())
+}
+
+/// Prints the report with its queries, one at a time.
+fn print_json(audit: &Audit) -> Result<(), Failure> {
+    let mut separator = "";
+    print_bytes(b"{\n  \"queries\": [")?;
+    audit.for_each_query(|query| {
+        let json =
+            serde_json::to_string_pretty(&query).expect("a query has a JSON form").replace('\n', "\n    ");
+        print_bytes(format!("{}\n    {json}", std::mem::replace(&mut separator, ",")).as_bytes())
+    })?;
+    let rest = serde_json::to_string_pretty(&audit.report).expect("a report has a JSON form");
+    print_bytes(format!("{}],{}\n", if separator.is_empty() { "" } else { "\n  " }, &rest[1..]).as_bytes())
 }
 
 /// Two lines about a query, and then its whole text, indented so that it cannot pass for such lines.

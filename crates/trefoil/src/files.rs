@@ -51,11 +51,16 @@ fn replaced<T>(path: &Path, parse: impl FnOnce(&str) -> Option<T>) -> Result<Opt
 pub fn write_toml<T: Serialize + DeserializeOwned>(path: &Path, value: &T) -> Result<(), Failure> {
     replaced_toml::<T>(path)?;
     let text = toml::to_string(value).or_bad_input(path.display())?;
+    write_whole(path, |file| file.write_all(text.as_bytes()))
+}
+
+/// Replaces a file, all at once and durably, with one that only its owner can read.
+pub fn write_whole(path: &Path, fill: impl FnOnce(&mut File) -> std::io::Result<()>) -> Result<(), Failure> {
     let folder = path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."));
     let write = || {
         fs::create_dir_all(folder)?;
         let mut file = tempfile::NamedTempFile::new_in(folder)?;
-        file.write_all(text.as_bytes())?;
+        fill(file.as_file_mut())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
         File::open(folder)?.sync_all()

@@ -2,6 +2,7 @@
 //! the catalog and the store.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_protocol::audit::{PAGE_RECORDS, Record};
@@ -10,6 +11,9 @@ use trefoil_store::{AuditTail, Digest, Files, Position, StoreError, decode, enco
 
 const HEAD_KEY: &str = "audit/head";
 const RECORDS_PREFIX: &str = "audit/records/";
+const COMPARED_KEY: &str = "audit/compared";
+/// So many pages of the archive are listed at a time. Three years of queries fill 300,000.
+const STRETCH: u64 = 1000;
 
 /// A record's position, and its encoding.
 pub(super) type Placed = (Position, Vec<u8>);
@@ -28,7 +32,9 @@ impl Pages {
     /// Gives the catalog what only the store has, and returns the end of the chain. If the two come from different
     /// backups, they may have records of rival chains. Those that have no place in this one are returned too.
     pub async fn recover(&self) -> Result<(Position, Vec<Record>), StoreError> {
-        let (mut head, in_catalog) = (self.end_of_archive().await?, self.in_catalog().await?);
+        // The catalog knows how far the chain went, even if the pages of its last records are lost.
+        let noted = self.term.catalog().get(HEAD_KEY).await?.as_deref().and_then(decode::<Position>);
+        let (mut head, in_catalog) = (self.end_of_archive(noted).await?, self.in_catalog().await?);
         let archived = head.number;
         let mut loose: BTreeMap<Position, Vec<u8>> = self.tail.read().await?.into_iter().collect();
         loose.extend(in_catalog.iter().cloned());
@@ -62,20 +68,34 @@ impl Pages {
                 "the audit log's end has come back from the store"
             );
         }
-        // The catalog knows how far the chain went, even if the pages of its last records are lost.
-        let noted = self.term.catalog().get(HEAD_KEY).await?.as_deref().and_then(decode::<Position>);
         Ok((noted.filter(|noted| noted.number > head.number).unwrap_or(head), strays))
     }
 
-    async fn end_of_archive(&self) -> Result<Position, StoreError> {
-        let Some(page) = self.archived().await?.pop_last() else { return Ok(Position::default()) };
+    /// It is looked for near the end that the catalog has `noted` first.
+    async fn end_of_archive(&self, noted: Option<Position>) -> Result<Position, StoreError> {
+        let near = noted.map_or(0, |noted| (noted.number / PAGE_RECORDS).saturating_sub(STRETCH / 2));
+        let mut archived = self.archived(near..u64::MAX).await?;
+        if archived.is_empty() && near > 0 {
+            archived = self.archived(0..near).await?;
+        }
+        let Some(page) = archived.pop_last() else { return Ok(Position::default()) };
         let last = self.read(page).await?.last().and_then(|bytes| decode::<Record>(bytes));
         let digest = last.map(|record| record.position().digest).unwrap_or_default();
         Ok(Position { number: last_record_of(page), digest })
     }
 
-    async fn archived(&self) -> Result<BTreeSet<u64>, StoreError> {
-        Ok(self.archive.list().await?.iter().filter_map(|name| name.parse().ok()).collect())
+    async fn archived(&self, pages: Range<u64>) -> Result<BTreeSet<u64>, StoreError> {
+        let names = self.archive.list_between(&name_of(pages.start)..&name_of(pages.end)).await?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    /// The note of how far this log has been compared with the others.
+    pub async fn compared(&self) -> Result<Option<Vec<u8>>, StoreError> {
+        self.term.catalog().get(COMPARED_KEY).await
+    }
+
+    pub async fn note_compared(&self, note: Option<&[u8]>) -> Result<(), StoreError> {
+        self.term.write(&[(COMPARED_KEY, note)]).await
     }
 
     async fn in_catalog(&self) -> Result<Vec<Placed>, StoreError> {
@@ -129,19 +149,28 @@ impl Pages {
     }
 
     /// Gives the store the records that only the catalog has. Returns whether a page before `newest` has been lost.
+    /// It looks for the last stretch of those, and for an earlier one at random.
     pub async fn scrub(&self, newest: u64) -> Result<bool, StoreError> {
         let mut lacking = self.in_catalog().await?;
         let in_store: BTreeSet<Position> = self.tail.read().await?.into_iter().map(|(at, _)| at).collect();
         lacking.retain(|(at, _)| !in_store.contains(at));
         self.tail.append(&lacking).await?;
 
-        let (archived, mut has_lost) = (self.archived().await?, false);
-        for page in (0..newest).filter(|page| !archived.contains(page)) {
+        let (recent, mut absent, mut has_lost) = (newest.saturating_sub(STRETCH), Vec::new(), false);
+        let earlier = u64::from_le_bytes(trefoil_wire::random_bytes()) % recent.max(1) / STRETCH * STRETCH;
+        for pages in
+            [earlier..recent.min(earlier + STRETCH), recent..newest].into_iter().filter(|it| !it.is_empty())
+        {
+            let archived = self.archived(pages.clone()).await?;
+            absent.extend(pages.filter(|page| !archived.contains(page)));
+        }
+        for page in absent {
             if self.read(page).await?.is_empty() {
                 tracing::warn!(
                     page,
                     "a page of the audit log is lost, and will be restored from the other parties"
                 );
+                self.note_compared(None).await?;
                 self.archive.put(&name_of(page), encode(&Vec::<Vec<u8>>::new())).await?;
                 has_lost = true;
             }

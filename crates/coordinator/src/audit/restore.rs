@@ -7,7 +7,9 @@
 //! its fetch or release that this log lacks, or if it has votes and no ending here, and one says that it was answered.
 //! A steward is named only if both others name them, or one has their signature.
 //!
-//! An old disk looks like any other, so the whole logs are compared whenever a coordinator takes charge, and daily.
+//! An old disk looks like any other, so the logs are compared whenever a coordinator takes charge, and daily. That goes
+//! back to the [`Mark`] on the disk, which is as old as the disk is, and further by the time for which results are kept.
+//! The whole logs are compared after a loss or a change of keys, and once a month.
 
 mod countersigning;
 
@@ -20,12 +22,14 @@ use std::time::{Duration, Instant};
 
 use futures::future::join;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use trefoil_protocol::audit::{
-    Countersigned, Ending, Entry, Event, Incomplete, Page, Proof, Record, RemoteLog, Summary, charge_id,
+    Countersigned, Ending, Entry, Event, Incomplete, PAGE_RECORDS, Page, Proof, Record, RemoteLog, Summary,
+    charge_id,
 };
 use trefoil_records::SignedVotes;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, decode, encode};
+use trefoil_store::{Digest, Position, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, Role};
 
 use self::countersigning::{Countersigning, Found};
@@ -48,13 +52,33 @@ const MAX_INCOMPLETE: usize = 10_000;
 /// No vote covers the certificates in a proof, and padded ones would make a copy too large to be passed on.
 const MAX_PROOF_BYTES: usize = 6400;
 
-/// How far the comparing has come since it last began from nothing.
+const WHOLE_PERIOD_S: u64 = 30 * DAY_S;
+
+/// A party's note that its log, up to the record `head`, has had all that the others' had at `compared_s`.
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    compared_s: u64,
+    head: Position,
+    /// When the whole logs were last compared.
+    whole_s: u64,
+    /// Of the parties' signing keys. After a change, every query has to be countersigned.
+    keys: Digest,
+}
+
+fn keys_of(endpoint: &Endpoint) -> Digest {
+    Digest::of("trefoil signing keys", &endpoint.network().parties.each_ref().map(|party| party.signing_key))
+}
+
+/// How far the comparing has come since it last began.
 struct Comparison {
     began: Instant,
     /// How many pages had been found lost by then.
     losses: u64,
     /// Up to this time, the log has all that the others' have.
     compared_s: u64,
+    whole_s: u64,
+    /// Whether no pass has ended yet.
+    is_first: bool,
     timeout: Duration,
     countersigning: Countersigning,
 }
@@ -65,34 +89,79 @@ impl Comparison {
             began: Instant::now(),
             losses: audit.state.lock().losses,
             compared_s: 0,
+            whole_s: now_s(),
+            is_first: true,
             timeout: FIRST_TIMEOUT,
             countersigning: Countersigning::default(),
         }
     }
+
+    /// Begins `results_s` before the mark, since a result can be released or fetched so long after it was asked for.
+    /// The mark is void if more than so many `losses` have been found, or the chain no longer has its record.
+    async fn resume(
+        audit: &Audit,
+        endpoint: &Endpoint,
+        losses: u64,
+        results_s: u64,
+    ) -> Result<Self, Failure> {
+        let whole = Self::new(audit);
+        let mark = audit.pages.compared().await?.as_deref().and_then(decode::<Mark>).filter(|mark| {
+            whole.losses == losses
+                && mark.keys == keys_of(endpoint)
+                && (mark.compared_s..mark.whole_s.saturating_add(WHOLE_PERIOD_S)).contains(&now_s())
+        });
+        if let Some(Mark { compared_s, head, whole_s, .. }) = mark {
+            let page = audit.page(head.number / PAGE_RECORDS).await?;
+            if page.records.iter().filter_map(|bytes| decode::<Record>(bytes)).any(|it| it.position() == head)
+            {
+                return Ok(Self { compared_s: compared_s.saturating_sub(results_s), whole_s, ..whole });
+            }
+        }
+        audit.pages.note_compared(None).await?;
+        Ok(whole)
+    }
+
+    async fn leave_mark(&self, audit: &Audit, endpoint: &Endpoint) -> Result<(), Failure> {
+        let (head, losses) = {
+            let state = audit.state.lock();
+            (state.head, state.losses)
+        };
+        audit.flush().await;
+        let mark = Mark { compared_s: self.compared_s, head, whole_s: self.whole_s, keys: keys_of(endpoint) };
+        Ok(audit.pages.note_compared((losses == self.losses).then_some(&encode(&mark))).await?)
+    }
 }
 
 /// Keeps the log whole, for ever. Until it `knows_revocations`, no client's signature is enough for a copy.
+/// Results are kept for `result_days`.
 pub(crate) async fn keep_restoring(
     audit: &Audit,
     endpoint: &Endpoint,
     key: &PrivateKey,
+    result_days: u32,
     knows_revocations: impl Fn() -> bool,
 ) -> Infallible {
-    let (mut pause, mut period, mut comparison) = (RETRY_PAUSE, RETRY_PAUSE, Comparison::new(audit));
+    let (mut pause, mut period, mut comparison) = (RETRY_PAUSE, RETRY_PAUSE, None::<Comparison>);
+    let results_s = (u64::from(result_days) + 1) * DAY_S;
     loop {
         let pass = async {
+            let losses = comparison.as_ref().map_or(0, |it| it.losses);
             if audit.pages.scrub(audit.newest_page()).await?
-                || comparison.losses != audit.state.lock().losses
-                || comparison.began.elapsed().as_secs() > DAY_S
+                || losses != audit.state.lock().losses
+                || comparison.as_ref().is_none_or(|it| it.began.elapsed().as_secs() > DAY_S)
             {
-                comparison = Comparison::new(audit);
+                // If the next fails to begin, this one must not go on.
+                comparison = None;
+                comparison = Some(Comparison::resume(audit, endpoint, losses, results_s).await?);
             }
-            restore(audit, endpoint, key, &mut comparison, &knows_revocations).await
+            let comparison = comparison.as_mut().expect("one has begun");
+            restore(audit, endpoint, key, comparison, &knows_revocations).await?;
+            comparison.leave_mark(audit, endpoint).await?;
+            Ok::<_, Failure>(comparison.countersigning.is_complete())
         };
         match pass.await {
-            Ok(()) => {
+            Ok(is_complete) => {
                 // The others may be countersigning just now.
-                let is_complete = comparison.countersigning.is_complete();
                 _ = tokio::time::timeout(
                     if is_complete { PERIOD } else { period },
                     audit.found_loss.notified(),
@@ -118,6 +187,7 @@ async fn restore(
     knows_revocations: impl Fn() -> bool,
 ) -> Result<(), Failure> {
     let (began_s, since_s) = (now_s(), comparison.compared_s.saturating_sub(SLACK_S));
+    let is_first = comparison.is_first;
     let (mut missing, own_since_s) = (Missing::default(), since_s.saturating_sub(SLACK_S));
     audit.flush().await;
     let (countersigning, found) = (&mut comparison.countersigning, Found::default());
@@ -140,7 +210,7 @@ async fn restore(
         let note = |_, entry: Entry| {
             let has_arrived = entry.ending.is_some() || entry.time_s.saturating_add(ARRIVAL_S) < began_s;
             // After a loss nothing is put off, since the witness may be the next to lose its log.
-            if (has_arrived || since_s == 0) && entry.time_s >= since_s && bytes < MAX_PASS_BYTES {
+            if (has_arrived || is_first) && entry.time_s >= since_s && bytes < MAX_PASS_BYTES {
                 bytes += missing.lock().note(peer, entry);
             }
         };
@@ -191,7 +261,7 @@ async fn restore(
     if is_unwritten.into_inner() {
         return Err(Failure::Unavailable("a party has records that it cannot write".into()));
     }
-    comparison.compared_s = began_s;
+    (comparison.compared_s, comparison.is_first) = (began_s, false);
     audit.state.lock().restored_losses = Some(comparison.losses);
     Ok(())
 }

@@ -219,7 +219,7 @@ async fn a_query_is_countersigned_once_unless_it_has_a_certificate_under_the_pre
     tokio::select! {
         () = ask_later => assert_eq!(sizes().await, [2, 1]),
         never = audit.keep_writing() => match never {},
-        never = keep_restoring(&audit, &endpoint, &own.signing_key, || true) => match never {},
+        never = keep_restoring(&audit, &endpoint, &own.signing_key, 7, || true) => match never {},
     }
 }
 

@@ -169,6 +169,10 @@ impl Ledger {
         &self.parts.clock
     }
 
+    pub(crate) fn result_days(&self) -> u32 {
+        self.parts.retention.result_days
+    }
+
     pub(crate) fn signing_key(&self) -> &PrivateKey {
         &self.parts.signing_key
     }

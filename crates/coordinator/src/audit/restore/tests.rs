@@ -726,3 +726,43 @@ async fn a_pass_is_incomplete_while_a_party_has_unwritten_records_or_the_revocat
     }
     assert!(!audit.is_restoring());
 }
+
+#[tokio::test]
+async fn a_takeover_goes_on_from_the_mark_unless_its_log_its_keys_or_its_month_has_changed() {
+    let (keys, folder) = (network(), tempfile::tempdir().unwrap());
+    let (audit, endpoint) =
+        (open_audit(&folder).await, keys.coordinator(0, 0, folder.path()).unwrap().endpoint().unwrap());
+    let test = async {
+        audit.end_detached(Digest::default(), Ending::Stored).await.unwrap();
+        let (now_s, head) = (now_s(), audit.state.lock().head);
+        let begins_at =
+            async |losses| Comparison::resume(&audit, &endpoint, losses, DAY_S).await.unwrap().compared_s;
+        assert_eq!(begins_at(0).await, 0);
+        Comparison { compared_s: now_s, ..Comparison::new(&audit) }
+            .leave_mark(&audit, &endpoint)
+            .await
+            .unwrap();
+        assert_eq!(begins_at(0).await, now_s - DAY_S);
+
+        let sound = || Mark { compared_s: now_s, head, whole_s: now_s, keys: keys_of(&endpoint) };
+        for void in [
+            Mark { head: Position { digest: Digest::default(), ..head }, ..sound() },
+            Mark { head: Position { number: 2, ..head }, ..sound() },
+            Mark { keys: Digest::default(), ..sound() },
+            Mark { whole_s: now_s - WHOLE_PERIOD_S, ..sound() },
+            Mark { compared_s: now_s + DAY_S, ..sound() },
+        ] {
+            audit.pages.note_compared(Some(&encode(&void))).await.unwrap();
+            assert_eq!(begins_at(0).await, 0);
+        }
+
+        // A loss voids it for the next coordinator too.
+        audit.pages.note_compared(Some(&encode(&sound()))).await.unwrap();
+        audit.state.lock().losses += 1;
+        assert_eq!([begins_at(0).await, begins_at(1).await], [0, 0]);
+    };
+    tokio::select! {
+        () = test => {}
+        never = audit.keep_writing() => match never {},
+    }
+}
