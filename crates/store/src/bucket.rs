@@ -81,7 +81,7 @@ impl Bucket {
         };
         let (prefix, mut found, mut page_token) = (format!("{folder}/"), Vec::<Path>::new(), None);
         loop {
-            let offset = page_token.is_none().then(|| format!("{prefix}{}", names.start));
+            let offset = page_token.is_none().then(|| offset_for(&prefix, names.start));
             let options = PaginatedListOptions {
                 offset,
                 page_token,
@@ -113,7 +113,7 @@ impl Bucket {
         };
         let (prefix, mut page_token) = (format!("{root}/"), None);
         while let Some(name) = rest.first() {
-            let offset = page_token.is_none().then(|| format!("{prefix}{name}"));
+            let offset = page_token.is_none().then(|| offset_for(&prefix, name));
             let options = PaginatedListOptions { offset, page_token, ..Default::default() };
             let page = s3.objects.list_paginated(Some(&prefix), options).await?;
             let first_new = files.len();
@@ -293,6 +293,13 @@ impl Bucket {
     fn local_path(&self, folder: &str) -> Option<PathBuf> {
         Some(self.local_root.as_ref()?.join(Path::from(folder).as_ref()))
     }
+}
+
+/// Where a listing begins that is to have the folder `name`. Given the name itself, SeaweedFS would pass over that folder.
+fn offset_for(prefix: &str, name: &str) -> String {
+    let mut offset = format!("{prefix}{name}");
+    offset.pop();
+    offset
 }
 
 fn unless_absent<T: Default>(ending: std::io::Result<T>) -> Result<T, StoreError> {
