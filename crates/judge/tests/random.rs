@@ -93,6 +93,16 @@ mod shape {
     }
 
     #[test]
+    fn first_from_a_day() {
+        check("first from a day");
+    }
+
+    #[test]
+    fn stays_among_other_rows() {
+        check("stays among other rows");
+    }
+
+    #[test]
     fn three_tied_rows() {
         check("three tied rows");
     }

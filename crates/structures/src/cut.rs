@@ -15,7 +15,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Cells, Datum, DerivedColumn, Encoding, Field, Layout, Schema, SizedSet, Sizes, Years};
 
 use crate::derived::Rows;
-use crate::shape_of;
+use crate::{Way, shape_of};
 
 /// Some planes of a timeline or of a set, by the numbers that they have in the timeline.
 #[derive(Clone, Debug)]
@@ -63,6 +63,12 @@ impl SetPlanes {
     ) -> Option<SetPlanes> {
         let recipe = Recipe::new(schema, to, &wanted.iter().copied().collect(), Derived::Anew);
         self.cut_by(c, schema, to, recipe, compact)
+    }
+
+    /// The way to the rows of a set that this one covers, by switches that the query sets.
+    pub fn way_to(&self, c: &mut Circuit, schema: &Schema, to: &SizedSet) -> Way {
+        let marked = self.has_rows_of(c, schema, to);
+        Way::by_new_switches(c, [self.shape, shape_of(to.extent)], marked)
     }
 
     /// Set in the rows that belong to a set.

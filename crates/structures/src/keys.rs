@@ -3,7 +3,6 @@
 //! A stored move brings the first row of each key there. Padding rows are flagged as first too, but are not counted. The
 //! dataset has two planes: one is set in the rows of real keys, and the other in all rows if the keys outnumber their bound.
 
-use trefoil_circuits::compaction_network::CompactionNetwork;
 use trefoil_circuits::compare::{less, less_than_constant};
 use trefoil_circuits::reduce::count_rows;
 use trefoil_circuits::scan::{Direction, xor_so_far};
@@ -138,8 +137,7 @@ impl WayToKeys {
 
     /// A set has no structures, so the query sets the switches itself.
     fn unstored(&self, c: &mut Circuit) -> Way {
-        let (network, marked) =
-            (CompactionNetwork::new(self.from, self.shape), heads(c, self.first_of_key, &self.tags));
-        Way::Switches { network, switches: network.switches(c, marked), marked }
+        let marked = heads(c, self.first_of_key, &self.tags);
+        Way::by_new_switches(c, [self.from, self.shape], marked)
     }
 }

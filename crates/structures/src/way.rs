@@ -3,7 +3,7 @@
 use trefoil_circuits::compaction_network::CompactionNetwork;
 use trefoil_circuits::word;
 use trefoil_gates::rows::{Shuffles, StoredMove};
-use trefoil_gates::{Circuit, Wire};
+use trefoil_gates::{Circuit, Shape, Wire};
 
 /// From so many wires on, a stored move takes about the time that switches do, and a third of their bits. See `journal/stored-moves.md`.
 const LEAST_WIRES_TO_MOVE: usize = 12;
@@ -20,6 +20,12 @@ pub enum Way {
 }
 
 impl Way {
+    /// The way from the `marked` rows of one shape to another, by switches that are not stored.
+    pub(crate) fn by_new_switches(c: &mut Circuit, [from, to]: [Shape; 2], marked: Wire) -> Way {
+        let network = CompactionNetwork::new(from, to);
+        Way::Switches { network, switches: network.switches(c, marked), marked }
+    }
+
     /// The way that takes whichever of these suits each call, if there is any.
     pub(crate) fn either(switches: Option<Way>, stored: Option<Way>) -> Option<Way> {
         match (switches, stored) {

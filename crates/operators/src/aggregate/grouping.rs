@@ -7,6 +7,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::{Constant, Type};
 
 use super::digit::Digit;
+use super::in_index::Fit;
 use super::method::Work;
 use super::{Fold, Part, Partial};
 use crate::Value;
@@ -84,6 +85,14 @@ impl Grouping {
     /// About what it costs for each row of `shape` to sum so many `planes` by so many `groups`, in the cheapest way.
     pub fn gates_to_total(c: &Circuit, shape: Shape, groups: usize, planes: usize) -> usize {
         Work::summing(planes).gates(c, shape, groups)
+    }
+
+    /// The same for the `wires` of some rows and their `keys`, if a clustered index serves those.
+    pub fn gates_to_total_in_index(c: &mut Circuit, keys: &[Value], wires: &[Wire]) -> Option<usize> {
+        let grouping = Grouping::new(c, keys)?;
+        let planes = wires.iter().filter(|wire| wire.as_constant().is_none()).count().saturating_sub(1);
+        let fits = Fit::all(c, &grouping, keys, Wire::ZERO, wires);
+        fits.iter().filter_map(|fit| Some(fit.gates_to_move + fit.gates_to_sum(1, planes)?)).min()
     }
 
     /// Folds the valid rows of `shape` into a row for each group. Also says which groups have a row.

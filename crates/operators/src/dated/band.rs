@@ -7,11 +7,8 @@
 //!
 //! A bucket may be a little wider, if that makes it a power of two and so saves a division. A band that then lies *inside*
 //! one bucket, away from both its ends, has a flag of its own.
-//!
-//! Dates have too many buckets. But if values and bands lie near their rows' own dates, only a few are in reach of
-//! any row. Buckets are then dealt into so many *classes* that no two of a class are in reach at once.
 
-use trefoil_circuits::add::{add, add_rippled, subtract};
+use trefoil_circuits::add::{add, add_rippled};
 use trefoil_circuits::compare::{equal, in_range, less, less_than_constant};
 use trefoil_circuits::greatest::greater;
 use trefoil_circuits::scan::{self, Direction};
@@ -19,14 +16,13 @@ use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Wire};
 
 use super::Timeline;
+use super::buckets::{Blocks, Buckets, GATES_FOR_REACH};
 use crate::Number;
 use crate::segments::{Decoded, Lanes, Op};
 
 /// A scan of more bits than this costs about as much as a sort, and takes too long to plan.
 const MAX_CARRIED_BITS: usize = 4800;
 const MAX_BLOCK_ROWS: usize = 32;
-/// About what it takes for each block to find the buckets that are in its reach.
-const GATES_FOR_REACH: usize = 300;
 /// More flags for bands inside a bucket cost more than the division that they save.
 const MAX_INSIDE: u128 = 2;
 
@@ -86,30 +82,6 @@ struct Place {
     within: Vec<Wire>,
 }
 
-/// The buckets that a table has where a block begins: one of each class.
-struct Reach {
-    /// The bucket of the date there, and the first class.
-    bucket: Vec<Wire>,
-    class: Vec<Wire>,
-    /// The first bucket, and the next one after it that is of class 0.
-    first: Number,
-    turn: Number,
-}
-
-/// How numbers are cut into buckets.
-#[derive(Clone, Copy)]
-struct Buckets {
-    /// The first number of bucket 0.
-    base: i128,
-    width: u128,
-    /// By how much that is more than the band's.
-    slack: u128,
-    count: u128,
-    classes: usize,
-    /// A band can begin in so many of the first classes.
-    first_classes: usize,
-}
-
 impl Timeline {
     /// The band's answer at each target, among the sources that scans in `directions` meet before it. `None` if too
     /// many buckets are in reach, or their scans would add more than about `max_operations` to the circuit.
@@ -124,7 +96,7 @@ impl Timeline {
         let band = &Band { sources: buckets.sources_within(c, band), ..band.clone() };
         for &direction in directions {
             let sweep = Sweep::new(c, self, band, buckets, direction)?;
-            let levels = bits_for(sweep.lanes.shape.rows() as u128);
+            let levels = bits_for(sweep.blocks.lanes.shape.rows() as u128);
             // About the operations for one bit at one level of the scan.
             let operations = if band.is_ordered { 6 } else { 30 };
             if directions.len() * buckets.classes * sweep.offers[0].len() * levels * operations
@@ -147,23 +119,19 @@ impl Timeline {
         let slack = Some(band.width.checked_next_power_of_two()? - band.width);
         let slack = slack.filter(|&slack| slack <= 1 + most_inside.min(band.width / 8)).unwrap_or(0);
         let width = band.width + slack;
-        let (base, count, classes) = match band.bounds {
+        match band.bounds {
             Bounds::Fixed(first, last) => {
                 let base =
                     (first - i128::try_from(band.width).ok()?).max(i128::try_from(&band.low.low).ok()? - 1);
                 let last = (last.min(i128::try_from(&band.low.high).ok()?) - 1).max(base);
                 let count = last.abs_diff(base) / width + 2;
-                (base, count, count)
+                let classes = usize::try_from(count).ok()?;
+                Some(Buckets { base, width, slack, count, classes, first_classes: classes - 1 })
             }
             Bounds::NearDate(first, last) => {
-                // One class stays empty, so that both buckets of a band are in reach if either has a source.
-                let classes = (last.abs_diff(first) + slack).div_ceil(width) + 2;
-                (band.first_date + first, (1 << self.date.len()) / width + classes, classes)
+                Buckets::near_dates((band.first_date, self.date.len()), (first, last), width, slack)
             }
-        };
-        let classes = usize::try_from(classes).ok()?;
-        let first_classes = classes - usize::from(matches!(band.bounds, Bounds::Fixed(..)));
-        Some(Buckets { base, width, slack, count, classes, first_classes })
+        }
     }
 }
 
@@ -175,41 +143,6 @@ impl Buckets {
         let is_early = if first < self.base { band.value.is_below(c, &self.base.into()) } else { Wire::ZERO };
         let is_in_time = if last >= end { band.value.is_below(c, &end.into()) } else { Wire::ONE };
         word::all(c, &[band.sources, !is_early, is_in_time])
-    }
-
-    fn counted_from_base(self, c: &mut Circuit, number: &Number) -> Number {
-        let last = (self.count * self.width - 1).min(u128::try_from(&number.high - self.base).unwrap_or(0));
-        number.offset(-self.base).within(c, 0, last)
-    }
-
-    fn class_bits(self) -> usize {
-        bits_for(self.classes as u128 - 1)
-    }
-
-    /// What is in reach of each block's first row, and of the next block's.
-    fn reach(self, c: &mut Circuit, lanes: &Lanes, date: &[Wire]) -> [Reach; 2] {
-        let bucket = Number::unsigned(&lanes.of_word(c, date)[0]).divided_bitwise(c, self.width).0;
-        let own = [bucket.bits.clone(), bucket.divided_bitwise(c, self.classes as u128).1];
-        let mut shifted = |&wire: &Wire| match wire.as_constant() {
-            Some(_) => wire,
-            None => c.shift_rows(lanes.shape, wire, -lanes.direction.step()),
-        };
-        let next = own.each_ref().map(|word| word.iter().map(&mut shifted).collect());
-        [own, next].map(|[bucket, class]| {
-            let first = Number::unsigned(&bucket).offset(lanes.direction.ordered(0, -1).0);
-            let turn = first.minus(c, &Number::unsigned(&class)).offset(self.classes);
-            Reach { bucket, class, first, turn }
-        })
-    }
-
-    /// For a `number` in reach, of which a bucket has so many `units`: how far it is from the bucket of class 0.
-    fn wrapped(self, c: &mut Circuit, reach: Option<&Reach>, number: &[Wire], units: u128) -> Number {
-        let all = self.classes as u128 * units;
-        let Some(Reach { turn, .. }) = reach else { return Number::unsigned(number) };
-        let (turn, bits) = (turn.scaled(c, units).binary(c), bits_for(all - 1));
-        let past_turn = subtract(c, number, &turn, bits + 1);
-        let round = word::mask(c, past_turn[bits], &word::constant(all, bits));
-        Number::new(&add(c, &past_turn, &round, bits), 0, all - 1)
     }
 }
 
@@ -225,18 +158,15 @@ struct Offers {
 
 /// One scan over the blocks.
 struct Sweep {
-    lanes: Lanes,
+    blocks: Blocks,
     rows: Vec<Lane>,
     /// Each lane's [`Offers::ends`], of so many bits each, and then its [`Offers::inside`].
     offers: Vec<Vec<Wire>>,
     end_bits: usize,
     place_bits: usize,
-    buckets: Buckets,
     is_ordered: bool,
     /// In so many bits, no other difference of a value and a low end looks like one within the band.
     difference_bits: usize,
-    /// See [`Buckets::reach`]. Not set if all buckets are in reach.
-    reach: Option<[Reach; 2]>,
 }
 
 impl Sweep {
@@ -291,7 +221,8 @@ impl Sweep {
         };
         let rows = lanes.side_by_side(c, |c| (0..lanes.count()).map(|at| lane(c, at)).collect());
         let (offers, is_ordered) = (lanes.of_word(c, &offers), band.is_ordered);
-        Some(Sweep { lanes, rows, offers, end_bits, place_bits, buckets, is_ordered, difference_bits, reach })
+        let blocks = Blocks { lanes, buckets, reach };
+        Some(Sweep { blocks, rows, offers, end_bits, place_bits, is_ordered, difference_bits })
     }
 
     fn found(&self, c: &mut Circuit) -> Wire {
@@ -301,8 +232,9 @@ impl Sweep {
             found.push(self.found_in_table(c, &arriving, target));
             word::any(c, &found)
         };
-        let found = self.lanes.side_by_side(c, |c| (0..self.rows.len()).map(|at| found(c, at)).collect());
-        self.lanes.gather(c, found)
+        let found =
+            self.blocks.lanes.side_by_side(c, |c| (0..self.rows.len()).map(|at| found(c, at)).collect());
+        self.blocks.lanes.gather(c, found)
     }
 
     /// Whether one row of a block is a source for a later one. It has all the rounds of the scan for that.
@@ -310,10 +242,10 @@ impl Sweep {
         let (s, t) = (&self.rows[source], &self.rows[target]);
         let less_low = word::not(&word::resize(&t.low.number, self.difference_bits));
         let between = add_rippled(c, &s.value.number, &less_low, Wire::ZERO, self.difference_bits);
-        let is_near = less_than_constant(c, &between, self.buckets.width - self.buckets.slack);
+        let is_near = less_than_constant(c, &between, self.blocks.buckets.width - self.blocks.buckets.slack);
         let differs =
             if s.differs[0].is_empty() { Wire::ONE } else { !equal(c, &s.differs[0], &t.differs[1]) };
-        let tests = [s.is_source, self.lanes.passes(c, source, target), is_near, differs];
+        let tests = [s.is_source, self.blocks.lanes.passes(c, source, target), is_near, differs];
         word::all(c, &tests)
     }
 
@@ -321,7 +253,7 @@ impl Sweep {
     fn found_in_table(&self, c: &mut Circuit, table: &[Vec<Wire>], target: usize) -> Wire {
         let (Lane { low, differs, .. }, half) = (&self.rows[target], self.end_bits);
         // How many places of the next bucket the band covers.
-        let less_slack = word::constant(1_u128.wrapping_sub(self.buckets.slack), self.place_bits);
+        let less_slack = word::constant(1_u128.wrapping_sub(self.blocks.buckets.slack), self.place_bits);
         let in_next = &add(c, &low.within, &less_slack, self.place_bits);
         let entry = |class: usize| {
             [
@@ -331,7 +263,7 @@ impl Sweep {
             ]
             .concat()
         };
-        let entries: Vec<Vec<Wire>> = (0..self.buckets.first_classes).map(entry).collect();
+        let entries: Vec<Vec<Wire>> = (0..self.blocks.buckets.first_classes).map(entry).collect();
         let class = &low.class[..bits_for(entries.len() as u128 - 1)];
         let entry = Decoded::new(c, class, entries.len(), entries[0].len()).select(c, &entries);
         let inside = &entry[2 * half..];
@@ -354,27 +286,18 @@ impl Sweep {
             let flags = is_inside.iter().copied().zip(inside.iter().copied()).filter(|_| !is_end);
             found.push(c.dot(&Vec::from_iter(flags.chain([(has_ends, is_found)]))));
         }
-        let tests = [word::any(c, &found), self.lanes.passes(c, 0, target), self.is_in_reach(c, low, 0)];
+        let tests = [
+            word::any(c, &found),
+            self.blocks.lanes.passes(c, 0, target),
+            self.blocks.is_in_reach(c, &low.number, 0),
+        ];
         word::all(c, &tests)
-    }
-
-    /// Whether a number that is in reach of a block's row is so of its first row (0), or of the next block's (1).
-    fn is_in_reach(&self, c: &mut Circuit, place: &Place, block: usize) -> Wire {
-        let Some(reach) = &self.reach else { return Wire::ONE };
-        let is_forward = self.lanes.direction == Direction::Forward;
-        let can_be_late = (block == 0) == is_forward;
-        let buckets = if can_be_late { self.buckets.classes - usize::from(is_forward) } else { 0 };
-        let bound = reach[block].first.offset(buckets);
-        let is_negative = bound.is_below(c, &0.into());
-        let bound = bound.scaled(c, self.buckets.width).binary(c);
-        let is_before = less(c, &place.number, &bound);
-        c.and(is_before, !is_negative).inverted_if(!can_be_late)
     }
 
     /// For each class, what the earlier blocks of its key say of the bucket that is in reach of a block's first row.
     fn arriving(&self, c: &mut Circuit) -> Vec<Vec<Wire>> {
-        let leaving = self.lanes.side_by_side(c, |c| self.leaving(c));
-        let (half, elements) = (self.end_bits, self.resets(c).into_iter().zip(leaving));
+        let leaving = self.blocks.lanes.side_by_side(c, |c| self.leaving(c));
+        let (half, elements) = (self.end_bits, self.blocks.resets(c).into_iter().zip(leaving));
         let elements = Vec::from_iter(elements.map(|(reset, entry)| [vec![reset], entry].concat()));
         let combine = |c: &mut Circuit, met: &[Wire], next: &[Wire]| {
             let mut both = vec![c.or(met[0], next[0])];
@@ -382,7 +305,7 @@ impl Sweep {
             both.extend(ends.flat_map(|(earlier, later)| greater(c, !next[0], earlier, later)));
             both
         };
-        let Lanes { shape, direction, .. } = self.lanes;
+        let Lanes { shape, direction, .. } = self.blocks.lanes;
         let before = match self.is_ordered {
             true => scan::xor_before_of_each(c, shape, direction, &elements),
             false => scan::before_of_each(c, shape, direction, &elements, &combine),
@@ -390,30 +313,15 @@ impl Sweep {
         before.into_iter().map(|entry| entry[1..].to_vec()).collect()
     }
 
-    /// For each class, whether the next block has another key, or another bucket of it in reach.
-    fn resets(&self, c: &mut Circuit) -> Vec<Wire> {
-        let (classes, is_cut) = (self.buckets.classes, !self.lanes.passes(c, 0, self.rows.len()));
-        let Some([own, next]) = &self.reach else { return vec![is_cut; classes] };
-        let (earlier, later) =
-            if self.lanes.direction == Direction::Forward { (own, next) } else { (next, own) };
-        let distance = subtract(c, &later.bucket, &earlier.bucket, later.bucket.len());
-        let is_near = less_than_constant(c, &distance, classes as u128);
-        let all_change = c.or(is_cut, !is_near);
-        // The classes from the earlier row's up to the later's have gone out of reach.
-        let mut changes = less(c, &later.class, &earlier.class);
-        let [from, to] = [earlier, later].map(|place| word::one_hot(c, Wire::ONE, &place.class, classes));
-        let reset = |(from, to): (Wire, Wire)| {
-            changes = c.xor_all(&[changes, from, to]);
-            c.or(all_change, changes)
-        };
-        from.into_iter().zip(to).map(reset).collect()
-    }
-
     /// For each class, what a block's own sources say to the next block.
     fn leaving(&self, c: &mut Circuit) -> Vec<Vec<Wire>> {
-        let (count, classes, bits) = (self.rows.len(), self.buckets.classes, self.offers[0].len());
+        let (count, classes, bits) = (self.rows.len(), self.blocks.buckets.classes, self.offers[0].len());
         let passes_on = |(at, row): (usize, &Lane)| {
-            let tests = [row.is_source, self.lanes.passes(c, at, count), self.is_in_reach(c, &row.value, 1)];
+            let tests = [
+                row.is_source,
+                self.blocks.lanes.passes(c, at, count),
+                self.blocks.is_in_reach(c, &row.value.number, 1),
+            ];
             word::all(c, &tests)
         };
         let passed: Vec<Wire> = self.rows.iter().enumerate().map(passes_on).collect();

@@ -4,7 +4,9 @@
 //! and *target* rows receive the folds. What is known of where each sort sits saves scans.
 
 mod band;
+mod buckets;
 mod gaps;
+mod next_source;
 mod recent;
 mod reordered;
 mod shifted;
@@ -39,6 +41,11 @@ impl TagRange {
     /// The rows of either.
     pub fn or(self, other: TagRange) -> TagRange {
         TagRange { first: self.first.min(other.first), last: self.last.max(other.last) }
+    }
+
+    /// Whether the first row of a key is among them, whatever its table.
+    pub fn has_heads(self) -> bool {
+        self.first == 0
     }
 
     /// Whether no row is in both.

@@ -22,6 +22,11 @@ impl Decoded {
         Decoded { low, high }
     }
 
+    /// A flag for each class, which suits wide entries. None is set unless `enable` is.
+    pub fn in_full(c: &mut Circuit, enable: Wire, class: &[Wire], classes: usize) -> Decoded {
+        Decoded { low: word::one_hot(c, enable, class, classes), high: vec![Wire::ONE] }
+    }
+
     /// The same class where `flag` is set, and none elsewhere.
     pub fn only_where(self, c: &mut Circuit, flag: Wire) -> Decoded {
         Decoded { high: word::mask(c, flag, &self.high), ..self }

@@ -14,7 +14,7 @@ use trefoil_sql::{ColumnIds, ColumnSet, Field, Rel, normalize};
 pub fn refine(mut query: Guarded, fields: &[Field], schema: &Schema, ids: &mut ColumnIds) -> Guarded {
     let wanted = ColumnSet::from_iter(fields.iter().map(|field| field.column).chain(query.flags()));
     let mut with_tests = |rel: Rel, wanted: &ColumnSet| {
-        let simpler = tested_aggregates::apply(rel.clone(), wanted, ids);
+        let simpler = tested_aggregates::apply(rel.clone(), wanted, schema, ids);
         if simpler == rel { rel } else { normalize(simpler, wanted, schema, ids) }
     };
     query.rel = with_tests(query.rel.take(), &wanted);

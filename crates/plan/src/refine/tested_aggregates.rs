@@ -8,11 +8,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use trefoil_schema::Schema;
 use trefoil_sql::{
     Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnIds, ColumnSet, Comparison, Constant, Function,
     Rel, Scalar, Type,
 };
 
+use crate::key_numbers::is_key;
 use crate::timeline::logical::linear::{Linear, days_of};
 use crate::timeline::logical::scalars::{is_null, not_null, size};
 
@@ -29,17 +31,19 @@ struct Bounds {
 }
 
 /// The same `wanted` columns, with tests in place of all such aggregates.
-pub fn apply(rel: Rel, wanted: &ColumnSet, ids: &mut ColumnIds) -> Rel {
+pub fn apply(rel: Rel, wanted: &ColumnSet, schema: &Schema, ids: &mut ColumnIds) -> Rel {
     let mut tested = BTreeMap::new();
     rel.walk(&mut |node| {
         if let Rel::Aggregate { input, keys, aggregates } = node
             && has_pairs(input)
         {
+            // Within a key, scans see the extreme itself, and have better ways to it.
+            let is_within_keys = keys.iter().any(|&key| is_key(input, key, schema));
             let keys = ColumnSet::from_iter(keys.iter().copied());
             for (id, call) in aggregates.iter().filter(|(_, call)| is_decided_by_one_row(call)) {
                 let is_extreme = matches!(call.function, AggregateFunction::Min | AggregateFunction::Max);
                 let is_enough = |it: &Bounds| match is_extreme {
-                    true => it.offsets.len() <= MAX_BOUNDS,
+                    true => it.offsets.len() <= MAX_BOUNDS && !is_within_keys,
                     false => it.origin().terms.is_empty() && it.offsets.iter().all(|&offset| offset <= 0),
                 };
                 tested.extend(Bounds::of(&rel, wanted, *id, &keys).filter(is_enough).map(|it| (*id, it)));

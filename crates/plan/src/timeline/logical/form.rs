@@ -398,6 +398,14 @@ impl Form {
         self.picks.values().copied().collect::<Rows>().into_iter()
     }
 
+    /// The folds that depend on the row `target`.
+    pub fn folds_at(&self, target: Row) -> impl Iterator<Item = &Fold> {
+        self.definitions.values().filter_map(move |(definition, free)| match definition {
+            Definition::Fold(fold) if free.contains(&target) => Some(fold),
+            _ => None,
+        })
+    }
+
     /// Whether no key has two such rows.
     pub fn is_pick(&self, row: Row) -> bool {
         self.range(row).presence.is_some()

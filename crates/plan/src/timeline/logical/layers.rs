@@ -30,6 +30,8 @@ pub enum AccessPath {
     Timeline,
     /// In the projection of this table, which has its rows alone.
     Projection(usize),
+    /// In the timeline's stored set with this place among them.
+    Set(usize),
 }
 
 /// A [`Contribution`] in which each combination is one row of the timeline.

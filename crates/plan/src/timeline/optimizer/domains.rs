@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use trefoil_operators::{Faults, Table, Value};
+use trefoil_schema::Cells;
 use trefoil_sql::{Constant, Scalar};
 
 use super::{Memo, Optimizer, RowSet};
@@ -87,7 +88,14 @@ impl Optimizer<'_, '_> {
             schema.tables[table].table_group == self.memo.table_group() && form.is_of(row, table)
         };
         let Some(table) = tables.find(is_own) else { return form.range(row).max_rows };
-        let own_column = |id| match *form.definition(id) {
+        let cells = Some(self.cells_where(table, row, filter)).filter(|cells| !cells.is_all());
+        cells.map_or(usize::MAX, |cells| sizes.rows_in(schema, table, &cells)).min(form.range(row).max_rows)
+    }
+
+    /// The cells in which the rows `row` of a table can pass `filter`, or make it fail.
+    pub(super) fn cells_where(&self, table: usize, row: Row, filter: &[Scalar]) -> Cells {
+        let schema = self.memo.scratch.schema;
+        let own_column = |id| match *self.form.definition(id) {
             Definition::Stored { row: at, table: of, column, .. } if (at, of) == (row, table) => {
                 Some((id, column))
             }
@@ -95,9 +103,7 @@ impl Optimizer<'_, '_> {
             _ => None,
         };
         let columns = Vec::from_iter(filter.iter().flat_map(Scalar::columns).filter_map(own_column));
-        let cells =
-            Some(cells_where(filter, &schema.tables[table], &columns)).filter(|cells| !cells.is_all());
-        cells.map_or(usize::MAX, |cells| sizes.rows_in(schema, table, &cells)).min(form.range(row).max_rows)
+        cells_where(filter, &schema.tables[table], &columns)
     }
 
     /// A bound on one key's rows that pass `filter`. If no two of them are alike in some values, they are no more

@@ -17,6 +17,7 @@ use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null};
 use crate::timeline::physical::{BandScan, NodeId, Operator, Periods, Scan};
 use crate::timeline::rules::enumerate_values::Case;
+use crate::timeline::rules::first_from_a_day::Range;
 use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, latest_row, nest_join};
 use crate::timeline::{Obstacle, Planned};
 
@@ -24,6 +25,9 @@ use crate::timeline::{Obstacle, Planned};
 const MIN_KINDS: usize = 6;
 /// Up to so many values, no rule tests for a match in fewer gates than a scan by kind.
 const FEW_KINDS: usize = 32;
+
+/// From so many days on, a table of days costs less than stepping through them.
+const LEAST_FAR_DAYS: i128 = 6;
 
 /// More cases than this cost more than a sort at one gate each, so they need not be counted.
 const MAX_SAMPLED_CASES: usize = 1 << 16;
@@ -107,6 +111,9 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     if let Some(periods) = periods::of(o, lookup) {
         return scan(o, lookup, Some(periods));
     }
+    if let Some(node) = first_from(o, lookup) {
+        return Ok(node);
+    }
     if !lookup.is_plain(o.form) {
         if let Ok(node) = by_stages(o, rules::BEFORE_A_SORT, lookup, &mut Vec::new()) {
             return Ok(node);
@@ -126,6 +133,23 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
         Some(rewritten) => plan_rewritten(o, lookup.target, rewritten),
         None => sorted::unless_few_sources(o, lookup, |o| scan(o, lookup, None)),
     })
+}
+
+/// The date of the first source from some day on, if that varies with the target or is too far off to step to.
+fn first_from(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<NodeId> {
+    let (theirs, own) = lookup.dates(o.form).filter(|_| lookup.kind == Kind::First)?;
+    let days = match (&lookup.residual[..], lookup.days) {
+        ([], Interval { low: Some(days @ LEAST_FAR_DAYS..), high: None }) if lookup.argument == theirs => {
+            Scalar::integer(days)
+        }
+        ([_], Interval::ALL) => {
+            Range::of(o.form, lookup).filter(|range| range.ends.is_empty())?.start.to_scalar()
+        }
+        _ => return None,
+    };
+    let sources = o.filter(lookup.source, &[&lookup.own[..], &[not_null(theirs)]].concat()).ok()?;
+    let [date, days] = [own, days].map(|value| o.value_at(lookup.target, &value).ok());
+    o.add(Operator::FirstFrom { sources, date: date?, days: days? }).ok()
 }
 
 /// Whether a total that may stop early has been planned in full too, so that its sources are at hand.

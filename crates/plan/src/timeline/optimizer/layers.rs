@@ -141,7 +141,7 @@ impl Optimizer<'_, '_> {
         layer.keys.iter().flat_map(Scalar::columns).any(|id| *self.form.definition(id) == Definition::Key)
     }
 
-    /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must
+    /// The projections and sets that hold all the rows of a layer. At the first row of a key, those whose table the key must
     /// have.
     pub fn projections_for(&self, layer: &Layer) -> Vec<AccessPath> {
         if self.keeps_key(layer) {
@@ -152,7 +152,8 @@ impl Optimizer<'_, '_> {
             row => self.form.is_of(row, table),
         };
         let tables = self.memo.emitted.projections.keys().copied();
-        tables.filter(holds_all).map(AccessPath::Projection).collect()
+        let projections = Vec::from_iter(tables.filter(holds_all).map(AccessPath::Projection));
+        [projections, self.sets_with(layer.row, &layer.filter)].concat()
     }
 
     /// Of several layers with the same totals, the one that costs least to compute and to add up.
@@ -219,7 +220,7 @@ impl Optimizer<'_, '_> {
     fn charge_rows(&mut self, rows: &Relation, keys: &[ColumnId]) -> Planned<(Cost, u64)> {
         let table = self.memo.table(rows)?;
         let cost = self.memo.tally.charge(&self.memo.scratch.circuit, &needed_wires(&table));
-        Ok((cost, gates_to_total(&self.memo.scratch.circuit, &table, keys)))
+        Ok((cost, gates_to_total(&mut self.memo.scratch.circuit, &table, keys)))
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.
@@ -273,14 +274,19 @@ fn needed_wires(table: &Table) -> Vec<Wire> {
 }
 
 /// About what it takes to sum a table's other columns by its `keys`. Counting that would take too long.
-fn gates_to_total(c: &Circuit, table: &Table, keys: &[ColumnId]) -> u64 {
+fn gates_to_total(c: &mut Circuit, table: &Table, keys: &[ColumnId]) -> u64 {
     let planes =
         |value: &Value| value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).count();
     let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
     let keys: Vec<Value> = keys.into_iter().map(|(_, value)| value.clone()).collect();
-    let summed = terms.into_iter().map(|(_, value)| planes(value)).sum();
+    let summed = terms.iter().map(|(_, value)| planes(value)).sum();
     let per_row = match Grouping::size_of(&keys) {
-        Some(groups) => Grouping::gates_to_total(c, table.shape, groups, summed),
+        Some(groups) => {
+            let wires =
+                Vec::from_iter(terms.iter().flat_map(|(_, value)| value.wires()).chain([table.valid]));
+            let in_index = Grouping::gates_to_total_in_index(c, &keys, &wires);
+            in_index.into_iter().fold(Grouping::gates_to_total(c, table.shape, groups, summed), usize::min)
+        }
         // The sort is as long on any access path, since the rows are first brought together.
         None => GATES_TO_COMPACT * (summed + keys.iter().map(planes).sum::<usize>()),
     };

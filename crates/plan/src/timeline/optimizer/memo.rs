@@ -13,6 +13,7 @@ use trefoil_sql::{ColumnId, ColumnIds, DatePart, Function, Rel, Scalar};
 
 use super::sorted::Sorts;
 use crate::lower::Lowering;
+use crate::reads::reads;
 use crate::search::{Loan, Search};
 use crate::timeline::logical::form::{Row, Storage};
 use crate::timeline::logical::layers::AccessPath;
@@ -43,6 +44,8 @@ pub struct Memo<'a> {
     pub(super) sorts: Sorts,
     /// Whether dates bring their months along. That takes no gate unless they are read, but it takes time to plan.
     pub(super) reads_months: bool,
+    /// The stored sets that lack some row that is read. The search runs all of a relation on any other, if that pays.
+    pub(super) partial_sets: Vec<usize>,
     pub(super) nodes: Nodes,
     loan: Loan,
     /// The size of the circuit at which the present alternative is given up for another.
@@ -59,6 +62,9 @@ impl<'a> Memo<'a> {
         let (mut scratch, tally, loan) = search.lend_scratch();
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
+        let read = reads([rel], scratch.schema).remove(&table_group).unwrap_or_default().set;
+        let partial_sets =
+            (0..emitted.sets.len()).filter(|&set| !emitted.sets[set].rows.set.covers(&read)).collect();
         let (best, table_rows, sampled_cases, nodes) = Default::default();
         Some(Memo {
             best,
@@ -71,6 +77,7 @@ impl<'a> Memo<'a> {
             emitted,
             sorts: Sorts::default(),
             reads_months: reads_months(rel),
+            partial_sets,
             nodes,
             loan,
             stop_at: usize::MAX,

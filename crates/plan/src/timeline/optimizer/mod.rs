@@ -11,6 +11,7 @@ mod memo;
 mod periods;
 mod projections;
 mod ranges;
+mod sets;
 mod small_keys;
 mod sorted;
 mod windows;
@@ -236,7 +237,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let input = self.implement(&definition, column.ty(), row)?;
         let Some(mut description) = self.names().step(&definition) else { return Ok(input) };
         if self.path != AccessPath::Timeline {
-            description += ", in the projection";
+            description +=
+                if let AccessPath::Set(_) = self.path { ", in the set" } else { ", in the projection" };
         }
         self.add(Operator::Step { description, input })
     }

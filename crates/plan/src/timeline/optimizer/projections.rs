@@ -45,7 +45,11 @@ pub fn requires(form: &Form, term: &Scalar, table: usize) -> bool {
 
 /// Whether the optimizer's access path cannot make a column from its own rows.
 pub fn is_foreign(o: &Optimizer<'_, '_>, column: ColumnId) -> bool {
-    matches!(o.path, AccessPath::Projection(table) if !is_native(o, column, table))
+    match o.path {
+        AccessPath::Timeline => false,
+        AccessPath::Projection(table) => !is_native(o, column, table),
+        AccessPath::Set(set) => !o.is_native_to_set(column, set),
+    }
 }
 
 /// Whether a table's projection has the rows that a column is made from. Its conditions may still be imported.
@@ -156,15 +160,16 @@ pub fn import<'a>(
     row: Row,
     plan: impl FnOnce(&mut Optimizer<'_, 'a>, Row) -> Planned<NodeId>,
 ) -> Planned<NodeId> {
-    let AccessPath::Projection(table) = o.path else { unreachable!("the timeline has every column") };
     // The first row of a key in the projection need not be its first in the timeline.
-    let row = match row {
-        Row::HEAD => *o.memo.table_rows.entry(table).or_insert_with(|| o.form.new_row_of(table)),
+    let row = match (row, o.path) {
+        (Row::HEAD, AccessPath::Projection(table)) => {
+            *o.memo.table_rows.entry(table).or_insert_with(|| o.form.new_row_of(table))
+        }
         _ => row,
     };
     let value = plan(&mut o.on(AccessPath::Timeline), row)?;
     let input = o.add(Operator::ToProjection(value))?;
-    let description = format!("move to the projection of {}", o.memo.scratch.schema.tables[table].name);
+    let description = format!("move to {}", name(o, o.path));
     o.add(Operator::Step { description, input })
 }
 
@@ -178,11 +183,15 @@ pub fn here_or_exported(o: &mut Optimizer<'_, '_>, column: ColumnId, row: Row) -
         && matches!(o.form.definition(column), Definition::AcrossKeys(window) if window.row == Row::HEAD);
     let may_gain = |table| may_gain || is_of_keys && o.memo.emitted.whole().leads_its_keys(table);
     let tables = o.memo.emitted.projections.keys().copied();
-    let tables = tables.filter(|&table| may_gain(table) && is_native(o, column, table)).map(Some);
-    o.cheapest([None].into_iter().chain(tables).collect(), |o, table| {
-        let Some(table) = table else { return o.native_column(column, row) };
-        let value = o.on(AccessPath::Projection(table)).column(column, row)?;
-        moved_back(o, table, Operator::ValueFromProjection(value))
+    let tables = tables.filter(|&table| may_gain(table) && is_native(o, column, table));
+    let paths = [o.path].into_iter().chain(tables.map(AccessPath::Projection));
+    o.cheapest(paths.chain(o.beside_sets(column)).collect(), |o, path| match path {
+        _ if path == o.path => o.native_column(column, row),
+        AccessPath::Timeline => import(o, row, |timeline, row| timeline.native_column(column, row)),
+        _ => {
+            let value = o.on(path).native_column(column, row)?;
+            moved_back(o, path, Operator::ValueFromProjection(value))
+        }
     })
 }
 
@@ -241,11 +250,22 @@ fn export(o: &mut Optimizer<'_, '_>, row: Row, terms: Vec<Scalar>, table: usize)
         true => (projection.value_at(row, &Scalar::all(terms))?, None),
         false => (projection.filter(Row::HEAD, &terms)?, Some(tags)),
     };
-    moved_back(o, table, Operator::FromProjection { flag, targets })
+    moved_back(o, AccessPath::Projection(table), Operator::FromProjection { flag, targets })
 }
 
-fn moved_back(o: &mut Optimizer<'_, '_>, table: usize, operator: Operator) -> Planned<NodeId> {
+fn moved_back(o: &mut Optimizer<'_, '_>, path: AccessPath, operator: Operator) -> Planned<NodeId> {
     let input = o.add(operator)?;
-    let description = format!("move from the projection of {}", o.memo.scratch.schema.tables[table].name);
+    let description = format!("move from {}", name(o, path));
     o.add(Operator::Step { description, input })
+}
+
+fn name(o: &Optimizer<'_, '_>, path: AccessPath) -> String {
+    let schema = o.memo.scratch.schema;
+    match path {
+        AccessPath::Timeline => unreachable!("the timeline has every column"),
+        AccessPath::Projection(table) => format!("the projection of {}", schema.tables[table].name),
+        AccessPath::Set(set) => {
+            format!("the stored set of {}", o.memo.emitted.sets[set].rows.set.describe(schema))
+        }
+    }
 }

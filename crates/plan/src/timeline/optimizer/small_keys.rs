@@ -48,6 +48,7 @@ impl Optimizer<'_, '_> {
         let is_here = |&row: &Row| match self.path {
             _ if self.form.is_of_any_key(row) => false,
             AccessPath::Timeline => true,
+            AccessPath::Set(_) => false,
             AccessPath::Projection(table) => self.form.is_of(row, table),
         };
         let Some(row) = select.only_row().filter(is_here) else { return false };

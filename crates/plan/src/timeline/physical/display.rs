@@ -50,6 +50,7 @@ impl Printer<'_> {
                 let text = self.operator(operator);
                 let path = match node.path {
                     AccessPath::Timeline => String::new(),
+                    AccessPath::Set(set) => format!(" [in set {set}]"),
                     AccessPath::Projection(table) => format!(" [in {}]", self.schema.tables[table].name),
                 };
                 let name = format!("%{}", self.lines.len());
@@ -98,6 +99,9 @@ impl Printer<'_> {
                 format!("gap to {} {direction:?} in {bits} bits", self.name(rows))
             }
             Operator::RangeScan(ref scan) => self.range(scan),
+            Operator::FirstFrom { sources, days, .. } => {
+                format!("first date of {} from day {}", self.name(sources), self.name(days))
+            }
             Operator::Band(ref band) => {
                 let [sources, value, low] = [band.sources, band.value, band.low].map(|node| self.name(node));
                 let differs = band.differs.map(|[a, b]| format!(" and {} <> {}", self.name(a), self.name(b)));

@@ -14,6 +14,7 @@ use trefoil_sql::{Scalar, Type};
 use trefoil_structures::{Stored, Way};
 
 use super::pairs::Choice;
+use super::sets::StoredSet;
 use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs, SMALL_KEY_ROWS};
 use crate::explain::Purpose;
 use crate::lower::Lowering;
@@ -40,6 +41,7 @@ pub struct Emitted {
     pub table_group: usize,
     /// By the number of the table whose rows they have.
     pub projections: BTreeMap<usize, Projection>,
+    pub sets: Vec<StoredSet>,
     pub parameters: Vec<Value>,
     /// The size of the circuit beyond which an operator gives up.
     pub max_operations: usize,
@@ -58,6 +60,7 @@ pub struct Emitted {
 impl Emitted {
     /// Nothing but the stored planes of a timeline, if the tables have one.
     pub fn new(lowering: &mut Lowering<'_>, table_group: usize) -> Option<Emitted> {
+        let sets = StoredSet::all(lowering, table_group);
         let Lowering { circuit, schema, sizes, .. } = lowering;
         let layout = &schema.table_groups[table_group].layout;
         let projection = |structure: &Structure| {
@@ -72,6 +75,7 @@ impl Emitted {
         Some(Emitted {
             table_group,
             projections,
+            sets,
             parameters,
             max_operations: usize::MAX,
             timelines,
@@ -97,6 +101,7 @@ impl Emitted {
     fn stored_at(&self, path: AccessPath) -> &dyn Stored {
         match path {
             AccessPath::Timeline => unreachable!("the timeline is no structure"),
+            AccessPath::Set(set) => &*self.sets[set].stored,
             AccessPath::Projection(table) => &*self.projections[&table].stored,
         }
     }
@@ -185,7 +190,16 @@ impl Emitter<'_, '_> {
                 if is_nullable { gap } else { gap.with_null(Wire::ZERO) }
             }
             Operator::RangeScan(ref scan) => super::sorted::range(self, path, scan)?,
+            Operator::FirstFrom { sources, date, days } => {
+                super::scan::first_from(self, path, [sources, date, days])?
+            }
             Operator::Band(ref band) => super::scan::band(self, path, band)?,
+            Operator::ToProjection(input) if let AccessPath::Set(set) = path => {
+                self.move_along(set, input, Way::forward)?
+            }
+            Operator::ValueFromProjection(input) if let AccessPath::Set(set) = self.nodes[input].path => {
+                self.move_along(set, input, Way::back)?
+            }
             Operator::ValueFromProjection(input) => {
                 let value = self.value(input)?;
                 self.widened(self.nodes[input].path, &value)
@@ -244,6 +258,9 @@ impl Emitter<'_, '_> {
     /// The keys and dates of an access path.
     pub fn timeline(&mut self, path: AccessPath) -> Rc<Timeline> {
         if !self.emitted.timelines.contains_key(&path) {
+            if let AccessPath::Set(set) = path {
+                self.rely_on_set(set);
+            }
             let layout = &self.lowering.schema.table_groups[self.emitted.table_group].layout;
             let stored = self.emitted.stored_at(path);
             let plane = |c: &mut Circuit, plane| stored.copy(c, plane);
@@ -345,7 +362,7 @@ impl Emitter<'_, '_> {
         match path {
             _ if self.lowering.sizes.table_groups[table_group].chunks == 0 => Wire::ZERO,
             AccessPath::Timeline => c.stored(table_group, plane, self.emitted.whole().keys.shape),
-            AccessPath::Projection(_) => {
+            AccessPath::Projection(_) | AccessPath::Set(_) => {
                 self.emitted.stored_at(path).copy(c, plane).expect("what a projection lacks is moved there")
             }
         }

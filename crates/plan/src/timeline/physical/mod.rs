@@ -11,6 +11,7 @@ mod in_order;
 mod pairs;
 mod relation;
 mod scan;
+mod sets;
 mod sorted;
 mod tie_breakers;
 mod window;
@@ -105,8 +106,14 @@ pub enum Operator {
         is_nullable: bool,
     },
     Band(BandScan),
+    /// The date of the key's first of `sources` that is at least so many `days` after the row, which are 1 or more.
+    FirstFrom {
+        sources: NodeId,
+        date: NodeId,
+        days: NodeId,
+    },
     RangeScan(RangeScan),
-    /// A value of the timeline, moved to the projection that is this node's access path.
+    /// A value of the timeline, moved to the projection or the set that is this node's access path.
     ToProjection(NodeId),
     /// A flag of a projection, moved to its rows in the timeline. If there are `targets`, it is
     /// set in one row of a key at most, and is spread to those rows of the key.
@@ -114,7 +121,7 @@ pub enum Operator {
         flag: NodeId,
         targets: Option<TagRange>,
     },
-    /// Any value of a projection, moved to its rows in the timeline.
+    /// Any value of a projection or a set, moved to its rows in the timeline.
     ValueFromProjection(NodeId),
     /// The value of `input`, whose gates `explain` shows as one step.
     Step {

@@ -205,6 +205,24 @@ pub fn gap(
     Ok(Value::exact(Type::Integer, gap).or_null(c, !has_neighbour))
 }
 
+/// See [`Operator::FirstFrom`](super::Operator::FirstFrom).
+pub fn first_from(
+    emitter: &mut Emitter<'_, '_>,
+    path: AccessPath,
+    [sources, date, days]: [NodeId; 3],
+) -> Planned<Value> {
+    let (sources, date, days) = (emitter.flag(sources)?, emitter.value(date)?, emitter.value(days)?);
+    let (timeline, first_date, c) =
+        (emitter.timeline(path), emitter.first_date(), &mut emitter.lowering.circuit);
+    let Some((1.., most)) = days.bounds(c) else { return Err(Obstacle::TooExpensive) };
+    let (own, later) = (date.number(c), days.number(c).within(c, 1, most).offset(-1));
+    let day = own.plus(c, &later);
+    let (is_found, first) =
+        timeline.first_after(c, sources, &day, most as u128 - 1, first_date).ok_or(Obstacle::TooExpensive)?;
+    let is_known = word::all(c, &[is_found, !date.null, !days.null]);
+    Ok(Value::exact(date.ty(), first.within(c, own.low, own.high)).with_null(!is_known))
+}
+
 /// See [`BandScan`].
 pub fn band(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &BandScan) -> Planned<Value> {
     let nodes: Vec<NodeId> =

@@ -19,6 +19,7 @@ mod drop_date_bound;
 pub mod enumerate_values;
 mod expand_least;
 mod extreme_within_bound;
+pub mod first_from_a_day;
 mod first_row_in_window;
 mod function_of_extreme;
 mod function_of_sum;
@@ -82,6 +83,7 @@ pub const BEFORE_A_SORT: &[&[&dyn Rule]] = &[
 /// The rules for a lookup with residual predicates. A stage is tried only if those before it give no plan.
 pub const FOR_RESIDUALS: &[&[&dyn Rule]] = &[
     &[&pick_each::PickEachSource],
+    &[&first_from_a_day::FirstFromADay],
     &[&value_in_band::ValueInBand::InTimeline],
     &[
         &decide_by_ranges::DecideByRanges,
