@@ -98,6 +98,20 @@ pub async fn run(profile: &Profile, sql: &str) -> Result<Forecast, QueryError> {
 
 /// As [`run`], for the snapshot with this number if there is one.
 pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Forecast, QueryError> {
+    forecast(profile, sql, pinned, true).await
+}
+
+/// As [`run_on`], once earlier queries have had the parties store every table that `sql` reads.
+pub async fn run_later(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result<Forecast, QueryError> {
+    forecast(profile, sql, pinned, false).await
+}
+
+async fn forecast(
+    profile: &Profile,
+    sql: &str,
+    pinned: Option<u64>,
+    counts_storing: bool,
+) -> Result<Forecast, QueryError> {
     let endpoint = &Endpoint::client(profile).map_err(Failure::from)?;
     let ask = |party| crate::persist::status_of(endpoint, party, STATUS_TIMEOUT);
     let statuses = try_join_all((0..PARTIES).map(ask)).await?;
@@ -115,7 +129,7 @@ pub async fn run_on(profile: &Profile, sql: &str, pinned: Option<u64>) -> Result
     let bits_left = permit.budget.map(|budget| budget.day_bits.saturating_sub(spent));
     let (sql, links) = (sql.to_owned(), profile.network.links);
     // Another engine gives its tables other names.
-    let stored = match may_read_stored(&sql) && !is_estimate && !researcher.is_empty() {
+    let stored = match counts_storing && may_read_stored(&sql) && !is_estimate && !researcher.is_empty() {
         true => Some(RetentionClient::new(profile)?.readable_tables(snapshot).await?),
         false => None,
     };

@@ -13,8 +13,8 @@ use trefoil_operators::{DataError, ResultLayout, Rows};
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{MAX_CLOCK_ERROR_S, Proof, Question};
 use trefoil_protocol::job::{Delivery, Outcome};
-pub use trefoil_protocol::query::Progress;
 use trefoil_protocol::query::{Ask, Confirmation, MAX_OUTAGE, Reading, Refusal, Request, odd_one_out};
+pub use trefoil_protocol::query::{Charge, Progress};
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
 use trefoil_records::SignedVotes;
 use trefoil_replies::{Admission, Offer, Reply};
@@ -347,7 +347,14 @@ async fn send_until_agreed(
             continue;
         }
         let votes = SignedVotes(offers.iter().map(|offer| offer.vote.clone()).collect());
+        let left = offers.iter().filter_map(|offer| offer.bits_left).min();
         let offer = agreed(offers)?;
+        if let Some(left) = left.filter(|_| offer.output.study.is_none() && earlier.is_none()) {
+            progress(Progress {
+                charge: Some(Charge { bits: offer.output.bits, left }),
+                ..Progress::default()
+            });
+        }
         submission.confirm(profile, &offer, votes);
         while !submission.said.iter().all(|said| said.has_admitted) {
             submission.hear(progress).await?;
@@ -813,6 +820,7 @@ mod tests {
             terms,
             time_s,
             engine,
+            bits_left: None,
             vote: trefoil_records::SignedVote::new(trefoil_records::RecordId([0; 32]), 0, &key),
         }
     }

@@ -1,6 +1,6 @@
 // A cohort's answer: how many patients each step leaves, and the strata of those who remain.
 
-import { card, h } from "./dom.js";
+import { card, h, problemBox, table } from "./dom.js";
 import { count, percent, shorten } from "./format.js";
 import { COLOURS, figure, plot, saveButton } from "./plots.js";
 import { chartCard, tableCard } from "./results.js";
@@ -37,29 +37,50 @@ function cautions(steps, strata, minCell) {
   const unlisted = strata.length > 0 ? steps.at(-1).patients - strata.reduce((sum, row) => sum + (countIn(row) ?? 0), 0) : 0;
   const isMasked = steps.some((step) => step.patients === null) || strata.some((row) => countIn(row) === null);
   return [
-    isMasked && `A count is masked if fewer than ${minCell} patients are in it, or just outside it. It may be large.`,
+    isMasked && `A count is masked if fewer than ${minCell} patients are in it, or just outside it. It may be large: if a rule removes so few, leave that rule out or widen it.`,
     unlisted > 0 && `Some strata are masked or left out, since fewer than ${minCell} patients are in them, or just outside them.`,
     [...drops, unlisted].some(isSmall) && `A difference between these counts is below ${minCell}. Check before you publish them.`,
   ].filter(Boolean);
 }
 
-/** The builder's query has a row for each step and stratum. That of an ATLAS definition has one, with a column for each step. */
+/** The builder's query has a row for each step. That of an ATLAS definition has one, with a column for each step. */
 const rowsOf = ({ columns, rows }, step) =>
   columns[0].name === "step" ? rows.filter((row) => row[0] !== null && Number(row[0]) === step) : rows.map((row) => [row[step]]);
 
-export function attritionCard(title, answer, labels, minCell, strata = []) {
-  const steps = labels.map((label, step) => ({ label, patients: countIn(rowsOf(answer, step)[0]) }));
+/** The label and the count of each step. */
+export const stepsIn = (answer, labels) => labels.map((label, step) => ({ label, patients: countIn(rowsOf(answer, step)[0]) }));
+
+export function attritionCard(title, steps, minCell, strata = []) {
   const [chart, notes] = [figure((width) => drawSteps(steps, minCell, width)), cautions(steps, strata, minCell)];
   return card(title, saveButton("attrition.svg", chart), chart, notes.length > 0 && h("div.footer", {}, notes.join(" ")));
 }
 
-export function cohortCards(answer, labels, minCell, definitions) {
+/** Some `runs` side by side, the newest first. An earlier run's step is named only where it was another. */
+export function runsCard(runs) {
+  const [now] = runs;
+  const cell = ({ steps }, at) => {
+    const { label, patients } = steps[at] ?? {};
+    return h("td.number", {}, label && [patients === null ? "masked" : count(patients), label !== now.steps[at]?.label && h("small", {}, label)]);
+  };
+  const title = ({ snapshot }, age) => [["Now", "Before"][age] ?? `${age} runs ago`, snapshot !== now.snapshot && `, on snapshot ${snapshot}`];
+  const row = (_, at) => [h("td.text", {}, now.steps[at]?.label), runs.map((run) => cell(run, at))];
+  const rows = Array.from({ length: Math.max(...runs.map((run) => run.steps.length)) }, row);
+  const head = [h("th", {}, "Step"), runs.map((run, age) => h("th.number", {}, title(run, age)))];
+  return runs.length > 1 && card("Beside earlier runs", null, h("div.scroll.runs", {}, table(head, rows)));
+}
+
+/** `strata` is the answer or the problem of their query, if it has ended. */
+export function cohortCards(answer, labels, minCell, definitions, strata, runs = []) {
   // A band's label begins with its number only so that the rows sort.
   const label = (value, at) => (value && definitions[at]?.cuts?.length > 0 ? value.replace(/^\d: /, "") : value);
-  const strata = definitions.length > 0 ? rowsOf(answer, labels.length).map((row) => row.slice(2).map(label)) : [];
+  const rows = strata?.rows?.map((row) => row.map(label));
+  const addUp = rows && strata.stats.snapshot === answer.stats.snapshot;
   return [
-    attritionCard("Attrition", answer, labels, minCell, strata),
-    chartCard("Strata", { columns: answer.columns.slice(2), rows: strata, suppression: answer.suppression }),
+    attritionCard("Attrition", stepsIn(answer, labels), minCell, addUp ? rows : []),
+    runs.length > 0 && runsCard(runs),
+    rows && !addUp && h("p.notice", {}, "New data came between the steps and the strata. Run again to have both on one snapshot."),
+    rows ? chartCard("Strata", { ...strata, rows }) : strata && card("Strata", null, problemBox(strata)),
     tableCard(answer),
+    rows && tableCard(strata, "Counts by stratum"),
   ];
 }

@@ -5,6 +5,10 @@ import { card, h, iconButton } from "./dom.js";
 import { adder, filterLines, line, listField, names, picker, remover, usable, words } from "./filters.js";
 import { definitionTab } from "./definition.js";
 
+const CUTS = { pattern: String.raw`[\s,]*(-?\d{1,9}\s*(,[\s,]*|$))*`, "data-expected": "the first number of each band, as in 18, 45, 65" };
+/** A slip stays as it was typed, so that the field still shows it when the form is drawn again. */
+const cutOf = (text) => (/^-?\d+$/.test(text) ? Number(text) : text);
+
 function entryCard(form, cohort) {
   const { dated, table } = form.schema;
   const dropStrata = () => (cohort.strata = cohort.strata.filter((stratum) => stratum.table !== cohort.entry.table));
@@ -77,7 +81,7 @@ function strataCard(form, { entry, or, strata }) {
     return line(
       index === 0 ? "by" : "and",
       picker(form, "Stratum", possible.map((it) => [it, it.label]), chosen, (it) => (strata[index] = it.stratum)),
-      chosen.isNumber && [words("cut at"), listField(form, "Cuts", stratum, "cuts", "no bands", Number)],
+      chosen.isNumber && [words("cut at"), listField(form, "Cuts", stratum, "cuts", "no bands", cutOf, CUTS)],
       remover(form, "Remove this stratum", strata, stratum),
     );
   };

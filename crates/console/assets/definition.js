@@ -1,11 +1,13 @@
 // The tab of a cohort's definition, the builder's or ATLAS's: it is run for its attrition, or saved under a name.
 
 import * as api from "./api.js";
-import { cohortCards } from "./attrition.js";
+import { cohortCards, stepsIn } from "./attrition.js";
 import { button, card, h, iconButton, problemBox, show } from "./dom.js";
 import { createForm } from "./form.js";
 import { createRunner } from "./runner.js";
 import { highlight } from "./sql.js";
+
+const KEPT_RUNS = 4;
 
 /** With no `query`, the table is dropped. */
 async function save(app, name, query, form) {
@@ -27,11 +29,23 @@ export function savedCard(app, title, tables, tools) {
 }
 
 export function definitionTab(app, tab, { draw, advice, ...options }) {
-  const cards = (answer, { steps, definition }) => cohortCards(answer, steps, app.network.minCell, definition.strata ?? []);
-  const conduct = async (order, ask, display) => display(cards(await ask(order), order));
-  const runner = createRunner(app, { conduct, placeholder: h("p.empty", {}, advice) });
-  const [name, outcome, sql] = [h("input", { "aria-label": "Cohort's name", placeholder: "Name this cohort" }), h("span.words"), h("pre.code")];
-  const sqlCard = card("Its SQL", button("Open in the editor", () => app.open("sql", sql.textContent)), sql);
+  let runs = [];
+  /** The strata are asked whatever becomes of the steps, or the parties would learn from that which was withheld. */
+  async function conduct(order, ask, display, signal) {
+    const { sql, strata, steps, definition, cohort } = order;
+    const ending = (...given) => ask(...given).catch((problem) => (signal.aborted ? Promise.reject(problem) : problem));
+    const answer = await ending({ sql, cohort }, strata && "Steps");
+    const groups = strata && (await ending({ sql: strata, cohort }, "Strata"));
+    if (!answer.rows) throw answer;
+    const { snapshot } = answer.stats;
+    const earlier = runs.filter((run) => run.sql !== sql || run.snapshot !== snapshot);
+    runs = [{ sql, snapshot, steps: stepsIn(answer, steps) }, ...earlier].slice(0, KEPT_RUNS);
+    display(cohortCards(answer, steps, app.network.minCell, definition.strata ?? [], groups, runs));
+  }
+  const queriesOf = (order) => [order.sql, order.strata].filter(Boolean).map((sql) => ({ sql }));
+  const runner = createRunner(app, { conduct, queriesOf, placeholder: h("p.empty", {}, advice) });
+  const [name, outcome, sqlCards] = [h("input", { "aria-label": "Cohort's name", placeholder: "Name this cohort" }), h("span.words"), h("div.cards")];
+  const sqlCard = (title, sql) => sql && card(title, button("Open in the editor", () => app.open("sql", sql)), h("pre.code", {}, highlight(sql)));
 
   const keep = button("Save", async () => {
     const [chosen, order] = [name.value.trim(), await form.settled().catch(() => null)];
@@ -54,8 +68,7 @@ export function definitionTab(app, tab, { draw, advice, ...options }) {
     ...options,
     draw: (...given) => [draw(...given), savedCard(app, "Saved cohorts", app.cohorts(), button("New", () => load(options.blank), "link"))],
     prepare(query, definition) {
-      sqlCard.hidden = !query;
-      show(sql, query && highlight(query.sql));
+      show(sqlCards, sqlCard("Its SQL", query?.sql), sqlCard("The SQL of its strata", query?.strata));
       if (query?.members !== lastMembers) show(outcome);
       lastMembers = query?.members;
       return query && { ...query, definition, cohort: tab === "cohort" ? definition : null };
@@ -64,5 +77,5 @@ export function definitionTab(app, tab, { draw, advice, ...options }) {
   let lastMembers;
   form.redraw();
   const top = h("section.card.flush", {}, runner.bar, h("div.bar.saving", {}, name, keep, outcome));
-  return { elements: [form.element, h("div.work", {}, top, runner.output, sqlCard)], load, update: form.redraw };
+  return { elements: [form.element, h("div.work", {}, top, runner.output, sqlCards)], load, update: form.redraw };
 }

@@ -47,19 +47,20 @@ export function remover(form, label, list, item) {
   });
 }
 
-/** A number at `owner[field]`. An empty field is `null`. */
+/** A number at `owner[field]`. An empty field is `null`, and is allowed only if its placeholder says what that means. */
 export function numberField(form, label, owner, field, attributes = {}) {
   const oninput = ({ target }) => {
-    // A browser gives no value for "3-" either, and that must be refused rather than mean "any".
-    owner[field] = target.validity.badInput ? "no number" : target.value === "" ? null : Number(target.value);
+    owner[field] = target.value === "" ? null : Number(target.value);
     form.changed();
   };
-  return h("input.short", { type: "number", "aria-label": label, value: owner[field], min: -32767, max: 32767, placeholder: "any", oninput, ...attributes });
+  const given = { min: -32767, max: 32767, placeholder: "any", ...attributes };
+  const expected = `${given.step ? "a number" : "a whole number"} from ${given.min} to ${given.max}`;
+  return h("input.short", { type: "number", "aria-label": label, value: owner[field], required: !given.placeholder, "data-expected": expected, oninput, ...given });
 }
 
 export function textField(form, label, owner, field, attributes = {}) {
   const oninput = ({ target }) => {
-    owner[field] = target.validity.badInput ? "unfinished" : target.value;
+    owner[field] = target.value;
     form.changed();
   };
   return h("input.wide", { "aria-label": label, value: owner[field], oninput, onblur: (event) => event.target.validity.badInput && oninput(event), ...attributes });
@@ -74,12 +75,12 @@ export function checkbox(form, label, owner, field) {
 }
 
 /** Values with commas between them, at `owner[field]`. */
-export function listField(form, label, owner, field, placeholder, parse = String) {
+export function listField(form, label, owner, field, placeholder, parse = String, attributes = {}) {
   const oninput = ({ target }) => {
     owner[field] = listValues(target.value).map(parse);
     form.changed();
   };
-  return h("input.wide", { "aria-label": label, value: listText(owner[field]), placeholder, title: placeholder, oninput });
+  return h("input.wide", { "aria-label": label, value: listText(owner[field]), placeholder, title: placeholder, oninput, ...attributes });
 }
 
 function testsFor({ kind, values, isNullable, hasHierarchy }) {

@@ -3,6 +3,9 @@
 import * as api from "./api.js";
 import { h, show } from "./dom.js";
 
+/** A field's label, after that of the rule or the covariate that it is in. */
+const nameOf = (field) => [field.closest("[role=group]"), field].filter(Boolean).map((it) => it.getAttribute("aria-label")).join(", ");
+
 /**
  * The definition is kept under `id` for as long as the tab is open, and sent to the path `id`. `draw(form, definition)`
  * gives its fields. `prepare(reply, definition)` gives the `runner` its order; `reply` is `null` if there is no SQL.
@@ -14,6 +17,8 @@ export function createForm(app, id, runner, { blank, draw, prepare, isBlank = ()
   /** Gives the order for the definition as it is now, if that stands for one. */
   async function settled(signal) {
     const now = structuredClone(definition);
+    const slip = element.querySelector("input:invalid");
+    if (slip) throw { message: `${nameOf(slip)}: give ${slip.dataset.expected}.` };
     return prepare(isBlank(now) ? null : await api.post(id, now, signal), now);
   }
   const translate = api.latest(100, (signal) =>

@@ -1,9 +1,9 @@
 // Runs a comparison step by step, and shows its report, which can be saved as one file.
 
 import * as api from "./api.js";
-import { attritionCard } from "./attrition.js";
+import { attritionCard, stepsIn } from "./attrition.js";
 import { balanceCard, baselineCard } from "./baseline.js";
-import { footer } from "./cells.js";
+import { byArm, footer } from "./cells.js";
 import { button, card, download, h, problemBox } from "./dom.js";
 import { bytes, duration, plural } from "./format.js";
 import { curvesCard, incidenceCard, ratiosCard } from "./outcomes.js";
@@ -15,6 +15,7 @@ export const ADJUSTMENTS = {
   weights: "inverse probability weights",
   matching: "1:1 matching on a propensity score",
 };
+const COMPARED = "Compared: entered this cohort first, and has a day at risk";
 const TITLES = {
   patients: "The table of the patients",
   baseline: "Table 1",
@@ -99,8 +100,12 @@ function findings(network, { definition, variables }, steps) {
   const answers = Object.fromEntries(steps.map(({ id, answer }) => [id, answer]));
   const models = [["Unadjusted", answers.crude], ["Adjusted", answers.adjusted]].filter(([, answer]) => answer);
   const ratios = ({ answer }) => answer === models.at(-1)[1] && ratiosCard("Hazard ratios", models, variables, names);
+  const compared = (arm) => {
+    const patients = answers.baseline && byArm(answers.baseline)[arm].patients;
+    return answers.baseline ? [{ label: COMPARED, patients: Number.isNaN(patients) ? null : patients }] : [];
+  };
   const cards = {
-    attrition: ({ title, answer, labels }) => attritionCard(title, answer, labels, network.minCell),
+    attrition: ({ title, answer, labels, arm }) => attritionCard(title, [...stepsIn(answer, labels), ...compared(arm)], network.minCell),
     baseline: ({ title, answer }) => baselineCard(title, answer, variables, names),
     incidence: ({ title, answer }) => incidenceCard(title, answer, names),
     curves: ({ title, answer }) => curvesCard(title, answer, answers.logRank, names, network.minCell),
@@ -113,9 +118,9 @@ function findings(network, { definition, variables }, steps) {
 
 /** A cohort that was saved from a form has its attrition asked too. */
 function stepsOf(views, { definition, steps }) {
-  const attrition = (name) => {
+  const attrition = (name, arm) => {
     const form = views.find((view) => view.name === name)?.form;
-    return form?.steps ? { id: "attrition", title: `Attrition of ${name}`, sql: form.sql, labels: form.steps } : [];
+    return form?.steps ? { id: "attrition", title: `Attrition of ${name}`, sql: form.sql, labels: form.steps, arm } : [];
   };
   const own = (step) => {
     const [name, digest] = step.table ?? [];
@@ -127,6 +132,15 @@ function stepsOf(views, { definition, steps }) {
     return { ...step, title: TITLES[step.id], makes, isKept, replaces: !isKept && !hasOwnScores && earlier };
   };
   return [...[definition.target, definition.comparator].flatMap(attrition), ...steps.map(own)];
+}
+
+const isDue = (network, step) => !step.isKept && (network.mayFit || !step.needsStudy);
+
+/** The texts whose costs add up to a comparison's. Each begins with the tables that earlier steps will have made. */
+export function queriesOf(network, protocol) {
+  const due = stepsOf(network.views, protocol).filter((step) => isDue(network, step));
+  const before = (at) => due.slice(0, at).filter((step) => step.table).map((step) => step.sql);
+  return due.map((step, at) => ({ sql: [...before(at), step.sql].join(";\n"), isLater: before(at).length > 0 }));
 }
 
 function mayReplace({ name, form }) {
@@ -167,7 +181,7 @@ export async function conductStudy(app, { definition }, ask, display, signal) {
     const report = h("div.report", {}, parts, isWhole && methodsCard(protocol, steps));
     display(report);
   };
-  const due = carryOver(steps.filter((step) => !step.isKept && (network.mayFit || !step.needsStudy)), steps);
+  const due = carryOver(steps.filter((step) => isDue(network, step)), steps);
   for (const [index, step] of due.entries()) {
     draw(false);
     try {

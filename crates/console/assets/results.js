@@ -6,7 +6,7 @@ import { bytes, count, duration, plural } from "./format.js";
 import { COLOURS, figure, saveButton } from "./plots.js";
 import { drawChart } from "./series.js";
 
-export function tableCard(answer) {
+export function tableCard(answer, title = "Answer") {
   const { number, columns, rows, stats, seconds } = answer;
   const cell = (value, at) => (value === null ? h(`td.null.${columns[at].kind}`, {}, answer.hasMasked ? "masked or NULL" : "NULL") : h(`td.${columns[at].kind}`, {}, value));
   const cells = table(columns.map(({ name, kind }) => h(`th.${kind}`, {}, name)), rows.map((row) => row.map(cell)));
@@ -26,7 +26,7 @@ export function tableCard(answer) {
       (problem) => show(footer, problemBox(problem)),
     );
   const exports = ["CSV", "JSON", "Parquet"].map((name) => button(name, save(name.toLowerCase())));
-  return card("Answer", exports, h("div.scroll.answer", {}, cells), footer);
+  return card(title, exports, h("div.scroll.answer", {}, cells), footer);
 }
 
 /** A chart of one numeric column by another column, and perhaps by a third. `null` if there is none to draw. */

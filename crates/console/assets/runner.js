@@ -4,6 +4,9 @@ import * as api from "./api.js";
 import { button, h, problemBox, show, table } from "./dom.js";
 import { bytes, count, duration } from "./format.js";
 
+/** A budget of so many bits is never used up. */
+const BOUNDLESS_BITS = 2 ** 48;
+
 function planTable({ operators, stored_rows }) {
   const row = ({ depth, description, gates, round }) => [
     h("td.step", {}, "  ".repeat(depth) + description),
@@ -14,12 +17,17 @@ function planTable({ operators, stored_rows }) {
   return h("div.scroll", {}, table(head, operators.map(row)));
 }
 
-function costLine({ seconds, plan }, togglePlan) {
-  const sorts = plan.operators.some((operator) => operator.sort?.is_large);
+/** The cost of an order's queries, as far as they are planned. */
+function costLine(forecasts, isWhole, togglePlan) {
+  const total = (of) => forecasts.reduce((sum, forecast) => sum + of(forecast), 0);
+  const sorts = forecasts.some(({ plan }) => plan.operators.some((operator) => operator.sort?.is_large));
+  const [bits, { bitsLeft }] = [total((it) => it.plan.output_bits), forecasts[0]];
+  const left = bitsLeft < BOUNDLESS_BITS ? ` of the ${count(bitsLeft)} left for 24 hours` : "";
   return [
-    h("span", {}, "About ", h("b", {}, duration(seconds))),
-    h("span", {}, h("b", {}, bytes(plan.bytes_sent)), " from each party"),
-    h("span", {}, h("b", {}, count(plan.rounds)), " rounds"),
+    h("span", {}, isWhole ? "About " : "At least ", h("b", {}, duration(total((it) => it.seconds)))),
+    h("span", {}, h("b", {}, bytes(total((it) => it.plan.bytes_sent))), " from each party"),
+    h("span", {}, h("b", {}, count(total((it) => it.plan.rounds))), " rounds"),
+    bitsLeft !== null && h(bits > bitsLeft ? "span.tag.warning" : "span", {}, h("b", {}, count(bits)), ` bits${left}`),
     h(`span.tag.${sorts ? "warning" : "good"}`, {}, sorts ? "has to sort" : "scans only"),
     button("Plan", togglePlan, "link"),
   ];
@@ -33,11 +41,13 @@ function progressLine({ done, total, step }, seconds) {
 
 /**
  * An order is `{sql}`, perhaps with its own `snapshot`, and whatever else `cards(answer, order)` needs to show its answer.
- * An order of several steps is run by `conduct(order, ask, display, signal)` instead. `mark(span)` shows the place of an error.
+ * An order of several steps is run by `conduct(order, ask, display, signal)` instead, and `queriesOf(order)` lists them for the estimate.
+ * `mark(span)` shows the place of an error.
  */
-export function createRunner(app, { cards, conduct, mark = () => {}, placeholder, costOf }) {
+export function createRunner(app, { cards, conduct, mark = () => {}, placeholder, queriesOf = ({ sql }) => [{ sql }] }) {
   conduct ??= async (order, ask, display) => display(cards(await ask(order), order));
-  const go = button("Run", () => (running ? running.abort() : run()), "primary");
+  // The second click of a double click would undo the first.
+  const go = button("Run", ({ detail: clicks }) => clicks > 1 || (running ? running.abort() : run()), "primary");
   const [cost, progress] = [h("div.facts.cost"), h("div.facts", { role: "status", hidden: true })];
   const [fault, plan] = [h("div"), h("div.plan", { hidden: true })];
   const bar = h("div", {}, h("div.bar", {}, go, cost, progress), fault, plan);
@@ -56,10 +66,14 @@ export function createRunner(app, { cards, conduct, mark = () => {}, placeholder
   const estimate = api.latest(350, async (signal) => {
     if (!order) return;
     try {
-      const forecast = await api.post("plan", { sql: order.sql, snapshot: order.snapshot ?? app.snapshot() }, signal);
-      show(cost, forecast && [costOf, costLine(forecast, () => (plan.hidden = !plan.hidden))]);
-      show(plan, forecast && planTable(forecast.plan));
-      show(fault);
+      const [queries, snapshot, forecasts] = [queriesOf(order), order.snapshot ?? app.snapshot(), []];
+      for (const query of queries) {
+        const forecast = await api.post("plan", { ...query, snapshot }, signal);
+        if (forecast) forecasts.push(forecast);
+        show(cost, forecasts.length > 0 && costLine(forecasts, query === queries.at(-1), () => (plan.hidden = !plan.hidden)));
+        show(plan, forecasts.map((it) => planTable(it.plan)));
+        show(fault);
+      }
     } catch (problem) {
       if (!signal.aborted) complain(problem);
     }
@@ -116,6 +130,7 @@ export function createRunner(app, { cards, conduct, mark = () => {}, placeholder
     dimIfStale();
     setRunning(null);
     app.refresh();
+    estimate();
   }
 
   return { bar, output, suspend, prepare, run };

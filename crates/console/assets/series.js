@@ -41,6 +41,24 @@ function obstacle(points, names, isLine) {
   return !isLine && points.length > MOST_BARS && "There are too many rows for a bar chart.";
 }
 
+/**
+ * The values of a `field`, in the order that the points of each `other` value have them. A value that the first of those
+ * lack, because its group was small, goes between its neighbours and not to the end.
+ */
+function inOrder(points, field, other, valueOf) {
+  const lists = [...Map.groupBy(points, (it) => it[other]).values()].map((list) => [...new Set(list.map((it) => it[field]))]);
+  const ascends = (list) => list.every((it, at) => at === 0 || it === "NULL" || valueOf(list[at - 1]) < valueOf(it));
+  const merged = [];
+  for (const list of lists) {
+    list.forEach((it, at) => {
+      const next = list.slice(at).find((later) => merged.includes(later));
+      if (next !== it) merged.splice(next === undefined ? merged.length : merged.indexOf(next), 0, it);
+    });
+  }
+  const place = (it) => (it === "NULL" ? Infinity : valueOf(it));
+  return valueOf && lists.length > 1 && lists.every(ascends) ? merged.sort((a, b) => place(a) - place(b)) : merged;
+}
+
 /** `axes` has the numbers of the columns `x`, `y` and `series`. The last is -1 for none. */
 export function drawChart(columns, rows, axes, mayLackRows = false, width = USUAL_WIDTH) {
   const text = (row, at) => (at < 0 ? "" : (row[at] ?? "NULL"));
@@ -49,11 +67,12 @@ export function drawChart(columns, rows, axes, mayLackRows = false, width = USUA
     return { x: text(row, axes.x), hasKey: row[axes.x] !== null, series: text(row, axes.series), y: Number(exact ?? NaN), exact };
   });
   const points = all.filter((it) => it.exact !== null);
-  const [names, places] = ["series", "x"].map((field) => [...new Set(points.map((it) => it[field]))]);
   // A timestamp has no zone. In the browser's, one that the clocks skip would be drawn after later ones.
   const instant = (date) => Date.parse(date.includes(" ") ? `${date.replace(" ", "T")}Z` : date);
   const { kind } = columns[axes.x];
   const valueOf = { number: Number, date: instant }[kind];
+  const names = inOrder(points, "series", "x", columns[axes.series]?.kind === "number" && Number);
+  const places = inOrder(points, "x", "series", valueOf);
   const keys = [...new Set(rows.map((row) => row[axes.x]))].filter((key) => key !== null);
   const areApart = valueOf && new Set(keys.map(valueOf).filter(Number.isFinite)).size === keys.length;
   const isLine = areApart && places.length > 12 && !places.includes("NULL");

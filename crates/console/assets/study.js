@@ -5,7 +5,7 @@ import { savedCard } from "./definition.js";
 import { card, h } from "./dom.js";
 import { adder, checkbox, filterLines, line, names, numberField, picker, remover, textField, usable, words } from "./filters.js";
 import { createForm } from "./form.js";
-import { ADJUSTMENTS, conductStudy, studyNotice } from "./report.js";
+import { ADJUSTMENTS, conductStudy, queriesOf, studyNotice } from "./report.js";
 import { createRunner } from "./runner.js";
 
 const YEAR_BEFORE = { from: -365, to: -1 };
@@ -59,7 +59,7 @@ function followUpCard(app, form, study) {
   return card(
     "Follow-up",
     adder(form, "censoring event", study.censors, () => eventsIn(likely)),
-    line("for", numberField(form, "Days", study, "days", { min: 1, placeholder: "" }), words("days, and not past"), textField(form, "Last day", study, "last_day", { type: "date" })),
+    line("for", numberField(form, "Days", study, "days", { min: 1, placeholder: "" }), words("days, and not past"), textField(form, "Last day", study, "last_day", { type: "date", "data-expected": "a whole date, or none" })),
     hasExit && line(null, checkbox(form, "until the patient leaves the cohort", study, "ends_at_exit")),
     occurrences(app, form, study.censors, "Censoring", () => "until"),
     line("curves", words("at"), numberField(form, "Points", study, "points", { min: 1, max: 60, placeholder: "" }), words("evenly spaced days")),
@@ -112,11 +112,9 @@ export function studyTab(app) {
   const advice = h("p.empty", {}, "Choose two cohorts and an outcome. Run gives Table 1, incidence, survival curves and hazard ratios.");
   const runner = createRunner(app, {
     conduct: (...given) => conductStudy(app, ...given),
+    queriesOf: (order) => queriesOf(app.network, order),
     placeholder: [!app.network.mayFit && studyNotice(), advice],
-    costOf: app.network.mayFit ? "The table of the patients:" : "Table 1:",
   });
-  // A table that is not kept in shares costs nothing until it is read.
-  const upToFirstCost = ([table, baseline]) => (app.network.mayFit ? table.sql : `${table.sql};\n${baseline.sql}`);
   const follow = { days: 365, last_day: "", ends_at_exit: true, censors: [], points: 6 };
   const analysis = { covariates: [], adjustment: { by: "terms", caliper: 0.01 }, name: "analytic", max_rows: 4096 };
   const form = createForm(app, "study", runner, {
@@ -128,7 +126,7 @@ export function studyTab(app) {
       [adjustmentCard, tableCard].map((part) => part(app, form, study)),
       savedCard(app, "Saved comparisons", app.network.views.filter((view) => view.form?.tab === "study")),
     ],
-    prepare: (protocol, definition) => protocol && { ...protocol, sql: upToFirstCost(protocol.steps), definition },
+    prepare: (protocol, definition) => protocol && { ...protocol, definition },
   });
   form.redraw();
   return { elements: [form.element, h("div.work", {}, h("section.card.flush", {}, runner.bar), runner.output)], load: form.load, update: form.redraw };

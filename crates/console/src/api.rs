@@ -32,9 +32,13 @@ pub struct Api {
 }
 
 #[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
 struct Draft {
     sql: String,
     snapshot: Option<u64>,
+    /// Whether earlier steps will have stored the tables that it reads.
+    #[serde(default)]
+    is_later: bool,
 }
 
 impl Api {
@@ -80,7 +84,7 @@ impl Api {
     }
 
     /// The query's cost, or what is wrong with it. Its text does not leave this machine.
-    async fn plan(self: Arc<Self>, Draft { sql, snapshot }: Draft) -> Result<Value, Problem> {
+    async fn plan(self: Arc<Self>, Draft { sql, snapshot, is_later }: Draft) -> Result<Value, Problem> {
         // A request that is dropped while it waits costs nothing. One that has begun keeps its turn to the end.
         let turn = self.planning.clone().lock_owned().await;
         let planned = tokio::spawn(async move {
@@ -88,7 +92,11 @@ impl Api {
             let Some(last) = self.up_to_last_query(&sql, snapshot, Effect::Rehearsal, drop).await? else {
                 return Ok(None);
             };
-            let forecast = explain::run_on(&self.network.profile, &last.whole.sql, last.whole.snapshot).await;
+            let (profile, whole) = (&self.network.profile, &last.whole);
+            let forecast = match is_later {
+                true => explain::run_later(profile, &whole.sql, whole.snapshot).await,
+                false => explain::run_on(profile, &whole.sql, whole.snapshot).await,
+            };
             forecast.map(Some).map_err(|error| last.problem(error))
         });
         let forecast =
@@ -96,7 +104,7 @@ impl Api {
         let Some(forecast) = forecast else { return Ok(Value::Null) };
         let Links { delay_ms, bandwidth_mbit } = Links::default();
         let seconds = forecast.explanation.expected_seconds(forecast.cores, delay_ms, bandwidth_mbit);
-        Ok(json!({"seconds": seconds, "plan": forecast.explanation}))
+        Ok(json!({"seconds": seconds, "plan": forecast.explanation, "bitsLeft": forecast.bits_left}))
     }
 }
 

@@ -148,6 +148,56 @@ fn postgresql_ignores_the_order_of_a_grouping_key_that_it_takes_for_constant() {
     assert!(database.postgres.run(&direct).unwrap().unwrap().difference(&sorted, true).is_some());
 }
 
+/// PostgreSQL has no `ARG_MIN`, and sorts an array for it. Of rows that tie, the least value counts.
+#[test]
+fn a_value_that_is_picked_from_a_group_is_postgresql_s() {
+    let mut database = Database::new().unwrap();
+    let mut choices = trefoil_judge::Choices::random(1);
+    let columns: [&[&str]; 5] = [
+        &["1", "2", "3", "4", "5", "6", "NULL"],
+        &["0", "1", "-2", "NULL"],
+        &["'a'", "'B'", "''", "NULL"],
+        &["DATE '2020-01-01'", "DATE '2021-03-01'", "DATE '1999-01-01'", "NULL"],
+        &["0.50", "1.25", "NULL"],
+    ];
+    let rows = Vec::from_iter(
+        (0..40).map(|_| format!("({})", columns.map(|it| it[choices.below(it.len())]).join(", "))),
+    );
+    database.run("CREATE TABLE t (k INT, n SMALLINT, s VARCHAR(2), d DATE, x DECIMAL(4, 2))").unwrap();
+    database.run(&format!("INSERT INTO t VALUES {}, (7, NULL, NULL, NULL, NULL)", rows.join(", "))).unwrap();
+    let shapes = [
+        "SELECT k, PICK, COUNT(*) FROM t GROUP BY k ORDER BY k",
+        "SELECT PICK FROM t",
+        "SELECT PICK FROM t WHERE k > 9",
+        "SELECT k, s, PICK FROM t GROUP BY k, s ORDER BY k, s",
+        "SELECT o, (SELECT PICK FROM t WHERE k = o) FROM (SELECT DISTINCT k + 1 AS o FROM t) u ORDER BY o",
+    ];
+    let values = ["n", "s", "d", "x", "n > 0", "6 / n"];
+    for (shape, value) in shapes.iter().flat_map(|shape| values.map(|value| (shape, value))) {
+        let filter = if value.contains('/') || choices.below(2) == 0 { "n <> 0" } else { "TRUE" };
+        let (measure, (name, order)) =
+            (values[choices.below(4)], [("MIN", "ASC"), ("MAX", "DESC")][choices.below(2)]);
+        let mode = format!("MODE() WITHIN GROUP (ORDER BY {value} {order}) FILTER (WHERE {filter})");
+        database.judged(&shape.replace("PICK", &mode)).unwrap();
+
+        let ours = shape.replace("PICK", &format!("ARG_{name}({value}, {measure}) FILTER (WHERE {filter})"));
+        let known = format!("CASE WHEN {filter} THEN ({value}) IS NOT NULL AND {measure} IS NOT NULL END");
+        let theirs =
+            format!("(ARRAY_AGG({value} ORDER BY {measure} {order}, {value}) FILTER (WHERE {known}))[1]");
+        let answer = database.postgres.run(&shape.replace("PICK", &theirs)).unwrap().unwrap();
+        assert_eq!(answer.difference(&database.query(&ours).unwrap().rows, true), None, "{ours}");
+    }
+    for refused in [
+        "SELECT MODE() WITHIN GROUP (ORDER BY n) FROM t GROUP BY ROLLUP (k)",
+        "SELECT MODE(n) FROM t",
+        "SELECT MODE(k) WITHIN GROUP (ORDER BY n) FROM t",
+        "SELECT ARG_MIN(n, d) OVER () FROM t",
+        "SELECT ARG_MIN(n) FROM t",
+    ] {
+        database.judged(refused).unwrap_err();
+    }
+}
+
 macro_rules! files {
     ($($name:ident),*) => {$(
         #[test]
@@ -161,6 +211,28 @@ macro_rules! files {
 }
 
 files!(
-    corners, front_end, functions, order, types, aggregates, dates, errors, joins, misread, names, numbers,
-    public, real, rejected, rules, sets, slips, unreached, subqueries, text, windows, everyday
+    corners,
+    front_end,
+    functions,
+    order,
+    types,
+    aggregates,
+    dates,
+    errors,
+    joins,
+    misread,
+    names,
+    numbers,
+    public,
+    real,
+    rejected,
+    rules,
+    sets,
+    slips,
+    unreached,
+    subqueries,
+    text,
+    windows,
+    everyday,
+    padding_and_intervals
 );

@@ -72,6 +72,13 @@ impl Faults {
         self.raised.is_empty()
     }
 
+    /// Gives the faults that have one of the `old` messages the `new` one.
+    pub fn rename<'m>(&mut self, old: impl Iterator<Item = &'m str>, new: &str) {
+        for (shape, wires) in Vec::from_iter(old.filter_map(|it| self.raised.remove(it)).flatten()) {
+            wires.into_iter().for_each(|rows| self.raise(shape, rows, new));
+        }
+    }
+
     /// The same faults under one message, which does not say which of them was raised. It lists the `likeliest` first.
     /// A false bound keeps its own.
     pub fn merged(mut self, likeliest: &str) -> Faults {
@@ -80,8 +87,7 @@ impl Faults {
         messages.sort_by_key(|message| *message != likeliest);
         let (mut message, mut merged) = (messages.join("\nor else: "), Faults::default());
         if messages.len() > 1 {
-            message
-                .insert_str(0, "the query has failed for one of these reasons, and nobody is told which:\n");
+            message.insert_str(0, "probably ");
         }
         for (&shape, wires) in self.raised.values().flatten() {
             wires.iter().for_each(|&rows| merged.raise(shape, rows, &message));

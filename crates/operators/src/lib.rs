@@ -32,8 +32,8 @@ pub use moves::Copies;
 pub use number::{Number, Sum};
 pub use ordered::{Merged, Ordered};
 pub use result::{
-    CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Rows, Suppression, Tariff,
-    finish, first_rows, mark_headings,
+    CellChecks, DataError, Finished, Heading, Kind, OnSmall, Page, ResultLayout, Room, Rows, Suppression,
+    Tariff, finish, first_rows, mark_headings,
 };
 pub use table::Table;
 pub use tiles::tiles;

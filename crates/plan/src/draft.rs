@@ -1,8 +1,8 @@
 //! A guarded query to its graph: the search finds the rows of its trees, and an *ending* makes the outputs of those.
 
 use trefoil_gates::{Shape, Wire};
-use trefoil_operators::{CellChecks, Finished, OnSmall, Page, Tariff, finish};
-use trefoil_policy::Guarded;
+use trefoil_operators::{CellChecks, Finished, OnSmall, Page, Room, Tariff, finish};
+use trefoil_policy::{Guarded, SparseKeys};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{ColumnIds, Field, Rel};
 
@@ -20,6 +20,14 @@ const FEW_FIRST_ROWS: u64 = 256;
 
 /// The room for groups that could be too many for [`MAX_RESULT_BITS`], such as those of a text. They seldom are.
 const USUAL_GROUPS: usize = 1 << 16;
+
+/// One query's budget pays for so many answers with sparse keys and no `LIMIT`.
+const SPARSE_ANSWERS: u64 = 5;
+/// An answer by periods has room for one in so many of them. That is 26 years, if the schema allows 80.
+const SPARSE_PERIODS: u64 = 3;
+
+/// So many ways in which a saved table can have failed are always listed.
+const FEW_FAILURES: usize = 2;
 
 /// A query, and all that its circuit depends on.
 pub struct Drafter<'a> {
@@ -98,26 +106,27 @@ impl Drafter<'_> {
 
 fn answer(search: &mut Search<'_>, query: &Guarded, fields: &[Field]) -> (Vec<Wire>, Ending) {
     let lowering = &mut search.lowering;
-    let rel = &query.rel;
+    let (rel, budget, message) = (&query.rel, lowering.options.query_bits, withheld_message(lowering, query));
     let checks = lowering.options.disclosure.map(|disclosure| CellChecks {
         small_row: query.small_row,
         tariff: (disclosure.clearance == Clearance::SelfService).then(|| Tariff {
             counts: query.counts.clone(),
             keys: query.keys.clone(),
             max_rows: query.max_rows.unwrap_or(u64::MAX),
-            max_bits: lowering.options.query_bits.unwrap_or(u64::MAX) >> u32::from(query.max_rows.is_some()),
+            max_bits: budget.map_or(u64::MAX, |bits| bits >> u32::from(query.max_rows.is_some())),
+            expected: budget.zip(query.sparse_keys).map(|(bits, keys)| match keys {
+                SparseKeys::Periods => (bits / SPARSE_ANSWERS, Room::OneKeyIn(SPARSE_PERIODS)),
+                SparseKeys::Filtered | SparseKeys::Fine => (bits / SPARSE_ANSWERS, Room::Affordable),
+            }),
         }),
         action: match disclosure.suppresses {
             true => OnSmall::Suppress {
                 small_cells: query.small_cells.clone(),
                 min_cell: disclosure.min_cell,
-                message: disclosure.doubt_message(),
+                message: message.clone(),
                 if_empty: query.withholds_nothing_found,
             },
-            false => OnSmall::Withhold {
-                if_empty: query.withholds_nothing_found,
-                message: disclosure.withheld_message(),
-            },
+            false => OnSmall::Withhold { if_empty: query.withholds_nothing_found, message: message.clone() },
         },
     });
     let (rows, page) = match rel {
@@ -144,6 +153,9 @@ fn answer(search: &mut Search<'_>, query: &Guarded, fields: &[Field]) -> (Vec<Wi
         if is_picked { general.on_keys(loose.clone()) } else { general.tightened(rows, loose.clone()) };
     raise_withholding(search, query);
     let lowering = &mut search.lowering;
+    if blames_no_table(lowering, query) {
+        lowering.faults.rename(lowering.options.tables.failures(), &message);
+    }
     let mut result = finish(&mut lowering.circuit, &lowering.faults, &table, fields, page, checks.as_ref());
     if result.layout.output_bits() > MAX_RESULT_BITS && page.limit.is_none() && has_groups(rows) {
         let message = format!(
@@ -165,9 +177,32 @@ pub fn raise_withholding(search: &mut Search<'_>, query: &Guarded) {
         let lowering = &mut search.lowering;
         let is_small = count.columns[is_small].is_true(&mut lowering.circuit);
         let is_small = lowering.circuit.and(count.valid, is_small);
-        let disclosure = lowering.options.disclosure.expect("only the policy checks filters");
-        lowering.faults.raise(count.shape, is_small, &disclosure.doubt_message());
+        lowering.faults.raise(count.shape, is_small, &withheld_message(lowering, query));
     }
+}
+
+/// What the researcher is told if a small cell withholds the answer. A network without a policy needs no message.
+fn withheld_message(lowering: &Lowering<'_>, query: &Guarded) -> String {
+    let Some(disclosure) = lowering.options.disclosure else { return String::new() };
+    let mut causes = query.causes.clone();
+    query.rel.walk(&mut |node| {
+        if let Rel::Scan { table, .. } = node
+            && lowering.sizes.table_rows[*table] == 0
+            && lowering.schema.tables[*table].patient_column().is_some()
+        {
+            causes.empty_table = Some(lowering.schema.tables[*table].name.clone());
+        }
+    });
+    let or_table =
+        ".\nIf that fails too, a saved table could not be made, and the error then lists the causes";
+    disclosure.withheld_message(&causes) + if blames_no_table(lowering, query) { or_table } else { "" }
+}
+
+/// Whether a small group is so much likelier than any of the many ways in which a saved table's model fails, that those
+/// are listed only once small cells are masked.
+fn blames_no_table(lowering: &Lowering<'_>, query: &Guarded) -> bool {
+    let withholds = lowering.options.disclosure.is_some_and(|it| !it.suppresses) && query.small_row.is_some();
+    withholds && query.causes.has_groups && lowering.options.tables.failures().len() > FEW_FAILURES
 }
 
 fn has_groups(rel: &Rel) -> bool {

@@ -17,7 +17,7 @@ use crate::lineage::is_declared;
 use crate::regrouped::Origin;
 use crate::support::{Members, Set, Support, Supports};
 use crate::terms::copying;
-use crate::{Guard, Place, refusal};
+use crate::{Guard, Place, SparseKeys, refusal};
 
 /// A key with more possible values is *fine*. Its groups are often all small, so each keeps a witness.
 const MAX_COARSE_VALUES: f64 = 4096.0;
@@ -42,7 +42,15 @@ impl Guard<'_> {
         (across.is_shown, across.keeps_witnesses) =
             (place == Place::Shown, place >= Place::Grouped && (is_fine || groups.is_personal));
 
-        self.findings.has_loose_bound |= is_cut && is_fine && place < Place::Grouped;
+        if !groups.is_personal && !keys.is_empty() && place < Place::Grouped {
+            let has_periods = keys.iter().any(|&key| self.known.bounds.of(&key.into()).is_open_period);
+            let keys = [(is_fine, SparseKeys::Fine), (has_periods, SparseKeys::Periods)]
+                .into_iter()
+                .find(|it| is_cut && it.0);
+            self.findings.has_groups = true;
+            self.findings.has_loose_bound |= is_cut && is_fine;
+            self.findings.sparse_keys = self.findings.sparse_keys.max(keys.map(|it| it.1));
+        }
 
         // A patient who is a key is still one patient.
         let mut kept = Vec::new();

@@ -6,6 +6,7 @@ use trefoil_sql::{
     Aggregate, ColumnId, ColumnSet, Comparison, Field, Frame, Rel, Scalar, Type, WindowFunction, normalize,
 };
 
+use crate::causes::{Causes, has_exclusion};
 use crate::constants::any_of;
 use crate::counting::window;
 use crate::scales::Scales;
@@ -35,14 +36,37 @@ pub struct Guarded {
     pub keys: ColumnSet,
     /// The room of an answer that has no LIMIT and would take over half the budget, if it is likely to be short.
     pub max_rows: Option<u64>,
+    /// Why most of the values that the answer's keys could have are unlikely to occur, if they are.
+    pub sparse_keys: Option<SparseKeys>,
+    pub causes: Causes,
+}
+
+/// Keys that have far more possible values than an answer has rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SparseKeys {
+    /// Those that a condition on the groups picks.
+    Filtered,
+    /// Months or years, of which the schema allows many that have no data.
+    Periods,
+    /// Codes, days or counts, which have thousands of possible values or more.
+    Fine,
 }
 
 impl Guarded {
     /// A query on a network that has no policy.
     pub fn open(rel: Rel) -> Guarded {
-        let (small_row, small_cells, withholds_nothing_found, withholding, counts, keys, max_rows) =
-            Default::default();
-        Guarded { rel, small_row, small_cells, withholds_nothing_found, withholding, counts, keys, max_rows }
+        Guarded {
+            rel,
+            small_row: None,
+            small_cells: BTreeMap::new(),
+            withholds_nothing_found: false,
+            withholding: Vec::new(),
+            counts: ColumnSet::new(),
+            keys: ColumnSet::new(),
+            max_rows: None,
+            sparse_keys: None,
+            causes: Causes::default(),
+        }
     }
 
     /// The columns that the policy has added to the answer.
@@ -59,6 +83,7 @@ impl Guard<'_> {
         implied_order: &ColumnSet,
     ) -> Result<Guarded> {
         self.known.scales = Scales::new(&rel, fields);
+        let has_exclusion = has_exclusion(&rel);
         let (body, keys) = match &mut rel {
             Rel::Sort { input, keys, offset, limit } => {
                 self.is_paged = *offset > 0 || limit.is_some();
@@ -100,6 +125,11 @@ impl Guard<'_> {
             counts: if is_order_shown { self.findings.counts.clone() } else { ColumnSet::new() },
             max_rows: self.findings.has_loose_bound.then_some(SHORT_ANSWER_ROWS),
             keys: telling,
+            sparse_keys: self
+                .findings
+                .sparse_keys
+                .or(self.findings.has_loose_bound.then_some(SparseKeys::Filtered)),
+            causes: Causes { has_groups: self.findings.has_groups, has_exclusion, empty_table: None },
             ..guarded
         })
     }

@@ -16,7 +16,7 @@ use crate::regrouped::Origin;
 use crate::scales::Scales;
 use crate::self_service::Bounds;
 use crate::support::{Set, Support, Supports};
-use crate::{Clearance, Disclosure, Dropped};
+use crate::{Clearance, Disclosure, Dropped, SparseKeys};
 
 /// A relation, and what its rows rest on.
 pub(crate) type Side = (Rel, Supports);
@@ -112,6 +112,10 @@ pub(crate) struct Findings {
     pub counts: ColumnSet,
     /// Whether the answer is likely to have far fewer rows than its keys allow.
     pub has_loose_bound: bool,
+    /// Whether the answer's rows are groups of patients.
+    pub has_groups: bool,
+    /// See [`crate::Guarded::sparse_keys`].
+    pub sparse_keys: Option<SparseKeys>,
     pub refusal: Option<SqlError>,
     /// Whether an answer without rows must be withheld, as one with a few patients' is.
     pub hides_no_rows: bool,

@@ -14,6 +14,7 @@
 
 mod across;
 mod answer;
+mod causes;
 mod complements;
 mod conditions;
 mod constants;
@@ -48,7 +49,8 @@ use trefoil_sql::{
     break_ties,
 };
 
-pub use answer::Guarded;
+pub use answer::{Guarded, SparseKeys};
+pub use causes::Causes;
 pub use filters::Dropped;
 use guard::{Guard, Place, Side};
 
@@ -164,31 +166,6 @@ impl Disclosure {
             Clearance::SelfService => self_service::check_faults(messages),
             Clearance::Approved => Ok(()),
         }
-    }
-
-    /// What the researcher is told when a row can neither be shown nor left out.
-    pub fn doubt_message(self) -> String {
-        if !self.suppresses {
-            return self.withheld_message();
-        }
-        format!(
-            "withheld by the disclosure policy: a small cell would take large rows with it, since it decides whether they are there \
-             (HAVING, a join, a subquery) or their place (ORDER BY, LIMIT). Use wider groups, or filter and order by the keys. \
-             Or a row is made of small groups, which may or may not have {} patients together: aggregate in one step",
-            self.min_cell
-        )
-    }
-
-    /// What the researcher is told when the answer is withheld.
-    pub fn withheld_message(self) -> String {
-        let but = if self.clearance == Clearance::SelfService { " in it or outside it" } else { "" };
-        let or_none =
-            if self.shows_zeros { "" } else { ", or none, like a group without a match in a LEFT JOIN" };
-        format!(
-            "withheld by the disclosure policy: a cell has fewer than {} patients{but}{or_none}. Use wider groups; \
-             or, to mask such cells, put `SET small_cells = 'mark';` before the query",
-            self.min_cell
-        )
     }
 }
 

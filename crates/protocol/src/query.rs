@@ -125,6 +125,32 @@ pub struct Progress {
     /// While it waits to begin: why. An older coordinator does not say.
     #[n(4)]
     pub waits_for: Option<Wait>,
+    /// Set by the client itself, in the one report that comes just before a self-service query is charged.
+    #[cbor(skip)]
+    #[serde(skip)]
+    pub charge: Option<Charge>,
+}
+
+/// What a query takes of its researcher's budget for 24 hours.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Charge {
+    /// The result's price.
+    pub bits: u64,
+    /// What is left of the budget before that is paid.
+    pub left: u64,
+}
+
+impl std::fmt::Display for Charge {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Charge { bits, left } = *self;
+        write!(f, "The query takes {bits} of the {left} bits that are left of your budget for 24 hours.")?;
+        match bits > left / 20 {
+            true => f.write_str(
+                " A LIMIT, or a range of dates in WHERE, makes an answer with many groups take fewer.",
+            ),
+            false => Ok(()),
+        }
+    }
 }
 
 impl Progress {

@@ -25,7 +25,7 @@ use pgwire::messages::simplequery::Query;
 use pgwire::messages::startup::ParameterStatus;
 use postgres_types::Type;
 use tokio::sync::{Mutex, watch};
-use trefoil_client::query::Progress;
+use trefoil_client::query::{Charge, Progress};
 
 use crate::command::Command;
 use crate::connection::{Connection, Reply, formats};
@@ -44,6 +44,8 @@ pub struct Queries {
     reported: parking_lot::Mutex<BTreeMap<String, String>>,
     /// Of the statement that runs.
     progress: watch::Sender<Progress>,
+    /// What the statement's latest query takes of the budget.
+    charge: watch::Sender<Option<Charge>>,
 }
 
 pub trait Client: ClientInfo + Sink<Message> + Unpin + Send {}
@@ -127,8 +129,9 @@ impl From<Status> for TransactionStatus {
 
 impl Queries {
     pub fn new(session: Arc<Session>) -> Queries {
-        let (reported, progress) = Default::default();
-        Queries { connection: Mutex::new(Connection::new(session.clone())), session, reported, progress }
+        let (reported, progress, charge) = Default::default();
+        let connection = Mutex::new(Connection::new(session.clone()));
+        Queries { connection, session, reported, progress, charge }
     }
 
     /// Those of which the client is now to be told.
@@ -139,7 +142,10 @@ impl Queries {
     }
 
     fn report(&self) -> impl Fn(Progress) + Sync {
-        |now| _ = self.progress.send_replace(now)
+        |now: Progress| match now.charge {
+            Some(_) => _ = self.charge.send_replace(now.charge),
+            None => _ = self.progress.send_replace(now),
+        }
     }
 
     /// Waits for `work`, and tells the client now and then how far it is. A cancel drops it, which stops it on the cluster.
@@ -152,16 +158,20 @@ impl Queries {
             client.session_extensions().get::<Arc<ConnectionHandle>>().expect("the login has registered it");
         let (mut cancel, mut work) = (handle.start_query().await, std::pin::pin!(work));
         self.progress.send_replace(Progress::default());
+        let mut charge = self.charge.subscribe();
         loop {
-            tokio::select! {
+            let text = tokio::select! {
+                biased;
+                Ok(()) = charge.changed() => charge.borrow_and_update().map(|it| it.to_string()).unwrap_or_default(),
                 result = &mut work => return result,
                 _ = &mut cancel => return Err(Error::new(CANCELLED, "canceling statement due to user request")),
-                () = tokio::time::sleep(NOTICE_EVERY) => {}
-            }
-            let progress @ Progress { done, total, .. } = *self.progress.borrow();
-            let text = match progress.queue_notice() {
-                Some(queue) => format!("waiting {queue}"),
-                None => format!("{done} of {total} tasks are done"),
+                () = tokio::time::sleep(NOTICE_EVERY) => {
+                    let progress @ Progress { done, total, .. } = *self.progress.borrow();
+                    match progress.queue_notice() {
+                        Some(queue) => format!("waiting {queue}"),
+                        None => format!("{done} of {total} tasks are done"),
+                    }
+                }
             };
             client.send(notice(text)).await.map_err(gone)?;
         }

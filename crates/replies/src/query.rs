@@ -55,6 +55,9 @@ pub struct Offer {
     /// The [`trefoil_wire::engine`] that has planned it.
     #[n(5)]
     pub engine: u32,
+    /// What is left of the budget for 24 hours before this query is charged, if there is a budget.
+    #[n(6)]
+    pub bits_left: Option<u64>,
 }
 
 /// What one party has made of a request.

@@ -28,8 +28,11 @@ pub struct Permit {
 /// Why an approval does not allow a query.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unapproved {
-    /// It is forged, or its steward has left.
-    #[error("no steward of this network has signed it")]
+    /// It is forged, its steward has left, or the network file is older than its steward.
+    #[error(
+        "no steward of this network has signed it, by the network file at hand. If its steward has joined since \
+         your profile was made, renew the profile with the later network file"
+    )]
     NotSigned,
     /// It is somebody else's.
     #[error("it is for the researcher {0}")]

@@ -43,6 +43,7 @@ pub(crate) const SCALARS: &[&str] = &[
     "log",
     "log10",
     "lower",
+    "lpad",
     "ltrim",
     "make_date",
     "mod",
@@ -72,6 +73,8 @@ pub(crate) const SCALARS: &[&str] = &[
 
 /// The aggregate functions.
 pub(crate) const AGGREGATES: &[&str] = &[
+    "arg_max",
+    "arg_min",
     "avg",
     "bool_and",
     "bool_or",
@@ -84,6 +87,7 @@ pub(crate) const AGGREGATES: &[&str] = &[
     "max",
     "median",
     "min",
+    "mode",
     "percentile_cont",
     "percentile_disc",
     "regr_avgx",

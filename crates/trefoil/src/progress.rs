@@ -30,6 +30,11 @@ impl Line {
         self.waiting(message);
     }
 
+    /// Writes a line that stays, to a terminal or a log.
+    pub fn say(&self, message: &str) {
+        self.0.suspend(|| _ = writeln!(std::io::stderr(), "{message}"));
+    }
+
     /// Work of which `done` parts of `total` are done.
     pub fn advancing(&self, message: &str, done: u64, total: u64) {
         self.0.set_length(total);

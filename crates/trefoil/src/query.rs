@@ -173,6 +173,7 @@ pub type Show<'a> = &'a (dyn Fn(Progress) + Sync);
 pub async fn watch<T>(interrupted: &str, work: impl AsyncFnOnce(Show<'_>) -> T) -> Result<T, Failure> {
     let line = Line::new("Planning");
     let show = |progress: Progress| match (progress, progress.queue_notice()) {
+        (Progress { charge: Some(charge), .. }, _) => line.say(&charge.to_string()),
         (Progress { total: 0, .. }, _) => {}
         (_, Some(queue)) => line.waiting(&format!("Waiting {queue}")),
         (Progress { done: 0, .. }, _) => line.waiting("Computing"),

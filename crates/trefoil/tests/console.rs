@@ -53,8 +53,7 @@ fn start_synthetic(network: &Network, ddl: &str, population: &str, names: &str) 
     .succeeds();
 }
 
-#[test]
-fn a_comparison_gives_the_numbers_of_r() {
+fn with_named_drugs() -> Network {
     let network = Network::stopped();
     let drugs = "CREATE TABLE drugs (drug_id SMALLINT NOT NULL, name VARCHAR(60) NOT NULL);
         COMMENT ON TABLE drugs IS 'trefoil: vocabulary'; CREATE INDEX ON drugs (drug_id);";
@@ -64,6 +63,18 @@ fn a_comparison_gives_the_numbers_of_r() {
     );
     let ddl = include_str!("../../../workload/schema.sql").to_owned() + drugs;
     start_synthetic(&network, &ddl, "--encounters 70000", "drugs.csv");
+    network
+}
+
+#[test]
+fn a_researcher_without_a_study_refines_a_cohort_and_gets_its_strata() {
+    let network = with_named_drugs();
+    Ended::of(browser("self_service.py").arg(&Console::start(&network, "researcher").link)).succeeds();
+}
+
+#[test]
+fn a_comparison_gives_the_numbers_of_r() {
+    let network = with_named_drugs();
     let consoles = ["approved", "researcher"].map(|profile| Console::start(&network, profile));
     Ended::of(
         browser("comparison.py").args(consoles.iter().map(|it| &it.link)).arg(network.path().join("files")),
@@ -78,9 +89,11 @@ fn a_definition_from_atlas_gives_its_attrition_and_a_saved_cohort() {
     start_synthetic(&network, &ddl, "--omop 600 --rows-each 40", "files/vocabulary");
     let definition = format!("{ROOT}/../../presets/omop/cohorts/new_users.json");
     let attrition = Ended::of(network.client("cohort --format csv", "approved").arg(&definition)).succeeds();
-    let console = Console::start(&network, "approved");
+    let [study, without] = ["approved", "researcher"].map(|profile| Console::start(&network, profile));
     Ended::of(
-        browser("atlas.py").args([&console.link, &definition, &attrition]).arg(network.path().join("files")),
+        browser("atlas.py")
+            .args([&study.link, &without.link, &definition, &attrition])
+            .arg(network.path().join("files")),
     )
     .succeeds();
 }

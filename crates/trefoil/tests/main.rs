@@ -17,6 +17,7 @@ mod enrolment;
 mod extracts;
 mod faults;
 mod faults_in_turn;
+mod first_hour;
 mod keeping;
 mod keys;
 mod links;

@@ -15,7 +15,7 @@ impl Atlas {
     pub fn query(&self) -> Result<Query> {
         let query = Definition::parse(&self.json).and_then(|definition| {
             let (sql, members) = (format!("{SUPPRESS}{}", definition.attrition()?), definition.cohort()?);
-            Ok(Query { sql, steps: definition.steps(), members })
+            Ok(Query { sql, strata: None, steps: definition.steps(), members })
         });
         query.map_err(|error: DefinitionError| error.to_string())
     }

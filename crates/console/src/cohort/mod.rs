@@ -1,4 +1,4 @@
-//! A cohort's definition, and the one query that counts it step by step. All SQL that the page's forms stand for is
+//! A cohort's definition, and the queries that count it step by step and by strata. All SQL that the page's forms stand for is
 //! written in this module.
 //!
 //! It follows from the schema alone. Every join is on the patient and every window is around the index date, so
@@ -55,6 +55,8 @@ pub struct Cohort {
 pub struct Query {
     /// It counts the patients of each step.
     sql: String,
+    /// It counts those who remain by their strata, if there are any.
+    strata: Option<String>,
     /// Each step in words. The answer lacks the steps that leave too few patients.
     steps: Vec<String>,
     /// A query of those who remain, which can be saved as a [`Named`] cohort.
@@ -62,8 +64,11 @@ pub struct Query {
 }
 
 impl Cohort {
-    /// The answer has the columns `step`, `criterion`, one for each stratum, and `patients`. Step 0 is the entry, step n
-    /// is what rule n leaves, and the step after the last has the strata.
+    /// The steps' answer has the columns `step`, `criterion` and `patients`. Step 0 is the entry, and step n is what
+    /// rule n leaves.
+    ///
+    /// The strata are a query of their own. In one answer with them, each step would be their subtotal, which
+    /// self-service masks as soon as one stratum is small.
     pub fn query(&self, schema: &Schema) -> Result<Query> {
         if self.rules.len() > MAX_RULES {
             return Err(format!("a cohort has at most {MAX_RULES} rules"));
@@ -81,33 +86,28 @@ impl Cohort {
         let members =
             format!("WITH {}\nSELECT {key}, index_date FROM step_{}", views.join(", "), self.rules.len());
 
-        let strata = strata::columns(&self.strata, &self.entries(), schema)?;
-        let blanks: String = strata.iter().map(|it| format!("NULL AS {}, ", it.name)).collect();
         let count = format!("COUNT(DISTINCT {key}) AS patients");
         let step = |(number, label): (usize, &String)| {
             let label = filter::text(&label[..label.floor_char_boundary(LABEL_BYTES)]);
-            format!("SELECT {number} AS step, {label} AS criterion,\n  {blanks}{count} FROM step_{number}")
+            format!("SELECT {number} AS step, {label} AS criterion,\n  {count} FROM step_{number}")
         };
-        let mut counts: Vec<String> = steps.iter().enumerate().map(step).collect();
-        if !strata.is_empty() {
-            let values: String =
-                strata.iter().map(|it| format!(",\n    {} AS {}", it.value, it.name)).collect();
-            views.push(format!("strata AS (\n  SELECT {key}{values}\n  FROM step_{} c\n)", self.rules.len()));
-            let groups: String =
-                strata.iter().map(|it| format!("\n  {} AS {},", it.group(), it.name)).collect();
-            let by = places(3..3 + strata.len());
-            // It comes first, because PostgreSQL takes a column that begins with two NULLs for text.
-            counts.insert(
-                0,
-                format!(
-                    "SELECT {} AS step, 'Stratum' AS criterion,{groups}\n  {count} FROM strata GROUP BY {by}",
-                    steps.len()
-                ),
-            );
-        }
-        let (views, counts) = (views.join(", "), counts.join("\nUNION ALL "));
-        let order = places([1].into_iter().chain(3..3 + strata.len()));
-        Ok(Query { sql: format!("{SUPPRESS}WITH {views}\n{counts}\nORDER BY {order}"), steps, members })
+        let counts = Vec::from_iter(steps.iter().enumerate().map(step)).join("\nUNION ALL ");
+        let with = format!("{SUPPRESS}WITH {}", views.join(", "));
+
+        let columns = strata::columns(&self.strata, &self.entries(), schema)?;
+        let strata = (!columns.is_empty()).then(|| {
+            let values =
+                String::from_iter(columns.iter().map(|it| format!(",\n    {} AS {}", it.value, it.name)));
+            let groups =
+                String::from_iter(columns.iter().map(|it| format!("\n  {} AS {},", it.group(), it.name)));
+            let by = Vec::from_iter((1..=columns.len()).map(|place| place.to_string())).join(", ");
+            format!(
+                "{with}, strata AS (\n  SELECT {key}{values}\n  FROM step_{} c\n)\n\
+                 SELECT{groups}\n  {count} FROM strata\nGROUP BY {by} ORDER BY {by}",
+                self.rules.len()
+            )
+        });
+        Ok(Query { sql: format!("{with}\n{counts}\nORDER BY 1"), strata, steps, members })
     }
 
     fn entries(&self) -> Vec<&Events> {
@@ -150,11 +150,6 @@ fn entry_rows(schema: &Schema, entry: &Events) -> Result<(String, String)> {
     terms.extend(nullable.map(|it| format!("t.{} IS NOT NULL", quoted(&it.name))));
     let filter = if terms.is_empty() { String::new() } else { format!("\n  WHERE {}", terms.join(" AND ")) };
     Ok((quoted(&date.name), format!("{} t{filter}", quoted(&entry.table))))
-}
-
-/// Columns of the answer, by their numbers.
-fn places(numbers: impl Iterator<Item = usize>) -> String {
-    numbers.map(|number| number.to_string()).collect::<Vec<_>>().join(", ")
 }
 
 /// A table whose rows belong to patients. In the SQL its row is `t`, and the cohort's row is `c`.

@@ -45,10 +45,7 @@ pub fn columns(strata: &[Stratum], entries: &[&Events], schema: &Schema) -> Resu
         if all_groups > MAX_GROUPS {
             return Err(format!("with {name} there could be over {MAX_GROUPS} strata; cut it into bands"));
         }
-        let is_taken = |name: &str| {
-            ["step", "criterion", "patients"].contains(&name)
-                || columns.iter().any(|it| it.name == quoted(name))
-        };
+        let is_taken = |name: &str| name == "patients" || columns.iter().any(|it| it.name == quoted(name));
         while is_taken(&name) {
             name.push('_');
         }

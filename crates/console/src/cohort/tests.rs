@@ -12,10 +12,11 @@ use super::*;
 fn random_queries(schema: &Schema, seeds: std::ops::Range<u64>) -> impl Iterator<Item = String> {
     let both =
         |seed| [Builder::new(schema, seed).cohort(), Builder::new(schema, seed).cohort_with_alternatives()];
-    seeds.flat_map(both).filter_map(move |cohort| match query(schema, cohort) {
+    let queries = seeds.flat_map(both).filter_map(move |cohort| match query(schema, cohort) {
         Err(why) if why.contains("cut it into bands") => None,
-        made => Some(made.unwrap().sql),
-    })
+        made => Some(made.unwrap()),
+    });
+    queries.flat_map(|query| [query.sql].into_iter().chain(query.strata))
 }
 
 fn query(schema: &Schema, definition: Value) -> Result<Query> {
@@ -133,7 +134,7 @@ fn a_table_or_a_column_may_be_named_by_a_reserved_word() {
         let schema = Schema::parse(&ddl, 18).unwrap();
         let strata = json!([{"kind": "column", "table": word, "column": word, "cuts": []}]);
         let definition = json!({"entry": {"table": word, "filters": []}, "rules": [], "strata": strata});
-        let sql = query(&schema, definition).unwrap().sql;
+        let sql = query(&schema, definition).unwrap().strata.unwrap();
         let plan = trefoil_plan::compile(&schema, &Sizes::new(&schema, vec![100]), &sql, &Options::default());
         plan.map(drop).unwrap_or_else(|error| panic!("{error}\n{sql}"));
     }

@@ -176,7 +176,10 @@ impl Queries {
             .map_or(terms, |it| Digest::of("trefoil offer's tables", &(terms, &it.folders)));
         let id = charge_id(&query.question(snapshot.position), &output, query.times_s.unwrap_or_default());
         let vote = SignedVote::new(id, self.ledger.endpoint().party(), self.ledger.signing_key());
+        let budget_bits = permit.budget.map(|budget| budget.day_bits);
+        let spent = self.audit.spent_bits(&query.researcher).into_iter().find(|it| it.0 == output.study);
         let offer = Offer {
+            bits_left: budget_bits.map(|bits| bits.saturating_sub(spent.map_or(0, |it| it.1))),
             admission: Admission { snapshot: snapshot.position, job: job.id, layout },
             output,
             terms,
@@ -184,13 +187,7 @@ impl Queries {
             vote,
             engine: trefoil_wire::engine(),
         };
-        Ok(Planned {
-            offer,
-            job,
-            room: room.into(),
-            snapshot,
-            budget_bits: permit.budget.map(|budget| budget.day_bits),
-        })
+        Ok(Planned { offer, job, room: room.into(), snapshot, budget_bits })
     }
 
     async fn snapshot_for(&self, query: &Query) -> Result<Pinned, Refusal> {

@@ -378,7 +378,7 @@ async fn await_loss(repair: Arc<Repair>, number: u64, view: watch::Receiver<View
 
 fn progress_of(view: &View) -> Progress {
     let ((done, total), (queued_behind, waits_for)) = (view.tasks, view.queued.unzip());
-    Progress { done, total, queued_behind, has_checkpoints: view.has_checkpoints, waits_for }
+    Progress { done, total, queued_behind, has_checkpoints: view.has_checkpoints, waits_for, charge: None }
 }
 
 impl Query {

@@ -93,6 +93,22 @@ fn one_patients_value_is_masked_however_it_is_reached() {
 }
 
 #[test]
+fn a_value_that_is_picked_from_a_group_rests_on_the_patients_who_give_it() {
+    let mut network = network();
+    let mode = "SELECT MODE() WITHIN GROUP (ORDER BY dx_group)";
+    network.shows(&[
+        (&format!("{mode}, ARG_MAX(dx_group, length_of_stay) FROM encounters WHERE dx_group < 99"), "3 4"),
+        (&format!("{mode} FILTER (WHERE dx_group = 99) FROM encounters"), "?"),
+        ("SELECT ARG_MIN(zip3, birth_year) FROM patients", "?"),
+        ("SELECT ARG_MAX(patient_id, birth_year) FROM patients", "?"),
+    ]);
+    network.disclosure = Disclosure::self_service(11);
+    network.declines("self-service does not allow", &[&format!("{mode} FROM encounters")]);
+    let each = "SELECT ARG_MIN(dx_group, admit_date) AS first FROM encounters GROUP BY patient_id";
+    network.shows(&[(&format!("SELECT first, COUNT(*) FROM ({each}) t GROUP BY 1"), "3 40")]);
+}
+
+#[test]
 fn ordinary_queries_are_neither_refused_nor_withheld() {
     let network = network();
     let ordinary = include_str!("ordinary.sql").lines().map(str::to_owned);

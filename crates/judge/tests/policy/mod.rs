@@ -2,6 +2,7 @@
 
 mod approved;
 mod borrowed;
+mod budget;
 mod channels;
 mod costs;
 mod declarations;

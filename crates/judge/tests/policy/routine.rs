@@ -196,9 +196,9 @@ fn a_short_answer_that_is_withheld_for_a_group_without_a_match_is_not_said_to_be
     assert_eq!(ask(SUPPRESS, 1 << 15), Ok(2));
     let said = ask("", 1 << 15).unwrap_err();
     let lines = Vec::from_iter(said.lines());
-    assert!(lines[0].contains("one of these reasons") && !lines[0].contains("more than"), "{said}");
-    assert!(lines[1].contains("or none") && lines[1].contains("without a match"), "{said}");
-    assert!(lines[2].contains("more than"), "{said}");
+    assert!(lines[0].starts_with("probably ") && !lines[0].contains("more than"), "{said}");
+    assert!(lines[0].contains("or none") && lines[0].contains("without a match"), "{said}");
+    assert!(lines[1].starts_with("or else: ") && lines[1].contains("more than"), "{said}");
 }
 
 /// For rows that are scarce; `extraction` has a better attack on common ones. Each group is large, and has one chosen row, whose values two sums tell. They are packed into

@@ -17,7 +17,7 @@ use trefoil_sql::{ColumnId, Field, SortKey, Type};
 
 use crate::value::{Encoding, numbers_of};
 use crate::{Faults, Table};
-pub use charge::Tariff;
+pub use charge::{Room, Tariff};
 pub use checks::{CellChecks, OnSmall};
 use layout::{ColumnLayout, Direction, SmallCells};
 pub use layout::{DataError, Heading, Kind, ResultLayout, Rows, Suppression};

@@ -69,6 +69,11 @@ impl TableOptions {
         self.first_timeline.is_some_and(|first| first <= table_group)
     }
 
+    /// The ways in which the making of the stored tables can have failed.
+    pub(crate) fn failures(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.flags.iter().map(|(.., message)| message.as_str())
+    }
+
     /// The faults that a circuit begins with.
     pub(crate) fn faults(&self, c: &mut Circuit) -> Faults {
         let mut faults = Faults::default();

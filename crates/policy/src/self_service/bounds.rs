@@ -21,6 +21,8 @@ const MAX_CONSTANT: f64 = 40_000.0;
 const MAX_SCORE: f64 = 255.0;
 /// In place of the divisor of a weighted score, so that it is like no other value.
 const OF_A_SCORE: f64 = 0.0;
+/// A range of dates that is longer than this is taken to end with the schema's bound, long after the data.
+const MAX_RECORDED_YEARS: f64 = 40.0;
 const DAYS_IN_YEAR: f64 = 365.2425;
 
 /// What is public about a value. The numbers are estimates from above.
@@ -40,6 +42,8 @@ pub(crate) struct Bound {
     is_score: bool,
     /// Whether a condition has chosen among several values that vary. It could put one patient's between two groups'.
     pub is_mixed: bool,
+    /// Whether it is a stored date, or its month or year, that no filter can have confined to the data's years.
+    pub is_open_period: bool,
 }
 
 impl Bound {
@@ -52,6 +56,7 @@ impl Bound {
         divisor: Some(1.0),
         is_score: false,
         is_mixed: false,
+        is_open_period: false,
     };
     const NULL: Bound = Bound {
         low: f64::MAX,
@@ -62,6 +67,7 @@ impl Bound {
         divisor: None,
         is_score: true,
         is_mixed: false,
+        is_open_period: false,
     };
     const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
 
@@ -80,6 +86,8 @@ impl Bound {
             terms: self.terms.zip(other.terms).filter(|_| are_alike).map(|(a, b)| a.max(b)),
             is_weighed: self.is_weighed || other.is_weighed,
             is_mixed: self.is_mixed || other.is_mixed || self.terms != Some(0) && other.terms != Some(0),
+            is_open_period: [self, other].iter().all(|it| it.is_open_period || it.values == 0.0)
+                && (self.is_open_period || other.is_open_period),
             // `terms` does not count the sides of any other choice.
             is_score: [self, other].iter().all(|it| it.is_score && it.low >= 0.0 && it.high <= 1.0),
         }
@@ -103,6 +111,11 @@ impl Bound {
         Bound { divisor: self.divisor.or((self.values > 0.0 && size > 1.0).then(|| 1.0 / size)), ..self }
     }
 
+    /// Whether a date can have more years than any data has.
+    fn spans_decades(self) -> bool {
+        self.values.min((self.high - self.low) / DAYS_IN_YEAR) > MAX_RECORDED_YEARS
+    }
+
     pub fn is_indicator(self) -> bool {
         self.low >= 0.0 && self.high <= 1.0 && self.terms.is_some()
     }
@@ -123,6 +136,9 @@ impl Bounds {
             Rel::Scan { table, columns } => columns
                 .iter()
                 .map(|&(id, place)| (id, stored(&schema.tables[*table].columns[place])))
+                .map(|(id, bound)| {
+                    (id, Bound { is_open_period: id.ty() == Type::Date && bound.spans_decades(), ..bound })
+                })
                 .collect(),
             Rel::Project { columns, .. } => columns.iter().map(|(id, value)| (*id, self.of(value))).collect(),
             Rel::Aggregate { aggregates, .. } | Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
@@ -174,7 +190,13 @@ impl Bounds {
     }
 
     fn narrow(&mut self, term: &Scalar) {
-        let Some(id) = term.children().first().and_then(|tested| tested.as_column()) else { return };
+        let Some(id) = term.children().first().and_then(|tested| tested.as_column()) else {
+            // The planner may find a range in a condition on one column that is not understood here.
+            if let [id] = Vec::from_iter(term.columns())[..] {
+                self.columns.entry(id).and_modify(|bound| bound.is_open_period = false);
+            }
+            return;
+        };
         let mut bound = self.of(&id.into());
         match term {
             Scalar::InList(_, list) => bound.values = bound.values.min(list.len() as f64),
@@ -186,6 +208,7 @@ impl Bounds {
             },
             _ => {}
         }
+        bound.is_open_period &= id.ty() == Type::Date && bound.spans_decades();
         self.columns.insert(id, bound);
     }
 
@@ -293,6 +316,9 @@ impl Bounds {
             values: (a.values * b.values).min(f64::MAX),
             terms,
             is_mixed: a.is_mixed || b.is_mixed,
+            // A difference, such as an age, fills more of its range.
+            is_open_period: (a.is_open_period || b.is_open_period)
+                && matches!(operator, Arithmetic::Add | Arithmetic::Multiply),
             is_score: a.is_score
                 && b.is_score
                 && match operator {
@@ -331,7 +357,9 @@ impl Bounds {
             Function::Abs => Bound { low: 0.0, high: first.high.abs().max(first.low.abs()), ..first },
             Function::Floor | Function::RoundHalfToEven | Function::Short => first.as_whole(),
             Function::Extract(DatePart::Year | DatePart::AstronomicalYear) => {
-                Bound::whole(1969.0 + first.low / DAYS_IN_YEAR, 1971.0 + first.high / DAYS_IN_YEAR)
+                let years =
+                    Bound::whole(1969.0 + first.low / DAYS_IN_YEAR, 1971.0 + first.high / DAYS_IN_YEAR);
+                Bound { is_open_period: first.is_open_period, ..years }
             }
             Function::Extract(DatePart::DayOfYear) => Bound::whole(1.0, 366.0),
             Function::Extract(_) => Bound::whole(0.0, 31.0),
@@ -350,6 +378,7 @@ impl Bounds {
             }
             _ => Bound {
                 values: bounds.iter().map(|it| it.values).product::<f64>().min(f64::MAX),
+                is_open_period: bounds.iter().any(|it| it.is_open_period),
                 ..Bound::UNKNOWN
             },
         }

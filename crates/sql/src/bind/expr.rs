@@ -97,6 +97,9 @@ impl Binder<'_> {
             Expr::Value(literal) => self.literal(literal),
             _ if let Some(literal) = signed_literal(&expr) => Ok(literal),
             Expr::Nested(inner) => self.expr(*inner),
+            Expr::Function(function) if self.function_name(&function.name)? == "make_interval" => {
+                self.make_interval(function)
+            }
             Expr::Function(function) => {
                 match synonyms::standard(&self.function_name(&function.name)?, function) {
                     Expr::Function(function) => self.function(function),

@@ -115,7 +115,10 @@ impl Binder<'_> {
             (distinct && (has_star || !within_group.is_empty()), "DISTINCT here"),
             (SCALARS.contains(&name) && over.is_some(), "OVER on this function"),
             (WINDOWS.contains(&name) && over.is_none(), "a window function without OVER"),
-            (within_group.len() != usize::from(name.starts_with("percentile_")), "this use of WITHIN GROUP"),
+            (
+                within_group.len() != usize::from(name.starts_with("percentile_") || name == "mode"),
+                "this use of WITHIN GROUP",
+            ),
         ];
         self.refuse_any(&clauses, place)?;
         self.check_order(within_group)

@@ -180,8 +180,17 @@ impl Binder<'_> {
             (_, Some(table)) if known.is_empty() => {
                 self.reject(format!("there is no table {table} here"), span)
             }
-            _ => Err(suggest(SqlError::new(format!("there is no column {name} here")), &name, known)
-                .at(span, self.text)),
+            (_, table) => {
+                let mut error = SqlError::new(format!("there is no column {name} here"));
+                if table.is_none() && parts[0].quote_style == Some('"') {
+                    error = error.help(format!(
+                        "double quotes name a column; write a text in single quotes, as in '{name}'"
+                    ));
+                }
+                // Any short name is close to another, so a quoted one is not taken for a slip of the pen.
+                let is_short_text = error.help.is_some() && name.len() <= 3;
+                Err(if is_short_text { error } else { suggest(error, &name, known) }.at(span, self.text))
+            }
         }
     }
 

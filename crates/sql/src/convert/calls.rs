@@ -35,6 +35,10 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         }
         "as bpchar" => return exactly(arguments).and_then(|[value]| padded::cast(value)),
         "as real" => return exactly(arguments).and_then(|[value]| real::cast(value)),
+        "integer argument" => {
+            let [value] = exactly(arguments)?;
+            return Ok(Number { scalar: value.expect(Type::Integer)?, ty: NumberType::Integer }.into());
+        }
         "in" => in_list(arguments)?,
         "in array" => in_array(arguments)?,
         "as boolean" => match exactly(arguments)? {

@@ -210,13 +210,15 @@ impl Converter<'_> {
                 values.iter().filter_map(|value| value.scalar.as_column()).collect(),
             ));
         }
-        if name == "string_agg" {
+        if matches!(name, "string_agg" | "arg_min" | "arg_max" | "mode") {
             let filter =
                 call.filter.as_ref().map_or(Ok(Scalar::TRUE), |filter| self.condition(filter, input))?;
             let arguments = self.exprs(&call.args, input)?;
-            return self
-                .string_agg(arguments, call.distinct, filter, columns, &mut input.rel)
-                .map(Call::Formula);
+            return match name {
+                "string_agg" => self.string_agg(arguments, call.distinct, filter, columns, &mut input.rel),
+                _ => self.pick(name, arguments, filter, columns, &mut input.rel),
+            }
+            .map(Call::Formula);
         }
         let formula = self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
         Ok(Call::Formula(formula))

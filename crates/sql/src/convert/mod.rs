@@ -10,6 +10,7 @@ mod null_constants;
 mod numbers;
 mod padded;
 mod parameters;
+mod picks;
 mod real;
 mod saved;
 mod scales;

@@ -13,13 +13,14 @@ pub(super) fn replace(name: &str, arguments: &mut [Typed]) -> bool {
         let valid = match (name, place) {
             ("date_trunc" | "date_part" | "date_diff" | "datediff", 0) => text("day"),
             ("interval", 0) => text(if is_alone { "1 day" } else { "1" }),
-            ("round" | "trunc" | "left" | "right", 1)
+            ("round" | "trunc" | "left" | "right" | "lpad", 1)
             | ("substring" | "substr", 1 | 2)
             | ("split_part", 2) => Scalar::integer(1),
             ("to_char", 1) if is_of_number => text("0"),
             ("to_char" | "to_date", 1) => text("YYYY"),
             ("regexp" | "regexp_like", 1 | 2) => text("c"),
             ("replace", 1 | 2)
+            | ("lpad", 2)
             | ("split_part" | "starts_with" | "ends_with" | "btrim" | "ltrim" | "rtrim", 1)
             | ("like" | "ilike" | "similar", 1 | 2) => text(if place == 1 { "a" } else { "b" }),
             _ => continue,

@@ -4,6 +4,8 @@ use super::typed::exactly;
 use super::*;
 use crate::regex::{self, Regex};
 
+const MAX_PADDED_LENGTH: u32 = 64;
+
 /// The calls that this file handles.
 pub(super) const NAMES: &[&str] = &[
     "as text",
@@ -17,6 +19,7 @@ pub(super) const NAMES: &[&str] = &[
     "length",
     "like",
     "lower",
+    "lpad",
     "ltrim",
     "regexp",
     "regexp_like",
@@ -115,6 +118,10 @@ pub(super) fn call(name: &str, mut arguments: Vec<Typed>) -> Result<Scalar> {
         ("replace", [old, new]) => {
             return Ok(Scalar::Call(Function::Replace, vec![text, literal(old)?, literal(new)?]));
         }
+        ("lpad", [length, fill @ ..]) if fill.len() <= 1 => {
+            let fill = fill.first().map_or(Ok(" ".to_owned()), constant)?;
+            return left_padded(text, length.clone().constant::<i32>()?.max(0).unsigned_abs(), &fill);
+        }
         ("split_part", [separator, field]) => {
             let field: i32 = field.clone().constant()?;
             let skip = field
@@ -168,6 +175,25 @@ fn matches(text: Scalar, pattern: String, ignores_case: bool) -> Result<Scalar> 
 
 fn stretch(text: Scalar, skip: u32, take: Option<u32>) -> Scalar {
     Scalar::Call(Function::Substring { skip, take }, vec![text])
+}
+
+/// `LPAD`: the text cut to `length` characters, after as much of the repeated `fill` as it lacks.
+fn left_padded(text: Scalar, length: u32, fill: &str) -> Result<Scalar> {
+    if length > MAX_PADDED_LENGTH {
+        return Err(SqlError::unsupported(format!("LPAD to over {MAX_PADDED_LENGTH} characters")));
+    }
+    let text = stretch(text, 0, Some(length));
+    let filling = |count: u32| text_literal(String::from_iter(fill.chars().cycle().take(count as usize)));
+    let after = |filling| Scalar::Call(Function::Concat, vec![filling, text.clone()]);
+    // Any stretch of one repeated character is like any other, so it can be cut afterwards.
+    if fill.chars().count() <= 1 {
+        return Ok(Scalar::Call(Function::Right(length), vec![after(filling(length))]));
+    }
+    let own = Scalar::Call(Function::Length, vec![text.clone()]);
+    let branch = |count: u32| {
+        (own.clone().compare(Comparison::Eq, Scalar::integer((length - count).into())), filling(count))
+    };
+    Ok(after(Scalar::Case { branches: (0..=length).map(branch).collect(), otherwise: Box::new(filling(0)) }))
 }
 
 pub(super) fn text_literal(text: impl Into<String>) -> Scalar {

@@ -330,11 +330,17 @@ pub(super) fn unify(values: Vec<Typed>) -> Result<(Vec<Scalar>, Kind)> {
                 (wider(ty, other), Kind::Interval { months, is_justified, has_days })
             }
             _ => {
-                return Err(SqlError::new(format!(
+                let error = SqlError::new(format!(
                     "{} and {} do not go together",
                     model.type_name(),
                     value.type_name()
-                )));
+                ));
+                let is_bare_date =
+                    |it: &Typed| matches!(it.kind, Kind::Number(_)) && it.scalar.columns().is_empty();
+                return Err(match values.iter().any(Typed::is_time) && values.iter().any(is_bare_date) {
+                    true => error.help("write a date in single quotes, as in DATE '2020-01-01'"),
+                    false => error,
+                });
             }
         };
     }

@@ -2,7 +2,7 @@
 
 mod alter;
 mod folder;
-mod process;
+pub mod process;
 mod settings;
 
 use std::collections::BTreeMap;
@@ -15,7 +15,7 @@ use folder::Member;
 use futures::future::join_all;
 use rustix::process::Signal;
 use settings::Settings;
-pub use settings::{MIN_CELL, Options};
+pub use settings::{MIN_CELL, Options, default_cores, default_memory_mib};
 use trefoil_protocol::status::Status;
 use trefoil_store::Shares;
 use trefoil_wire::{Endpoint, PARTIES, Profile};

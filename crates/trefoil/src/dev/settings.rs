@@ -239,7 +239,7 @@ impl Settings {
     pub fn config(&self, folder: &Folder, node: &Member) -> Result<Config, Failure> {
         let (party_dir, workers) = (folder.party(node.party), self.workers[node.party]);
         let (mut config, sharers) = if node.role == "worker" {
-            let cores = std::thread::available_parallelism().map_or(1, NonZero::get) / (PARTIES * workers);
+            let cores = default_cores() / workers;
             let memory_mib = self.memory_mib.unwrap_or_else(default_memory_mib) / workers as u64;
             (self.keys.worker(node.party, cores.max(2), memory_mib, &party_dir)?, workers)
         } else {
@@ -254,8 +254,13 @@ impl Settings {
     }
 }
 
+/// The processors of each of three parties on one machine.
+pub fn default_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get) / PARTIES
+}
+
 /// The workers have two thirds of the machine. The rest is for the other processes, and for the system's cache of the stores.
-fn default_memory_mib() -> u64 {
+pub fn default_memory_mib() -> u64 {
     let mut system = sysinfo::System::new();
     system.refresh_memory();
     let bytes = system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory);

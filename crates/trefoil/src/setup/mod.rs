@@ -4,6 +4,7 @@ pub mod enrol;
 mod invitations;
 mod keys;
 pub mod network;
+mod one_machine;
 pub mod party;
 mod policy;
 mod review;

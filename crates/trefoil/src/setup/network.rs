@@ -1,5 +1,6 @@
 //! `trefoil network`: the one public file that all three parties sign.
 
+use std::io::{IsTerminal, stderr, stdin, stdout};
 use std::num::{NonZeroU16, NonZeroU32};
 use std::path::PathBuf;
 
@@ -23,7 +24,7 @@ const CALLED_OFF: &str =
 pub enum Command {
     /// Put a network file together, for the parties to sign. Anybody may do this
     Draft(Draft),
-    /// Show what a network file would change for this party, and with `--accept`, sign it
+    /// Show what a network file would change for this party, and sign it if you agree
     Sign(Sign),
     /// Show a network file's fingerprint and terms, and check that all three parties have signed it
     Verify {
@@ -61,6 +62,12 @@ pub struct Draft {
     /// Uploads in these hours (UTC) wait for each other, and get one merge. `none` ends that
     #[arg(long, value_name = "HH:MM-HH:MM")]
     upload_window: Option<String>,
+    /// A party's private keys, with which its operator signs a first network file that they draft themselves
+    #[arg(long, value_name = "FILE", conflicts_with = "replaces", requires = "confirm")]
+    keys: Option<PathBuf>,
+    /// With --keys: the fingerprint of another party's entry, as its own operator has told you. May be repeated
+    #[arg(long, value_name = "FINGERPRINT", requires = "keys")]
+    confirm: Vec<String>,
     /// The network file to write
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
@@ -76,7 +83,7 @@ pub struct Sign {
     /// The fingerprint of another party's new or changed entry, as its own operator has told you. May be repeated
     #[arg(long, value_name = "FINGERPRINT")]
     confirm: Vec<String>,
-    /// The fingerprint of the file, once you have read what this command shows without it
+    /// The fingerprint of a file that you have read. Without it, the command shows the file and asks, or in a script exits 2
     #[arg(long, value_name = "FINGERPRINT")]
     accept: Option<String>,
     /// The network has never had an upload, so it can take any schema
@@ -89,7 +96,10 @@ pub struct Sign {
 pub fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Draft(arguments) => draft(arguments),
-        Command::Sign(arguments) => sign(arguments),
+        Command::Sign(arguments) => {
+            let file = files::read_toml(&arguments.file)?;
+            sign(arguments, file)
+        }
         Command::Verify { file: path } => {
             let file: NetworkFile = files::read_toml(&path)?;
             review::print(None, &file);
@@ -99,8 +109,9 @@ pub fn run(command: Command) -> Result<(), Failure> {
     }
 }
 
-fn sign(Sign { keys: keys_file, confirm, accept, holds_no_data, file: path }: Sign) -> Result<(), Failure> {
-    let (mut keys, mut file) = (keys_file.load()?, files::read_toml::<NetworkFile>(&path)?);
+fn sign(arguments: Sign, mut file: NetworkFile) -> Result<(), Failure> {
+    let Sign { keys: keys_file, confirm, accept, holds_no_data, file: path } = arguments;
+    let mut keys = keys_file.load()?;
     file.check_entries().or_bad_input(path.display())?;
     if keys.have_forgotten(&file) {
         eprintln!(
@@ -132,6 +143,7 @@ fn sign(Sign { keys: keys_file, confirm, accept, holds_no_data, file: path }: Si
         Some(_) => {
             return Err(Failure::bad_input("this is not the file that you have read; nothing was signed"));
         }
+        None if is_accepted_at_terminal(&fingerprint) => file.sign(&keys.authority),
         None => {
             let how =
                 format!("nothing was signed; if you agree to all of the above, add --accept {fingerprint}");
@@ -142,6 +154,17 @@ fn sign(Sign { keys: keys_file, confirm, accept, holds_no_data, file: path }: Si
     keys_file.save(&keys)?;
     review::print_signatures(&file);
     files::write_toml(&path, &file)
+}
+
+/// Asks an operator who has the terms on their screen. A script must give `--accept`.
+fn is_accepted_at_terminal(fingerprint: &str) -> bool {
+    if !(stdin().is_terminal() && stdout().is_terminal() && stderr().is_terminal()) {
+        return false;
+    }
+    eprint!(
+        "The file's fingerprint is {fingerprint}.\nIf you agree to all of the above, type yes to sign it: "
+    );
+    stdin().lines().next().is_some_and(|answer| answer.is_ok_and(|it| it.trim() == "yes"))
 }
 
 /// An entry's own signature shows nothing about whose it is: the drafter may have made it up, or have stolen the root.
@@ -228,7 +251,13 @@ fn draft(arguments: Draft) -> Result<(), Failure> {
         upload_window,
     });
     file.check_entries().or_bad_input("the parties' entries")?;
-    review::print(replaced.as_ref(), &file);
-    review::print_signatures(&file);
-    files::write_toml(&arguments.out, &file)
+    let Some(path) = arguments.keys else {
+        review::print(replaced.as_ref(), &file);
+        review::print_signatures(&file);
+        return files::write_toml(&arguments.out, &file);
+    };
+    // The operator has chosen every term of this file, and has only the other parties' entries to check.
+    files::replaced_toml::<NetworkFile>(&arguments.out)?;
+    let (keys, accept) = (KeysOption { path }, Some(file.fingerprint().to_string()));
+    sign(Sign { keys, confirm: arguments.confirm, accept, holds_no_data: false, file: arguments.out }, file)
 }

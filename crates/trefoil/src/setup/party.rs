@@ -15,17 +15,23 @@ use trefoil_wire::{
 
 use super::enrol::Who;
 use super::keys::{EarlierKeys, Keys, KeysOption, Signed};
-use super::{Application, Certified, invitations, review, write_new};
+use super::{Application, Certified, invitations, one_machine, review, write_new};
 use crate::failure::{Blame, Failure};
 use crate::files;
 
 const QUERIES_PER_DAY: usize = 500;
+/// How long a certificate lasts.
+pub(super) const USUAL_DAYS: u32 = 365;
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a party's keys, and its signed entry for the network file
     Init(Init),
+    /// Start a party on this machine: make a coordinator's and a worker's settings, run both, and certify members
+    Start(one_machine::Start),
+    /// Stop the nodes that `trefoil party start` has started. The data stays
+    Stop(one_machine::Stop),
     /// Make a new entry, with other addresses
     Move {
         #[command(flatten)]
@@ -92,82 +98,82 @@ pub struct NewEntry {
 }
 
 #[derive(clap::Args)]
-struct Issue {
+pub struct Issue {
     #[command(flatten)]
-    keys: KeysOption,
+    pub keys: KeysOption,
     /// Use the keys that are being replaced, because not everybody has the network file with the new ones yet
     #[arg(long)]
-    with_earlier_keys: bool,
+    pub with_earlier_keys: bool,
     /// The certificate expires after this many days
-    #[arg(long, value_name = "N", default_value_t = 365, value_parser = clap::value_parser!(u32).range(0..=3660))]
-    days: u32,
+    #[arg(long, value_name = "N", default_value_t = USUAL_DAYS, value_parser = clap::value_parser!(u32).range(0..=3660))]
+    pub days: u32,
     /// The file to write
     #[arg(long, value_name = "FILE")]
-    out: PathBuf,
+    pub out: PathBuf,
 }
 
 #[derive(clap::Args)]
-struct Node {
+pub struct Node {
     #[command(flatten)]
-    issue: Issue,
+    pub issue: Issue,
     /// The network file, signed by all three parties
     #[arg(long, value_name = "FILE")]
-    network: PathBuf,
+    pub network: PathBuf,
     /// The party's object store: a folder, or http(s)://[KEY:SECRET@]HOST/BUCKET
     #[arg(long, value_name = "LOCATION")]
-    store: String,
+    pub store: String,
     /// Where the node finds the list of revoked keys, on its own machine. The file may be empty
     #[arg(long, value_name = "FILE")]
-    revoked: PathBuf,
+    pub revoked: PathBuf,
 }
 
 #[derive(clap::Args)]
 pub struct Coordinator {
     #[command(flatten)]
-    node: Node,
+    pub node: Node,
     /// Tells it from the party's other coordinators
     #[arg(long)]
-    name: String,
+    pub name: String,
     /// The address to listen on
     #[arg(long, value_name = "IP:PORT")]
-    listen: SocketAddr,
+    pub listen: SocketAddr,
     /// The party's catalog: a folder, or the URLs of etcd's members with commas between them
     #[arg(long, value_name = "LOCATION")]
-    catalog: String,
+    pub catalog: String,
     /// Each researcher's quota [default: as in the file that is replaced, or 500]
     #[arg(long, value_name = "N")]
-    queries_per_day: Option<usize>,
+    pub queries_per_day: Option<usize>,
     /// A folder on its machine for the network's vocabularies [default: ~/.cache/trefoil/vocabularies]
     #[arg(long, value_name = "DIR")]
-    vocabularies: Option<PathBuf>,
+    pub vocabularies: Option<PathBuf>,
     /// Let it certify the clients whom `trefoil party invite` names [default: as in the file that is replaced, or false]
     #[arg(long, value_name = "true|false", num_args = 0..=1, default_missing_value = "true")]
-    registrar: Option<bool>,
+    pub registrar: Option<bool>,
 }
 
 #[derive(clap::Args)]
 pub struct Worker {
     #[command(flatten)]
-    node: Node,
+    pub node: Node,
     /// Its address, as the workers of all three parties reach it
     #[arg(long, value_name = "IP")]
-    host: IpAddr,
+    pub host: IpAddr,
     /// The port for the other parties' workers; 0 for any free one
     #[arg(long, value_name = "PORT", default_value_t = 0)]
-    gate_port: u16,
+    pub gate_port: u16,
     /// The port for this party's workers; 0 for any free one
     #[arg(long, value_name = "PORT", default_value_t = 0)]
-    fetch_port: u16,
+    pub fetch_port: u16,
     /// The processors that it can count on
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
-    cores: u16,
+    pub cores: u16,
     /// The memory that it may use
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..))]
-    memory_mib: u64,
+    pub memory_mib: u64,
     /// What it can send to each other party, or 0 if that is unknown. If it is told, urgent queries get the links first
     /// [default: as in the file that is replaced, or 0]
     #[arg(long, value_name = "MBIT/S")]
-    link_mbit: Option<u32>,
+    pub link_mbit: Option<u32>,
 }
 
 #[derive(clap::Args)]
@@ -238,59 +244,52 @@ impl NewEntry {
 pub async fn run(command: Command) -> Result<(), Failure> {
     match command {
         Command::Init(arguments) => init(arguments),
-        Command::Coordinator(Coordinator {
-            node,
-            name,
-            listen,
-            catalog,
-            queries_per_day,
-            vocabularies,
-            registrar,
-        }) => {
-            trefoil_store::check_catalog(&catalog).or_bad_input("--catalog")?;
-            warn_if_relative("--catalog", &catalog);
-            let (mut quota, retention, had_registrar, earlier_vocabularies) = limits_in(&node.issue.out)?;
-            quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
-            let Keys { signing_key, authority, .. } = node.issue.load_keys()?;
-            let registrar =
-                registrar.unwrap_or(had_registrar).then(|| authority.certify_registrar(&signing_key));
-            let duty = Duty::Coordinator(CoordinatorConfig {
-                name,
-                listen,
-                catalog,
-                signing_key,
-                registrar: registrar.transpose()?,
-                quota,
-                retention,
-                vocabularies: vocabularies.or(earlier_vocabularies),
-                timers: Default::default(),
-            });
-            configure(node, Role::Coordinator, duty)
-        }
-        Command::Worker(Worker { node, host, gate_port, fetch_port, cores, memory_mib, link_mbit }) => {
-            let before = match files::replaced_toml(&node.issue.out)? {
-                Some(Config { duty: Duty::Worker(old), .. }) => old.link_mbit,
-                _ => None,
-            };
-            let duty = Duty::Worker(WorkerConfig {
-                host,
-                gate_port,
-                fetch_port,
-                cores: cores.into(),
-                memory_mib,
-                link_mbit: link_mbit.or(before).filter(|&mbit| mbit > 0),
-            });
-            configure(node, Role::Worker, duty)
-        }
+        Command::Start(arguments) => one_machine::start(arguments).await,
+        Command::Stop(arguments) => one_machine::stop(arguments).await,
+        Command::Coordinator(arguments) => coordinator(arguments),
+        Command::Worker(arguments) => worker(arguments),
         Command::Move { addresses: Addresses { coordinators, worker_networks }, entry } => {
             entry.change(|info| (info.coordinators, info.worker_networks) = (coordinators, worker_networks))
         }
         Command::Retire { last_snapshot, entry } => entry.change(|info| retire(info, last_snapshot)),
         Command::Invite(arguments) => invitations::invite(arguments).await,
         Command::Members(arguments) => invitations::members(arguments).await,
-        Command::Certify(arguments) => certify(arguments),
+        Command::Certify(Certify { issue, who, application }) => certify(issue, who.role(), &application),
         Command::Revoke(Revoke { keys, revoked, key }) => revoke(&keys.load()?, &revoked, key),
     }
+}
+
+pub(super) fn coordinator(arguments: Coordinator) -> Result<(), Failure> {
+    let Coordinator { node, name, listen, catalog, queries_per_day, vocabularies, registrar } = arguments;
+    trefoil_store::check_catalog(&catalog).or_bad_input("--catalog")?;
+    warn_if_relative("--catalog", &catalog);
+    let (mut quota, retention, had_registrar, earlier_vocabularies) = limits_in(&node.issue.out)?;
+    quota.queries_per_day = queries_per_day.or(quota.queries_per_day);
+    let Keys { signing_key, authority, .. } = node.issue.load_keys()?;
+    let registrar = registrar.unwrap_or(had_registrar).then(|| authority.certify_registrar(&signing_key));
+    let duty = Duty::Coordinator(CoordinatorConfig {
+        name,
+        listen,
+        catalog,
+        signing_key,
+        registrar: registrar.transpose()?,
+        quota,
+        retention,
+        vocabularies: vocabularies.or(earlier_vocabularies),
+        timers: Default::default(),
+    });
+    configure(node, Role::Coordinator, duty)
+}
+
+pub(super) fn worker(arguments: Worker) -> Result<(), Failure> {
+    let Worker { node, host, gate_port, fetch_port, cores, memory_mib, link_mbit } = arguments;
+    let before = match files::replaced_toml(&node.issue.out)? {
+        Some(Config { duty: Duty::Worker(old), .. }) => old.link_mbit,
+        _ => None,
+    };
+    let link_mbit = link_mbit.or(before).filter(|&mbit| mbit > 0);
+    let duty = WorkerConfig { host, gate_port, fetch_port, cores: cores.into(), memory_mib, link_mbit };
+    configure(node, Role::Worker, Duty::Worker(duty))
 }
 
 /// A renewal keeps the limits that were set in the file which it replaces, its registrar and its folder of vocabularies.
@@ -390,9 +389,9 @@ fn warn_if_relative(option: &str, location: &str) {
     }
 }
 
-fn certify(Certify { issue, who, application }: Certify) -> Result<(), Failure> {
-    let (keys, Application { key, role }) = (issue.load_keys()?, files::read_toml(&application)?);
-    if role != who.role() {
+pub(super) fn certify(issue: Issue, meant: Role, application: &Path) -> Result<(), Failure> {
+    let (keys, Application { key, role }) = (issue.load_keys()?, files::read_toml(application)?);
+    if role != meant {
         let applicant = Peer { party: keys.party(), role };
         return Err(Failure::bad_input(format!(
             "{} is an application to be {applicant}",

@@ -2,14 +2,16 @@
 
 mod findings;
 
+use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
+use trefoil_node::Config;
 use trefoil_protocol::status::{Pace, Probe, SelfTest, Status};
-use trefoil_wire::{Endpoint, PARTIES};
+use trefoil_wire::{Endpoint, PARTIES, Profile};
 
 use crate::failure::{Exit, Failure};
-use crate::files::ProfileOption;
+use crate::files;
 use crate::output::grid;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -19,8 +21,12 @@ const TIMEOUT: Duration = Duration::from_secs(3);
     after_help = "Each party tries a small query and a write. Exits with 4 if one has an alarm, and otherwise with 3 if one cannot take work."
 )]
 pub struct Arguments {
-    #[command(flatten)]
-    profile: ProfileOption,
+    /// Any member's credentials
+    #[arg(long, value_name = "FILE", env = "TREFOIL_PROFILE", required_unless_present = "config")]
+    profile: Option<PathBuf>,
+    /// A node's settings, in place of a profile
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// List each worker too
     #[arg(long)]
     workers: bool,
@@ -30,7 +36,12 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
-    let endpoint = Endpoint::client(&arguments.profile.load()?)?;
+    let endpoint = match (&arguments.config, &arguments.profile) {
+        (Some(path), _) => files::read_toml::<Config>(path)?.endpoint()?,
+        (None, path) => {
+            Endpoint::client(&Profile::load(path.as_ref().expect("the command line demands one"))?)?
+        }
+    };
     let answers = join_all((0..PARTIES).map(|party| Status::test(&endpoint, party, TIMEOUT))).await;
     let statuses: Vec<Option<&Status>> = answers.iter().map(|answer| answer.as_ref().ok()).collect();
     if arguments.json {

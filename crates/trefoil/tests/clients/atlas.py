@@ -1,6 +1,6 @@
 """OMOP in the console, in Chromium: ATLAS's definitions, and concepts by name.
 
-    atlas.py LINK DEFINITION ITS_ATTRITION_AS_CSV FOLDER_OF_THE_HOSPITALS_FILES
+    atlas.py LINK LINK_WITHOUT_A_STUDY DEFINITION ITS_ATTRITION_AS_CSV FOLDER_OF_THE_HOSPITALS_FILES
 """
 
 import csv
@@ -10,7 +10,7 @@ from pathlib import Path
 from chromium import choose, click, console, fill, run, save_cohort, shoot, visit, write
 from playwright.sync_api import expect
 
-LINK, DEFINITION, ATTRITION, FILES = sys.argv[1:]
+LINK, SELF_SERVICE, DEFINITION, ATTRITION, FILES = sys.argv[1:]
 
 
 def read(name, delimiter):
@@ -55,3 +55,13 @@ with console(LINK) as page:
         match.click()
     assert run(tab)[0][-1] == str(len(people)) != "0"
     shoot(page, "concepts")
+
+with console(SELF_SERVICE) as page:
+    tab = visit(page, "ATLAS")
+    fill(tab, "Circe's JSON", Path(DEFINITION).read_text())
+    expect(tab.locator(".cost:not(.stale)")).to_contain_text("of the 65,536 left")
+    run(tab)
+    # The first rule removes a few people, which only a study may see.
+    assert 0 < int(wanted[0]) - int(wanted[1]) < 11, wanted
+    expect(tab.locator(".counts text")).to_have_text([wanted[0], "masked", "masked"])
+    expect(tab).to_contain_text("leave that rule out")

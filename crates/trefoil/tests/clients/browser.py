@@ -9,7 +9,7 @@ import urllib.error
 import urllib.request
 from pathlib import Path
 
-from chromium import choose, click, console, run, shoot, write
+from chromium import choose, click, console, rows_of, run, shoot, write
 from playwright.sync_api import expect
 
 LINK = sys.argv[1]
@@ -55,11 +55,12 @@ def build_a_cohort(page):
         click(tab, "+ stratum")
         choose(tab, "Stratum", stratum)
 
-    expect(tab.locator(".code")).to_contain_text("MIN(t.sex)")
+    expect(tab.locator(".code").last).to_contain_text("MIN(t.sex)")
     expect(tab.locator(".cost:not(.stale)")).to_contain_text("scans only")
     rows = run(tab)
-    steps = [int(row[-1]) for row in rows[:4]]
-    assert [row[0] for row in rows[:5]] == list("01234") and steps == sorted(set(steps), reverse=True), rows
+    steps = [int(row[-1]) for row in rows]
+    assert [row[0] for row in rows] == list("0123") and steps == sorted(set(steps), reverse=True), rows
+    assert 0 < sum(int(row[-1]) for row in rows_of(tab.locator(".answer").last)) <= steps[-1]
     expect(tab.get_by_label("Attrition")).to_contain_text(f"{steps[-1]:,}")
     expect(tab.get_by_label("patients by age")).to_be_visible()
     shoot(page, "cohort")
@@ -117,11 +118,11 @@ def cancel_and_look_back(page):
     for _ in range(200):
         page.get_by_role("tab", name="History").click()
         page.wait_for_timeout(100)
-        if page.locator("article").count() == 4:
+        if page.locator("article").count() == 5:
             break
     expect(page.locator("article").first).to_contain_text("cancelled")
     shoot(page, "history")
-    page.get_by_role("button", name="Open the cohort").click()
+    page.get_by_role("button", name="Open the cohort").first.click()
     expect(page.get_by_role("group", name="Rule 3").get_by_label("From day").last).to_have_value("-365")
 
 

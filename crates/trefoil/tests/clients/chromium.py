@@ -70,9 +70,9 @@ def rows_of(within):
 
 def run(tab):
     click(tab, "Run")
-    expect(tab.locator(".output:not(.stale) :is(.answer, .problem)")).to_be_visible()
-    assert tab.locator(".answer").count() == 1, tab.locator(".output").inner_text()
-    return rows_of(tab.locator(".answer"))
+    expect(tab.locator(".output:not(.stale) :is(.answer, .problem)").first).to_be_visible()
+    assert tab.locator(".output .problem").count() == 0, tab.locator(".output").inner_text()
+    return rows_of(tab.locator(".answer").first)
 
 
 def save_cohort(tab, name):

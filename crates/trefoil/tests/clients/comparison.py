@@ -28,6 +28,11 @@ def card(tab, title):
     return tab.locator(".report .card").filter(has=tab.page.get_by_role("heading", name=title, exact=True))
 
 
+def megabytes(within):
+    sizes = re.findall(r"([\d.]+) ([kMG])B from each party", within.text_content())
+    return sum(float(size) * {"k": 1e-3, "M": 1, "G": 1e3}[unit] for size, unit in sizes)
+
+
 def condition(group, column, value):
     click(group, "+ condition")
     choose(group, "Column", column)
@@ -79,6 +84,9 @@ def check_descriptions(tab, may_mask=()):
             assert cells[2] == "masked", cells
         else:
             check(cells, name)
+    # Each arm's attrition ends where Table 1 begins.
+    ends = [chart.locator(".counts text").last.text_content() for chart in tab.locator("svg[aria-label=Attrition]").all()]
+    assert ends == rows_of(card(tab, "Table 1"))[0][1:3], ends
     check([cell for row in rows_of(card(tab, "Incidence")) for cell in row[1:]], "incidence")
 
 
@@ -93,8 +101,15 @@ def saved_report(tab):
 
 with console(APPROVED) as page:
     tab = design(page, ["lisinopril", "amlodipine"], "Female")
+    fill(tab, "Room", "")
+    expect(tab.get_by_role("alert")).to_contain_text("Room: give a whole number")
     fill(tab, "Room", "2048")
+    expect(tab.locator(".cost:not(.stale)")).to_contain_text("About")
+    foreseen = megabytes(tab.locator(".cost"))
     conduct(tab)
+    # The estimate counts every step once, the models too. The report lacks only the bytes of making the table.
+    reported = megabytes(card(tab, "SQL"))
+    assert reported < foreseen < 1.15 * reported, (reported, foreseen)
     shoot(page, "comparison", height=2300)
     shoot(page, "narrow", width=390, height=4600)
     assert tab.get_by_role("alert").all_inner_texts() == []

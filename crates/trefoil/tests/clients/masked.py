@@ -25,7 +25,7 @@ def figures(page, entry, rules=(), strata=()):
     page.evaluate("it => sessionStorage.setItem('cohort', it)", json.dumps({"entry": entry, "rules": rules, "strata": strata}))
     page.reload()
     page.locator("#cohort").get_by_role("button", name="Run", exact=True).click()
-    expect(page.locator("#cohort .output:not(.stale) .answer")).to_be_visible()
+    expect(page.locator("#cohort .output:not(.stale) .answer").first).to_be_visible()
     return page.locator("svg[aria-label=Attrition] :is(.counts, .shares) text").all_text_contents()
 
 
@@ -85,10 +85,13 @@ with console(sys.argv[1], timezone_id="America/New_York") as page:
     }""")
     assert (hours, large) == ("ML" + "M" + "L" * 16, "bars"), (hours, large)
     labels = page.evaluate("""async () => {
-        const columns = ["step", "criterion", "stage", "patients"].map((name, at) => ({ name, kind: at % 3 ? "text" : "number" }));
-        const answer = { columns, rows: [["0", "All", null, "40"], ["1", "Stratum", "4: 2 sites", "40"]], stats: { bytes_sent: [0] }, seconds: 1 };
+        const answer = (names, row) => {
+            const columns = names.map((name) => ({ name, kind: ["step", "patients"].includes(name) ? "number" : "text" }));
+            return { columns, rows: [row], stats: { bytes_sent: [0] }, seconds: 1 };
+        };
+        const [steps, strata] = [answer(["step", "criterion", "patients"], ["0", "All", "40"]), answer(["stage", "patients"], ["4: 2 sites", "40"])];
         const { cohortCards } = await import("./attrition.js");
-        return [[], [4]].map((cuts) => cohortCards(answer, ["All"], 11, [{ cuts }])[1].querySelector("rect title").textContent);
+        return [[], [4]].map((cuts) => cohortCards(steps, ["All"], 11, [{ cuts }], strata).filter(Boolean)[1].querySelector("rect title").textContent);
     }""")
     assert labels == ["4: 2 sites: 40", "2 sites: 40"], labels
     drops = page.evaluate("""async () => {
@@ -101,7 +104,18 @@ with console(sys.argv[1], timezone_id="America/New_York") as page:
     assert drops == [["−11"], ["−2", "−11"]], drops
     figures(page, events("visits"), [aged(18)])
     page.get_by_label("To age").press_sequentially("65-")
-    expect(page.locator("#cohort .problem")).to_be_visible()
+    expect(page.locator("#cohort .problem")).to_contain_text("Rule 1, To age: give a whole number")
+    axis = page.evaluate("""async () => {
+        const { drawChart } = await import("./series.js");
+        const ticks = (kind, first, second) => {
+            const rows = [...first.map((it) => ["F", it, "20"]), ...second.map((it) => ["M", it, "20"])];
+            const columns = [{ name: "sex", kind: "text" }, { name: "at", kind }, { name: "n", kind: "number" }];
+            const chart = drawChart(columns, rows, { x: 1, y: 2, series: 0 });
+            return [...chart.querySelectorAll("[aria-label='fx-axis tick label'] text")].map((it) => it.textContent).join(" ");
+        };
+        return [ticks("number", ["2017", "2018", "2020", "2025"], ["2019"]), ticks("text", ["young", "old"], ["young", "adult", "old"])];
+    }""")
+    assert axis == ["2017 2018 2019 2020 2025", "young adult old"], axis
     shoot(page, "masked")
 
     # A small group has no row at all, so nothing marks its place.

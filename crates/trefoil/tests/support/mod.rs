@@ -32,7 +32,7 @@ pub fn trefoil() -> Command {
 }
 
 /// The program, for the network in `folder`. Uploads that share a work folder take turns, so each network has its own.
-fn trefoil_for(folder: &Path) -> Command {
+pub fn trefoil_for(folder: &Path) -> Command {
     let mut command = trefoil();
     command.env("TREFOIL_WORK_DIR", folder.join("uploads-work"));
     command

@@ -1,0 +1,110 @@
+//! What a new user does: the operators' guide as it is printed, and a day of ordinary questions in self-service.
+
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::support::{Ended, Network, trefoil_for};
+
+const GUIDE: &str = include_str!("../../../docs/operators.md");
+
+/// A folder in which the guide's commands are run. Its parties stop with it.
+struct Rehearsal(TempDir);
+
+impl Rehearsal {
+    fn shell(&self, script: &str) -> Ended {
+        let (program, mut bash) = (trefoil_for(self.0.path()), Command::new("bash"));
+        bash.envs(program.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        bash.env("PROGRAM", program.get_program()).current_dir(&self.0);
+        let script = format!(r#"trefoil() {{ "$PROGRAM" "$@"; }}; {script}"#);
+        Ended::of(bash.args(["-e", "-o", "pipefail", "-c", &script]))
+    }
+}
+
+impl Drop for Rehearsal {
+    fn drop(&mut self) {
+        self.shell("for party in 0 1 2; do trefoil party stop --dir party-$party & done; wait");
+        trefoil_chaos::assert_no_panic(self.0.path());
+    }
+}
+
+#[test]
+fn the_guide_founds_a_network_with_its_steward_in_fifteen_commands() {
+    let mut blocks = GUIDE.split("```bash").skip(1).map(|block| block.split_once("```").unwrap().0);
+    let (mut founding, first_answer) = (blocks.next().unwrap().to_owned(), blocks.next().unwrap());
+    assert_eq!(founding.matches("trefoil ").count(), 15);
+    for command in founding.replace("\\\n", "").lines() {
+        assert!(
+            command.matches("keys-").count() + command.matches(".key").count() <= 1,
+            "two keys meet: {command}"
+        );
+    }
+    for port in ["1:7400 ", "1:7410 ", "1:7420 "] {
+        founding = founding.replace(port, &format!("1:{} ", trefoil_node::dev::free_port().unwrap()));
+    }
+    let site = Rehearsal(TempDir::new().unwrap());
+    site.shell(&founding).succeeds();
+    assert!(site.shell(first_answer).succeeds().contains("100"));
+
+    let most = "trefoil query --profile ada.toml --format csv 'SELECT COUNT(*) AS n FROM visits WHERE patient_id > 50'";
+    site.shell(most).fails(2, &["self-service does not allow"]);
+    let approve = "trefoil steward approve --profile sam.toml --study first --researcher ada --out first.toml
+                   trefoil approvals add --profile ada.toml first.toml";
+    site.shell(approve).succeeds();
+    for node in ["coordinator", "worker"] {
+        site.shell(&format!("trefoil status --config party-1/{node}.toml")).succeeds();
+    }
+
+    // A party starts again without its keys, and with them, but never in another party's folder.
+    let start = "trefoil party start --dir party-2";
+    site.shell(&format!("{start} --keys keys-1.toml --network network.toml")).fails(2, &["another party's"]);
+    site.shell(&format!("{start} --keys keys-2.toml --network network.toml --auditor ada=ada.application"))
+        .fails(2, &["an application to be"]);
+    site.shell(&format!(
+        "trefoil party stop --dir party-2; {start}; {start} --keys keys-2.toml --network network.toml"
+    ))
+    .succeeds();
+    assert_eq!(site.shell(most).succeeds(), "n\n50\n");
+}
+
+#[test]
+fn a_drafter_signs_only_with_both_other_entries_confirmed() {
+    let site = crate::support::site::Site::new();
+    let [_, first, second] = &site.fingerprints;
+    let draft =
+        format!("{} --keys keys-0 --out network party-0 party-1 party-2", crate::support::site::DRAFT);
+    site.expect(&format!("{draft} --confirm {first}"), 2, "party 2's entry is new here");
+    assert!(!site.folder.path().join("network").exists());
+    site.expect(&format!("{draft} --confirm {first} --confirm {second}"), 0, "party 0 has signed");
+    site.expect(&format!("{draft} --confirm {first} --replaces network"), 2, "cannot be used with");
+}
+
+#[test]
+fn a_researcher_is_told_each_charge_and_why_an_answer_is_withheld() {
+    let network = Network::guarded_with(
+        "CREATE TABLE visits (patient_id BIGINT NOT NULL, ward SMALLINT NOT NULL CHECK (ward BETWEEN 1 AND 9));
+         CREATE INDEX ON visits (patient_id);",
+    );
+    let ask = |sql: &str| Ended::of(network.client("query --format csv", "researcher").arg(sql));
+    let count = "SELECT COUNT(DISTINCT patient_id) AS n FROM visits v";
+    ask(count).fails(2, &["of the 65536 bits that are left", "visits is empty"]);
+
+    let rows = String::from_iter((0..103).map(|id| format!("{id},{}\n", 1 + id / 50)));
+    network.upload_files(1, "all", &[("visits", &format!("patient_id,ward\n{rows}"))]).succeeds();
+    let plan = Ended::of(network.client("explain", "researcher").arg(count)).succeeds();
+    let (_, budget) = plan.split_once("The result takes ").unwrap();
+    let numbers = Vec::from_iter(budget.split(' ').filter_map(|word| word.parse::<u64>().ok()));
+    assert!(numbers[1] < 65536, "{plan}");
+    let told = format!("The query takes {} of the {} bits", numbers[0], numbers[1]);
+    assert!(ask(count).stderr.starts_with(&told), "{told}");
+
+    // Each message's advice leads to an answer.
+    let (first, none) =
+        ("WHERE ward = 1", "SELECT 1 FROM visits w WHERE w.patient_id = v.patient_id AND ward = 9");
+    ask(&format!("{count} {first} AND NOT EXISTS ({none})"))
+        .fails(2, &["most likely in its exclusion", "leave the exclusion out"]);
+    assert_eq!(ask(&format!("{count} {first}")).succeeds(), "n\n50\n");
+    let by_ward = "SELECT ward, COUNT(*) FROM visits GROUP BY 1 ORDER BY 1";
+    let advice = ask(by_ward).stderr.split('`').nth(1).unwrap().to_owned();
+    assert!(ask(&format!("{advice} {by_ward}")).succeeds().contains("\n2,50,"));
+}
