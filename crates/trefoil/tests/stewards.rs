@@ -122,7 +122,7 @@ fn output_is_bounded_for_each_query_and_each_day() {
     assert_eq!(bits(explained()), [charge, 50 - charge, 24]);
     ask(&network, "researcher", MOST).succeeds();
     restart_without_catalog(&network, 0);
-    ask(&network, "researcher", MOST).fails(2, &["budget for 24 hours"]);
+    ask(&network, "researcher", MOST).fails(2, &["left of the budget for 24 hours"]);
     run(&network, "approvals remove", "researcher", &["small"]).succeeds();
     assert_eq!(ask(&network, "researcher", "SELECT COUNT(*) AS n FROM visits").succeeds(), "n\n1999\n");
 }
