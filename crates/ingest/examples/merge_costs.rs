@@ -1,15 +1,18 @@
-//! Prints what a first load, a night and a change of schema cost, stage by stage, without running them. Sizes are of a party's
-//! two shares; the tasks and pieces that are read are those of a stage's middle task. A stage's *waiting* bytes are all
-//! checkpoints that are there when it ends. `--shares` gives each table's rows for one encounter, with commas between.
+//! Prints what a first load, a night and a change of schema cost, by job and by structure, without running them. Costs are
+//! for each row of the loaded timeline. The *disk* is what a merge adds at all three parties: its objects and its checkpoints.
 //!
-//!     cargo run --release -p trefoil-ingest --example merge_costs -- [--schema=FILE] [--shares=LIST] [--only=NAME] 60000000 18
+//! `--stages` lists each stage too. Its other sizes are of a party's two shares, and the tasks and pieces that are read are
+//! those of its middle task. `--shares` gives each table's rows for one encounter, with commas between.
+//!
+//!     cargo run --release -p trefoil-ingest --example merge_costs -- [--schema=FILE] [--shares=LIST] [--only=NAME] [--stages] 60000000 18
 
 mod tidewater;
 
+use std::collections::BTreeMap;
 use std::time::Instant;
 
-use trefoil_gates::rows::Shuffles;
-use trefoil_gates::{Graph, Task};
+use trefoil_gates::rows::{RowOp, Shuffles};
+use trefoil_gates::{Cost, Graph, Label, Stage, Step, Task};
 use trefoil_ingest::{
     Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, merge_graph, padded,
     room_for_merge,
@@ -19,6 +22,7 @@ use trefoil_protocol::summary::GraphSummary;
 use trefoil_schema::{List, Schema, Sizes, WITHDRAWN_PATIENTS};
 
 const TIDEWATER: &str = include_str!("../../../workload/schema.sql");
+const MB: u64 = 1_000_000;
 const NIGHTLY_SHARE: f64 = 0.004 / 7.0;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
@@ -28,17 +32,11 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let hospitals: u32 = numbers.get(1).map_or(Ok(18), |count| count.parse())?;
     let ddl = option("--schema=").map_or(Ok(TIDEWATER.to_owned()), std::fs::read_to_string)?;
     let schema = Schema::parse(&ddl, hospitals)?;
-    let report = |name: &str, compile: &dyn Fn() -> Vec<Graph>| {
-        if option("--only=").is_none_or(|only| only == name) {
-            print_costs(name, compile);
-        }
-    };
     let shares: Vec<f64> =
         option("--shares=").unwrap_or("0.1,1,0.15").split(',').map(str::parse).collect::<Result<_, _>>()?;
     let [history, night] =
         [1.0, NIGHTLY_SHARE].map(|part| batches(&schema, hospitals, encounters * part, &shares));
 
-    report("check of the largest batch", &|| vec![check_graph(&schema, 1, &history[0])]);
     let merge = |to: &Schema, old: &Sizes, batches: &[Sizes]| {
         let batches: Vec<Source> = batches.iter().map(|sizes| Source { schema: &schema, sizes }).collect();
         merge_graph(to, Source { schema: &schema, sizes: old }, &batches)
@@ -46,6 +44,16 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let empty = Sizes::empty(&schema);
     let loaded = merge(&schema, &empty, &history).sizes;
     println!("timeline: {:?}", loaded.table_groups[0]);
+    for structure in &loaded.structures {
+        let rows = structure.datasets(&loaded)[0].1.rows;
+        println!("dataset {}: {rows} rows, {} planes, {:?}", structure.dataset, structure.planes.len(), structure.order);
+    }
+    let report = |name: &str, compile: &dyn Fn() -> Vec<Graph>| {
+        if option("--only=").is_none_or(|only| only == name) {
+            print_costs(name, loaded.table_groups[0].rows, option("--stages").is_some(), compile);
+        }
+    };
+    report("check of the largest batch", &|| vec![check_graph(&schema, 1, &history[0])]);
     let source = |sizes| Source { schema: &schema, sizes };
     println!("a night, at least: {:?}", room_for_merge(&schema, source(&loaded), &[source(&night[0])]));
     let merge = |to: &Schema, old: &Sizes, batches: &[Sizes]| merge(to, old, batches).into_graphs(to);
@@ -134,38 +142,73 @@ fn withdrawal(schema: &Schema, all: &[Sizes], hospitals: usize) -> Vec<Graph> {
         .into_graphs(schema)
 }
 
-fn print_costs(name: &str, compile: &dyn Fn() -> Vec<Graph>) {
-    let start = Instant::now();
-    let (jobs, seconds) = (compile(), start.elapsed().as_secs_f64());
-    let summary = |graph| GraphSummary { is_merge: true, ..GraphSummary::of(graph, &Class::Background) };
-    let summaries = Vec::from_iter(jobs.iter().map(summary));
-    println!(
-        "{name}: {:.2} G gates, {} rounds, {} MB of checkpoints at most, compiled in {seconds:.2} s",
-        jobs.iter().map(|graph| graph.cost().gates).sum::<u64>() as f64 / 1e9,
-        jobs.iter().map(|graph| graph.cost().rounds).sum::<u32>(),
-        summaries.iter().map(GraphSummary::peak_output_bytes).max().unwrap_or(0) / 1_000_000
-    );
-    jobs.iter().zip(&summaries).for_each(|(graph, summary)| print_stages(graph, summary));
+/// The bytes that all three parties have of a merge's new objects. Two of them hold the one share that is written out.
+fn stored_bytes(graph: &Graph, stage: usize) -> u64 {
+    let Stage { chunks, program, .. } = &graph.stages[stage];
+    let planes = graph.outputs.iter().filter(|group| group.stage == stage).flat_map(|group| &group.indices);
+    planes.map(|&plane| (2 * chunks * program.output_lens()[plane] / 8) as u64).sum()
 }
 
-fn print_stages(graph: &Graph, summary: &GraphSummary) {
-    let waiting_bytes = summary.waiting_bytes();
+/// The gates and the rows of passes that each structure takes, by its dataset. The timeline has the number 0.
+fn costs_by_label(graph: &Graph) -> BTreeMap<Label, [u64; 2]> {
+    let mut costs = BTreeMap::from_iter(graph.gates_by_label().into_iter().map(|(label, gates)| (label, [gates, 0])));
+    for stage in &graph.stages {
+        for step in stage.program.steps() {
+            if let Step::Rows(step) = step
+                && matches!(*step.op, RowOp::Permute(_))
+            {
+                costs.entry(step.label).or_default()[1] += (stage.chunks * step.len) as u64;
+            }
+        }
+    }
+    costs
+}
+
+fn print_costs(name: &str, rows: usize, has_stages: bool, compile: &dyn Fn() -> Vec<Graph>) {
+    let start = Instant::now();
+    let (jobs, seconds) = (compile(), start.elapsed().as_secs_f64());
+    let cost = jobs.iter().map(Graph::cost).fold(Cost::default(), |sum, cost| sum + cost);
+    let per_row = |count: u64| count / rows as u64;
     println!(
-        "a job that stores {:?} planes",
-        Vec::from_iter(graph.outputs.iter().map(|it| it.indices.len()))
+        "{name}: {} gates, {} products and {} passes a row, {} rounds, compiled in {seconds:.2} s",
+        per_row(cost.gates),
+        per_row(cost.products),
+        per_row(cost.moves.rows),
+        cost.rounds
     );
-    println!("  tasks  rounds  M gates a task  peak MB a task  output MB  waiting MB  tasks read  pieces");
+    let mut stored = 0;
+    for graph in &jobs {
+        let summary = GraphSummary { is_merge: true, ..GraphSummary::of(graph, &Class::Background) };
+        let disk = |(stage, waiting): (usize, u64)| {
+            stored += stored_bytes(graph, stage);
+            stored + 3 * waiting
+        };
+        let disk = Vec::from_iter(summary.waiting_bytes().into_iter().enumerate().map(disk));
+        println!(
+            "  a job of {} tasks that writes {} MB of checkpoints a party; {} MB of disk at most, and {} at its end",
+            summary.tasks.len(),
+            summary.tasks.iter().filter(|it| it.first_reader.is_some()).map(|it| summary.stages[it.stage].cost.output_bytes).sum::<u64>() / MB,
+            disk.iter().max().unwrap_or(&0) / MB,
+            stored / MB
+        );
+        for (Label(dataset), [gates, passes]) in costs_by_label(graph) {
+            println!("    dataset {dataset:2}: {:5} gates, {:3} passes", per_row(gates), per_row(passes));
+        }
+        if has_stages {
+            print_stages(graph, &summary, &disk);
+        }
+    }
+}
+
+fn print_stages(graph: &Graph, summary: &GraphSummary, disk: &[u64]) {
+    println!("  tasks  rounds  M gates a task  peak MB a task  output MB  disk MB  tasks read  pieces");
     for (number, stage) in graph.stages.iter().enumerate() {
-        let (tasks, rounds, gates) =
-            (stage.chunks, stage.program.rounds(), stage.program.gates() / 1_000_000);
-        let megabytes = |bits: usize| 2 * bits / 8_000_000;
-        let peak = summary.stages[number].cost.working_bytes / 1_000_000;
-        let output = megabytes(tasks * stage.program.output_lens().iter().sum::<usize>());
+        let (tasks, rounds, gates) = (stage.chunks, stage.program.rounds(), stage.program.gates() / MB);
+        let peak = summary.stages[number].cost.working_bytes / MB;
+        let output = (2 * tasks * stage.program.output_lens().iter().sum::<usize>() / 8) as u64 / MB;
         let read = graph.dependencies(Task { stage: number, chunk: tasks / 2 }).len();
         let pieces = if stage.inputs.is_empty() { 0 } else { stage.pieces(0, tasks / 2).count() };
-        let waiting = waiting_bytes[number] / 1_000_000;
-        println!(
-            "  {tasks:5}  {rounds:6}  {gates:14}  {peak:14}  {output:9}  {waiting:10}  {read:10}  {pieces:6}"
-        );
+        let disk = disk[number] / MB;
+        println!("  {tasks:5}  {rounds:6}  {gates:14}  {peak:14}  {output:9}  {disk:7}  {read:10}  {pieces:6}");
     }
 }

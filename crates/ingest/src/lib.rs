@@ -6,7 +6,7 @@
 //! 3. They see that no [key repeats](KeyCheck), run [`merge_graph`] on the batches that passed and the old timeline,
 //!    and store the result.
 //!    Whatever was encoded under an earlier version of the schema is converted on the way.
-//!    If the batches are many, [`part_graph`] first makes them fewer. Structures take one more job, [`finishing_graph`].
+//!    If the batches are many, [`part_graph`] first makes them fewer. A few rows are spliced in, and keep most structures up. The other structures take one more job, [`finishing_graph`].
 //!
 //! All these graphs depend only on schemas and on padded row counts. [`Timeline`] is what they should
 //! arrive at, made in the clear, for tests.
@@ -24,6 +24,7 @@ mod padding;
 mod reference;
 mod room;
 mod saved;
+mod splice;
 mod stored;
 mod tally;
 
@@ -38,7 +39,7 @@ pub use corrections::{
 pub use counts::{declared_counts, declared_padding, declared_year, with_declared};
 pub use merge::{
     BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph, merge_graph,
-    next_part, part_graph,
+    merge_into, next_part, part_graph, sizes_after,
 };
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};

@@ -1,9 +1,7 @@
 //! The jobs that make a new timeline from the old one and some checked batches.
 //!
-//! Structures take most of a merge's time. Merged rows that waited for them between stages would take three
-//! times the room of stored ones. So one job stores the rows alone, and a second reads them and derives the rest.
-
-use std::collections::BTreeMap;
+//! The first job stores the timeline. If it [splices](crate::splice), it keeps up what structures it can. A second job reads
+//! the stored timeline and builds the others, since planes that waited between stages would take three times the room.
 
 use trefoil_circuits::merge::merge;
 use trefoil_circuits::sort::{Rows, sort};
@@ -11,11 +9,12 @@ use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
 use trefoil_schema::{Extent, Layout, Schema, Sizes, Structure, Table, TableGroup};
-use trefoil_structures::{finish_timeline, with_derived_planes};
+use trefoil_structures::{Datasets, Night, build_structures, with_derived_planes};
 
 use crate::convert::{Run, Source};
 use crate::corrections::{Corrections, Purge};
-use crate::stored::{Stored, sort_planes};
+use crate::splice::Base;
+use crate::stored::sort_planes;
 
 /// The most batches that one job merges. Its plan names every plane of each.
 pub const BATCHES_PER_JOB: usize = 128;
@@ -34,8 +33,10 @@ pub struct Merge {
     pub sizes: Sizes,
     /// Where each of its datasets comes from: those of the table groups, and then those of the structures.
     pub origins: Vec<Origin>,
-    /// The table groups of which it stores only the rows, and no structure. If there are any, [`finishing_graph`] must follow.
+    /// The structures that it leaves to a [`finishing_graph`], by their places in `sizes`.
     pub unfinished: Vec<usize>,
+    /// Whether the graph also reads the old snapshot's structures. Their datasets then follow all others.
+    pub reads_structures: bool,
 }
 
 impl Merge {
@@ -92,20 +93,33 @@ pub fn corrected_graph(
     batches: &[Source<'_>],
     corrections: &Corrections<'_>,
 ) -> Merge {
+    let sizes = sizes_after(schema, old, batches, corrections);
+    merge_into(schema, if old.is_some() { sizes } else { sizes.without_derived_structures() }, old, batches, corrections)
+}
+
+/// The same with given `sizes`, which may have other chunks and structures than [`sizes_after`] chooses.
+pub fn merge_into(
+    schema: &Schema,
+    mut sizes: Sizes,
+    old: Option<Source<'_>>,
+    batches: &[Source<'_>],
+    corrections: &Corrections<'_>,
+) -> Merge {
     let sources = || old.into_iter().chain(batches.iter().copied());
-    let mut sizes = sizes_after(schema, old, batches, corrections);
-    if old.is_none() {
-        sizes = sizes.without_derived_structures();
-    }
-    let (mut c, mut outputs, mut origins) = (Circuit::new(), Vec::new(), Vec::new());
-    let (mut of_structures, mut unfinished) = (vec![Origin::Empty; sizes.extents().count()], Vec::new());
+    let (mut c, mut outputs) = (Circuit::new(), Datasets::new());
+    let (mut origins, mut reads_structures) = (vec![Origin::Empty; sizes.extents().count()], false);
     // A shuffle's seeds come from the salts of a timeline or a part that the job reads.
-    if batches.is_empty() || !corrections.lists.is_empty() || !corrections.leaving.is_empty() {
+    let has_timeline = old.is_some_and(|old| old.sizes.table_rows.iter().any(|&rows| rows > 0));
+    if has_timeline || batches.is_empty() || !corrections.lists.is_empty() {
         c.shuffles = Shuffles::WhereCheaper;
     }
-    let datasets = sources().map(|source| source.schema.table_groups.len()).sum();
+    let datasets: usize = sources().map(|source| source.schema.table_groups.len()).sum();
+    let of_lists: usize = corrections.lists.iter().map(|(batch, _)| batch.sizes.table_groups.len()).sum();
     for (number, TableGroup { layout, .. }) in schema.table_groups.iter().enumerate() {
         let extent = sizes.table_groups[number];
+        if extent.rows == 0 {
+            continue;
+        }
         let purge = Purge::new(schema, layout, corrections, datasets);
         let unchanged = old.filter(|_| purge.is_none()).and_then(|old| {
             let earlier = old.group_encoded_like(schema, layout)?;
@@ -113,50 +127,74 @@ pub fn corrected_graph(
             let is_same = (was.rows, was.block) == (extent.rows, extent.block)
                 && old.schema.table_groups[earlier].layout == *layout
                 && has_same_structures((old.sizes, earlier), (&sizes, number))
-                && layout.tables.iter().all(|it| {
-                    old.schema.tables[it.table].partitioning == schema.tables[it.table].partitioning
-                });
+                && old.has_partitions_of(schema, layout);
             is_same.then_some((old, earlier))
         });
-        if extent.rows == 0 {
-            origins.push(Origin::Empty);
-        } else if let Some((old, earlier)) = unchanged {
+        if let Some((old, earlier)) = unchanged {
             sizes.table_groups[number] = old.sizes.table_groups[earlier];
-            origins.push(Origin::Unchanged(earlier));
+            origins[number] = Origin::Unchanged(earlier);
             for (new, kept) in structure_datasets(&sizes, number).zip(structure_datasets(old.sizes, earlier))
             {
-                of_structures[new] = Origin::Unchanged(kept);
+                origins[new] = Origin::Unchanged(kept);
             }
-        } else {
-            let (mut runs, mut first_dataset) = (Vec::new(), 0);
-            for (place, source) in sources().enumerate() {
-                let batch = place.checked_sub(old.iter().len());
-                let own = source.runs(&mut c, first_dataset, schema, layout);
-                runs.extend(own.into_iter().map(|run| (batch, run)));
-                first_dataset += source.schema.table_groups.len();
+            continue;
+        }
+
+        let (mut runs, mut first_dataset) = (Vec::new(), 0);
+        for (place, source) in sources().enumerate() {
+            let batch = place.checked_sub(old.iter().len());
+            let own = source.runs(&mut c, first_dataset, schema, layout);
+            runs.extend(own.into_iter().map(|run| (batch, run)));
+            first_dataset += source.schema.table_groups.len();
+        }
+        let base = old.and_then(|old| Base::new(old, schema, layout));
+        let rows = match &purge {
+            Some(purge) => purge.apply(&mut c, runs, base, extent),
+            None => Merged::new(&mut c, layout, &Vec::from_iter(runs.into_iter().map(|it| it.1)), base, extent),
+        };
+        let shape = Shape::new(extent.chunks, extent.len);
+        match rows {
+            Merged::Spliced(base, night) => {
+                // After a withdrawal no structure follows from one that had those rows.
+                let structures = (!purge.as_ref().is_some_and(Purge::withdraws)).then_some(datasets + of_lists);
+                let made = base.datasets(&mut c, (schema, &sizes, number), &night, structures);
+                reads_structures |= made.len() > 1;
+                outputs.extend(made);
             }
-            let runs = match purge {
-                Some(purge) => vec![purge.apply(&mut c, runs, extent)],
-                None => runs.into_iter().map(|(_, run)| run).collect(),
-            };
-            origins.push(Origin::Output(outputs.len()));
-            let shape = Shape::new(extent.chunks, extent.len);
-            let mut planes = match layout.key {
-                Some(_) => merged(&mut c, layout, &runs, extent),
-                None => appended(&mut c, layout, &runs, shape),
-            };
-            let is_unfinished = takes_two_jobs(&sizes, number);
-            if old.is_none() || is_unfinished {
-                planes.truncate(layout.batch_planes);
-            } else {
-                planes = with_derived_planes(&mut c, layout, shape, &planes);
+            Merged::Whole(planes) if old.is_none() => {
+                outputs.insert(number, (shape, planes[..layout.batch_planes].to_vec()));
             }
-            unfinished.extend(is_unfinished.then_some(number));
-            outputs.push((shape, planes));
+            Merged::Whole(planes) => {
+                outputs.insert(number, (shape, with_derived_planes(&mut c, layout, shape, &planes)));
+            }
         }
     }
-    origins.extend(of_structures.split_off(origins.len()));
-    Merge { graph: compile(c, &outputs), sizes, origins, unfinished }
+    let graph = compile(c, outputs, &mut origins);
+    let is_missing = |&place: &usize| origins[sizes.structures[place].dataset] == Origin::Empty;
+    let unfinished = (0..sizes.structures.len()).filter(is_missing).collect();
+    Merge { graph, sizes, origins, unfinished, reads_structures }
+}
+
+/// The rows of a table group, in its order.
+pub(crate) enum Merged<'a> {
+    /// All planes from hospitals.
+    Whole(Vec<Wire>),
+    Spliced(Base<'a>, Box<Night>),
+}
+
+impl<'a> Merged<'a> {
+    /// With a `base`, the first of the `runs` is that timeline.
+    pub fn new(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], base: Option<Base<'a>>, to: Extent) -> Self {
+        if let Some(base) = base
+            && let Some(night) = base.night(c, layout, runs, to)
+        {
+            return Merged::Spliced(base, night.into());
+        }
+        Merged::Whole(match layout.key {
+            Some(_) => merged(c, layout, runs, to),
+            None => appended(c, layout, runs, Shape::new(to.chunks, to.len)),
+        })
+    }
 }
 
 /// Whether a timeline of one snapshot has the structures of a timeline of another. Each is named by its table group.
@@ -171,12 +209,14 @@ fn structure_datasets(sizes: &Sizes, table_group: usize) -> impl Iterator<Item =
     sizes.structures_of(table_group).flat_map(|structure| structure.datasets(sizes)).map(|(number, _)| number)
 }
 
-fn compile(c: Circuit, outputs: &[(Shape, Vec<Wire>)]) -> Graph {
-    c.finish(outputs).with_lasting_outputs_apart(LEAST_FREED_BITS)
+/// Also notes in `origins` which group of the graph's outputs each of those datasets is.
+fn compile(c: Circuit, outputs: Datasets, origins: &mut [Origin]) -> Graph {
+    outputs.keys().enumerate().for_each(|(group, &dataset)| origins[dataset] = Origin::Output(group));
+    c.finish(&Vec::from_iter(outputs.into_values())).with_lasting_outputs_apart(LEAST_FREED_BITS)
 }
 
 /// The sizes of the snapshot that [`corrected_graph`] makes.
-pub(crate) fn sizes_after(
+pub fn sizes_after(
     schema: &Schema,
     old: Option<Source<'_>>,
     batches: &[Source<'_>],
@@ -193,27 +233,21 @@ pub(crate) fn sizes_after(
     Sizes::sum(schema, table_rows, &counted)
 }
 
-/// Whether a table group's rows are stored before anything is derived from them.
-pub(crate) fn takes_two_jobs(sizes: &Sizes, table_group: usize) -> bool {
-    sizes.structures_of(table_group).next().is_some()
-}
-
-/// Derives all else from the rows that a merge with these `sizes` has stored of its `unfinished` table groups. It takes
-/// that merge's datasets for those of the old snapshot. Their salts give the seeds of its shuffles.
+/// Builds the `unfinished` structures from the timelines that a merge with these `sizes` has stored. It takes that merge's
+/// datasets for those of the old snapshot. Their salts give the seeds of its shuffles.
 pub fn finishing_graph(schema: &Schema, sizes: &Sizes, unfinished: &[usize]) -> Merge {
-    let (mut c, mut outputs) = (Circuit::new(), BTreeMap::new());
+    let (mut c, mut outputs) = (Circuit::new(), Datasets::new());
     c.shuffles = Shuffles::WhereCheaper;
-    for &number in unfinished {
-        let layout = &schema.table_groups[number].layout;
-        let rows = Stored::new(&mut c, number, layout, sizes.table_groups[number]).planes;
-        outputs.extend(finish_timeline(&mut c, schema, sizes, number, &rows));
+    for (number, (group, extent)) in schema.table_groups.iter().zip(&sizes.table_groups).enumerate() {
+        let structures = unfinished.iter().map(|&place| &sizes.structures[place]);
+        let structures = Vec::from_iter(structures.filter(|it| it.table_group() == number));
+        let shape = Shape::new(extent.chunks, extent.len);
+        let timeline = Vec::from_iter((0..group.layout.planes).map(|plane| c.stored(number, plane, shape)));
+        outputs.extend(build_structures(&mut c, schema, sizes, &structures, &timeline));
     }
-    let origin = |dataset| {
-        outputs.keys().position(|&made| made == dataset).map_or(Origin::Unchanged(dataset), Origin::Output)
-    };
-    let origins = (0..sizes.extents().count()).map(origin).collect();
-    let graph = compile(c, &Vec::from_iter(outputs.into_values()));
-    Merge { graph, sizes: sizes.clone(), origins, unfinished: Vec::new() }
+    let mut origins = Vec::from_iter((0..sizes.extents().count()).map(Origin::Unchanged));
+    let graph = compile(c, outputs, &mut origins);
+    Merge { graph, sizes: sizes.clone(), origins, unfinished: Vec::new(), reads_structures: false }
 }
 
 /// The runs, end to end.

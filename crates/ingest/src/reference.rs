@@ -171,7 +171,7 @@ pub fn structure_planes(
         let (mut c, shape) = (Circuit::new(), Shape::new(extent.chunks, extent.len));
         let wires =
             Vec::from_iter((0..layout.planes).map(|plane| c.stored(structure.table_group(), plane, shape)));
-        let mut built = trefoil_structures::build_one(&mut c, schema, sizes, structure, &wires);
+        let mut built = trefoil_structures::build_structures(&mut c, schema, sizes, &[structure], &wires);
         built.retain(|number, (_, wires)| !datasets.contains_key(number) && !wires.is_empty());
         let graph = c.finish(&Vec::from_iter(built.values().cloned()));
         let read = |_, plane: usize, chunk| timeline[plane].slice(chunk * extent.len, extent.len);

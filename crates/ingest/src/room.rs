@@ -6,7 +6,7 @@ use trefoil_bits::bits_for;
 use trefoil_gates::Circuit;
 use trefoil_schema::{Extent, Schema};
 
-use crate::merge::{sizes_after, takes_two_jobs};
+use crate::merge::sizes_after;
 use crate::{Corrections, Source};
 
 /// Lower bounds, in bytes at any party.
@@ -14,16 +14,14 @@ use crate::{Corrections, Source};
 pub struct Room {
     /// The new timelines and their structures.
     pub snapshot_bytes: u64,
-    /// The rows that the first of two jobs stores for the second.
-    pub rows_bytes: u64,
-    /// The checkpoints of the widest sort for a stored order. They are gone before the timeline is written.
+    /// The checkpoints of the widest stored order. They are gone before most of the snapshot is written.
     pub sort_bytes: u64,
 }
 
 impl Room {
     /// At the merge's worst moment.
     pub fn peak_bytes(self) -> u64 {
-        self.rows_bytes + self.snapshot_bytes.max(self.sort_bytes)
+        self.snapshot_bytes.max(self.sort_bytes)
     }
 }
 
@@ -42,9 +40,6 @@ pub fn room_for_merge(schema: &Schema, old: Source<'_>, batches: &[Source<'_>]) 
             room.snapshot_bytes +=
                 datasets.map(|((_, extent), planes)| stored_bytes(extent, planes)).sum::<u64>();
         }
-        if takes_two_jobs(&sizes, number) {
-            room.rows_bytes += stored_bytes(extent, layout.batch_planes);
-        }
         room.sort_bytes =
             sizes.orders_of(number).map(|it| sort_bytes(extent, it)).fold(room.sort_bytes, u64::max);
     }
@@ -56,10 +51,10 @@ fn stored_bytes(extent: Extent, planes: usize) -> u64 {
     (extent.chunks * 2 / 3 * extent.len / 8 * planes) as u64
 }
 
-/// Two stages of a shuffle, each with both shares of the columns, of a row's number and of its key's.
+/// Two stages of a move, each with both shares of the columns and of a row's number.
 fn sort_bytes(extent: Extent, columns: &[Range<usize>]) -> u64 {
     let columns: usize = columns.iter().map(ExactSizeIterator::len).sum();
-    (4 * (columns + 2 * bits_for((extent.chunks * extent.len - 1) as u128)) * extent.rows / 8) as u64
+    (4 * (columns + bits_for((extent.chunks * extent.len - 1) as u128)) * extent.rows / 8) as u64
 }
 
 #[cfg(test)]
@@ -78,10 +73,11 @@ mod tests {
             (Sizes::empty(&schema), crate::batch_sizes(&schema, &[16 << 20, 4 << 20]).unwrap());
         let [old, new] = [&empty, &batch].map(|sizes| Source { schema: &schema, sizes });
         let merge = crate::merge_graph(&schema, old, &[new]);
-        let last = merge.into_graphs(&schema).pop().unwrap();
-        assert!(last.outputs.len() > 1, "there is no stored set");
-        let bits = last.outputs.iter().flat_map(|output| {
-            let stage = &last.stages[output.stage];
+        let graphs = merge.into_graphs(&schema);
+        assert!(graphs.len() > 1, "there is no stored set");
+        let outputs = graphs.iter().flat_map(|graph| graph.outputs.iter().map(move |output| (graph, output)));
+        let bits = outputs.flat_map(|(graph, output)| {
+            let stage = &graph.stages[output.stage];
             output.indices.iter().map(|&plane| stage.chunks * stage.program.output_lens()[plane])
         });
         // Each party holds the written share of two chunks in three.

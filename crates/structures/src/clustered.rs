@@ -71,7 +71,7 @@ impl Stored for Clustered {
         let (planes, ranks) =
             originals(from.layout, timeline.shape, &self.key, &self.copied, |plane| timeline.planes[&plane])
                 .derive(c);
-        [planes].into_iter().chain(self.moves.map(|moves| moves.build(c, &ranks))).collect()
+        [planes].into_iter().chain(self.moves.map(|moves| moves.make(c, &ranks).planes(c))).collect()
     }
 
     fn copy(&self, c: &mut Circuit, plane: usize) -> Option<Wire> {

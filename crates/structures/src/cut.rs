@@ -46,20 +46,21 @@ impl SetPlanes {
         wanted: &BTreeSet<usize>,
     ) -> Option<SetPlanes> {
         let recipe = Recipe::new(schema, to, wanted, Derived::MovedWhereTrue);
-        self.cut_by(c, schema, to, recipe, |c, keep, wires, shape| match c.shuffles {
-            Shuffles::Never => compact_in_strips(c, self.shape, keep, wires, shape),
-            _ => compact(c, self.shape, keep, wires, shape).wires,
+        self.cut_by(c, schema, to, recipe, |c, keep, _, wires, shape| match c.shuffles {
+            Shuffles::Never => Some(compact_in_strips(c, self.shape, keep, wires, shape)),
+            _ => Some(compact(c, self.shape, keep, wires, shape).wires),
         })
     }
 
-    /// The same for a merge, which has not derived anything yet, and chooses how to `compact` the rows.
+    /// The same for a merge, which derives all anew, and chooses how to `compact` the rows. That is given the numbers of
+    /// the planes to move, and their wires. One more wire follows if the rows have keys.
     pub(crate) fn cut_to_store(
         &self,
         c: &mut Circuit,
         schema: &Schema,
         to: &SizedSet,
         wanted: &[usize],
-        compact: impl FnOnce(&mut Circuit, Wire, &[Wire], Shape) -> Vec<Wire>,
+        compact: impl FnOnce(&mut Circuit, Wire, &BTreeSet<usize>, &[Wire], Shape) -> Option<Vec<Wire>>,
     ) -> Option<SetPlanes> {
         let recipe = Recipe::new(schema, to, &wanted.iter().copied().collect(), Derived::Anew);
         self.cut_by(c, schema, to, recipe, compact)
@@ -89,7 +90,7 @@ impl SetPlanes {
         schema: &Schema,
         to: &SizedSet,
         Recipe { wanted, moved, derived }: Recipe,
-        compact: impl FnOnce(&mut Circuit, Wire, &[Wire], Shape) -> Vec<Wire>,
+        compact: impl FnOnce(&mut Circuit, Wire, &BTreeSet<usize>, &[Wire], Shape) -> Option<Vec<Wire>>,
     ) -> Option<SetPlanes> {
         let (layout, shape) = (&schema.table_groups[to.table_group].layout, shape_of(to.extent));
         let keep = self.has_rows_of(c, schema, to);
@@ -100,7 +101,7 @@ impl SetPlanes {
         wires.extend(
             first_of_key.map(|first| any_so_far(c, self.shape, Direction::Forward, first, keep).before[0]),
         );
-        let wires = compact(c, keep, &wires, shape);
+        let wires = compact(c, keep, &moved, &wires, shape)?;
 
         let mut planes = vec![Wire::ZERO; layout.overflow_plane() + 1];
         for (plane, wire) in moved.into_iter().chain(layout.first_of_key).zip(wires) {

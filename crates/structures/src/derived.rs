@@ -12,7 +12,7 @@ use crate::calendar::month_and_day;
 /// All planes of a timeline that has no structures, from those of its `rows` in order.
 pub fn with_derived_planes(c: &mut Circuit, layout: &Layout, shape: Shape, rows: &[Wire]) -> Vec<Wire> {
     let planes = with_flags(c, layout, shape, rows);
-    completed(c, layout, shape, planes)
+    completed(c, layout, shape, planes, |_, _| Vec::new())
 }
 
 /// The planes of `rows`, and where each key and day begins. The other derived planes are zero.
@@ -26,8 +26,14 @@ pub(crate) fn with_flags(c: &mut Circuit, layout: &Layout, shape: Shape, rows: &
     planes
 }
 
-/// Fills in the derived planes that are still zero.
-pub(crate) fn completed(c: &mut Circuit, layout: &Layout, shape: Shape, planes: Vec<Wire>) -> Vec<Wire> {
+/// Fills in the derived planes that are still zero. Once all scans are over, `late` may give some planes from hospitals anew.
+pub(crate) fn completed(
+    c: &mut Circuit,
+    layout: &Layout,
+    shape: Shape,
+    mut planes: Vec<Wire>,
+    late: impl FnOnce(&mut Circuit, Wire) -> Vec<(usize, Wire)>,
+) -> Vec<Wire> {
     let mut made = planes.clone();
     let mut rows = Rows { c, layout, shape, planes: &mut made };
     // What is made in an early stage has to be kept for the last, and at full size that is gigabytes.
@@ -37,14 +43,13 @@ pub(crate) fn completed(c: &mut Circuit, layout: &Layout, shape: Shape, planes: 
         .filter(|&(_, plane)| rows.planes[plane] == Wire::ZERO)
         .partition(|(derived_columns, _)| derived_columns.step().is_some());
     let is_padding = rows.is_padding();
-    let mut latest = rows.c.shift_rows(shape, is_padding, 1);
-    for group in [others, steps] {
-        for (plane, &wire) in planes[..layout.batch_planes].iter().enumerate() {
-            rows.planes[plane] = rows.c.after(wire, latest);
-        }
-        group.into_iter().for_each(|(derived_columns, plane)| rows.derive(derived_columns, plane));
-        latest = rows.planes.iter().copied().max_by_key(|&wire| rows.c.depth(wire)).unwrap_or(latest);
+    let start = rows.c.shift_rows(shape, is_padding, 1);
+    let mut latest = rows.derive_after(&planes, start, others);
+    for (plane, wire) in late(rows.c, latest) {
+        planes[plane] = wire;
+        latest = std::cmp::max_by_key(latest, wire, |&wire| rows.c.depth(wire));
     }
+    rows.derive_after(&planes, latest, steps);
     made
 }
 
@@ -66,6 +71,15 @@ impl Rows<'_> {
 
     fn is_padding(&mut self) -> Wire {
         !self.c.xor_all(&Vec::from_iter(self.layout.tables.iter().map(|member| self.planes[member.tag])))
+    }
+
+    /// Makes some `derived` planes from the `given` ones, once `start` is made. Returns the plane that is made last.
+    fn derive_after(&mut self, given: &[Wire], start: Wire, derived: Vec<(DerivedColumn, usize)>) -> Wire {
+        for (plane, &wire) in given[..self.layout.batch_planes].iter().enumerate() {
+            self.planes[plane] = self.c.after(wire, start);
+        }
+        derived.into_iter().for_each(|(derived_columns, plane)| self.derive(derived_columns, plane));
+        self.planes.iter().copied().max_by_key(|&wire| self.c.depth(wire)).unwrap_or(start)
     }
 
     /// Makes a derived plane.

@@ -10,6 +10,7 @@ mod cut;
 mod derived;
 mod keys;
 mod moves;
+mod night;
 mod sorted;
 mod subset;
 mod way;
@@ -21,12 +22,13 @@ use std::sync::Arc;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Extent, Order, Schema, Selection, Sizes, Structure};
 
-pub use building::{Building, build_one, finish_timeline};
+pub use building::{Building, Datasets, build_structures, spliced_timeline};
 pub use clustered::Clustered;
 pub use cut::{SetPlanes, is_in};
 pub use derived::with_derived_planes;
 use keys::Keys;
 pub use keys::WayToKeys;
+pub use night::{Night, Side};
 pub use sorted::{STORED_RANK_BITS, Sorted};
 use subset::Subset;
 pub use way::Way;
@@ -41,6 +43,18 @@ pub trait Stored: Any + Send + Sync {
 
     /// The planes of each of those datasets, as a merge makes them.
     fn build(&self, c: &mut Circuit, from: &mut Building<'_>) -> Vec<Vec<Wire>>;
+
+    /// The same planes, made from those of the `earlier` timeline's structure of the same rows and order, and from what the
+    /// `night` has changed. `None` if it is better built anew.
+    fn keep_up(
+        &self,
+        _c: &mut Circuit,
+        _from: &mut Building<'_>,
+        _earlier: &dyn Stored,
+        _night: &Night,
+    ) -> Option<Vec<Vec<Wire>>> {
+        None
+    }
 
     /// Its copy of the timeline's plane with this number, if it has one.
     fn copy(&self, c: &mut Circuit, plane: usize) -> Option<Wire>;
@@ -95,6 +109,11 @@ pub fn attached<Kind: Stored>(c: &mut Circuit) -> Vec<Arc<Kind>> {
 /// A number that these wires of a timeline are below in every row but the padding, if one is known.
 pub fn bound_of_code(c: &mut Circuit, code: &[Wire]) -> Option<usize> {
     c.notes::<Snapshot>().codes.get(code).copied()
+}
+
+/// A structure that is known to be of this kind.
+fn as_kind<Kind: Stored>(structure: &dyn Stored) -> &Kind {
+    (structure as &dyn Any).downcast_ref().expect("equal rows and orders are of one kind")
 }
 
 fn shape_of(extent: Extent) -> Shape {

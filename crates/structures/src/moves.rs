@@ -26,16 +26,16 @@ impl Move {
         self.layout.plane_count()
     }
 
-    /// The planes of the dataset. **The `places` must be the rows' numbers in some order, whatever the data.**
-    pub fn build(self, c: &mut Circuit, places: &[Wire]) -> Vec<Wire> {
+    /// **The `places` must be the rows' numbers in some order, whatever the data.**
+    pub fn make(self, c: &mut Circuit, places: &[Wire]) -> StoredMove {
         assert!(self.is_readable(), "a merge stores moves of its own version");
-        StoredMove::make(c, self.layout, self.dataset, places).planes(c)
+        StoredMove::make(c, self.layout, self.dataset, places)
     }
 
-    /// The same for the move that brings the rows with `keep` to the front, in their order.
+    /// The planes of the dataset, for the move that brings the rows with `keep` to the front, in their order.
     pub fn build_to_front(self, c: &mut Circuit, keep: Wire) -> Vec<Wire> {
         let places = places_at_front(c, self.layout.from, keep);
-        self.build(c, &places)
+        self.make(c, &places).planes(c)
     }
 
     /// Whether its seeds mean to this release what they meant to the merge. Otherwise queries do without it.

@@ -3,22 +3,27 @@
 //! It has no copies. The dataset has the low bits of each row's rank, and then a flag for each column and one for the
 //! timeline's key. A stored move leads there.
 
+mod upkeep;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::sort::{Rows, sort_stably, unsort};
-use trefoil_circuits::word::bits_for;
+use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Encoding, Layout, Schema, Sizes, Structure};
 
 use crate::moves::Move;
-use crate::{Building, Stored, Way, first_of_key, shape_of};
+use crate::{Building, Night, Stored, Way, as_kind, first_of_key, shape_of};
 
 /// A party's memory holds the tasks of a sort for about so many rows. More run in waves, each of which waits for all the
 /// rounds, so those count several times. A larger network has more workers.
 const ROWS_PER_WAVE: usize = 1 << 24;
 const MAX_WAVES: usize = 3;
+
+/// To sort by fewer bits is one pass of counting, which costs less than to keep the order up.
+const LEAST_BITS_TO_KEEP_UP: usize = 7;
 
 /// So many low bits of each rank are stored. They say where a row lies in a short block of the order.
 pub const STORED_RANK_BITS: usize = 5;
@@ -94,9 +99,24 @@ impl Stored for Sorted {
         let payload = prefix_sum(c, shape, &[starts], bits_for(shape.rows() as u128)).through;
         let [ranks, firsts] = self.ranks_and_firsts(c, &Rows { shape, key, payload });
         c.costs = costs;
-        let low_ranks = (0..STORED_RANK_BITS).map(|bit| ranks.get(bit).copied().unwrap_or(Wire::ZERO));
-        let moves = self.moves.map(|moves| moves.build(c, &ranks));
-        [low_ranks.chain(firsts).collect()].into_iter().chain(moves).collect()
+        let moves = self.moves.map(|moves| moves.make(c, &ranks).planes(c));
+        [[word::resize(&ranks, STORED_RANK_BITS), firsts].concat()].into_iter().chain(moves).collect()
+    }
+
+    fn keep_up(
+        &self,
+        c: &mut Circuit,
+        from: &mut Building<'_>,
+        earlier: &dyn Stored,
+        night: &Night,
+    ) -> Option<Vec<Vec<Wire>>> {
+        let (Sorted { firsts, moves, .. }, own) = (as_kind(earlier), self.moves?);
+        (self.columns.concat().len() >= LEAST_BITS_TO_KEEP_UP).then_some(())?;
+        let earlier = upkeep::Earlier { columns: &self.planes, firsts, moves: (*moves)?.load(c)? };
+        let [ranks, firsts] = earlier.ranks_and_firsts(c, from.layout, night, self.shape, from.latest);
+        let (moves, is_rank_zero) = (own.make(c, &ranks), c.rows_below(self.shape, 1));
+        let firsts = moves.forward(c, &firsts).into_iter().map(|flag| c.or(flag, is_rank_zero)).collect();
+        Some(vec![[word::resize(&ranks, STORED_RANK_BITS), firsts].concat(), moves.planes(c)])
     }
 
     fn copy(&self, _: &mut Circuit, _: usize) -> Option<Wire> {

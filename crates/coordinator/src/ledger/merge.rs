@@ -317,9 +317,11 @@ impl Commit {
         job: Job,
         target: Arc<RecordedSchema>,
     ) -> Result<Part, Failure> {
-        let (datasets, old, schema) = (job.datasets(), job.old_datasets(), target.id);
-        self.prepare_job(order, &datasets).await?;
+        let (mut datasets, structures) = (job.datasets(), job.old_structures());
+        let (old, schema) = (job.old_datasets(), target.id);
         let merge = blocking(move || job.merge_into(&target)).await?;
+        datasets.extend(structures.into_iter().filter(|_| merge.reads_structures));
+        self.prepare_job(order, &datasets).await?;
         let timelines = timelines_after(&merge, &old, order.folder());
         let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
         let written: Vec<usize> = (0..timelines.len()).filter(is_written).collect();

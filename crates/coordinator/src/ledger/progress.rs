@@ -20,7 +20,7 @@ pub(super) struct Part {
     /// The numbers of the datasets that the job has written.
     pub written: Vec<usize>,
     pub own: OwnCommitments,
-    /// If there are any, it has all rows of the new snapshot, and these table groups lack what is derived from theirs.
+    /// If there are any, it has the new snapshot's timelines, and lacks only these structures.
     pub unfinished: Vec<usize>,
 }
 

@@ -76,7 +76,7 @@ pub(super) struct Job {
     staying: Vec<Input>,
     /// It is read only for its salts, which give the seeds of shuffles.
     seeds: Option<Dataset>,
-    /// If there are any, `old` is a part with all the rows, and the job only finishes these table groups.
+    /// If there are any, `old` is a part with the new timelines, and the job only builds these structures.
     unfinished: Vec<usize>,
 }
 
@@ -190,9 +190,14 @@ impl Job {
         )
     }
 
-    /// All datasets of the old snapshot. The merge reads none of its structures, but may leave them as they are.
+    /// All datasets of the old snapshot. The merge may leave its structures as they are.
     pub(super) fn old_datasets(&self) -> Vec<Dataset> {
         self.old.iter().flat_map(|old| old.manifest.datasets.clone()).collect()
+    }
+
+    /// The datasets of the old snapshot's structures. A merge that keeps any up numbers these last.
+    pub(super) fn old_structures(&self) -> Vec<Dataset> {
+        self.old.iter().flat_map(|old| &old.manifest.datasets[old.rows().len()..]).cloned().collect()
     }
 
     /// In the order in which the merge numbers them.

@@ -18,14 +18,15 @@ use trefoil_circuits::compare::equal_constant;
 use trefoil_circuits::sort::{compact_in_turns, would_shuffle};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes, Table};
+use trefoil_schema::{Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes, Table, WITHDRAWN_PATIENTS};
 
 pub use self::erasing::erasure_graph;
 use self::keys::{KeyColumn, Target};
 pub use self::repeats::{KeyCheck, UniqueKeys, keyed_tables};
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
-use crate::merge::{appended, merged};
+use crate::merge::{Merged, appended};
+use crate::splice::Base;
 use crate::stored::Stored;
 
 /// Bits that are zero in every row cost nothing.
@@ -225,9 +226,19 @@ impl<'a> Purge<'a> {
         })
     }
 
-    /// The rows that stay, as one run that fills `extent`. Each of `runs` has the number of its batch, unless it is of
-    /// the old timeline.
-    pub fn apply(&self, c: &mut Circuit, runs: Vec<(Option<usize>, Run<'a>)>, extent: Extent) -> Run<'a> {
+    /// Whether it takes out patients or a hospital's batches, and does not only correct rows.
+    pub fn withdraws(&self) -> bool {
+        !self.leaving.is_empty() || self.lists.iter().any(|(entries, ..)| entries.list.name == WITHDRAWN_PATIENTS)
+    }
+
+    /// The rows that stay, which fill `extent`. Each of `runs` has the number of its batch, unless it is of the old timeline.
+    pub fn apply<'b>(
+        &self,
+        c: &mut Circuit,
+        runs: Vec<(Option<usize>, Run<'a>)>,
+        base: Option<Base<'b>>,
+        extent: Extent,
+    ) -> Merged<'b> {
         let (layout, own) = (self.layout, self.layout.batch_planes);
         let planes = own + self.stamp(None, None).len();
         let wide =
@@ -249,9 +260,10 @@ impl<'a> Purge<'a> {
         let rows: usize = runs.iter().map(|run| run.rows).sum();
         let (chunks, len) = (rows.div_ceil(extent.len), extent.len);
         let (all, shape) = (Extent { rows, chunks, ..extent }, Shape::new(chunks, len));
-        let planes = match layout.key {
-            Some(_) => merged(c, &wide, &runs, all),
-            None => appended(c, &wide, &runs, shape),
+        let merged = Merged::new(c, &wide, &runs, base, all);
+        let planes = match &merged {
+            Merged::Whole(planes) => planes.clone(),
+            Merged::Spliced(_, night) => night.planes(c, &Vec::from_iter(0..planes), Wire::ZERO),
         };
         let (planes, stamp) = planes.split_at(own);
         let stored = Stored { layout, shape, planes: planes.to_vec() };
@@ -271,8 +283,10 @@ impl<'a> Purge<'a> {
             stays.extend([!is_tombstone, !are_named]);
         }
         let (stays, to) = (word::all(c, &stays), Shape::new(extent.chunks, extent.len));
-        let planes = closed_up(c, &stored, stays, to);
-        Run { stored: Stored { layout, shape: to, planes }, rows: extent.rows, is_sorted: true }
+        match merged {
+            Merged::Whole(_) => Merged::Whole(closed_up(c, &stored, stays, to)),
+            Merged::Spliced(base, night) => Merged::Spliced(base, night.closed_up(c, stays, to).into()),
+        }
     }
 
     /// The entries of all lists, end to end, as rows in the `wide` layout.

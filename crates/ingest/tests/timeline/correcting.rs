@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trefoil_gates::plain::evaluate;
 use trefoil_ingest::{
-    Batch, BatchBuilder, Corrections, KeyCheck, Source, Stamp, batch_sizes, check_graph, corrected_graph,
+    Batch, BatchBuilder, Corrections, KeyCheck, Merge, Source, Stamp, batch_sizes, check_graph, corrected_graph,
     erasure_graph, padded, rows_in,
 };
 use trefoil_schema::{Datum, Domain, Schema, WITHDRAWN_PATIENTS};
@@ -24,16 +24,16 @@ const KEYED: &str = "
     CREATE INDEX ON a (k, at); CREATE INDEX ON b (k); CREATE INDEX ON c (k, at);
     COMMENT ON TABLE b IS 'trefoil: key (n)';";
 
-struct Sent {
-    schema: Schema,
-    stamp: Stamp,
+pub struct Sent {
+    pub schema: Schema,
+    pub stamp: Stamp,
     /// Those of its lists too.
-    tables: Tables,
-    batch: Batch,
+    pub tables: Tables,
+    pub batch: Batch,
 }
 
 impl Sent {
-    fn stamped(&self) -> (Source<'_>, Stamp) {
+    pub fn stamped(&self) -> (Source<'_>, Stamp) {
         (Source { schema: &self.schema, sizes: &self.batch.sizes }, self.stamp)
     }
 
@@ -56,21 +56,25 @@ impl Sent {
     }
 }
 
+/// Patients withdraw with every other batch.
+fn send(rng: &mut StdRng, schema: &Schema, earlier: &[Sent], hospital: u32, [rows, entries]: [usize; 2]) -> Sent {
+    send_lists(rng, schema, earlier, hospital, [rows, entries, earlier.len() % 2])
+}
+
 /// Half of its entries are the keys of earlier rows, of any hospital.
-fn send(
+pub fn send_lists(
     rng: &mut StdRng,
     schema: &Schema,
     earlier: &[Sent],
     hospital: u32,
-    [rows, entries]: [usize; 2],
+    [rows, entries, patients]: [usize; 3],
 ) -> Sent {
     let (with_lists, lists) = (schema.with_lists(), schema.lists());
     let (mut builder, mut tables) = (BatchBuilder::new(&with_lists, hospital), Tables::new());
     for (number, table) in with_lists.tables.iter().enumerate() {
         let list = number.checked_sub(schema.tables.len()).map(|list| &lists[list].targets[0]);
         tables.push(Vec::new());
-        // Patients withdraw with every other batch.
-        let entries = if table.name == WITHDRAWN_PATIENTS { earlier.len() % 2 } else { entries };
+        let entries = if table.name == WITHDRAWN_PATIENTS { patients } else { entries };
         for _ in 0..if list.is_some() { entries } else { rows } {
             let mut row =
                 Vec::from_iter(table.columns.iter().map(|column| random_value(rng, column, hospital)));
@@ -92,7 +96,7 @@ fn send(
     Sent { schema: schema.clone(), stamp, tables, batch: builder.finish().unwrap() }
 }
 
-fn in_the_clear(schema: &Schema, batches: &[&Sent]) -> Tables {
+pub fn in_the_clear(schema: &Schema, batches: &[&Sent]) -> Tables {
     let table = |table: usize| {
         let rows = batches.iter().flat_map(|sent| sent.tables[table].iter().map(|row| (sent.stamp, row)));
         let is_named = |&(stamp, row): &(Stamp, &Vec<Datum>)| {
@@ -117,6 +121,10 @@ fn merge(snapshot: &mut Snapshot, schema: &Schema, batches: &[&Sent], lists: &[&
         Vec::from_iter(batches.iter().map(|sent| sent.stamped().0)),
     );
     let merge = corrected_graph(schema, Some(old), &sources, &corrections);
+    run(snapshot, schema, merge, batches, lists);
+}
+
+pub fn run(snapshot: &mut Snapshot, schema: &Schema, merge: Merge, batches: &[&Sent], lists: &[&Sent]) {
     let rows = batches.iter().flat_map(|sent| &sent.batch.planes[..sent.schema.table_groups.len()]);
     let raw = Vec::from_iter(rows.chain(lists.iter().flat_map(|sent| &sent.batch.planes)));
     snapshot.run(schema, merge, &raw);

@@ -8,6 +8,7 @@ mod decode;
 mod evolution;
 mod merging;
 mod partitions;
+mod splicing;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;

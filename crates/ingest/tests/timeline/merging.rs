@@ -51,7 +51,9 @@ impl Snapshot {
         let read = |dataset: usize, plane: usize, chunk: usize| match dataset
             .checked_sub(self.sizes.table_groups.len())
         {
-            Some(number) => raw[number][chunk][plane].clone(),
+            Some(number) if number < raw.len() => raw[number][chunk][plane].clone(),
+            Some(_) if merge.reads_structures => self.chunk(dataset - raw.len(), plane, chunk),
+            Some(_) => panic!("the job has no dataset {dataset}"),
             None => self.chunk(dataset, plane, chunk),
         };
         let outputs = evaluate(&merge.graph, read);

@@ -11,6 +11,7 @@ mod moves;
 mod projection;
 pub(crate) mod sorted;
 
+use std::mem::discriminant;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -120,6 +121,15 @@ impl Structure {
             copy
         };
         unnumbered(self) == unnumbered(other)
+    }
+
+    /// Whether `other`, of another snapshot, is of the same kind, and chooses and orders its rows by the same rule.
+    pub fn has_rows_like(&self, other: &Structure) -> bool {
+        let are_alike = match (&self.rows, &other.rows) {
+            (Selection::Set(own), Selection::Set(other)) => own.set == other.set,
+            (own, other) => discriminant(own) == discriminant(other),
+        };
+        are_alike && self.order == other.order && self.switches.is_some() == other.switches.is_some()
     }
 
     pub(crate) fn dataset_numbers(&mut self) -> impl Iterator<Item = &mut usize> {
