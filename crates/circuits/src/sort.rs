@@ -152,6 +152,21 @@ pub fn unsort(c: &mut Circuit, shape: Shape, origins: &Origins, wires: &[Wire]) 
     }
 }
 
+/// Each row's place in the order that [`sort_stably`] gives by this `key`. They are a permutation whatever the key.
+pub fn ranks(c: &mut Circuit, shape: Shape, key: &[Wire]) -> Vec<Wire> {
+    let (sorted, origins) = sort_stably(c, &Rows { shape, key: key.to_vec(), payload: Vec::new() });
+    if let Way::Counted(moves) = &origins.0
+        && let Some((last, earlier)) = moves.split_last()
+    {
+        let ranks = last.places(c);
+        return unsort(c, shape, &Origins(Way::Counted(earlier.to_vec())), &ranks);
+    }
+    // They are public, and would otherwise be made in the job's first stage, and kept.
+    let start = origins.changes(c, shape, &sorted.key[sorted.key.len().saturating_sub(1)..]);
+    let numbers = Vec::from_iter(sample::tags(c, shape).into_iter().map(|bit| c.after(bit, start)));
+    unsort(c, shape, &origins, &numbers)
+}
+
 /// The moves of a stable sort by `key`, if that is best done by counting. Going back then costs no more than the wires.
 pub fn counting_passes(c: &mut Circuit, shape: Shape, key: &[Wire]) -> Option<Vec<Placement>> {
     let key = Vec::from_iter(key.iter().copied().filter(|bit| bit.as_constant().is_none()));

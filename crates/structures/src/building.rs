@@ -41,6 +41,11 @@ impl<'a> Building<'a> {
         self.timeline.after(c, self.latest)
     }
 
+    /// From now on the timeline is read only once these wires are made.
+    pub(crate) fn wait_for(&mut self, c: &Circuit, wires: &[Wire]) {
+        self.latest = wires.iter().copied().chain([self.latest]).max_by_key(|&wire| c.depth(wire)).unwrap_or(Wire::ZERO);
+    }
+
     /// The datasets of a structure, if `make` gives their planes.
     fn add(
         &mut self,
@@ -52,7 +57,7 @@ impl<'a> Building<'a> {
         let (label, stored) = (c.set_label(Label(structure.dataset as u32)), open(c, self.schema, sizes, structure));
         let planes = make(c, self, &*stored).unwrap_or_default();
         c.set_label(label);
-        self.latest = planes.iter().flatten().copied().max_by_key(|&wire| c.depth(wire)).unwrap_or(self.latest);
+        self.wait_for(c, &planes.concat());
         let datasets = structure.datasets(sizes).into_iter().zip(planes);
         datasets.map(|((number, extent), planes)| (number, (shape_of(extent), planes))).collect()
     }
@@ -86,6 +91,12 @@ pub fn build_structures(
     let Some(first) = structures.first() else { return Datasets::new() };
     let mut from = Building::new(schema, sizes, first.table_group(), timeline);
     let built = |structure: &&Structure| from.add(c, sizes, structure, |c, from, stored| Some(stored.build(c, from)));
+    let mut structures = structures.to_vec();
+    structures.sort_by_key(|structure| match structure.order {
+        Order::Sorted { .. } => 0,
+        Order::Timeline => 1,
+        Order::Clustered { .. } => 2,
+    });
     structures.iter().flat_map(built).collect()
 }
 
@@ -103,6 +114,7 @@ pub fn spliced_timeline(
         (&schema.table_groups[table_group].layout, shape_of(sizes.table_groups[table_group]));
     let are = |is_order| earlier.iter().filter(move |it| matches!(it.0.order, Order::Sorted { .. }) == is_order);
     let mut from = Building::new(schema, sizes, table_group, &vec![Wire::ZERO; layout.planes]);
+    from.wait_for(c, &night.places);
     let mut datasets = from.keep_up(c, sizes, night, are(true));
 
     // The planes that no scan reads are spliced by the task that stores them, and so never wait.

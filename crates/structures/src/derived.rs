@@ -18,6 +18,10 @@ pub fn with_derived_planes(c: &mut Circuit, layout: &Layout, shape: Shape, rows:
 /// The planes of `rows`, and where each key and day begins. The other derived planes are zero.
 pub(crate) fn with_flags(c: &mut Circuit, layout: &Layout, shape: Shape, rows: &[Wire]) -> Vec<Wire> {
     let mut planes = word::resize(&rows[..layout.batch_planes], layout.planes);
+    // Otherwise the stage that makes a plane would hand on a shifted copy too.
+    if shape.chunks > 1 {
+        planes.iter_mut().for_each(|plane| *plane = c.cut(*plane));
+    }
     let mut rows = Rows { c, layout, shape, planes: &mut planes };
     let (is_row_zero, is_padding) = (rows.c.rows_below(shape, 1), rows.is_padding());
     let is_first = rows.c.or(is_row_zero, is_padding);

@@ -11,7 +11,7 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Field, Layout};
 
 /// A move between chunks takes at most so many planes at once. They wait in the store at three times their stored size.
-const PLANES_A_TURN: usize = 48;
+pub(crate) const PLANES_A_TURN: usize = 48;
 
 /// Sorted rows, of the earlier timeline or of the night.
 pub struct Side {

@@ -9,8 +9,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use trefoil_circuits::compact::prefix_sum;
-use trefoil_circuits::sort::{Rows, sort_stably, unsort};
+use trefoil_circuits::compare::equal;
+use trefoil_circuits::sort::ranks;
 use trefoil_circuits::word::{self, bits_for};
+use trefoil_gates::rows::StoredMove;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Encoding, Layout, Schema, Sizes, Structure};
 
@@ -62,23 +64,15 @@ impl Sorted {
         Sorted { shape, planes: planes.to_vec(), columns, first_of_key, low_ranks, firsts, moves }
     }
 
-    /// The whole ranks and the flags, from `rows` that have the columns as their key and carry the numbers of the timeline's keys.
-    fn ranks_and_firsts(&self, c: &mut Circuit, rows: &Rows) -> [Vec<Wire>; 2] {
-        let (shape, (mut sorted, origins)) = (rows.shape, sort_stably(c, rows));
-        let columns = self.planes.iter().map(|planes| sorted.key.split_off(sorted.key.len() - planes.len()));
-        let (mut is_first, mut firsts) = (c.rows_below(shape, 1), Vec::new());
-        for column in columns.chain([sorted.payload]) {
-            let changes = origins.changes(c, shape, &column);
-            is_first = c.or(is_first, changes);
-            firsts.push(is_first);
-        }
-        // They are public, and would otherwise be made in the job's first stage, and kept.
-        let numbers = (0..bits_for(shape.rows() as u128 - 1) as u32).map(|bit| {
-            let number = c.row_index_bit(shape, bit);
-            c.after(number, is_first)
-        });
-        let numbers = Vec::from_iter(numbers);
-        [unsort(c, shape, &origins, &numbers), firsts]
+    /// Its datasets, from the whole `ranks`, their move, and the flags in the order, which may be clear at rank 0.
+    fn datasets(&self, c: &mut Circuit, ranks: &[Wire], moves: &StoredMove, firsts: Vec<Wire>) -> Vec<Vec<Wire>> {
+        let is_rank_zero = c.rows_below(self.shape, 1);
+        let firsts = firsts.into_iter().map(|flag| c.or(flag, is_rank_zero)).collect();
+        vec![[word::resize(ranks, STORED_RANK_BITS), firsts].concat(), moves.planes(c)]
+    }
+
+    fn own_move(&self) -> Move {
+        self.moves.expect("a merge gives each order a move")
     }
 }
 
@@ -94,13 +88,26 @@ impl Stored for Sorted {
     fn build(&self, c: &mut Circuit, from: &mut Building<'_>) -> Vec<Vec<Wire>> {
         let (shape, timeline, costs) = (self.shape, from.timeline(c).planes, c.costs);
         c.costs.delay_us *= (shape.rows() / ROWS_PER_WAVE).clamp(1, MAX_WAVES) as u64;
-        let key = self.planes.iter().rev().cloned().flatten().map(|plane| timeline[&plane]).collect();
-        let starts = timeline[&first_of_key(from.layout)];
-        let payload = prefix_sum(c, shape, &[starts], bits_for(shape.rows() as u128)).through;
-        let [ranks, firsts] = self.ranks_and_firsts(c, &Rows { shape, key, payload });
+        let key = Vec::from_iter(self.planes.iter().rev().cloned().flatten().map(|plane| timeline[&plane]));
+        let ranks = ranks(c, shape, &key);
         c.costs = costs;
-        let moves = self.moves.map(|moves| moves.make(c, &ranks).planes(c));
-        [[word::resize(&ranks, STORED_RANK_BITS), firsts].concat()].into_iter().chain(moves).collect()
+        let moves = self.own_move().make(c, &ranks);
+
+        // The columns and the numbers of the timeline's keys take the move, and so do not wait during the sort.
+        from.wait_for(c, &ranks);
+        let timeline = from.timeline(c).planes;
+        let numbers = prefix_sum(c, shape, &[timeline[&first_of_key(from.layout)]], bits_for(shape.rows() as u128));
+        let columns = self.planes.iter().cloned().flatten().map(|plane| timeline[&plane]);
+        let moved = moves.forward(c, &Vec::from_iter(columns.chain(numbers.through)));
+        let moved = Vec::from_iter(moved.into_iter().map(|wire| c.cut(wire)));
+        let previous = Vec::from_iter(moved.iter().map(|&wire| c.shift_rows(shape, wire, 1)));
+        let (mut start, mut is_first, mut firsts) = (0, Wire::ZERO, Vec::new());
+        for len in self.planes.iter().map(Range::len).chain([moved.len() - key.len()]) {
+            let is_same = equal(c, &moved[start..start + len], &previous[start..start + len]);
+            (start, is_first) = (start + len, c.or(is_first, !is_same));
+            firsts.push(is_first);
+        }
+        self.datasets(c, &ranks, &moves, firsts)
     }
 
     fn keep_up(
@@ -110,13 +117,13 @@ impl Stored for Sorted {
         earlier: &dyn Stored,
         night: &Night,
     ) -> Option<Vec<Vec<Wire>>> {
-        let (Sorted { firsts, moves, .. }, own) = (as_kind(earlier), self.moves?);
+        let Sorted { firsts, moves, .. } = as_kind(earlier);
         (self.columns.concat().len() >= LEAST_BITS_TO_KEEP_UP).then_some(())?;
         let earlier = upkeep::Earlier { columns: &self.planes, firsts, moves: (*moves)?.load(c)? };
         let [ranks, firsts] = earlier.ranks_and_firsts(c, from.layout, night, self.shape, from.latest);
-        let (moves, is_rank_zero) = (own.make(c, &ranks), c.rows_below(self.shape, 1));
-        let firsts = moves.forward(c, &firsts).into_iter().map(|flag| c.or(flag, is_rank_zero)).collect();
-        Some(vec![[word::resize(&ranks, STORED_RANK_BITS), firsts].concat(), moves.planes(c)])
+        let moves = self.own_move().make(c, &ranks);
+        let firsts = moves.forward(c, &firsts);
+        Some(self.datasets(c, &ranks, &moves, firsts))
     }
 
     fn copy(&self, _: &mut Circuit, _: usize) -> Option<Wire> {

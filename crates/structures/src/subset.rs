@@ -15,10 +15,8 @@ use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, Schema, SizedSet, Structure};
 
 use crate::moves::Move;
+use crate::night::PLANES_A_TURN;
 use crate::{Building, Night, SetPlanes, Side, Stored, Way, as_kind, shape_of};
-
-/// A merge shuffles at most so many planes at once, which is about as many as the sort for a stored order does.
-const PLANES_A_TURN: usize = 96;
 
 pub(crate) struct Subset {
     rows: SizedSet,
@@ -131,7 +129,8 @@ impl Subset {
         let added = Vec::from_iter(numbers.iter().map(|&plane| night.added.rows.payload[plane]));
         let Packed { valid, wires } = compact(c, short, is_kept, &added, short);
         let splice = Splice::new(c, earlier.shape(), Added { len: short.len, valid }, is_added, self.shape());
-        Some(splice.forward(c, &old, &wires, Wire::ZERO))
+        // Otherwise the stage that makes a plane would hand on a shifted copy too.
+        Some(splice.forward(c, &old, &wires, Wire::ZERO).into_iter().map(|wire| c.cut(wire)).collect())
     }
 
     /// Its datasets, given the copies. The timeline gets a projection's records, since it costs less to move them than to

@@ -53,6 +53,11 @@ impl Placement {
         Placement { table, shuffled, numbers, dealing, arrived }
     }
 
+    /// The places that it was made from.
+    pub(crate) fn places(&self, c: &mut Circuit) -> Vec<Wire> {
+        self.in_table(c, self.numbers.clone())
+    }
+
     /// The wires, with each row at its place.
     pub fn forward(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         unless_constant(wires, |wires| {
