@@ -22,6 +22,7 @@ pub mod packed_words;
 pub mod reduce;
 mod sample;
 pub mod scan;
+pub mod scattering;
 pub mod search;
 pub mod segment_count;
 pub mod sort;

@@ -146,8 +146,8 @@ impl Blocks {
         let follows_short = c.shift(both, !ends_block, 1);
 
         let width = bits_for(self.count() as u128 - 1);
-        let [mut merged, rows] =
-            [both, short].map(|shape| Vec::from_iter((0..width).map(|bit| c.row_index_bit(shape, bit as u32))));
+        let [mut merged, rows] = [both, short]
+            .map(|shape| Vec::from_iter((0..width).map(|bit| c.row_index_bit(shape, bit as u32))));
         merged.push(!follows_short);
         let merged = compact(c, both, !ends_block, &merged, short).wires;
         Wanted {
@@ -201,7 +201,8 @@ impl Blocks {
         let strips = self.strips();
         let strip = |start: usize| {
             let len = strips.len.min(self.short - start);
-            let line = |chunk| [Piece::Range { source: 0, chunk, start, len }, Piece::Zeros(strips.len - len)];
+            let line =
+                |chunk| [Piece::Range { source: 0, chunk, start, len }, Piece::Zeros(strips.len - len)];
             (0..=self.block).flat_map(line).collect()
         };
         let lines = Shape::new(self.block + 1, self.short);

@@ -4,7 +4,7 @@
 //! as rows are added. That is its *window*. One move within each window does the splice, at two bits for each bit, and no
 //! stage hands the rows to another. `docs/shuffle.md` says why it shows nothing.
 
-use trefoil_gates::rows::{Across, MoveLayout, StoredMove};
+use trefoil_gates::rows::{MoveLayout, StoredMove};
 use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
 
 use crate::add::{add, add_rippled};
@@ -13,7 +13,6 @@ use crate::compare::{equal, less, less_than_constant};
 use crate::expand::{distribute_in_strips, everywhere};
 use crate::reduce::{any_row, count_rows};
 use crate::search::overlaid;
-use crate::sort::places_at_front;
 use crate::word::{self, bits_for};
 
 /// So many neighbouring flags travel to their place together.
@@ -89,13 +88,27 @@ impl Splice {
     ///
     /// **Unless there is a flag for each added row, the job stops** when the move is made, and shows nothing else.
     pub fn new(c: &mut Circuit, long: Shape, added: Added, is_added: Wire, to: Shape) -> Splice {
+        Splice::unless(c, Wire::ZERO, long, added, is_added, to)
+    }
+
+    /// The same, but the job also stops if the one row of `is_faulty` is set.
+    pub fn unless(
+        c: &mut Circuit,
+        is_faulty: Wire,
+        long: Shape,
+        added: Added,
+        is_added: Wire,
+        to: Shape,
+    ) -> Splice {
         let (each, margin) = (to.with_len(1), to.with_len(added.len));
         let (chunks, window) = (Shape::single(to.chunks), to.with_len(to.len + 2 * added.len));
-        let counts = Vec::from_iter(count_in_chunks(c, to, is_added).into_iter().map(|it| c.gather(each, it)));
+        let counts =
+            Vec::from_iter(count_in_chunks(c, to, is_added).into_iter().map(|it| c.gather(each, it)));
         let counts = prefix_sum(c, chunks, &counts, bits_for(to.rows() as u128));
         let total = Vec::from_iter(counts.through.iter().map(|&bit| c.slice(bit, to.chunks - 1, 1)));
         let due = count_rows(c, added.shape(), &[added.valid]);
-        let is_sound = equal(c, &total, &due);
+        let has_all = equal(c, &total, &due);
+        let is_sound = c.and(has_all, !is_faulty);
 
         // The margin before a chunk stands for the rows of its window that earlier chunks have taken.
         let earlier = Vec::from_iter(counts.before.iter().take(bits_for(added.len as u128)).map(|&bit| {
@@ -111,9 +124,15 @@ impl Splice {
         let from = word::mux(c, flags, &word::constant(last, numbers.len()), &numbers);
         let before = sums_before_in_chunks(c, window, &[flags], numbers.len());
         let mut places = add_rippled(c, &from, &word::not(&before), Wire::ONE, numbers.len());
+        // Without their low bit they are no permutation, and still the same numbers whatever the data.
         let is_sound = everywhere(c, window, is_sound);
         places[0] = c.and(places[0], is_sound);
-        Splice { long, added: added.len, to, windows: StoredMove::make(c, MoveLayout::in_chunks(window), 0, &places) }
+        Splice {
+            long,
+            added: added.len,
+            to,
+            windows: StoredMove::make(c, MoveLayout::in_chunks(window), 0, &places),
+        }
     }
 
     /// The shape of the result.
@@ -130,21 +149,27 @@ impl Splice {
             let window = c.route(&route, &[long, reversed]);
             c.after(window, start)
         }));
-        self.windows.back(c, &windows).into_iter().map(|wire| c.slice(wire, self.added, self.to.len)).collect()
+        self.windows
+            .back(c, &windows)
+            .into_iter()
+            .map(|wire| c.slice(wire, self.added, self.to.len))
+            .collect()
     }
 
     /// The inverse: the long wires and the added ones. Rows that are not in the result get zeros. No more rows may be added
     /// than one of its chunks has.
     pub fn back(&self, c: &mut Circuit, wires: &[Wire]) -> [Vec<Wire>; 2] {
         let (&Splice { long, added, to, .. }, margin) = (self, self.to.with_len(self.added));
-        let between_margins = |&wire| c.concat(to.chunks, &[(Wire::ZERO, added), (wire, to.len), (Wire::ZERO, added)]);
+        let between_margins =
+            |&wire| c.concat(to.chunks, &[(Wire::ZERO, added), (wire, to.len), (Wire::ZERO, added)]);
         let windows = Vec::from_iter(wires.iter().map(between_margins));
         let moved = self.windows.forward(c, &windows);
-        let margin_of = |chunk| [Piece::Zeros(to.len - added), Piece::Range { source: 0, chunk, start: 0, len: added }];
+        let margin_of =
+            |chunk| [Piece::Zeros(to.len - added), Piece::Range { source: 0, chunk, start: 0, len: added }];
         let margins = Route::packed(vec![margin], (1..to.chunks).flat_map(margin_of), long);
         let split = |wire: Wire| {
-            let [before, own, reversed] =
-                [(0, added), (added, to.len), (added + to.len, added)].map(|(start, len)| c.slice(wire, start, len));
+            let [before, own, reversed] = [(0, added), (added, to.len), (added + to.len, added)]
+                .map(|(start, len)| c.slice(wire, start, len));
             let (own, of_next) = (c.rechunk(to, own, long), c.route(&margins, &[before]));
             let all = c.gather(margin, reversed);
             let reversed = overlaid(c, all, to.chunks, added);
@@ -158,33 +183,12 @@ impl Splice {
         let window = |chunk: usize| {
             let (start, end) = ((chunk * to.len).saturating_sub(added), (chunk + 1) * to.len);
             let rows = start.min(long.rows())..end.min(long.rows());
-            let [before, after] = [to.len + added - (end - start), end - start - rows.len()].map(Piece::Zeros);
+            let [before, after] =
+                [to.len + added - (end - start), end - start - rows.len()].map(Piece::Zeros);
             let own = Piece::Range { source: 1, chunk: 0, start: 0, len: added };
             [before].into_iter().chain(Route::rows_of(0, long, rows)).chain([after, own]).collect()
         };
         Route::new(vec![long, Shape::single(added)], (0..to.chunks).map(window).collect())
-    }
-}
-
-/// The way from a table to the rows of it that stay, in their order, and then zeros. Any number may go, so rows cross chunks.
-#[derive(Clone, Debug)]
-pub struct Closing {
-    stays: Wire,
-    moves: StoredMove,
-}
-
-impl Closing {
-    /// Those rows must fit in `to`, which has no more rows than `from`.
-    pub fn new(c: &mut Circuit, from: Shape, stays: Wire, to: Shape) -> Closing {
-        let layout = MoveLayout { across: Some(Across::new(from, to)), ..MoveLayout::in_chunks(from) };
-        let places = places_at_front(c, from, stays);
-        Closing { stays, moves: StoredMove::make(c, layout, 0, &places) }
-    }
-
-    /// It takes five gates a row for each wire.
-    pub fn forward(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
-        let own = word::mask(c, self.stays, wires);
-        self.moves.forward(c, &own)
     }
 }
 
@@ -203,7 +207,8 @@ fn numbers_in_chunks(c: &mut Circuit, shape: Shape) -> Vec<Wire> {
 /// For each chunk, the number of its rows with `flag`.
 fn count_in_chunks(c: &mut Circuit, shape: Shape, flag: Wire) -> Vec<Wire> {
     (0..shape.len.ilog2()).fold(vec![flag], |counts, level| {
-        let (low, high): (Vec<_>, Vec<_>) = counts.iter().map(|&bit| c.unzip(bit, shape.len >> (level + 1))).unzip();
+        let (low, high): (Vec<_>, Vec<_>) =
+            counts.iter().map(|&bit| c.unzip(bit, shape.len >> (level + 1))).unzip();
         add_rippled(c, &low, &high, Wire::ZERO, counts.len() + 1)
     })
 }

@@ -14,8 +14,7 @@ use std::time::Instant;
 use trefoil_gates::rows::{RowOp, Shuffles};
 use trefoil_gates::{Cost, Graph, Label, Stage, Step, Task};
 use trefoil_ingest::{
-    Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, merge_graph, padded,
-    room_for_merge,
+    Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, padded, room_for_merge,
 };
 use trefoil_protocol::job::Class;
 use trefoil_protocol::summary::GraphSummary;
@@ -39,14 +38,20 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     let merge = |to: &Schema, old: &Sizes, batches: &[Sizes]| {
         let batches: Vec<Source> = batches.iter().map(|sizes| Source { schema: &schema, sizes }).collect();
-        merge_graph(to, Source { schema: &schema, sizes: old }, &batches)
+        let corrections = Corrections { has_part: true, ..Corrections::default() };
+        corrected_graph(to, Some(Source { schema: &schema, sizes: old }), &batches, &corrections)
     };
     let empty = Sizes::empty(&schema);
     let loaded = merge(&schema, &empty, &history).sizes;
     println!("timeline: {:?}", loaded.table_groups[0]);
     for structure in &loaded.structures {
         let rows = structure.datasets(&loaded)[0].1.rows;
-        println!("dataset {}: {rows} rows, {} planes, {:?}", structure.dataset, structure.planes.len(), structure.order);
+        println!(
+            "dataset {}: {rows} rows, {} planes, {:?}",
+            structure.dataset,
+            structure.planes.len(),
+            structure.order
+        );
     }
     let report = |name: &str, compile: &dyn Fn() -> Vec<Graph>| {
         if option("--only=").is_none_or(|only| only == name) {
@@ -60,7 +65,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     report("first load", &|| merge(&schema, &empty, &history));
     report("night", &|| merge(&schema, &loaded, &night));
     report("one nightly batch", &|| merge(&schema, &loaded, &night[night.len() - 1..]));
+    let only_encounters = |sizes: &Sizes| {
+        let rows =
+            sizes.table_rows.iter().enumerate().map(|(table, &rows)| if table == 1 { rows } else { 0 });
+        Sizes::new(&schema, rows.collect())
+    };
+    let encounters = Vec::from_iter(night.iter().map(only_encounters));
     for (name, listed, share, patients) in [
+        ("a night of updates", &encounters, 1.0, 0),
         ("a night of updates to all tables", &night, 1.0, 0),
         ("a night with 1% of updates", &night, 0.01, 0),
         ("a night in which 6 patients leave each hospital", &night, 0.0, 6),
@@ -151,7 +163,8 @@ fn stored_bytes(graph: &Graph, stage: usize) -> u64 {
 
 /// The gates and the rows of passes that each structure takes, by its dataset. The timeline has the number 0.
 fn costs_by_label(graph: &Graph) -> BTreeMap<Label, [u64; 2]> {
-    let mut costs = BTreeMap::from_iter(graph.gates_by_label().into_iter().map(|(label, gates)| (label, [gates, 0])));
+    let mut costs =
+        BTreeMap::from_iter(graph.gates_by_label().into_iter().map(|(label, gates)| (label, [gates, 0])));
     for stage in &graph.stages {
         for step in stage.program.steps() {
             if let Step::Rows(step) = step
@@ -187,7 +200,13 @@ fn print_costs(name: &str, rows: usize, has_stages: bool, compile: &dyn Fn() -> 
         println!(
             "  a job of {} tasks that writes {} MB of checkpoints a party; {} MB of disk at most, and {} at its end",
             summary.tasks.len(),
-            summary.tasks.iter().filter(|it| it.first_reader.is_some()).map(|it| summary.stages[it.stage].cost.output_bytes).sum::<u64>() / MB,
+            summary
+                .tasks
+                .iter()
+                .filter(|it| it.first_reader.is_some())
+                .map(|it| summary.stages[it.stage].cost.output_bytes)
+                .sum::<u64>()
+                / MB,
             disk.iter().max().unwrap_or(&0) / MB,
             stored / MB
         );
@@ -209,6 +228,8 @@ fn print_stages(graph: &Graph, summary: &GraphSummary, disk: &[u64]) {
         let read = graph.dependencies(Task { stage: number, chunk: tasks / 2 }).len();
         let pieces = if stage.inputs.is_empty() { 0 } else { stage.pieces(0, tasks / 2).count() };
         let disk = disk[number] / MB;
-        println!("  {tasks:5}  {rounds:6}  {gates:14}  {peak:14}  {output:9}  {disk:7}  {read:10}  {pieces:6}");
+        println!(
+            "  {tasks:5}  {rounds:6}  {gates:14}  {peak:14}  {output:9}  {disk:7}  {read:10}  {pieces:6}"
+        );
     }
 }

@@ -4,23 +4,29 @@
 //! the stored timeline and builds the others, since planes that waited between stages would take three times the room.
 
 use trefoil_circuits::merge::merge;
-use trefoil_circuits::sort::{Rows, sort};
+use trefoil_circuits::scattering::Scattering;
+use trefoil_circuits::sort::{Rows, ranks, sort};
 use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
-use trefoil_gates::{Circuit, Graph, Route, Shape, Wire};
+use trefoil_gates::{Circuit, Graph, Origin as Read, Route, Shape, Wire};
 use trefoil_schema::{Extent, Layout, Schema, Sizes, Structure, Table, TableGroup};
 use trefoil_structures::{Datasets, Night, build_structures, with_derived_planes};
 
 use crate::convert::{Run, Source};
 use crate::corrections::{Corrections, Purge};
 use crate::splice::Base;
-use crate::stored::sort_planes;
+use crate::stored::{Stored, sort_planes};
 
 /// The most batches that one job merges. Its plan names every plane of each.
 pub const BATCHES_PER_JOB: usize = 128;
 
 /// The most that are left for the last job of a merge. They differ widely in size, which makes a plan larger still.
 pub const BATCHES_IN_LAST_JOB: usize = 24;
+
+/// To sort rows anew costs as much as to take each through half so many merges of the network.
+const HALF_MERGES_A_SORT: usize = 3;
+/// With fewer rows, the sort's rounds cost more than it saves.
+const LEAST_SORTED_ROWS: usize = 1 << 20;
 
 /// Fewer bits are not worth the tasks of a further stage, to be freed sooner.
 const LEAST_FREED_BITS: usize = 1 << 24;
@@ -94,7 +100,13 @@ pub fn corrected_graph(
     corrections: &Corrections<'_>,
 ) -> Merge {
     let sizes = sizes_after(schema, old, batches, corrections);
-    merge_into(schema, if old.is_some() { sizes } else { sizes.without_derived_structures() }, old, batches, corrections)
+    merge_into(
+        schema,
+        if old.is_some() { sizes } else { sizes.without_derived_structures() },
+        old,
+        batches,
+        corrections,
+    )
 }
 
 /// The same with given `sizes`, which may have other chunks and structures than [`sizes_after`] chooses.
@@ -107,19 +119,22 @@ pub fn merge_into(
 ) -> Merge {
     let sources = || old.into_iter().chain(batches.iter().copied());
     let (mut c, mut outputs) = (Circuit::new(), Datasets::new());
-    let (mut origins, mut reads_structures) = (vec![Origin::Empty; sizes.extents().count()], false);
+    let mut origins = vec![Origin::Empty; sizes.extents().count()];
     // A shuffle's seeds come from the salts of a timeline or a part that the job reads.
     let has_timeline = old.is_some_and(|old| old.sizes.table_rows.iter().any(|&rows| rows > 0));
-    if has_timeline || batches.is_empty() || !corrections.lists.is_empty() {
+    if has_timeline || corrections.has_part || batches.is_empty() || !corrections.lists.is_empty() {
         c.shuffles = Shuffles::WhereCheaper;
     }
     let datasets: usize = sources().map(|source| source.schema.table_groups.len()).sum();
     let of_lists: usize = corrections.lists.iter().map(|(batch, _)| batch.sizes.table_groups.len()).sum();
+    // After a withdrawal no structure follows from one that had those rows.
+    let structures = (!corrections.withdraws()).then_some(datasets + of_lists);
     for (number, TableGroup { layout, .. }) in schema.table_groups.iter().enumerate() {
         let extent = sizes.table_groups[number];
         if extent.rows == 0 {
             continue;
         }
+        let base = old.and_then(|old| Base::new(old, schema, layout, structures));
         let purge = Purge::new(schema, layout, corrections, datasets);
         let unchanged = old.filter(|_| purge.is_none()).and_then(|old| {
             let earlier = old.group_encoded_like(schema, layout)?;
@@ -147,19 +162,16 @@ pub fn merge_into(
             runs.extend(own.into_iter().map(|run| (batch, run)));
             first_dataset += source.schema.table_groups.len();
         }
-        let base = old.and_then(|old| Base::new(old, schema, layout));
-        let rows = match &purge {
-            Some(purge) => purge.apply(&mut c, runs, base, extent),
-            None => Merged::new(&mut c, layout, &Vec::from_iter(runs.into_iter().map(|it| it.1)), base, extent),
+        let rows = match purge {
+            Some(purge) => purge.apply(&mut c, runs, base, &sizes, extent),
+            None => {
+                Merged::new(&mut c, layout, &Vec::from_iter(runs.into_iter().map(|it| it.1)), base, extent)
+            }
         };
         let shape = Shape::new(extent.chunks, extent.len);
         match rows {
             Merged::Spliced(base, night) => {
-                // After a withdrawal no structure follows from one that had those rows.
-                let structures = (!purge.as_ref().is_some_and(Purge::withdraws)).then_some(datasets + of_lists);
-                let made = base.datasets(&mut c, (schema, &sizes, number), &night, structures);
-                reads_structures |= made.len() > 1;
-                outputs.extend(made);
+                outputs.extend(base.datasets(&mut c, schema, &sizes, number, &night))
             }
             Merged::Whole(planes) if old.is_none() => {
                 outputs.insert(number, (shape, planes[..layout.batch_planes].to_vec()));
@@ -170,6 +182,9 @@ pub fn merge_into(
         }
     }
     let graph = compile(c, outputs, &mut origins);
+    let mut reads = graph.stages.iter().flat_map(|stage| &stage.inputs).flat_map(|input| &input.origins);
+    let reads_structures =
+        reads.any(|it| matches!(*it, Read::Stored { dataset, .. } if dataset >= datasets + of_lists));
     let is_missing = |&place: &usize| origins[sizes.structures[place].dataset] == Origin::Empty;
     let unfinished = (0..sizes.structures.len()).filter(is_missing).collect();
     Merge { graph, sizes, origins, unfinished, reads_structures }
@@ -184,13 +199,22 @@ pub(crate) enum Merged<'a> {
 
 impl<'a> Merged<'a> {
     /// With a `base`, the first of the `runs` is that timeline.
-    pub fn new(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], base: Option<Base<'a>>, to: Extent) -> Self {
+    pub fn new(
+        c: &mut Circuit,
+        layout: &Layout,
+        runs: &[Run<'_>],
+        base: Option<Base<'a>>,
+        to: Extent,
+    ) -> Self {
         if let Some(base) = base
             && let Some(night) = base.night(c, layout, runs, to)
         {
             return Merged::Spliced(base, night.into());
         }
         Merged::Whole(match layout.key {
+            Some(_) if c.shuffles != Shuffles::Never && is_better_sorted(runs.iter().map(|run| run.rows)) => {
+                sorted(c, layout, runs, Shape::new(to.chunks, to.len))
+            }
             Some(_) => merged(c, layout, runs, to),
             None => appended(c, layout, runs, Shape::new(to.chunks, to.len)),
         })
@@ -250,13 +274,35 @@ pub fn finishing_graph(schema: &Schema, sizes: &Sizes, unfinished: &[usize]) -> 
     Merge { graph, sizes: sizes.clone(), origins, unfinished: Vec::new(), reads_structures: false }
 }
 
-/// The runs, end to end.
-pub(crate) fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: Shape) -> Vec<Wire> {
+/// Whether runs of so many `rows` are better sorted together than merged. That takes a job with seeds.
+pub fn is_better_sorted(rows: impl Iterator<Item = usize> + Clone) -> bool {
+    let all: usize = rows.clone().sum();
+    // A run goes through a merge for each doubling of its length. Parties must agree, so halves are counted in integers.
+    let merges = |rows: usize| rows * (4 * all / rows).saturating_pow(2).ilog2().saturating_sub(4) as usize;
+    all >= LEAST_SORTED_ROWS
+        && rows.filter(|&rows| rows > 0).map(merges).sum::<usize>() >= HALF_MERGES_A_SORT * all
+}
+
+/// The route that lays the runs end to end, and each plane's wires in them.
+fn end_to_end(layout: &Layout, runs: &[Run<'_>], to: Shape) -> (Route, Vec<Vec<Wire>>) {
     let pieces =
         runs.iter().enumerate().flat_map(|(i, run)| Route::rows_of(i, run.stored.shape, 0..run.rows));
     let route = Route::packed(runs.iter().map(|run| run.stored.shape).collect(), pieces, to);
-    let sources = |plane: usize| runs.iter().map(|run| run.stored.planes[plane]).collect::<Vec<_>>();
-    (0..layout.planes).map(|plane| c.route(&route, &sources(plane))).collect()
+    let sources = |plane: usize| runs.iter().map(|run| run.stored.planes[plane]).collect();
+    (route, (0..layout.batch_planes).map(sources).collect())
+}
+
+/// The runs, end to end.
+pub(crate) fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: Shape) -> Vec<Wire> {
+    let (route, planes) = end_to_end(layout, runs, to);
+    planes.iter().map(|sources| c.route(&route, sources)).collect()
+}
+
+/// Only the keys are sorted, and the rows then move once.
+fn sorted(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], shape: Shape) -> Vec<Wire> {
+    let key = Stored { layout, shape, planes: appended(c, layout, runs, shape) }.sort_key(c);
+    let ((route, planes), ranks) = (end_to_end(layout, runs, shape), ranks(c, shape, &key));
+    Scattering::new(c, route, &ranks, shape).in_turns(c, &planes, Wire::ONE, ranks[0])
 }
 
 /// Every plane costs a gate in every comparator. So the tags travel as a rank in the key, and what

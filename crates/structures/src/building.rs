@@ -33,7 +33,15 @@ impl<'a> Building<'a> {
             (&schema.table_groups[table_group].layout, shape_of(sizes.table_groups[table_group]));
         let timeline = SetPlanes { shape, planes: planes.iter().copied().enumerate().collect() };
         let latest = layout.first_of_key.map_or(Wire::ZERO, |plane| planes[plane]);
-        Building { schema, layout, timeline, sets: Vec::new(), derived: BTreeMap::new(), is_added: Wire::ZERO, latest }
+        Building {
+            schema,
+            layout,
+            timeline,
+            sets: Vec::new(),
+            derived: BTreeMap::new(),
+            is_added: Wire::ZERO,
+            latest,
+        }
     }
 
     /// The timeline's planes, which are read only once the structure before is made.
@@ -43,7 +51,12 @@ impl<'a> Building<'a> {
 
     /// From now on the timeline is read only once these wires are made.
     pub(crate) fn wait_for(&mut self, c: &Circuit, wires: &[Wire]) {
-        self.latest = wires.iter().copied().chain([self.latest]).max_by_key(|&wire| c.depth(wire)).unwrap_or(Wire::ZERO);
+        self.latest = wires
+            .iter()
+            .copied()
+            .chain([self.latest])
+            .max_by_key(|&wire| c.depth(wire))
+            .unwrap_or(Wire::ZERO);
     }
 
     /// The datasets of a structure, if `make` gives their planes.
@@ -54,7 +67,8 @@ impl<'a> Building<'a> {
         structure: &Structure,
         make: impl FnOnce(&mut Circuit, &mut Self, &dyn Stored) -> Option<Vec<Vec<Wire>>>,
     ) -> Datasets {
-        let (label, stored) = (c.set_label(Label(structure.dataset as u32)), open(c, self.schema, sizes, structure));
+        let (label, stored) =
+            (c.set_label(Label(structure.dataset as u32)), open(c, self.schema, sizes, structure));
         let planes = make(c, self, &*stored).unwrap_or_default();
         c.set_label(label);
         self.wait_for(c, &planes.concat());
@@ -90,7 +104,8 @@ pub fn build_structures(
 ) -> Datasets {
     let Some(first) = structures.first() else { return Datasets::new() };
     let mut from = Building::new(schema, sizes, first.table_group(), timeline);
-    let built = |structure: &&Structure| from.add(c, sizes, structure, |c, from, stored| Some(stored.build(c, from)));
+    let built =
+        |structure: &&Structure| from.add(c, sizes, structure, |c, from, stored| Some(stored.build(c, from)));
     let mut structures = structures.to_vec();
     structures.sort_by_key(|structure| match structure.order {
         Order::Sorted { .. } => 0,
@@ -112,31 +127,55 @@ pub fn spliced_timeline(
 ) -> Datasets {
     let (layout, shape) =
         (&schema.table_groups[table_group].layout, shape_of(sizes.table_groups[table_group]));
-    let are = |is_order| earlier.iter().filter(move |it| matches!(it.0.order, Order::Sorted { .. }) == is_order);
+    // Orders hand on most, and so come first. But rows that cross chunks wait until the timeline is stored, so then only
+    // the projections come before it, which make its records.
+    let turn_of = |structure: &Structure| match structure.order {
+        _ if structure.projected_table().is_some() => Turn::BeforeTimeline,
+        _ if night.takes_rows_out() => Turn::Last,
+        Order::Sorted { .. } => Turn::First,
+        _ => Turn::BeforeTimeline,
+    };
+    let in_turn = |turn| earlier.iter().filter(move |it| turn_of(it.0) == turn);
     let mut from = Building::new(schema, sizes, table_group, &vec![Wire::ZERO; layout.planes]);
     from.wait_for(c, &night.places);
-    let mut datasets = from.keep_up(c, sizes, night, are(true));
+    let mut datasets = from.keep_up(c, sizes, night, in_turn(Turn::First));
 
     // The planes that no scan reads are spliced by the task that stores them, and so never wait.
     let is_projected = |table| earlier.iter().any(|it| it.0.projected_table() == Some(table));
     let is_scanned = scanned_planes(schema, layout, is_projected);
-    let (mut early, late): (Vec<_>, Vec<_>) = (0..layout.batch_planes).partition(|plane| is_scanned.contains(plane));
+    let (mut early, late): (Vec<_>, Vec<_>) =
+        (0..layout.batch_planes).partition(|plane| is_scanned.contains(plane));
     early.push(night.plane_of_added());
     let mut rows = vec![Wire::ZERO; night.plane_of_added() + 1];
     for numbers in [&early, &late] {
-        numbers.iter().zip(night.planes(c, numbers, from.latest)).for_each(|(&plane, wire)| rows[plane] = wire);
+        numbers
+            .iter()
+            .zip(night.planes(c, numbers, from.latest))
+            .for_each(|(&plane, wire)| rows[plane] = wire);
     }
     let mut planes = derived::with_flags(c, layout, shape, &rows);
     let is_added = rows[night.plane_of_added()];
     let mut from = Building { is_added, ..Building::new(schema, sizes, table_group, &planes) };
-    datasets.extend(from.keep_up(c, sizes, night, are(false)));
-    if are(false).next().is_some() {
+    datasets.extend(from.keep_up(c, sizes, night, in_turn(Turn::BeforeTimeline)));
+    if !datasets.is_empty() {
         planes = from.timeline(c).planes.into_values().collect();
     }
-    from.derived.into_iter().for_each(|(plane, wire)| planes[plane] = wire);
+    from.derived.iter().for_each(|(&plane, &wire)| planes[plane] = wire);
     let late = |c: &mut Circuit, start| late.iter().copied().zip(night.planes(c, &late, start)).collect();
-    datasets.insert(table_group, (shape, derived::completed(c, layout, shape, planes, late)));
+    let planes = derived::completed(c, layout, shape, planes, late);
+    from.wait_for(c, &planes);
+    datasets.extend(from.keep_up(c, sizes, night, in_turn(Turn::Last)));
+    datasets.insert(table_group, (shape, planes));
     datasets
+}
+
+/// When a night keeps a structure up.
+#[derive(Clone, Copy, PartialEq)]
+enum Turn {
+    /// Before any plane of the new timeline is made.
+    First,
+    BeforeTimeline,
+    Last,
 }
 
 /// The planes from hospitals that a night reads in the new timeline. A table's projection has its records made there.

@@ -65,7 +65,13 @@ impl Sorted {
     }
 
     /// Its datasets, from the whole `ranks`, their move, and the flags in the order, which may be clear at rank 0.
-    fn datasets(&self, c: &mut Circuit, ranks: &[Wire], moves: &StoredMove, firsts: Vec<Wire>) -> Vec<Vec<Wire>> {
+    fn datasets(
+        &self,
+        c: &mut Circuit,
+        ranks: &[Wire],
+        moves: &StoredMove,
+        firsts: Vec<Wire>,
+    ) -> Vec<Vec<Wire>> {
         let is_rank_zero = c.rows_below(self.shape, 1);
         let firsts = firsts.into_iter().map(|flag| c.or(flag, is_rank_zero)).collect();
         vec![[word::resize(ranks, STORED_RANK_BITS), firsts].concat(), moves.planes(c)]
@@ -96,7 +102,8 @@ impl Stored for Sorted {
         // The columns and the numbers of the timeline's keys take the move, and so do not wait during the sort.
         from.wait_for(c, &ranks);
         let timeline = from.timeline(c).planes;
-        let numbers = prefix_sum(c, shape, &[timeline[&first_of_key(from.layout)]], bits_for(shape.rows() as u128));
+        let numbers =
+            prefix_sum(c, shape, &[timeline[&first_of_key(from.layout)]], bits_for(shape.rows() as u128));
         let columns = self.planes.iter().cloned().flatten().map(|plane| timeline[&plane]);
         let moved = moves.forward(c, &Vec::from_iter(columns.chain(numbers.through)));
         let moved = Vec::from_iter(moved.into_iter().map(|wire| c.cut(wire)));

@@ -8,14 +8,14 @@ use trefoil_circuits::compact::{Packed, compact};
 use trefoil_circuits::compaction_network::{CompactionNetwork, compact_in_strips};
 use trefoil_circuits::expand::everywhere;
 use trefoil_circuits::packed_planes::{PackedPlanes, PackedRange};
+use trefoil_circuits::scattering::{PLANES_A_TURN, Scattering};
 use trefoil_circuits::sort::compact_in_turns;
-use trefoil_circuits::splice::{Added, Closing, Splice};
+use trefoil_circuits::splice::{Added, Splice};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{DerivedColumn, Schema, SizedSet, Structure};
 
 use crate::moves::Move;
-use crate::night::PLANES_A_TURN;
 use crate::{Building, Night, SetPlanes, Side, Stored, Way, as_kind, shape_of};
 
 pub(crate) struct Subset {
@@ -121,9 +121,9 @@ impl Subset {
         });
         if night.takes_rows_out() {
             let stays = earlier.narrowed(c, night.old.rows.shape, was_kept, &[night.old.stays])[0];
-            let start = c.end_of(is_added, earlier.shape());
-            let waiting = Vec::from_iter(old.iter().map(|&wire| c.after(wire, start)));
-            old = Closing::new(c, earlier.shape(), stays, earlier.shape()).forward(c, &waiting);
+            let planes = Vec::from_iter(old.iter().map(|&wire| [wire]));
+            old = Scattering::to_front(c, earlier.shape(), stays, earlier.shape())
+                .forward(c, &planes, stays, is_added);
         }
         let (short, is_kept) = (night.added.rows.shape, c.and(is_kept, night.added.stays));
         let added = Vec::from_iter(numbers.iter().map(|&plane| night.added.rows.payload[plane]));
@@ -170,9 +170,10 @@ impl Stored for Subset {
     fn build(&self, c: &mut Circuit, from: &mut Building<'_>) -> Vec<Vec<Wire>> {
         let copies = if self.switches.is_some() {
             let timeline = from.timeline(c);
-            let copies = timeline.cut_to_store(c, from.schema, &self.rows, &self.planes, |c, keep, _, wires, _| {
-                Some(self.narrowed(c, timeline.shape, keep, wires))
-            });
+            let copies =
+                timeline.cut_to_store(c, from.schema, &self.rows, &self.planes, |c, keep, _, wires, _| {
+                    Some(self.narrowed(c, timeline.shape, keep, wires))
+                });
             copies.expect("the timeline has every plane")
         } else {
             self.build_by_shuffling(c, from)
@@ -189,11 +190,20 @@ impl Stored for Subset {
         night: &Night,
     ) -> Option<Vec<Vec<Wire>>> {
         let (earlier, timeline) = (as_kind::<Subset>(earlier), from.timeline(c));
-        let mut copies = timeline.cut_to_store(c, from.schema, &self.rows, &self.planes, |c, keep, numbers, wires, _| {
-            let flags = [&[from.is_added], &wires[numbers.len()..]].concat();
-            let flags = self.narrowed(c, timeline.shape, keep, &flags);
-            Some([&self.spliced(c, from.schema, (earlier, night), numbers, flags[0])?, &flags[1..]].concat())
-        })?;
+        let mut copies = timeline.cut_to_store(
+            c,
+            from.schema,
+            &self.rows,
+            &self.planes,
+            |c, keep, numbers, wires, _| {
+                let flags = [&[from.is_added], &wires[numbers.len()..]].concat();
+                let flags = self.narrowed(c, timeline.shape, keep, &flags);
+                Some(
+                    [&self.spliced(c, from.schema, (earlier, night), numbers, flags[0])?, &flags[1..]]
+                        .concat(),
+                )
+            },
+        )?;
         // Rows that a false bound has once cut off do not come back.
         let plane = from.layout.overflow_plane();
         if let Some(has_overflowed) = copies.planes.get_mut(&plane) {

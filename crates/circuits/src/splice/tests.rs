@@ -28,7 +28,8 @@ impl Case {
     /// Searches and splices, and takes the rows' numbers back.
     fn check(&self) {
         let (mut bench, Case { shape, long, short, valid }) = (Bench::default(), self.clone());
-        let (few, to) = (Shape::single(short.len()), Shape::new((shape.rows() + short.len()).div_ceil(256), 256));
+        let (few, to) =
+            (Shape::single(short.len()), Shape::new((shape.rows() + short.len()).div_ceil(256), 256));
         let (key, keys) = (bench.number(shape, KEY_BITS, &long), bench.number(few, KEY_BITS, &short));
         let added = Added { len: few.len, valid: bench.bit(few, |row| row < valid) };
         let c = &mut bench.circuit;
@@ -87,10 +88,13 @@ fn opened(places: [u128; 2], seed: u32) -> Vec<Plane> {
     let (mut c, few, to) = (Circuit::new(), Shape::single(2), Shape::single(4));
     let (added, wires) = (Added { len: 2, valid: Wire::ONE }, [0, 1, 2].map(|bit| c.stored(0, bit, few)));
     let is_added = added.flags_at(&mut c, &wires, to);
-    let spliced = Splice::new(&mut c, to, added, is_added, to).forward(&mut c, &[Wire::ZERO], &wires[..1], Wire::ZERO);
+    let spliced =
+        Splice::new(&mut c, to, added, is_added, to).forward(&mut c, &[Wire::ZERO], &wires[..1], Wire::ZERO);
     let mut plain = Plain::default();
     plain.seeds.iter_mut().for_each(|it| it[..4].copy_from_slice(&seed.to_le_bytes()));
-    evaluate_on(&mut plain, &c.finish(&[(to, spliced)]), |_, bit, _| Plane::from_fn(2, |row| places[row] >> bit & 1 == 1));
+    evaluate_on(&mut plain, &c.finish(&[(to, spliced)]), |_, bit, _| {
+        Plane::from_fn(2, |row| places[row] >> bit & 1 == 1)
+    });
     plain.opened
 }
 

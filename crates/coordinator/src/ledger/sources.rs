@@ -113,8 +113,13 @@ impl Sources {
         self.stamp = None;
         if self.lists.is_empty() {
             let rows = |batch: &Input| batch.manifest.rows();
-            trefoil_ingest::next_part(&mut self.last.batches, BATCHES_IN_LAST_JOB, rows)
-                .map(|batches| Job { batches, ..Job::default() })
+            match trefoil_ingest::next_part(&mut self.last.batches, BATCHES_IN_LAST_JOB, rows) {
+                Some(batches) => Some(Job { batches, ..Job::default() }),
+                None if trefoil_ingest::is_better_sorted(self.last.batches.iter().map(rows)) => {
+                    self.part_for_seeds(target)
+                }
+                None => None,
+            }
         } else {
             Some(self.part_for_seeds(target).unwrap_or_else(|| self.corrected_part()))
         }
@@ -180,6 +185,7 @@ impl Job {
             lists: self.lists.iter().map(Input::stamped).collect(),
             leaving: self.leaving.iter().map(Input::stamped).collect(),
             staying: self.staying.iter().map(Input::source).collect(),
+            has_part: self.datasets().iter().any(Dataset::has_secret_salts),
         };
         let (old, batches) = (self.old.as_ref(), Vec::from_iter(self.batches.iter().map(Input::source)));
         trefoil_ingest::corrected_graph(

@@ -64,7 +64,10 @@ impl<'a> Source<'a> {
 
     /// Whether the tables of a `layout` that it shares with `schema` are partitioned alike in both.
     pub(crate) fn has_partitions_of(self, schema: &Schema, layout: &Layout) -> bool {
-        layout.tables.iter().all(|it| self.schema.tables[it.table].partitioning == schema.tables[it.table].partitioning)
+        layout
+            .tables
+            .iter()
+            .all(|it| self.schema.tables[it.table].partitioning == schema.tables[it.table].partitioning)
     }
 
     /// Its rows of the tables in `layout`. Its datasets are numbered from `first_dataset`, by table group.

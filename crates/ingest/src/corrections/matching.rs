@@ -6,14 +6,18 @@ use trefoil_bits::bits_for;
 use trefoil_circuits::compact::prefix_sum;
 use trefoil_circuits::compare::{equal, equal_constant, less_than_constant};
 use trefoil_circuits::scan::{Direction, any_so_far};
+use trefoil_circuits::scattering::Scattering;
 use trefoil_circuits::sort::{Rows, sort_stably, unsort};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Field, Schema};
+use trefoil_schema::{Extent, Field, Schema};
 
 use super::keys::{KeyColumn, comparable};
 use super::select;
 use crate::stored::Stored;
+
+/// It pays to cut out the rows that are to be sorted if all are at least so many times as many.
+const LEAST_THINNING: usize = 2;
 
 /// Rows and tombstones, in their table group's order.
 pub(super) struct Stamped<'a> {
@@ -23,13 +27,15 @@ pub(super) struct Stamped<'a> {
 }
 
 impl Stamped<'_> {
-    /// For each row, whether a tombstone has its table, owner and key, and no earlier time.
+    /// For each row, whether a tombstone has its table, owner and key, and no earlier time. If the job may shuffle, `most`
+    /// can bound the rows and tombstones of the pass's tables. Only those are then sorted.
     pub fn are_named(
         &self,
         c: &mut Circuit,
         schema: &Schema,
         pass: &BTreeMap<usize, Vec<KeyColumn>>,
         is_tombstone: Wire,
+        most: Option<usize>,
     ) -> Wire {
         let shape = self.stored.shape;
         let of_table = |((&table, columns), number): ((&usize, &Vec<KeyColumn>), u128)| {
@@ -40,7 +46,18 @@ impl Stamped<'_> {
         };
         let keys = Vec::from_iter(pass.iter().zip(1..).map(of_table));
         let key = [self.owner, &select(c, &keys)].concat();
-        is_followed_by_tombstone(c, shape, is_tombstone, self.time, &key)
+        let Some(most) = most.filter(|most| LEAST_THINNING * most <= shape.rows()) else {
+            return is_followed_by_tombstone(c, shape, is_tombstone, self.time, &key);
+        };
+        let len = Extent::usual_len(most).min(shape.len);
+        let (to, is_own) =
+            (Shape::new(most.div_ceil(len), len), c.xor_all(&Vec::from_iter(keys.iter().map(|it| it.0))));
+        let planes = Vec::from_iter([is_tombstone].iter().chain(self.time).chain(&key).map(|&wire| [wire]));
+        let way = Scattering::to_front(c, shape, is_own, to);
+        let wires = way.forward(c, &planes, is_own, Wire::ZERO);
+        let (time, key) = wires[1..].split_at(self.time.len());
+        let are_named = is_followed_by_tombstone(c, to, wires[0], time, key);
+        way.back(c, &[are_named])[0]
     }
 
     /// For each row, whether a tombstone has its owner and its table group's key, and no earlier time. Each pair of an

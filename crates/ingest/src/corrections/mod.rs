@@ -4,6 +4,7 @@
 //! together, each with a stamp that says whose it is and how early. `matching` finds the rows that a later tombstone
 //! of their own hospital names, and one compaction takes those out, and the tombstones too.
 
+mod by_order;
 mod erasing;
 mod keys;
 mod matching;
@@ -15,11 +16,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use trefoil_bits::bits_for;
 use trefoil_circuits::compaction_network::compact_in_strips;
 use trefoil_circuits::compare::equal_constant;
-use trefoil_circuits::sort::{compact_in_turns, would_shuffle};
+use trefoil_circuits::sort::{Rows, compact_in_turns, would_shuffle};
 use trefoil_circuits::word;
-use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes, Table, WITHDRAWN_PATIENTS};
+use trefoil_gates::{Circuit, Route, Shape, Wire};
+use trefoil_schema::{
+    Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes, Table, WITHDRAWN_PATIENTS,
+};
 
+pub(crate) use self::by_order::Order;
 pub use self::erasing::erasure_graph;
 use self::keys::{KeyColumn, Target};
 pub use self::repeats::{KeyCheck, UniqueKeys, keyed_tables};
@@ -65,9 +69,17 @@ pub struct Corrections<'a> {
     pub leaving: Vec<(Source<'a>, Stamp)>,
     /// If any leave, all other batches of the old timelines. They are not read either.
     pub staying: Vec<Source<'a>>,
+    /// Whether the job reads a part. Its salts give the seeds of shuffles, as those of a timeline do.
+    pub has_part: bool,
 }
 
 impl Corrections<'_> {
+    /// Whether they take out patients or a hospital's batches, and do not only correct rows.
+    pub(crate) fn withdraws(&self) -> bool {
+        let mut lists = self.lists.iter().flat_map(|&(batch, stamp)| Entries::all(batch, stamp, 0));
+        !self.leaving.is_empty() || lists.any(|entries| entries.list.name == WITHDRAWN_PATIENTS)
+    }
+
     /// The padded rows that leave the table with this name.
     pub(crate) fn rows_leaving(&self, table: &str) -> usize {
         self.leaving.iter().map(|(batch, _)| batch.rows_of(table)).sum()
@@ -157,11 +169,18 @@ enum Pass {
     ByGroupKey,
 }
 
+impl Pass {
+    /// The tables that it matches by some columns, with those.
+    fn keys(&self) -> impl Iterator<Item = (&usize, &Vec<KeyColumn>)> {
+        (if let Pass::ByColumns(keys) = self { Some(keys) } else { None }).into_iter().flatten()
+    }
+}
+
 /// All that a merge takes out of one table group.
 pub(crate) struct Purge<'a> {
     schema: &'a Schema,
     layout: &'a Layout,
-    stamps: &'a [Option<Stamp>],
+    corrections: &'a Corrections<'a>,
     /// Each with one of its targets, and the number of the pass for that.
     lists: Vec<(Entries<'a>, Target, usize)>,
     passes: Vec<Pass>,
@@ -218,7 +237,7 @@ impl<'a> Purge<'a> {
         (!lists.is_empty() || !leaving.is_empty()).then_some(Purge {
             schema,
             layout,
-            stamps: &corrections.stamps,
+            corrections,
             lists,
             passes,
             leaving,
@@ -226,31 +245,35 @@ impl<'a> Purge<'a> {
         })
     }
 
-    /// Whether it takes out patients or a hospital's batches, and does not only correct rows.
-    pub fn withdraws(&self) -> bool {
-        !self.leaving.is_empty() || self.lists.iter().any(|(entries, ..)| entries.list.name == WITHDRAWN_PATIENTS)
-    }
-
     /// The rows that stay, which fill `extent`. Each of `runs` has the number of its batch, unless it is of the old timeline.
     pub fn apply<'b>(
-        &self,
+        mut self,
         c: &mut Circuit,
         runs: Vec<(Option<usize>, Run<'a>)>,
         base: Option<Base<'b>>,
+        sizes: &Sizes,
         extent: Extent,
     ) -> Merged<'b> {
+        // Without tombstones a list reaches no batch, and a splice needs some rows to add.
+        let is_named = match (base, &runs[..]) {
+            (Some(base), [(_, old), _, ..]) if self.corrections.stamps.iter().all(Option::is_none) => {
+                self.take_lists_with_orders(c, base, &old.stored)
+            }
+            _ => Wire::ZERO,
+        };
         let (layout, own) = (self.layout, self.layout.batch_planes);
         let planes = own + self.stamp(None, None).len();
         let wide =
             Layout { payload: layout.payload.start..planes, batch_planes: planes, planes, ..layout.clone() };
         let stamped = |(batch, run): (Option<usize>, Run<'a>)| {
-            let mut stamp = self.stamp(batch.and_then(|batch| self.stamps[batch]), None);
+            let mut stamp = self.stamp(batch.and_then(|batch| self.corrections.stamps[batch]), None);
             if batch.is_none() {
                 let owner = owners(c, self.schema, &run.stored);
                 let mut leaves =
                     Vec::from_iter(self.leaving.iter().map(|&it| equal_constant(c, &owner, it.into())));
                 leaves.extend(run.stored.wires(self.emptied.iter().copied()));
-                stamp.splice(..=OWNER_BITS, [c.xor_all(&leaves)].into_iter().chain(owner));
+                let leaves = c.xor_all(&leaves);
+                stamp.splice(..=OWNER_BITS, [c.or(leaves, is_named)].into_iter().chain(owner));
             }
             with_stamp(&wide, run, stamp)
         };
@@ -272,11 +295,23 @@ impl<'a> Purge<'a> {
         let rows = matching::Stamped { stored: &stored, owner, time };
         let mut stays = vec![c.xor_all(&stored.tags()), !leaves];
         for ((number, pass), &is_tombstone) in self.passes.iter().enumerate().zip(tombstones) {
+            let lists = || self.lists.iter().filter(|(.., pass)| *pass == number).map(|it| &it.0);
             let are_named = match pass {
-                Pass::ByColumns(keys) => rows.are_named(c, self.schema, keys, is_tombstone),
+                _ if lists().next().is_none() => continue,
+                Pass::ByColumns(keys) => {
+                    let has_list = |table| self.lists.iter().any(|it| (it.1.table, it.2) == (table, number));
+                    let keys = &BTreeMap::from_iter(keys.clone().into_iter().filter(|it| has_list(it.0)));
+                    let of_table = |&table: &usize| {
+                        sizes.table_rows[table]
+                            + self.corrections.rows_leaving(&self.schema.tables[table].name)
+                    };
+                    let most =
+                        keys.keys().map(of_table).chain(self.lists.iter().map(|it| it.0.extent.rows)).sum();
+                    let most = matches!(merged, Merged::Spliced(..)).then_some(most);
+                    rows.are_named(c, self.schema, keys, is_tombstone, most)
+                }
                 Pass::ByGroupKey => {
-                    let stamps = self.lists.iter().filter(|(.., pass)| *pass == number).map(|it| it.0.stamp);
-                    let senders = stamps.map(|stamp| (stamp.hospital, self.time(stamp, true)));
+                    let senders = lists().map(|it| (it.stamp.hospital, self.time(it.stamp, true)));
                     rows.have_named_key(c, &senders.collect(), is_tombstone)
                 }
             };
@@ -287,6 +322,52 @@ impl<'a> Purge<'a> {
             Merged::Whole(_) => Merged::Whole(closed_up(c, &stored, stays, to)),
             Merged::Spliced(base, night) => Merged::Spliced(base, night.closed_up(c, stays, to).into()),
         }
+    }
+
+    /// Takes out the lists by whose keys the `old` timeline has stored orders. Returns the flag of its rows that they name.
+    fn take_lists_with_orders(&mut self, c: &mut Circuit, base: Base<'_>, old: &Stored<'_>) -> Wire {
+        let (schema, mut named) = (self.schema, Vec::new());
+        for (&table, key) in self.passes.iter().flat_map(Pass::keys) {
+            let is_own = |(_, target, _): &(_, Target, _)| target.table == table && target.columns == *key;
+            let rows = self.lists.iter().filter(|it| is_own(it)).map(|it| it.0.extent.rows).sum::<usize>();
+            let member = old.layout.member(table);
+            let fields = Vec::from_iter(key.iter().map(|column| &member.columns[column.number]));
+            let is_plain = key.iter().all(|column| !column.of(&schema.tables[table]).may_have_padding());
+            let columns = Vec::from_iter(fields.iter().map(|field| field.value.clone()));
+            let Some((order, places)) = base.order_by(c, &columns, rows).filter(|_| is_plain && rows > 0)
+            else {
+                continue;
+            };
+            let lists = Vec::from_iter(self.lists.extract_if(.., |it| is_own(it)));
+
+            // Rows that no entry can name, and entries that are padding, have the owner 0.
+            let nulls = old.wires(fields.iter().filter_map(|field| field.null));
+            let is_candidate = word::all(c, &[word::not(&nulls), vec![old.planes[member.tag]]].concat());
+            let owner = owners(c, schema, old);
+            let key = old.wires(places.iter().flat_map(|&place| columns[place].clone()));
+            let old = Rows { shape: old.shape, key, payload: word::mask(c, is_candidate, &owner) };
+            let of_list = |(entries, target, _): &(Entries<'_>, Target, _)| {
+                let listed = entries.planes(c);
+                let (is_entry, codes) = target.entries(c, schema, &listed);
+                let owner =
+                    word::mask(c, is_entry, &word::constant(entries.stamp.hospital.into(), OWNER_BITS));
+                Vec::from_iter(owner.into_iter().chain(places.iter().flat_map(|&place| codes[place].clone())))
+            };
+            let (wires, shape) =
+                (Vec::from_iter(lists.iter().map(of_list)), Shape::single(rows.next_multiple_of(64)));
+            let pieces = lists
+                .iter()
+                .enumerate()
+                .flat_map(|(i, it)| Route::rows_of(i, it.0.shape(), 0..it.0.extent.rows));
+            let route = Route::packed(lists.iter().map(|it| it.0.shape()).collect(), pieces, shape);
+            let routed =
+                |plane: usize| c.route(&route, &Vec::from_iter(wires.iter().map(|wires| wires[plane])));
+            let mut payload = Vec::from_iter((0..wires[0].len()).map(routed));
+            let entries = Rows { shape, key: payload.split_off(OWNER_BITS), payload };
+            let senders = lists.iter().map(|it| it.0.stamp.hospital).collect();
+            named.push(by_order::are_named(c, &order, &old, &entries, &senders));
+        }
+        word::any(c, &named)
     }
 
     /// The entries of all lists, end to end, as rows in the `wide` layout.

@@ -5,8 +5,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trefoil_gates::plain::evaluate;
 use trefoil_ingest::{
-    Batch, BatchBuilder, Corrections, KeyCheck, Merge, Source, Stamp, batch_sizes, check_graph, corrected_graph,
-    erasure_graph, padded, rows_in,
+    Batch, BatchBuilder, Corrections, KeyCheck, Merge, Source, Stamp, batch_sizes, check_graph,
+    corrected_graph, erasure_graph, padded, rows_in,
 };
 use trefoil_schema::{Datum, Domain, Schema, WITHDRAWN_PATIENTS};
 
@@ -57,7 +57,13 @@ impl Sent {
 }
 
 /// Patients withdraw with every other batch.
-fn send(rng: &mut StdRng, schema: &Schema, earlier: &[Sent], hospital: u32, [rows, entries]: [usize; 2]) -> Sent {
+fn send(
+    rng: &mut StdRng,
+    schema: &Schema,
+    earlier: &[Sent],
+    hospital: u32,
+    [rows, entries]: [usize; 2],
+) -> Sent {
     send_lists(rng, schema, earlier, hospital, [rows, entries, earlier.len() % 2])
 }
 
@@ -114,7 +120,7 @@ fn merge(snapshot: &mut Snapshot, schema: &Schema, batches: &[&Sent], lists: &[&
         stamps: batches.iter().map(|sent| Some(sent.stamp)).collect(),
         lists: lists.iter().map(|sent| sent.stamped()).collect(),
         leaving: leaving.iter().map(|sent| sent.stamped()).collect(),
-        staying: Vec::new(),
+        ..Corrections::default()
     };
     let (old, sources) = (
         Source { schema: &snapshot.schema, sizes: &snapshot.sizes },

@@ -7,8 +7,8 @@ use trefoil_bits::Plane;
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_ingest::{
-    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Batch, BatchBuilder, Merge, Origin, Source, Timeline,
-    derived_plane, merge_graph, next_part, part_graph, structure_planes,
+    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Batch, BatchBuilder, Corrections, Merge, Origin, Source, Timeline,
+    corrected_graph, derived_plane, merge_graph, next_part, part_graph, structure_planes,
 };
 use trefoil_schema::{Extent, Moves, Schema, Sizes, Structure};
 use trefoil_structures::Clustered;
@@ -20,7 +20,7 @@ use crate::{HOSPITALS, Tables, random_batch, schemas};
 pub struct Snapshot {
     pub schema: Schema,
     pub sizes: Sizes,
-    table_groups: Vec<Vec<Plane>>,
+    pub table_groups: Vec<Vec<Plane>>,
 }
 
 impl Snapshot {
@@ -287,6 +287,29 @@ fn loads_and_nights_add_up() {
             Snapshot::reference(&schema, &all, 1).assert_holds(&all);
         }
     }
+}
+
+#[test]
+fn many_large_batches_are_sorted_together_in_a_job_with_seeds() {
+    let ddl =
+        "CREATE TABLE t (person SMALLINT, day DATE, is_urgent BOOLEAN); CREATE INDEX ON t (person, day);";
+    let ([(_, mut rng), _], schema) = (schemas(), Schema::parse(ddl, HOSPITALS).unwrap());
+    let (tables, batches): (Vec<_>, Vec<_>) = [300_000, 1, 250_000, 260_000, 240_000]
+        .map(|rows| random_batch(&mut rng, &schema, 1, &[rows]))
+        .into_iter()
+        .unzip();
+    let sources = Vec::from_iter(batches.iter().map(|batch| Source { schema: &schema, sizes: &batch.sizes }));
+    let mut snapshot = Snapshot::empty(&schema);
+    let [merged, sorted] = [false, true].map(|has_part| {
+        let (old, corrections) = (
+            Source { schema: &schema, sizes: &snapshot.sizes },
+            Corrections { has_part, ..Default::default() },
+        );
+        corrected_graph(&schema, Some(old), &sources, &corrections)
+    });
+    assert_eq!([&merged, &sorted].map(|it| it.graph.cost().moves.rows > 0), [false, true]);
+    snapshot.run(&schema, sorted, &Vec::from_iter(batches.iter().flat_map(|batch| &batch.planes)));
+    snapshot.assert_holds(&vec![tables.concat().concat()]);
 }
 
 #[test]

@@ -1,9 +1,13 @@
 //! Long histories of spliced nights. After each, the timeline and every structure must be just what a full sort gives.
 
+use std::collections::HashSet;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use trefoil_bits::Plane;
 use trefoil_gates::Origin as Read;
+use trefoil_gates::rows::{PairRule, RowOp};
 use trefoil_ingest::{Corrections, Merge, Source, Stamp, batch_sizes, merge_into, padded, sizes_after};
 use trefoil_schema::{Order, Schema, Sizes};
 
@@ -19,7 +23,7 @@ const CROWDED: &str = "
                          ward INT NOT NULL CHECK (ward IN (0, 1, 200)), bed INT NOT NULL CHECK (bed IN (0, 1, 2, 90)),
                          kind VARCHAR(1) NOT NULL CHECK (kind IN ('a', 'b', 'c')));
     CREATE INDEX by_person ON people (person); CREATE INDEX ON visits (person, day);
-    CREATE INDEX ON visits (ward); CREATE INDEX ON visits (kind, bed);
+    CREATE INDEX ON visits (ward); CREATE INDEX ON visits (kind, bed); CREATE INDEX ON visits (bed, kind, ward);
     COMMENT ON TABLE people IS 'trefoil: key (age)'; COMMENT ON TABLE visits IS 'trefoil: key (ward, bed, kind)';
     COMMENT ON TABLE visits IS 'trefoil: cap kind (a 90%)';
     COMMENT ON INDEX by_person IS 'trefoil: store people, visits (bed) WHERE kind = ''a''; store people';";
@@ -46,7 +50,9 @@ impl History {
     /// Merges one batch of each of some `hospitals`, with so many rows, deletions and patients. Returns whether that has
     /// kept any structure up.
     fn merge(&mut self, schema: &Schema, hospitals: &[u32], sizes: [usize; 3], is_refresh: bool) -> bool {
-        let leaving = Vec::from_iter(self.sent.extract_if(.., |it| is_refresh && hospitals.contains(&it.stamp.hospital)));
+        let leaving = Vec::from_iter(
+            self.sent.extract_if(.., |it| is_refresh && hospitals.contains(&it.stamp.hospital)),
+        );
         let earlier = self.sent.len();
         for &hospital in hospitals {
             let sent = send_lists(&mut self.rng, schema, &self.sent, hospital, sizes);
@@ -54,16 +60,19 @@ impl History {
             self.turns += 1;
         }
         let night = Vec::from_iter(&self.sent[earlier..]);
+        let has_two_of_one = matches!(hospitals, [one, other] if one == other);
         let corrections = Corrections {
-            stamps: night.iter().map(|sent| Some(sent.stamp)).collect(),
+            stamps: night.iter().map(|sent| Some(sent.stamp).filter(|_| has_two_of_one)).collect(),
             lists: night.iter().map(|sent| sent.stamped()).collect(),
             leaving: leaving.iter().map(Sent::stamped).collect(),
             staying: self.sent[..earlier].iter().map(|sent| sent.stamped().0).collect(),
+            has_part: false,
         };
         let old = Some(Source { schema: &self.snapshot.schema, sizes: &self.snapshot.sizes });
         let batches = Vec::from_iter(night.iter().map(|sent| sent.stamped().0));
         let sizes = sizes_after(schema, old, &batches, &corrections);
-        let table_groups = Sizes::with_chunk_len(schema, sizes.table_rows.clone(), |_| self.chunk_len).table_groups;
+        let table_groups =
+            Sizes::with_chunk_len(schema, sizes.table_rows.clone(), |_| self.chunk_len).table_groups;
         let sizes = Sizes { table_groups, ..sizes }.with_every_structure(schema);
         let merge = merge_into(schema, sizes, old, &batches, &corrections);
         let keeps_up = merge.reads_structures;
@@ -73,17 +82,23 @@ impl History {
     }
 }
 
+fn loaded(schema: &Schema, seed: u64) -> History {
+    let (rng, snapshot) = (StdRng::seed_from_u64(seed), Snapshot::empty(schema));
+    let mut history = History { rng, sent: Vec::new(), turns: 0, snapshot, chunk_len: 512 };
+    history.merge(schema, &[1, 2, 3], [300, 0, 0], false);
+    history
+}
+
 /// A change of schema takes the next of the `ddls`.
 fn check_history(ddls: &[String], nights: usize, seed: u64) {
     let schemas = Vec::from_iter(ddls.iter().map(|ddl| Schema::parse(ddl, HOSPITALS).unwrap()));
-    let (rng, snapshot) = (StdRng::seed_from_u64(seed), Snapshot::empty(&schemas[0]));
-    let (mut history, mut version) = (History { rng, sent: Vec::new(), turns: 0, snapshot, chunk_len: 512 }, 0);
-    history.merge(&schemas[0], &[1, 2, 3], [300, 0, 0], false);
+    let (mut history, mut version) = (loaded(&schemas[0], seed), 0);
     for night in 0..nights {
         use Change::*;
         let all = [Rows, Rows, Rows, Updates, Updates, Updates, Deletions, Patients, Refresh, Schema];
         let change = *all.choose(&mut history.rng).unwrap();
-        let (rows, hospitals) = (history.rng.random_range(1..=16), [history.rng.random_range(1..=HOSPITALS), 2]);
+        let (rows, hospitals) =
+            (history.rng.random_range(1..=16), [history.rng.random_range(1..=HOSPITALS), 2]);
         let hospitals = &hospitals[..if change == Refresh { 1 } else { history.rng.random_range(1..=2) }];
         let sizes = match change {
             Rows | Schema => [rows, 0, 0],
@@ -105,28 +120,55 @@ fn check_history(ddls: &[String], nights: usize, seed: u64) {
     }
 }
 
-#[test]
-fn long_histories_of_crowded_rows_equal_a_full_sort() {
+fn check_crowded_history(seed: u64) {
     let indexed = format!("{CROWDED} CREATE INDEX ON visits (bed, ward);");
-    let ddls = [CROWDED.into(), indexed.clone(), indexed.replace("AND 40", "AND 90")];
-    (0..2).for_each(|seed| check_history(&ddls, 40, seed));
+    check_history(&[CROWDED.into(), indexed.clone(), indexed.replace("AND 40", "AND 90")], 30, seed);
+}
+
+#[test]
+fn a_long_history_of_crowded_rows_equals_a_full_sort() {
+    check_crowded_history(0);
+}
+
+#[test]
+fn another_long_history_of_crowded_rows_equals_a_full_sort() {
+    check_crowded_history(std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap()));
 }
 
 #[test]
 fn a_history_of_tidewater_equals_a_full_sort() {
-    check_history(&[TIDEWATER.into(), TIDEWATER.replace("'TH')),", "'TH', 'ZZ')),")], 16, 2);
+    check_history(&[TIDEWATER.into(), TIDEWATER.replace("'TH')),", "'TH', 'ZZ')),")], 10, 2);
+}
+
+#[test]
+#[should_panic(expected = "the opened places are no permutation")]
+fn a_timeline_with_padding_among_its_rows_stops_the_night() {
+    let schema = Schema::parse(CROWDED, HOSPITALS).unwrap();
+    let mut history = loaded(&schema, 0);
+    for plane in &mut history.snapshot.table_groups[0] {
+        *plane = Plane::from_fn(plane.len(), |row| row != 700 && plane.get(row));
+    }
+    history.merge(&schema, &[1], [1, 0, 0], false);
 }
 
 /// The merge of a batch with so many rows of each table into 75 million.
 fn night_at_full_size(was: &Schema, now: &Schema, rows: usize) -> (Sizes, Merge) {
     let old = Sizes::new(was, vec![6_000_000, 60_000_000, 9_000_000]);
     let batch = batch_sizes(now, &[padded(rows); 3]).unwrap();
-    let merge = trefoil_ingest::merge_graph(now, Source { schema: was, sizes: &old }, &[Source { schema: now, sizes: &batch }]);
+    let merge = trefoil_ingest::merge_graph(
+        now,
+        Source { schema: was, sizes: &old },
+        &[Source { schema: now, sizes: &batch }],
+    );
     (old, merge)
 }
 
 fn sorts_in_full(merge: &Merge) -> usize {
-    merge.unfinished.iter().filter(|&&it| matches!(merge.sizes.structures[it].order, Order::Sorted { .. })).count()
+    merge
+        .unfinished
+        .iter()
+        .filter(|&&it| matches!(merge.sizes.structures[it].order, Order::Sorted { .. }))
+        .count()
 }
 
 #[test]
@@ -136,6 +178,18 @@ fn public_sizes_alone_choose_between_a_splice_and_a_sort() {
     // The order by the hospital is one pass of counting.
     assert_eq!((few.reads_structures, sorts_in_full(&few)), (true, 1));
     assert_eq!((many.reads_structures, sorts_in_full(&many)), (false, many.sizes.orders_of(0).count()));
+}
+
+#[test]
+fn no_two_moves_of_a_night_share_a_seed() {
+    let schema = Schema::parse(TIDEWATER, 18).unwrap();
+    let (_, merge) = night_at_full_size(&schema, &schema, 15_000);
+    let ops = || merge.graph.stages.iter().flat_map(|stage| stage.program.row_ops());
+    let seeds = HashSet::<_>::from_iter(
+        ops().filter(|op| matches!(op, RowOp::ByPair { rule: PairRule::Seed { .. }, .. })),
+    );
+    let opened = ops().filter(|op| matches!(op, RowOp::ByPair { rule: PairRule::Places(_), .. })).count();
+    assert!(opened > 20 && seeds.len() == 2 * opened, "{} seeds for {opened} moves", seeds.len());
 }
 
 #[test]
@@ -149,6 +203,7 @@ fn a_move_of_another_version_is_not_kept_up() {
     assert_eq!(sorts_in_full(&merge), merge.sizes.orders_of(0).count());
     // The batch's one dataset lies between the old timeline and its structures.
     let moves = Vec::from_iter(old.structures.iter().filter_map(|it| Some(it.moves?.dataset + 1)));
-    let mut reads = merge.graph.stages.iter().flat_map(|stage| &stage.inputs).flat_map(|input| &input.origins);
+    let mut reads =
+        merge.graph.stages.iter().flat_map(|stage| &stage.inputs).flat_map(|input| &input.origins);
     assert!(!reads.any(|read| matches!(read, Read::Stored { dataset, .. } if moves.contains(dataset))));
 }

@@ -115,7 +115,7 @@ impl Earlier<'_> {
         let [of_old, of_added] = splice.back(c, &[counts, firsts, vec![has_value]].concat());
         let of_old = [self.moves.back(c, &of_old), vec![night.old.stays]].concat();
         let of_added = [unsorting.forward(c, &of_added), vec![night.added.stays]].concat();
-        let wires = night.forward(c, &of_old, &of_added, Wire::ZERO);
+        let wires = night.forward(c, &of_old, &of_added);
         let (is_real, mut firsts) = (wires[width + depth + 1], wires[width..width + depth].to_vec());
         let first_of_key = firsts.pop().expect("the key's flag comes last");
         let firsts = [word::mask(c, is_real, &firsts), vec![c.or(first_of_key, !is_real)]].concat();
@@ -142,15 +142,26 @@ impl Earlier<'_> {
 
     /// For each flag of the order: whether an added row differs from all rows before it, and whether it equals the next old one.
     /// Each added row comes with its timeline's key, and [the old rows that have that](Night::key_bounds).
-    fn ties(&self, c: &mut Circuit, added: &Ordered, found: &Found, of_keys: &[Vec<Wire>; 3]) -> [Vec<Wire>; 2] {
+    fn ties(
+        &self,
+        c: &mut Circuit,
+        added: &Ordered,
+        found: &Found,
+        of_keys: &[Vec<Wire>; 3],
+    ) -> [Vec<Wire>; 2] {
         let (shape, [key, start, end]) = (added.shape, of_keys);
-        let [before, after] = found.neighbours.each_ref().map(|it| Ordered::new(shape, self.columns, it.key.clone()));
+        let [before, after] =
+            found.neighbours.each_ref().map(|it| Ordered::new(shape, self.columns, it.key.clone()));
         let is_as_previous = |c: &mut Circuit, wires: &[Wire]| {
             let previous = Vec::from_iter(wires.iter().map(|&wire| c.shift(shape, wire, 1)));
             equal(c, wires, &previous)
         };
         let of_column = |(number, own): (usize, &Vec<Wire>)| {
-            [is_as_previous(c, own), equal(c, own, &before.columns[number]), equal(c, own, &after.columns[number])]
+            [
+                is_as_previous(c, own),
+                equal(c, own, &before.columns[number]),
+                equal(c, own, &after.columns[number]),
+            ]
         };
         let mut steps = Vec::from_iter(added.columns.iter().enumerate().map(of_column));
         steps.push([is_as_previous(c, key), !less(c, &before.numbers, start), less(c, &after.numbers, end)]);

@@ -2,6 +2,7 @@
 
 mod corrections;
 mod models;
+mod nights;
 mod sets;
 mod tables;
 mod transcript;
