@@ -25,6 +25,8 @@ pub struct Building<'a> {
     pub(crate) is_added: Wire,
     /// The last wire that the structure before has made.
     pub(crate) latest: Wire,
+    /// The next order that is kept up waits only for this wire, so that its gates fill the rounds of the one before.
+    pub(crate) searched: Option<Wire>,
 }
 
 impl<'a> Building<'a> {
@@ -41,6 +43,7 @@ impl<'a> Building<'a> {
             derived: BTreeMap::new(),
             is_added: Wire::ZERO,
             latest,
+            searched: None,
         }
     }
 

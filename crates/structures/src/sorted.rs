@@ -127,7 +127,9 @@ impl Stored for Sorted {
         let Sorted { firsts, moves, .. } = as_kind(earlier);
         (self.columns.concat().len() >= LEAST_BITS_TO_KEEP_UP).then_some(())?;
         let earlier = upkeep::Earlier { columns: &self.planes, firsts, moves: (*moves)?.load(c)? };
-        let [ranks, firsts] = earlier.ranks_and_firsts(c, from.layout, night, self.shape, from.latest);
+        let start = from.searched.unwrap_or(from.latest);
+        let ([ranks, firsts], searched) = earlier.ranks_and_firsts(c, from.layout, night, self.shape, start);
+        from.searched = Some(searched);
         let moves = self.own_move().make(c, &ranks);
         let firsts = moves.forward(c, &firsts);
         Some(self.datasets(c, &ranks, &moves, firsts))

@@ -65,7 +65,7 @@ fn wires_of(side: &Side, columns: &[Range<usize>], numbers: &[Wire]) -> Vec<Wire
 
 impl Earlier<'_> {
     /// In the new timeline, which has the shape `to`: each row's rank, and the flags that it has in the order. The flags of
-    /// rank 0 may be clear. The old rows wait until `start` is made.
+    /// rank 0 may be clear. The old rows wait until `start` is made. Also gives a wire that ends the search.
     pub fn ranks_and_firsts(
         &self,
         c: &mut Circuit,
@@ -73,7 +73,7 @@ impl Earlier<'_> {
         night: &Night,
         to: Shape,
         start: Wire,
-    ) -> [Vec<Wire>; 2] {
+    ) -> ([Vec<Wire>; 2], Wire) {
         let (long, short) = (night.old.rows.shape, night.added.rows.shape);
         let (numbers, start) = (row_numbers(c, long, night.places.len()), c.end_of(start, long));
         let wires = wires_of(&night.old, self.columns, &numbers);
@@ -128,7 +128,7 @@ impl Earlier<'_> {
         let steps = word::select(c, &[(wires[width + depth], &padding), (!is_real, &with_value)]);
         let numbers = row_numbers(c, to, width);
         let counts = word::mux(c, is_real, &wires[..width], &numbers);
-        [add_rippled(c, &counts, &steps, Wire::ZERO, width), firsts]
+        ([add_rippled(c, &counts, &steps, Wire::ZERO, width), firsts], found.places[0])
     }
 
     /// The move from the added rows in the order to the same rows in the timeline's. Those that do not stay come last.
