@@ -32,6 +32,15 @@ impl Scattering {
         Scattering::new(c, Route::append(&[from], from), &places, to)
     }
 
+    /// The way that goes on to bring the rows with `keep` to the front. Also gives their flag among the rows end to end.
+    /// This way must drop no row.
+    pub fn then_to_front(self, c: &mut Circuit, keep: Wire, to: Shape) -> (Scattering, Wire) {
+        assert_eq!(self.moves.layout().to(), self.route.shape(), "the places would be no permutation");
+        let places = places_at_front(c, self.route.shape(), keep);
+        let wires = self.back(c, &[&[keep], &places[..]].concat());
+        (Scattering::new(c, self.route, &wires[1..], to), wires[0])
+    }
+
     /// Each of the `planes` has a wire for each table. Rows without `keep` arrive as zeros. All waits until `start` is made.
     pub fn forward<Plane: AsRef<[Wire]>>(
         &self,

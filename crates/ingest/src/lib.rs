@@ -23,6 +23,7 @@ mod packed;
 mod padding;
 mod reference;
 mod room;
+mod runs;
 mod saved;
 mod splice;
 mod stored;
@@ -38,12 +39,13 @@ pub use corrections::{
 };
 pub use counts::{declared_counts, declared_padding, declared_year, with_declared};
 pub use merge::{
-    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph, is_better_sorted,
+    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph,
     merge_graph, merge_into, next_part, part_graph, sizes_after,
 };
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};
 pub use reference::{Timeline, derived_plane, structure_planes, with_derived};
 pub use room::{Room, room_for_merge};
+pub use runs::is_better_sorted;
 pub use saved::timeline_of;
 pub use tally::TableTally;

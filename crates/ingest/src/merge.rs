@@ -3,30 +3,21 @@
 //! The first job stores the timeline. If it [splices](crate::splice), it keeps up what structures it can. A second job reads
 //! the stored timeline and builds the others, since planes that waited between stages would take three times the room.
 
-use trefoil_circuits::merge::merge;
-use trefoil_circuits::scattering::Scattering;
-use trefoil_circuits::sort::{Rows, ranks, sort};
-use trefoil_circuits::word;
 use trefoil_gates::rows::Shuffles;
-use trefoil_gates::{Circuit, Graph, Origin as Read, Route, Shape, Wire};
-use trefoil_schema::{Extent, Layout, Schema, Sizes, Structure, Table, TableGroup};
-use trefoil_structures::{Datasets, Night, build_structures, with_derived_planes};
+use trefoil_gates::{Circuit, Graph, Origin as Read, Shape, Wire};
+use trefoil_schema::{Schema, Sizes, Structure, Table, TableGroup};
+use trefoil_structures::{Datasets, build_structures, build_timeline};
 
-use crate::convert::{Run, Source};
+use crate::convert::Source;
 use crate::corrections::{Corrections, Purge};
+use crate::runs::Merged;
 use crate::splice::Base;
-use crate::stored::{Stored, sort_planes};
 
 /// The most batches that one job merges. Its plan names every plane of each.
 pub const BATCHES_PER_JOB: usize = 128;
 
 /// The most that are left for the last job of a merge. They differ widely in size, which makes a plan larger still.
 pub const BATCHES_IN_LAST_JOB: usize = 24;
-
-/// To sort rows anew costs as much as to take each through half so many merges of the network.
-const HALF_MERGES_A_SORT: usize = 3;
-/// With fewer rows, the sort's rounds cost more than it saves.
-const LEAST_SORTED_ROWS: usize = 1 << 20;
 
 /// Fewer bits are not worth the tasks of a further stage, to be freed sooner.
 const LEAST_FREED_BITS: usize = 1 << 24;
@@ -165,21 +156,18 @@ pub fn merge_into(
         let rows = match purge {
             Some(purge) => purge.apply(&mut c, runs, base, &sizes, extent),
             None => {
-                Merged::new(&mut c, layout, &Vec::from_iter(runs.into_iter().map(|it| it.1)), base, extent)
+                Merged::new(&mut c, layout, &Vec::from_iter(runs.into_iter().map(|it| it.1)), base, extent, false)
             }
         };
-        let shape = Shape::new(extent.chunks, extent.len);
-        match rows {
-            Merged::Spliced(base, night) => {
-                outputs.extend(base.datasets(&mut c, schema, &sizes, number, &night))
+        let planes = |c: &mut Circuit, numbers: &[usize], start| rows.planes(c, numbers, start);
+        outputs.extend(match &rows {
+            Merged::Spliced(base, night) => base.datasets(&mut c, schema, &sizes, number, night),
+            _ if old.is_some() => build_timeline(&mut c, schema, &sizes, number, &planes, None),
+            _ => {
+                let all = planes(&mut c, &Vec::from_iter(0..layout.batch_planes), Wire::ZERO);
+                [(number, (Shape::new(extent.chunks, extent.len), all))].into()
             }
-            Merged::Whole(planes) if old.is_none() => {
-                outputs.insert(number, (shape, planes[..layout.batch_planes].to_vec()));
-            }
-            Merged::Whole(planes) => {
-                outputs.insert(number, (shape, with_derived_planes(&mut c, layout, shape, &planes)));
-            }
-        }
+        });
     }
     let graph = compile(c, outputs, &mut origins);
     let mut reads = graph.stages.iter().flat_map(|stage| &stage.inputs).flat_map(|input| &input.origins);
@@ -188,37 +176,6 @@ pub fn merge_into(
     let is_missing = |&place: &usize| origins[sizes.structures[place].dataset] == Origin::Empty;
     let unfinished = (0..sizes.structures.len()).filter(is_missing).collect();
     Merge { graph, sizes, origins, unfinished, reads_structures }
-}
-
-/// The rows of a table group, in its order.
-pub(crate) enum Merged<'a> {
-    /// All planes from hospitals.
-    Whole(Vec<Wire>),
-    Spliced(Base<'a>, Box<Night>),
-}
-
-impl<'a> Merged<'a> {
-    /// With a `base`, the first of the `runs` is that timeline.
-    pub fn new(
-        c: &mut Circuit,
-        layout: &Layout,
-        runs: &[Run<'_>],
-        base: Option<Base<'a>>,
-        to: Extent,
-    ) -> Self {
-        if let Some(base) = base
-            && let Some(night) = base.night(c, layout, runs, to)
-        {
-            return Merged::Spliced(base, night.into());
-        }
-        Merged::Whole(match layout.key {
-            Some(_) if c.shuffles != Shuffles::Never && is_better_sorted(runs.iter().map(|run| run.rows)) => {
-                sorted(c, layout, runs, Shape::new(to.chunks, to.len))
-            }
-            Some(_) => merged(c, layout, runs, to),
-            None => appended(c, layout, runs, Shape::new(to.chunks, to.len)),
-        })
-    }
 }
 
 /// Whether a timeline of one snapshot has the structures of a timeline of another. Each is named by its table group.
@@ -272,64 +229,4 @@ pub fn finishing_graph(schema: &Schema, sizes: &Sizes, unfinished: &[usize]) -> 
     let mut origins = Vec::from_iter((0..sizes.extents().count()).map(Origin::Unchanged));
     let graph = compile(c, outputs, &mut origins);
     Merge { graph, sizes: sizes.clone(), origins, unfinished: Vec::new(), reads_structures: false }
-}
-
-/// Whether runs of so many `rows` are better sorted together than merged. That takes a job with seeds.
-pub fn is_better_sorted(rows: impl Iterator<Item = usize> + Clone) -> bool {
-    let all: usize = rows.clone().sum();
-    // A run goes through a merge for each doubling of its length. Parties must agree, so halves are counted in integers.
-    let merges = |rows: usize| rows * (4 * all / rows).saturating_pow(2).ilog2().saturating_sub(4) as usize;
-    all >= LEAST_SORTED_ROWS
-        && rows.filter(|&rows| rows > 0).map(merges).sum::<usize>() >= HALF_MERGES_A_SORT * all
-}
-
-/// The route that lays the runs end to end, and each plane's wires in them.
-fn end_to_end(layout: &Layout, runs: &[Run<'_>], to: Shape) -> (Route, Vec<Vec<Wire>>) {
-    let pieces =
-        runs.iter().enumerate().flat_map(|(i, run)| Route::rows_of(i, run.stored.shape, 0..run.rows));
-    let route = Route::packed(runs.iter().map(|run| run.stored.shape).collect(), pieces, to);
-    let sources = |plane: usize| runs.iter().map(|run| run.stored.planes[plane]).collect();
-    (route, (0..layout.batch_planes).map(sources).collect())
-}
-
-/// The runs, end to end.
-pub(crate) fn appended(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], to: Shape) -> Vec<Wire> {
-    let (route, planes) = end_to_end(layout, runs, to);
-    planes.iter().map(|sources| c.route(&route, sources)).collect()
-}
-
-/// Only the keys are sorted, and the rows then move once.
-fn sorted(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], shape: Shape) -> Vec<Wire> {
-    let key = Stored { layout, shape, planes: appended(c, layout, runs, shape) }.sort_key(c);
-    let ((route, planes), ranks) = (end_to_end(layout, runs, shape), ranks(c, shape, &key));
-    Scattering::new(c, route, &ranks, shape).in_turns(c, &planes, Wire::ONE, ranks[0])
-}
-
-/// Every plane costs a gate in every comparator. So the tags travel as a rank in the key, and what
-/// can be derived does not travel at all.
-pub(crate) fn merged(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], extent: Extent) -> Vec<Wire> {
-    let to = Shape::new(extent.chunks, extent.len);
-    let years = [&layout.key, &layout.order].into_iter().flatten().filter_map(|field| field.year.clone());
-    let payload: Vec<usize> = years.flat_map(|year| year.planes).chain(layout.payload.clone()).collect();
-    let in_order = |&Run { ref stored, rows: len, is_sorted }: &Run<'_>| {
-        let rows = Rows {
-            shape: stored.shape,
-            key: stored.sort_key(c),
-            payload: stored.wires(payload.iter().copied()),
-        };
-        (if is_sorted { rows } else { sort(c, &rows) }, len)
-    };
-    let tables: Vec<(Rows, usize)> = runs.iter().map(in_order).collect();
-    let result = merge(c, &Vec::from_iter(tables.iter().map(|(rows, len)| (rows, *len))), to);
-
-    let (&is_padding, key) = result.key.split_last().expect("the key ends in the padding flag");
-    let is_from_input = c.rows_below(to, tables.iter().map(|(_, len)| len).sum());
-    let key = word::mask(c, is_from_input, key);
-    let (rank, sorted) = key.split_at(key.len() - sort_planes(layout).count());
-    let tags = word::one_hot(c, !is_padding, rank, layout.tables.len());
-
-    let mut planes = vec![Wire::ZERO; layout.planes];
-    let places = layout.tables.iter().map(|table| table.tag).chain(sort_planes(layout)).chain(payload);
-    places.zip([&tags, sorted, &result.payload].concat()).for_each(|(plane, wire)| planes[plane] = wire);
-    planes
 }

@@ -7,11 +7,11 @@ use std::ops::Range;
 use trefoil_circuits::sort::Rows;
 use trefoil_gates::{Circuit, Shape};
 use trefoil_schema::{Extent, Layout, Schema, Sizes, Structure};
-use trefoil_structures::{Datasets, Night, Side, Sorted, open, spliced_timeline};
+use trefoil_structures::{Datasets, Night, Side, Sorted, build_timeline, open};
 
 use crate::convert::{Run, Source};
 use crate::corrections::Order;
-use crate::merge::merged;
+use crate::runs::merged;
 use crate::stored::Stored;
 
 /// The old timeline has at least so many times the rows that are added...
@@ -79,7 +79,8 @@ impl<'a> Base<'a> {
                 Some((structure, open(c, self.old.schema, self.old.sizes, earlier)))
             };
             let kept_up = Vec::from_iter(sizes.structures_of(number).filter_map(with_earlier));
-            spliced_timeline(c, schema, sizes, number, night, &kept_up)
+            let planes = |c: &mut Circuit, numbers: &[usize], start| night.planes(c, numbers, start);
+            build_timeline(c, schema, sizes, number, &planes, Some((night, &kept_up)))
         })
     }
 

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Label, Shape, Wire};
 use trefoil_schema::{DerivedColumn, Field, Layout, Order, Partitioning, Schema, Set, Sizes, Structure};
 
@@ -79,18 +80,18 @@ impl<'a> Building<'a> {
         datasets.map(|((number, extent), planes)| (number, (shape_of(extent), planes))).collect()
     }
 
-    /// Keeps up each of the `structures` that can be, from the earlier one that it comes with.
-    fn keep_up<'s>(
-        &mut self,
-        c: &mut Circuit,
-        sizes: &Sizes,
-        night: &Night,
-        structures: impl Iterator<Item = &'s (&'s Structure, Arc<dyn Stored>)>,
-    ) -> Datasets {
+    fn build(&mut self, c: &mut Circuit, sizes: &Sizes, structures: Vec<&Structure>) -> Datasets {
+        let built = |structure| self.add(c, sizes, structure, |c, from, stored| Some(stored.build(c, from)));
+        structures.into_iter().flat_map(built).collect()
+    }
+
+    /// Keeps up each structure of this `turn` that can be.
+    fn keep_up(&mut self, c: &mut Circuit, sizes: &Sizes, upkeep: Option<Upkeep<'_>>, turn: Turn) -> Datasets {
+        let Some((night, structures)) = upkeep else { return Datasets::new() };
         let kept_up = |(structure, earlier): &(&Structure, Arc<dyn Stored>)| {
             self.add(c, sizes, structure, |c, from, stored| stored.keep_up(c, from, &**earlier, night))
         };
-        structures.flat_map(kept_up).collect()
+        structures.iter().filter(|it| Turn::of(it.0, night) == turn).flat_map(kept_up).collect()
     }
 }
 
@@ -106,69 +107,65 @@ pub fn build_structures(
     timeline: &[Wire],
 ) -> Datasets {
     let Some(first) = structures.first() else { return Datasets::new() };
-    let mut from = Building::new(schema, sizes, first.table_group(), timeline);
-    let built =
-        |structure: &&Structure| from.add(c, sizes, structure, |c, from, stored| Some(stored.build(c, from)));
     let mut structures = structures.to_vec();
     structures.sort_by_key(|structure| match structure.order {
         Order::Sorted { .. } => 0,
         Order::Timeline => 1,
         Order::Clustered { .. } => 2,
     });
-    structures.iter().flat_map(built).collect()
+    Building::new(schema, sizes, first.table_group(), timeline).build(c, sizes, structures)
 }
 
-/// The dataset of the timeline that a `night` makes, and those of the structures that can be kept up. Each that may be comes
-/// with the `earlier` timeline's.
-pub fn spliced_timeline(
+/// Gives the planes from hospitals with these numbers, no sooner than the wire is made if it can wait with them.
+pub type Planes<'a> = &'a dyn Fn(&mut Circuit, &[usize], Wire) -> Vec<Wire>;
+
+/// What a night keeps up: each structure that may be, with the earlier timeline's.
+pub type Upkeep<'a> = (&'a Night, &'a [(&'a Structure, Arc<dyn Stored>)]);
+
+/// The dataset of a timeline that has these `planes`, and those of the structures that are best made with it. Those are all
+/// that can be kept up, and if the circuit may shuffle, the projections, which make the timeline's records.
+pub fn build_timeline(
     c: &mut Circuit,
     schema: &Schema,
     sizes: &Sizes,
     table_group: usize,
-    night: &Night,
-    earlier: &[(&Structure, Arc<dyn Stored>)],
+    planes: Planes<'_>,
+    upkeep: Option<Upkeep<'_>>,
 ) -> Datasets {
     let (layout, shape) =
         (&schema.table_groups[table_group].layout, shape_of(sizes.table_groups[table_group]));
-    // Orders hand on most, and so come first. But rows that cross chunks wait until the timeline is stored, so then only
-    // the projections come before it, which make its records.
-    let turn_of = |structure: &Structure| match structure.order {
-        _ if structure.projected_table().is_some() => Turn::BeforeTimeline,
-        _ if night.takes_rows_out() => Turn::Last,
-        Order::Sorted { .. } => Turn::First,
-        _ => Turn::BeforeTimeline,
-    };
-    let in_turn = |turn| earlier.iter().filter(move |it| turn_of(it.0) == turn);
     let mut from = Building::new(schema, sizes, table_group, &vec![Wire::ZERO; layout.planes]);
-    from.wait_for(c, &night.places);
-    let mut datasets = from.keep_up(c, sizes, night, in_turn(Turn::First));
+    from.wait_for(c, upkeep.map_or(&[], |(night, _)| &night.places));
+    let mut datasets = from.keep_up(c, sizes, upkeep, Turn::First);
 
-    // The planes that no scan reads are spliced by the task that stores them, and so never wait.
-    let is_projected = |table| earlier.iter().any(|it| it.0.projected_table() == Some(table));
-    let is_scanned = scanned_planes(schema, layout, is_projected);
-    let (mut early, late): (Vec<_>, Vec<_>) =
-        (0..layout.batch_planes).partition(|plane| is_scanned.contains(plane));
-    early.push(night.plane_of_added());
-    let mut rows = vec![Wire::ZERO; night.plane_of_added() + 1];
+    // The planes that no scan reads are asked for last. After a splice they then never wait.
+    let is_projection = |it: &&Structure| it.projected_table().is_some() && c.shuffles != Shuffles::Never;
+    let projections = Vec::from_iter(sizes.structures_of(table_group).filter(is_projection));
+    let is_kept_up = |structure| upkeep.is_some_and(|(_, earlier)| earlier.iter().any(|it| it.0 == structure));
+    let mut is_scanned = scanned_planes(schema, layout, &projections);
+    is_scanned.extend(projections.iter().filter(|it| !is_kept_up(**it)).flat_map(|it| &it.planes));
+    let (mut early, late): (Vec<_>, Vec<_>) = (0..layout.batch_planes).partition(|plane| is_scanned.contains(plane));
+    early.extend(upkeep.map(|(night, _)| night.plane_of_added()));
+    let mut rows = BTreeMap::new();
     for numbers in [&early, &late] {
-        numbers
-            .iter()
-            .zip(night.planes(c, numbers, from.latest))
-            .for_each(|(&plane, wire)| rows[plane] = wire);
+        rows.extend(numbers.iter().copied().zip(planes(c, numbers, from.latest)));
     }
-    let mut planes = derived::with_flags(c, layout, shape, &rows);
-    let is_added = rows[night.plane_of_added()];
-    let mut from = Building { is_added, ..Building::new(schema, sizes, table_group, &planes) };
-    datasets.extend(from.keep_up(c, sizes, night, in_turn(Turn::BeforeTimeline)));
+    let is_added = upkeep.map_or(Wire::ZERO, |(night, _)| rows[&night.plane_of_added()]);
+    let mut all = derived::with_flags(c, layout, shape, &Vec::from_iter(rows.into_values()));
+
+    let mut from = Building { is_added, ..Building::new(schema, sizes, table_group, &all) };
+    datasets.extend(from.keep_up(c, sizes, upkeep, Turn::BeforeTimeline));
+    let missing = Vec::from_iter(projections.into_iter().filter(|it| !datasets.contains_key(&it.dataset)));
+    datasets.extend(from.build(c, sizes, missing));
     if !datasets.is_empty() {
-        planes = from.timeline(c).planes.into_values().collect();
+        all = from.timeline(c).planes.into_values().collect();
     }
-    from.derived.iter().for_each(|(&plane, &wire)| planes[plane] = wire);
-    let late = |c: &mut Circuit, start| late.iter().copied().zip(night.planes(c, &late, start)).collect();
-    let planes = derived::completed(c, layout, shape, planes, late);
-    from.wait_for(c, &planes);
-    datasets.extend(from.keep_up(c, sizes, night, in_turn(Turn::Last)));
-    datasets.insert(table_group, (shape, planes));
+    from.derived.iter().for_each(|(&plane, &wire)| all[plane] = wire);
+    let late = |c: &mut Circuit, start| late.iter().copied().zip(planes(c, &late, start)).collect();
+    let all = derived::completed(c, layout, shape, all, late);
+    from.wait_for(c, &all);
+    datasets.extend(from.keep_up(c, sizes, upkeep, Turn::Last));
+    datasets.insert(table_group, (shape, all));
     datasets
 }
 
@@ -181,8 +178,22 @@ enum Turn {
     Last,
 }
 
-/// The planes from hospitals that a night reads in the new timeline. A table's projection has its records made there.
-fn scanned_planes(schema: &Schema, layout: &Layout, is_projected: impl Fn(usize) -> bool) -> BTreeSet<usize> {
+impl Turn {
+    /// Orders hand on most, and so come first. But rows that cross chunks wait until the timeline is stored, so then only
+    /// the projections come before it.
+    fn of(structure: &Structure, night: &Night) -> Turn {
+        match structure.order {
+            _ if structure.projected_table().is_some() => Turn::BeforeTimeline,
+            _ if night.takes_rows_out() => Turn::Last,
+            Order::Sorted { .. } => Turn::First,
+            _ => Turn::BeforeTimeline,
+        }
+    }
+}
+
+/// The planes from hospitals that a merge scans in the new timeline. A table's records are made in its projection, if any.
+fn scanned_planes(schema: &Schema, layout: &Layout, projections: &[&Structure]) -> BTreeSet<usize> {
+    let is_projected = |table| projections.iter().any(|it| it.projected_table() == Some(table));
     let mut fields = Vec::from_iter(layout.key.iter().chain(&layout.order));
     for member in &layout.tables {
         let Partitioning { listed, date, .. } = schema.tables[member.table].partitioning;

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_schema::{Extent, Order, Schema, Selection, Sizes, Structure};
 
-pub use building::{Building, Datasets, build_structures, spliced_timeline};
+pub use building::{Building, Datasets, build_structures, build_timeline};
 pub use clustered::Clustered;
 pub use cut::{SetPlanes, is_in};
 pub use derived::with_derived_planes;

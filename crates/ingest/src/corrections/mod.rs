@@ -29,7 +29,7 @@ use self::keys::{KeyColumn, Target};
 pub use self::repeats::{KeyCheck, UniqueKeys, keyed_tables};
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
-use crate::merge::{Merged, appended};
+use crate::runs::{Merged, appended};
 use crate::splice::Base;
 use crate::stored::Stored;
 
@@ -283,11 +283,8 @@ impl<'a> Purge<'a> {
         let rows: usize = runs.iter().map(|run| run.rows).sum();
         let (chunks, len) = (rows.div_ceil(extent.len), extent.len);
         let (all, shape) = (Extent { rows, chunks, ..extent }, Shape::new(chunks, len));
-        let merged = Merged::new(c, &wide, &runs, base, all);
-        let planes = match &merged {
-            Merged::Whole(planes) => planes.clone(),
-            Merged::Spliced(_, night) => night.planes(c, &Vec::from_iter(0..planes), Wire::ZERO),
-        };
+        let merged = Merged::new(c, &wide, &runs, base, all, true);
+        let planes = merged.planes(c, &Vec::from_iter(0..planes), Wire::ZERO);
         let (planes, stamp) = planes.split_at(own);
         let stored = Stored { layout, shape, planes: planes.to_vec() };
         let (leaves, (owner, stamp)) = (stamp[0], stamp[1..].split_at(OWNER_BITS));
@@ -307,7 +304,7 @@ impl<'a> Purge<'a> {
                     };
                     let most =
                         keys.keys().map(of_table).chain(self.lists.iter().map(|it| it.0.extent.rows)).sum();
-                    let most = matches!(merged, Merged::Spliced(..)).then_some(most);
+                    let most = (!matches!(merged, Merged::Whole(_))).then_some(most);
                     rows.are_named(c, self.schema, keys, is_tombstone, most)
                 }
                 Pass::ByGroupKey => {
@@ -320,6 +317,10 @@ impl<'a> Purge<'a> {
         let (stays, to) = (word::all(c, &stays), Shape::new(extent.chunks, extent.len));
         match merged {
             Merged::Whole(_) => Merged::Whole(closed_up(c, &stored, stays, to)),
+            Merged::Moved { planes, way, .. } => {
+                let (way, keep) = way.then_to_front(c, stays, to);
+                Merged::Moved { planes, way, keep, start: keep }
+            }
             Merged::Spliced(base, night) => Merged::Spliced(base, night.closed_up(c, stays, to).into()),
         }
     }
