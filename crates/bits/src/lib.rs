@@ -16,9 +16,11 @@ mod simd;
 
 pub use field::Element;
 pub use plane::{Assembly, Bits, New, Plane, Room, Slab};
-pub use prg::Prg;
+pub use prg::{Prg, Stream};
 pub use region::Region;
-pub use rows::{NOWHERE, RandomOrder, RowVector, advance, fold_pieces, gather, scatter};
+pub use rows::{
+    NOWHERE, RandomOrder, RowVector, RowWeights, advance, fold_pieces, gather, scatter, scatter_sums,
+};
 pub use simd::{Isa, Line};
 
 /// The bits that it takes to write every number up to `greatest`; none for zero.

@@ -2,9 +2,10 @@
 
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes::{Aes128, Block};
+use zeroize::Zeroizing;
 
-use crate::Plane;
 use crate::simd::{Isa, Line, Vector, dispatch};
+use crate::{Element, Plane};
 
 /// Lines encrypted at a time: few enough that their counters are still in the first-level cache.
 const BATCH_LINES: usize = 64;
@@ -22,19 +23,21 @@ impl Prg {
     pub fn fill(&self, stream: u64, first: u64, out: &mut [Line]) {
         for (batch, first) in out.chunks_mut(BATCH_LINES).zip((first..).step_by(BATCH_LINES)) {
             dispatch!(Isa::best(), V => write_counters::<V>(stream, first, batch));
-            self.encrypt(batch);
+            self.0.encrypt_blocks(Block::slice_as_chunks_mut(bytemuck::cast_slice_mut(batch)).0);
         }
-    }
-
-    /// Replaces each block of `counters` with that block of its stream.
-    #[inline]
-    pub(crate) fn encrypt(&self, counters: &mut [Line]) {
-        self.0.encrypt_blocks(Block::slice_as_chunks_mut(bytemuck::cast_slice_mut(counters)).0);
     }
 
     /// The first `len` bits of stream number `stream`.
     pub fn plane(&self, stream: u64, len: usize) -> Plane {
         Plane::from_pages(len, |first, lines| self.fill(stream, first as u64, lines))
+    }
+
+    /// The first `len` bits of so many streams of `key`. Each plane [knows](Plane::stream) where it comes from.
+    pub fn named_planes(key: &[u8; 16], count: usize, len: usize) -> Vec<Plane> {
+        let (prg, key) = (Prg::new(key), Zeroizing::new(*key));
+        (0..count as u64)
+            .map(|number| prg.plane(number, len).named(Stream { key: key.clone(), number }))
+            .collect()
     }
 
     /// The first `count` lines of stream number `stream`.
@@ -43,6 +46,20 @@ impl Prg {
         self.fill(stream, 0, &mut lines);
         lines
     }
+
+    /// The same in field elements.
+    pub fn elements(&self, stream: u64, count: usize) -> Vec<Element> {
+        bytemuck::cast_slice(&self.lines(stream, count.div_ceil(Line::BITS / 64)))[..count].to_vec()
+    }
+}
+
+/// Names one key stream. It is as secret as the stream's bits.
+#[derive(Clone)]
+pub struct Stream {
+    /// That of its [`Prg`].
+    pub key: Zeroizing<[u8; 16]>,
+    /// Its number there.
+    pub number: u64,
 }
 
 #[inline(always)]

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use trefoil_bits::{Plane, bits_for};
 use trefoil_gates::rows::{Across, MoveLayout, SEEDS_BITS, StoredMove};
 use trefoil_gates::{Circuit, Graph, Origin, Shape};
-use trefoil_mpc::testing::{Outcome, World};
+use trefoil_mpc::testing::{Envelope, Outcome, World};
 use trefoil_mpc::{Error, Handshake, Party, Shared, Tape, cost, reconstruct, split};
 
 use crate::shuffle::{is_tampering, others, recording, secret};
@@ -203,7 +203,10 @@ fn the_places_are_opened_to_the_last_pair_alone() {
         let planes_to = |party: Party| {
             let plane = case.layout.from.len.div_ceil(8);
             let log = log.lock().unwrap();
-            let rows = log.iter().filter(|(at, bytes)| at.to == party && bytes.len() % plane == 0);
+            // The second grid of a move's proof happens to be as long as some planes.
+            let is_rows =
+                |at: &Envelope, len: usize| len.is_multiple_of(plane) && (at.lane, len) != (1, 242 * 8);
+            let rows = log.iter().filter(|(at, bytes)| at.to == party && is_rows(at, bytes.len()));
             rows.map(|(_, bytes)| bytes.len() / plane).sum::<usize>()
         };
         // The party with both seeds moves the ten planes twice. Each of the others moves them once, and is told them.

@@ -8,6 +8,7 @@
 
 mod activity;
 mod channel;
+mod cipher;
 mod deadline;
 mod decoding;
 mod endpoint;

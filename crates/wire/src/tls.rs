@@ -20,7 +20,7 @@ use crate::{
 };
 
 fn provider() -> Arc<CryptoProvider> {
-    let cipher_suites = vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    let cipher_suites = vec![crate::cipher::fastest()];
     Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
 }
 

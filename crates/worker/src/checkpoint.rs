@@ -2,12 +2,16 @@
 //!
 //! It is two files: the outputs, and then a record that holds their hashes. Neither waits for the disk. One that
 //! is missing or damaged is noticed by its reader, and made again. The hashes never leave the party.
+//!
+//! A share that is a key stream is not among the outputs. The record names it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use trefoil_bits::{Plane, Stream};
 use trefoil_mpc::Shared;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::{AttemptName, Placement};
@@ -16,6 +20,7 @@ use trefoil_store::{Scratch, StoreError};
 
 use crate::Worker;
 use crate::attempt::Run;
+use crate::cuts::Cut;
 use crate::inputs::{Fetched, Span};
 use crate::stripes::Stripes;
 
@@ -34,18 +39,19 @@ impl Reader {
         Self { scratch, turns: tokio::sync::Semaphore::new(READS_AT_ONCE) }
     }
 
-    /// A checkpoint's record, and these parts of its outputs.
-    async fn get(
+    /// A checkpoint's record, and the parts of its outputs that `choose` names once it has seen that.
+    async fn get<T>(
         &self,
         job: JobId,
         name: AttemptName,
-        ranges: &[Range<u64>],
-    ) -> Result<(Record, Vec<Bytes>), Fault> {
+        choose: impl FnOnce(&Record) -> (T, Vec<Range<u64>>),
+    ) -> Result<(Record, T, Vec<Bytes>), Fault> {
         let (_turn, scratch) = (self.turns.acquire().await, &self.scratch);
         let record = record(scratch, job, name).await?;
-        let Some(last) = ranges.last() else { return Ok((record, Vec::new())) };
-        match scratch.get_ranges(&job.to_string(), &file(name, ""), ranges).await {
-            Ok(parts) => Ok((record, parts)),
+        let (chosen, ranges) = choose(&record);
+        let Some(last) = ranges.last() else { return Ok((record, chosen, Vec::new())) };
+        match scratch.get_ranges(&job.to_string(), &file(name, ""), &ranges).await {
+            Ok(parts) => Ok((record, chosen, parts)),
             Err(error) => Err(blame(scratch, job, name, ("", last.end), error).await),
         }
     }
@@ -58,6 +64,15 @@ pub struct Record {
     pub settlement: Settlement,
     /// Of each of the outputs' [`Stripes`].
     hashes: Vec<[u8; 32]>,
+    /// The key and the number of each share that is a key stream. Output `i` has the shares `2 i` and `2 i + 1`.
+    streams: BTreeMap<usize, ([u8; 16], u64)>,
+}
+
+/// Where the shares of outputs of these lengths lie, without the `streams`.
+fn layout<T>(lens: impl Iterator<Item = usize>, streams: &BTreeMap<usize, T>) -> Stripes {
+    let mut lens = Vec::from_iter(lens.flat_map(|len| [len; 2]));
+    streams.keys().for_each(|&share| lens[share] = 0);
+    Stripes::new(&lens)
 }
 
 fn file(name: AttemptName, suffix: &str) -> String {
@@ -93,11 +108,16 @@ async fn blame(
 }
 
 pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> Result<(), Fault> {
-    let parts = Stripes::new(&outputs.iter().map(Shared::len).collect::<Vec<_>>()).write(outputs);
+    let shares = Vec::from_iter(outputs.iter().flat_map(Shared::shares));
+    let named =
+        |(share, plane): (_, &&Plane)| plane.stream().map(|stream| (share, (*stream.key, stream.number)));
+    let streams = shares.iter().enumerate().filter_map(named).collect();
+    let parts = layout(outputs.iter().map(Shared::len), &streams).write(&shares);
     let (placement, job) = (run.attempt.placement.clone(), run.attempt.job.to_string());
     let (name, scratch) = (placement.name, run.worker.scratch.clone());
     let hashes = parts.iter().map(|part| blake3::hash(part).into()).collect();
-    let record = trefoil_store::encode(&Record { placement, settlement: settlement.clone(), hashes });
+    let record =
+        trefoil_store::encode(&Record { placement, settlement: settlement.clone(), hashes, streams });
     let record = vec![Bytes::copy_from_slice(blake3::hash(&record).as_bytes()), record.into()];
     run.wait(run.spawn(async move {
         scratch.put(&job, &file(name, ""), parts).await.map_err(Fault::store)?;
@@ -107,10 +127,19 @@ pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> R
 
 pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Result<Fetched, Fault> {
     let lens = run.plan.spec.graph.stages[run.plan.summary.tasks[name.task].stage].program.output_lens();
-    let layout = Stripes::new(lens);
-    let (wanted, ranges): (Vec<_>, Vec<_>) = layout.holding(spans).into_iter().unzip();
+    let shares = Vec::from_iter(
+        spans.iter().flat_map(|span| [0, 1].map(|side| Span { plane: 2 * span.plane + side, ..*span })),
+    );
+    let (lens, mut written) = (lens.to_vec(), shares.clone());
+    let choose = move |record: &Record| {
+        let layout = layout(lens.into_iter(), &record.streams);
+        written.retain(|span| !record.streams.contains_key(&span.plane));
+        let (wanted, ranges): (Vec<_>, _) = layout.holding(&written).into_iter().unzip();
+        ((layout, written, wanted), ranges)
+    };
     let (worker, job) = (run.worker.clone(), run.attempt.job);
-    let (record, parts) = run.spawn(async move { worker.checkpoints.get(job, name, &ranges).await }).await?;
+    let (record, (layout, written, wanted), parts) =
+        run.spawn(async move { worker.checkpoints.get(job, name, choose).await }).await?;
 
     let check = |(stripe, bytes): (usize, Bytes)| {
         record.hashes.get(stripe).is_some_and(|hash| blake3::hash(&bytes) == *hash).then_some((stripe, bytes))
@@ -118,11 +147,22 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
     let stripes = wanted.into_iter().zip(parts).map(check).collect::<Option<_>>();
     let stripes = stripes.ok_or_else(|| Fault::InputLost(name, "the checkpoint is damaged".into()))?;
     let Lineage { id, flights, .. } = record.settlement.lineage;
-    Ok(Fetched { id, flights, spans: layout.read(&stripes, spans) })
+    let mut written = layout.read(&stripes, &written).into_iter();
+    let mut cut = |span: &Span| match record.streams.get(&span.plane) {
+        Some(&(key, number)) => {
+            Cut::of_stream(Stream { key: key.into(), number }, span.start..span.start + span.len)
+        }
+        None => written.next().expect("it was read"),
+    };
+    Ok(Fetched {
+        id,
+        flights,
+        spans: shares.as_chunks().0.iter().map(|both| both.each_ref().map(&mut cut)).collect(),
+    })
 }
 
 pub(super) async fn lineage(worker: &Worker, job: JobId, name: AttemptName) -> Result<Lineage, Fault> {
-    Ok(worker.checkpoints.get(job, name, &[]).await?.0.settlement.lineage)
+    Ok(worker.checkpoints.get(job, name, |_| ((), Vec::new())).await?.0.settlement.lineage)
 }
 
 /// The records of a job that are neither lost nor damaged.
@@ -163,7 +203,8 @@ mod tests {
     async fn a_read_waits_while_too_many_others_are_under_way() {
         let store = tempfile::tempdir().unwrap();
         let reader = Reader::new(Scratch::open(store.path().to_str().unwrap()).unwrap());
-        let read = || reader.get(JobId::default(), AttemptName { task: 0, serial: 0 }, &[]).boxed();
+        let read =
+            || reader.get(JobId::default(), AttemptName { task: 0, serial: 0 }, |_| ((), Vec::new())).boxed();
         let unfinished = std::iter::repeat_with(read)
             .filter_map(|mut it| (&mut it).now_or_never().is_none().then_some(it));
         let (mut under_way, mut next) = (Vec::from_iter(unfinished.take(READS_AT_ONCE)), read());

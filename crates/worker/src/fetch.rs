@@ -12,14 +12,14 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
-use trefoil_mpc::{AttemptId, Shared};
-use trefoil_protocol::job::{JobId, Packed};
+use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::AttemptName;
 use trefoil_protocol::work::{Fault, Lineage};
 use trefoil_wire::{Channel, Endpoint, Peer, Role, Service, rpc, stretched};
 
 use crate::Worker;
 use crate::attempt::Attempt;
+use crate::cuts::Cut;
 use crate::inputs::{Fetched, Span};
 use crate::link::TIMEOUT;
 
@@ -29,8 +29,6 @@ const START_TIMEOUT: Duration = Duration::from_secs(5);
 const BATCH_BITS: usize = 16 << 20;
 /// A shorter span counts as so long, which bounds the number of spans in a request.
 const LEAST_SPAN_BITS: usize = 256;
-/// Fewer bits than this are packed without a change of thread.
-const INLINE_BITS: usize = 1 << 18;
 /// Answers this long have a connection of their own, so that a query's carries never wait behind a merge's rows.
 const BULK_BITS: usize = 1 << 16;
 
@@ -45,8 +43,7 @@ enum Request {
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
-    /// The id and the flights of each attempt, and both shares of each span in turn.
-    Outputs(Vec<(AttemptId, u32)>, Packed),
+    Outputs(Vec<Fetched>),
     Lineages(Vec<Lineage>),
     /// An attempt whose outputs the worker does not have.
     Gone(AttemptName),
@@ -127,28 +124,16 @@ pub async fn outputs(
     moved: impl Fn(),
 ) -> Result<Vec<Fetched>, Fault> {
     if holder == worker.fetch_address {
-        let read = async |(name, spans): &Wanted| {
-            let attempt = find(worker, job, *name).await.map_err(gone)?;
-            let computed = attempt.computed().await.ok_or_else(|| gone(*name))?;
-            moved();
-            let spans = spans.iter().map(|span| computed.outputs[span.plane].slice(span.start, span.len));
-            Ok(Fetched { id: computed.id, flights: computed.flights, spans: spans.collect() })
-        };
-        return try_join_all(wanted.iter().map(read)).await;
+        return own_outputs(worker, job, wanted, moved).await.map_err(gone);
     }
     let read = async |batch: Vec<Wanted>| {
-        let counts = Vec::from_iter(batch.iter().map(|(name, spans)| (*name, spans.len())));
-        let (lost, request) = (|| gone(counts[0].0), Request::Outputs(job, batch));
-        let Answer::Outputs(attempts, shares) = worker.siblings.ask(holder, &request).await? else {
-            return Err(lost());
+        let names = Vec::from_iter(batch.iter().map(|(name, _)| *name));
+        let Answer::Outputs(fetched) = worker.siblings.ask(holder, &Request::Outputs(job, batch)).await?
+        else {
+            return Err(gone(names[0]));
         };
         moved();
-        let mut shares = shares.planes().ok_or_else(lost)?.into_iter();
-        let mut spans = std::iter::from_fn(|| Some(Shared::new([shares.next()?, shares.next()?])));
-        let fetched = |(&(name, count), (id, flights))| {
-            (name, Fetched { id, flights, spans: spans.by_ref().take(count).collect() })
-        };
-        Ok(Vec::from_iter(counts.iter().zip(attempts).map(fetched)))
+        Ok(names.into_iter().zip(fetched))
     };
     let mut all: Vec<(AttemptName, Fetched)> = Vec::with_capacity(wanted.len());
     for (name, more) in try_join_all(batches(wanted).into_iter().map(read)).await?.into_iter().flatten() {
@@ -216,27 +201,26 @@ pub async fn serve(worker: &Arc<Worker>, listener: TcpListener) {
 }
 
 async fn answer(worker: &Worker, request: Request) -> Result<Answer, AttemptName> {
-    let (bits, first) = (request.bits(), request.first_name());
-    let (job, wanted) = match request {
-        Request::Outputs(job, wanted) => (job, wanted),
-        Request::Lineages(job, names) => {
-            return own_lineages(worker, job, &names).await.map(Answer::Lineages);
-        }
-    };
-    let whole = async |(name, spans): &Wanted| {
+    match request {
+        Request::Outputs(job, wanted) => own_outputs(worker, job, &wanted, || ()).await.map(Answer::Outputs),
+        Request::Lineages(job, names) => own_lineages(worker, job, &names).await.map(Answer::Lineages),
+    }
+}
+
+async fn own_outputs(
+    worker: &Worker,
+    job: JobId,
+    wanted: &[Wanted],
+    moved: impl Fn(),
+) -> Result<Vec<Fetched>, AttemptName> {
+    let read = async |(name, spans): &Wanted| {
         let attempt = find(worker, job, *name).await?;
         let computed = attempt.computed().await.ok_or(*name)?;
-        let planes = Vec::from_iter(spans.iter().map(|span| computed.outputs[span.plane].clone()));
-        Ok(((computed.id, computed.flights), planes))
+        moved();
+        let spans = spans.iter().map(|span| Cut::both(&computed.outputs[span.plane], span));
+        Ok(Fetched { id: computed.id, flights: computed.flights, spans: spans.collect() })
     };
-    let (attempts, whole): (Vec<_>, Vec<_>) =
-        try_join_all(wanted.iter().map(whole)).await?.into_iter().unzip();
-    let pack = move || {
-        let spans = wanted.iter().flat_map(|(_, spans)| spans).zip(whole.into_iter().flatten());
-        let pieces = Vec::from_iter(spans.map(|(span, whole)| whole.slice(span.start, span.len)));
-        Answer::Outputs(attempts, Packed::new(pieces.iter().flat_map(Shared::shares)))
-    };
-    if bits < INLINE_BITS { Ok(pack()) } else { tokio::task::spawn_blocking(pack).await.map_err(|_| first) }
+    try_join_all(wanted.iter().map(read)).await
 }
 
 async fn own_lineages(

@@ -15,6 +15,7 @@ use trefoil_protocol::work::{Fault, Lineage, Source};
 
 use crate::attempt::Run;
 use crate::cache::Keep;
+use crate::cuts::{Cut, Joiner};
 use crate::fetch::Wanted;
 use crate::{Worker, checkpoint, fetch};
 
@@ -35,19 +36,21 @@ fn planes_of(spans: &[Span]) -> Vec<usize> {
 }
 
 /// Cuts `spans` out of the `whole` planes, which are those of [`planes_of`].
-fn cut(spans: &[Span], whole: &[Shared]) -> Vec<Shared> {
+fn cut(spans: &[Span], whole: &[Shared]) -> Vec<[Cut; 2]> {
     let planes = planes_of(spans);
-    let one =
-        |span: &Span| whole[planes.partition_point(|&plane| plane < span.plane)].slice(span.start, span.len);
-    spans.iter().map(one).collect()
+    spans
+        .iter()
+        .map(|span| Cut::both(&whole[planes.partition_point(|&plane| plane < span.plane)], span))
+        .collect()
 }
 
 /// Spans of one attempt's outputs.
+#[derive(Serialize, Deserialize)]
 pub struct Fetched {
     pub id: AttemptId,
     /// Flights between parties on the longest path to the moment when they could be read.
     pub flights: u32,
-    pub spans: Vec<Shared>,
+    pub spans: Vec<[Cut; 2]>,
 }
 
 /// A chunk that a task reads from.
@@ -65,7 +68,8 @@ pub struct Inputs<'a> {
     pub flights: u32,
     parts: Parts<'a>,
     /// In the order in which they will be taken.
-    pieces: BTreeMap<Chunk, VecDeque<Shared>>,
+    pieces: BTreeMap<Chunk, VecDeque<[Cut; 2]>>,
+    joiner: Joiner,
 }
 
 /// What one task's inputs are made of.
@@ -145,7 +149,7 @@ impl<'a> Inputs<'a> {
             let flights = made.values().map(|fetched| fetched.flights).max().unwrap_or(0);
             let made = made.into_iter().map(|(task, fetched)| (Chunk::Made(task), fetched.spans));
             let pieces = made.chain(stored).map(|(chunk, pieces)| (chunk, pieces.into())).collect();
-            Ok(Self { ids, flights, parts, pieces })
+            Ok(Self { ids, flights, parts, pieces, joiner: Joiner::default() })
         };
         let lineages = try_join_all(lineages);
         (inputs, async move { Ok(by_task(&of_lineages, lineages.await?).into_values().collect()) })
@@ -154,15 +158,15 @@ impl<'a> Inputs<'a> {
     /// Puts one input together. Each must be taken once, in order.
     pub fn take(&mut self, input: usize) -> Shared {
         let piece = |part| match part {
-            Part::Zeros(len) => Shared::public(Plane::zeros(len)),
+            Part::Zeros(len) => {
+                Cut::both(&Shared::public(Plane::zeros(len)), &Span { plane: 0, start: 0, len })
+            }
             Part::Span(chunk, _) => {
                 self.pieces.get_mut(&chunk).and_then(VecDeque::pop_front).expect("it was read")
             }
         };
-        match &self.parts.of(input).map(piece).collect::<Vec<_>>()[..] {
-            [whole] => whole.clone(),
-            pieces => Shared::concat(&pieces.iter().collect::<Vec<_>>()),
-        }
+        let (first, second) = self.parts.of(input).map(piece).map(<(_, _)>::from).unzip();
+        Shared::new([first, second].map(|cuts| self.joiner.join(cuts)))
     }
 }
 
@@ -204,7 +208,7 @@ fn read_stored(
     run: &Run,
     key: Chunk,
     spans: Vec<Span>,
-) -> impl Future<Output = Result<(Chunk, Vec<Shared>), Fault>> {
+) -> impl Future<Output = Result<(Chunk, Vec<[Cut; 2]>), Fault>> {
     let Chunk::Stored { dataset, chunk } = key else { unreachable!("the coordinator checked the inputs") };
     let shares = trefoil_store::shares_of(run.worker.endpoint.party());
     let objects = shares.map(|share| run.plan.spec.datasets[dataset].object(chunk, share));

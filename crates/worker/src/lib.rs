@@ -3,6 +3,7 @@
 mod attempt;
 mod cache;
 pub mod checkpoint;
+mod cuts;
 mod fetch;
 mod inputs;
 mod link;

@@ -4,14 +4,15 @@
 //! that range can be read and checked without the rest.
 //!
 //! A few outputs may be long, and very many short. So nothing here may look at every output for every stripe.
+//! Each share of an output counts as an output by itself.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
 use trefoil_bits::Plane;
-use trefoil_mpc::Shared;
 
+use crate::cuts::Cut;
 use crate::inputs::Span;
 
 /// Large enough to be worth a read and a hash of its own.
@@ -23,7 +24,7 @@ const STRIPES_AT_ONCE: usize = 16;
 
 /// Where the outputs of one task lie.
 pub struct Stripes {
-    /// The bytes of one share of each output.
+    /// The bytes of each output.
     share_bytes: Vec<usize>,
     /// How many of them go in each stripe.
     piece_bytes: usize,
@@ -34,7 +35,7 @@ pub struct Stripes {
 impl Stripes {
     /// For outputs of so many bits.
     pub fn new(lens: &[usize]) -> Self {
-        let piece_bytes = (STRIPE_BYTES / (2 * lens.len()).max(1)).next_power_of_two().max(LEAST_PIECE_BYTES);
+        let piece_bytes = (STRIPE_BYTES / lens.len().max(1)).next_power_of_two().max(LEAST_PIECE_BYTES);
         let share_bytes = Vec::from_iter(lens.iter().map(|len| len.div_ceil(8)));
         // For each stripe, how many outputs end in it, and the bytes that they have there.
         let mut ending = vec![(0, 0); share_bytes.iter().max().unwrap_or(&0).div_ceil(piece_bytes)];
@@ -45,20 +46,20 @@ impl Stripes {
         let (mut going_on, mut starts) = (ending.iter().map(|(outputs, _)| outputs).sum::<usize>(), vec![0]);
         for (stripe, (outputs, bytes)) in ending.into_iter().enumerate() {
             going_on -= outputs;
-            starts.push(starts[stripe] + 2 * (going_on * piece_bytes + bytes));
+            starts.push(starts[stripe] + going_on * piece_bytes + bytes);
         }
         Self { share_bytes, piece_bytes, starts }
     }
 
     /// The stripes, in the order of the file.
-    pub fn write(&self, outputs: &[Shared]) -> Vec<Bytes> {
+    pub fn write(&self, outputs: &[&Plane]) -> Vec<Bytes> {
         let mut present = Vec::from_iter(0..outputs.len());
         let mut stripes =
             Vec::from_iter(self.starts.windows(2).map(|ends| Vec::with_capacity(ends[1] - ends[0])));
         for (group, first) in stripes.chunks_mut(STRIPES_AT_ONCE).zip((0..).step_by(STRIPES_AT_ONCE)) {
             self.narrow(&mut present, first);
-            for share in present.iter().flat_map(|&output| outputs[output].shares()) {
-                let pieces = share.as_bytes()[first * self.piece_bytes..].chunks(self.piece_bytes);
+            for &output in &present {
+                let pieces = outputs[output].as_bytes()[first * self.piece_bytes..].chunks(self.piece_bytes);
                 group.iter_mut().zip(pieces).for_each(|(stripe, piece)| stripe.extend_from_slice(piece));
             }
         }
@@ -75,7 +76,7 @@ impl Stripes {
     }
 
     /// Cuts `spans` out of the stripes that [`Stripes::holding`] named.
-    pub fn read(&self, stripes: &BTreeMap<usize, Bytes>, spans: &[Span]) -> Vec<Shared> {
+    pub fn read(&self, stripes: &BTreeMap<usize, Bytes>, spans: &[Span]) -> Vec<Cut> {
         let mut present = Vec::from_iter(0..self.share_bytes.len());
         let mut readers = vec![Vec::new(); present.len()];
         spans
@@ -83,7 +84,7 @@ impl Stripes {
             .enumerate()
             .for_each(|(number, span)| readers[span.plane].push((number, self.stripes_of(span))));
         let room = |span: &Span| Vec::with_capacity(self.stripes_of(span).len() * self.piece_bytes);
-        let mut shares = Vec::from_iter(spans.iter().map(|span| [room(span), room(span)]));
+        let mut shares = Vec::from_iter(spans.iter().map(room));
         // Each with what is left of it after the outputs so far.
         let mut stripes = Vec::from_iter(stripes.iter().map(|(&stripe, bytes)| (stripe, &bytes[..])));
         for group in stripes.chunks_mut(STRIPES_AT_ONCE) {
@@ -91,30 +92,26 @@ impl Stripes {
             for &output in &present {
                 for (stripe, rest) in group.iter_mut() {
                     let size = self.piece(output, *stripe).len();
-                    let pieces = rest.split_off(..2 * size).expect("the stripe is whole").split_at(size);
+                    let piece = rest.split_off(..size).expect("the stripe is whole");
                     for (number, _) in readers[output].iter().filter(|(_, wanted)| wanted.contains(stripe)) {
-                        shares[*number][0].extend_from_slice(pieces.0);
-                        shares[*number][1].extend_from_slice(pieces.1);
+                        shares[*number].extend_from_slice(piece);
                     }
                 }
             }
         }
-        let cut = |span: &Span, bytes: Vec<u8>| {
+        let cut = |(span, bytes): (&Span, Vec<u8>)| {
             let whole = Plane::from_bytes(8 * bytes.len(), &bytes).expect("any bytes are a plane");
-            whole.slice(span.start - 8 * self.piece_bytes * self.stripes_of(span).start, span.len)
+            let start = span.start % (8 * self.piece_bytes);
+            Cut::new(whole, start..start + span.len)
         };
-        spans
-            .iter()
-            .zip(shares)
-            .map(|(span, shares)| Shared::new(shares.map(|bytes| cut(span, bytes))))
-            .collect()
+        spans.iter().zip(shares).map(cut).collect()
     }
 
     fn stripes_of(&self, span: &Span) -> Range<usize> {
         span.start / (8 * self.piece_bytes)..(span.start + span.len).div_ceil(8 * self.piece_bytes)
     }
 
-    /// The bytes of a share of `output` that are in `stripe`.
+    /// The bytes of `output` that are in `stripe`.
     fn piece(&self, output: usize, stripe: usize) -> Range<usize> {
         let before = |stripe: usize| self.share_bytes[output].min(stripe * self.piece_bytes);
         before(stripe)..before(stripe + 1)
@@ -129,16 +126,16 @@ impl Stripes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::cuts::Joiner;
 
     #[test]
     fn a_span_is_read_from_its_own_stripes_alone() {
-        let lens: Vec<usize> = [0, 1, 1024, 5003, 9000, 40_000].into_iter().cycle().take(300).collect();
-        let output = |(number, &len): (usize, &usize)| {
-            Shared::new([3, 5].map(|seed| Plane::from_fn(len, |bit| (bit * bit / seed + number) % 7 < 3)))
-        };
-        let outputs: Vec<Shared> = lens.iter().enumerate().map(output).collect();
+        let lens: Vec<usize> = [0, 1, 1024, 5003, 9000, 40_000].into_iter().cycle().take(600).collect();
+        let output =
+            |(number, &len): (usize, &usize)| Plane::from_fn(len, |bit| (bit * bit / 3 + number) % 7 < 3);
+        let outputs: Vec<Plane> = lens.iter().enumerate().map(output).collect();
         let layout = Stripes::new(&lens);
-        let file = Bytes::from(layout.write(&outputs).concat());
+        let file = Bytes::from(layout.write(&Vec::from_iter(&outputs)).concat());
 
         for (places, stripes_read) in
             [((0, 9000), 9), ((1000, 30), 2), ((4096, 907), 1), ((0, 1), 1), ((15_000, 20_000), 21)]
@@ -152,7 +149,10 @@ mod tests {
             let stripes: BTreeMap<_, _> = layout.holding(&spans).into_iter().map(part).collect();
             assert_eq!(stripes.len(), stripes_read);
             for (span, read) in spans.iter().zip(layout.read(&stripes, &spans)) {
-                assert_eq!(read.shares(), outputs[span.plane].slice(span.start, span.len).shares());
+                assert_eq!(
+                    Joiner::default().join(vec![read]),
+                    outputs[span.plane].slice(span.start, span.len)
+                );
             }
         }
     }
@@ -161,12 +161,12 @@ mod tests {
     #[test]
     fn many_short_outputs_beside_a_long_one_are_soon_written_and_read() {
         let lens = Vec::from_iter(std::iter::repeat_n(1, 200_000).chain([1 << 26]));
-        let outputs = Vec::from_iter(lens.iter().map(|&len| Shared::public(Plane::filled(len, true))));
+        let outputs = Vec::from_iter(lens.iter().map(|&len| Plane::filled(len, true)));
         let (began, layout) = (std::time::Instant::now(), Stripes::new(&lens));
-        let stripes = BTreeMap::from_iter(layout.write(&outputs).into_iter().enumerate());
+        let stripes = BTreeMap::from_iter(layout.write(&Vec::from_iter(&outputs)).into_iter().enumerate());
         let spans = [Span { plane: 200_000, start: 0, len: 1 << 26 }];
         assert_eq!(layout.holding(&spans).len(), stripes.len());
-        assert_eq!(layout.read(&stripes, &spans)[0].shares(), outputs[200_000].shares());
+        assert_eq!(Joiner::default().join(layout.read(&stripes, &spans)), outputs[200_000]);
         assert!(began.elapsed().as_secs() < 20);
     }
 }

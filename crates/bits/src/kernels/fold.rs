@@ -3,7 +3,7 @@
 use super::grid::{EMPTY_ROW, ROW_LINES, Row};
 use super::{Lookahead, PAGE_LINES, Page, TILES};
 use crate::field::{Element, mul_lanes, reduce_lanes};
-use crate::simd::{ByteMap, Isa, Line, Vector, dispatch, each_of_eight, transpose_eight};
+use crate::simd::{ByteMap, Isa, Line, Vector, dispatch, each_of_eight, transpose_bits};
 
 /// Lines that hold the words of one tile, at eight positions to a byte.
 const TILE_LINES: usize = PAGE_LINES / TILES;
@@ -75,7 +75,7 @@ impl Fold {
                 for (b, line) in lines.iter_mut().enumerate() {
                     *line = V::load_part(&first[8 * k + b], part) ^ V::load_part(&second[8 * k + b], part);
                 }
-                transpose_eight::<V, 1>(&mut lines);
+                transpose_bits(&mut lines);
                 for (tile, line) in self.tiles.iter_mut().zip(lines) {
                     line.store_part(&mut tile[k], part);
                 }

@@ -6,10 +6,10 @@
 
 use super::Lookahead;
 use crate::field::{Element, dot_lanes, finish_dot};
-use crate::simd::{Isa, Line, Vector, dispatch};
+use crate::simd::{Isa, Line, Vector, dispatch, each_of_eight};
 
 /// Lines that are summed in registers before a point's sum in memory is touched.
-pub(super) const ROW_LINES: usize = 8;
+pub const ROW_LINES: usize = 8;
 /// The operands `u` and `v` at one point.
 pub type Row = [[Line; ROW_LINES]; 2];
 /// All zeros.
@@ -28,6 +28,50 @@ pub(super) trait Term {
 
     /// The factors that come from one part of line number `line` of both operands.
     fn factors<V: Vector>(&self, line: usize, part: usize, operands: [V; 2]) -> [V; 2];
+}
+
+/// The operands are field elements, and are the factors.
+pub(super) struct FieldProduct;
+
+impl Term for FieldProduct {
+    const NEEDS_CUBE: bool = true;
+
+    #[inline(always)]
+    fn paired_lines(&self) -> usize {
+        0
+    }
+
+    #[inline(always)]
+    fn factors<V: Vector>(&self, _: usize, _: usize, operands: [V; 2]) -> [V; 2] {
+        operands
+    }
+}
+
+/// The grid of two vectors of field elements, which are cut into a piece for each point of {0, 1}^m.
+pub struct ProductGrid(Grid, Lookahead);
+
+impl ProductGrid {
+    /// With `m` at least 3.
+    pub fn new(isa: Isa, vars: usize) -> ProductGrid {
+        ProductGrid(Grid::new(isa, vars), Lookahead::new(std::iter::empty()))
+    }
+
+    /// Adds the next lines of each piece of both vectors: [`ROW_LINES`] at most.
+    #[inline]
+    pub fn add<'a>(&mut self, pieces: impl ExactSizeIterator<Item = (&'a [Line], &'a [Line])>) {
+        assert_eq!(pieces.len(), self.0.cube.len());
+        dispatch!(self.0.isa, V => for (row, pieces) in self.0.cube.iter_mut().zip(pieces) {
+            for (operand, piece) in row.iter_mut().zip(<[_; 2]>::from(pieces)) {
+                each_of_eight!(line => operand[line] = V::load(piece.get(line).unwrap_or(&Line::ZERO)).line());
+            }
+        });
+        self.0.add_cube(&FieldProduct, &mut self.1);
+    }
+
+    /// The inner product of the two at each point of the grid.
+    pub fn finish(self) -> Vec<Element> {
+        self.0.finish()
+    }
 }
 
 pub(super) struct Grid {

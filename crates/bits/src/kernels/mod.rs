@@ -19,7 +19,7 @@ mod tests;
 pub use ahead::Lookahead;
 pub use first_round::FirstRound;
 pub use gate::{Product, add_to, gate_share};
-pub use grid::Row;
+pub use grid::{ProductGrid, ROW_LINES, Row};
 pub use second_round::{MASK_ROWS, SecondRound};
 
 use crate::simd::Line;

@@ -3,7 +3,7 @@
 use std::mem::take;
 
 use super::fold::{Fold, Weights, combine};
-use super::grid::{EMPTY_ROW, Grid, ROW_LINES, Row, Term};
+use super::grid::{EMPTY_ROW, FieldProduct, Grid, ROW_LINES, Row};
 use super::{Lookahead, Page, TILES};
 use crate::field::Element;
 use crate::simd::{Isa, Line, Vector, dispatch, each_of_eight};
@@ -26,22 +26,6 @@ pub struct SecondRound<Masks> {
     /// For each opening, the coefficients of a group's rows, and the row that each group came to.
     coefficients: [Vec<Element>; MASK_ROWS],
     openings: [Vec<Row>; MASK_ROWS],
-}
-
-struct FieldProduct;
-
-impl Term for FieldProduct {
-    const NEEDS_CUBE: bool = true;
-
-    #[inline(always)]
-    fn paired_lines(&self) -> usize {
-        0
-    }
-
-    #[inline(always)]
-    fn factors<V: Vector>(&self, _: usize, _: usize, operands: [V; 2]) -> [V; 2] {
-        operands
-    }
 }
 
 impl<Masks: FnMut(usize, &mut [Row])> SecondRound<Masks> {

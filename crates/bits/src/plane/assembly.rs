@@ -51,15 +51,6 @@ impl Assembly {
         }
     }
 
-    /// Adds whole lines, to whole lines.
-    #[inline(always)]
-    pub(crate) fn push_lines<'a, V: Vector>(&mut self, lines: impl Iterator<Item = &'a Line>) {
-        assert_eq!(self.partial_bytes, 0);
-        for line in lines {
-            self.push_line(V::load(line));
-        }
-    }
-
     /// The first `len` bits, as a plane. Just their whole lines must have been pushed.
     pub fn into_plane(self, len: usize) -> Plane {
         let Assembly { fence, mut lines, partial_bytes, .. } = self;
@@ -91,8 +82,9 @@ impl Assembly {
         })
     }
 
+    /// Adds a whole line, to whole lines.
     #[inline(always)]
-    fn push_line<V: Vector>(&mut self, line: V) {
+    pub(crate) fn push_line<V: Vector>(&mut self, line: V) {
         // SAFETY: nothing touches `lines` while `fence` lives, and both stay on this thread. Then one more is written.
         unsafe {
             line.stream(&mut self.lines.spare_capacity_mut()[0]);

@@ -20,6 +20,7 @@ use bytes::Bytes;
 pub use self::assembly::Assembly;
 pub use self::borrowed::Bits;
 pub use self::slab::{Room, Slab};
+use crate::Stream;
 use crate::kernels::PAGE_LINES;
 use crate::lines::{self, Output};
 use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
@@ -45,6 +46,8 @@ enum Memory {
     Apart(Arc<Vec<Line>>),
     /// Whole lines, at a line's alignment.
     Adopted(Arc<Bytes>),
+    /// The start of a key stream.
+    Drawn(Arc<(Vec<Line>, Stream)>),
 }
 
 impl Deref for Memory {
@@ -56,6 +59,7 @@ impl Deref for Memory {
             Memory::Own(lines) => lines,
             Memory::Apart(lines) => lines,
             Memory::Adopted(bytes) => cast_slice(bytes),
+            Memory::Drawn(drawn) => &drawn.0,
         }
     }
 }
@@ -150,6 +154,12 @@ impl Plane {
             return Some(Plane { memory: Memory::Adopted(Arc::new(bytes)), first: 0, len });
         }
         Plane::from_bytes(len, &bytes)
+    }
+
+    /// A new plane, with the `stream` that it is the start of. A short one is not worth a name.
+    pub(crate) fn named(self, stream: Stream) -> Plane {
+        let Memory::Apart(lines) = self.memory else { return self };
+        Plane { memory: Memory::Drawn(Arc::new((Arc::unwrap_or_clone(lines), stream))), ..self }
     }
 
     /// Lets `fill(first, lines)` write each page in turn: zeroed lines, of which the first is line
@@ -268,6 +278,11 @@ impl Plane {
     /// A copy of [`Plane::as_bytes`].
     pub fn to_bytes(&self) -> Vec<u8> {
         self.as_bytes().to_vec()
+    }
+
+    /// The key stream that it is known to be the start of. A party's workers hand that on, in place of the bits.
+    pub fn stream(&self) -> Option<&Stream> {
+        if let (Memory::Drawn(drawn), 0) = (&self.memory, self.first) { Some(&drawn.1) } else { None }
     }
 
     /// Bit `index`.

@@ -49,7 +49,7 @@ impl<'a> Bits<'a> {
     }
 
     /// The same for a range of each part.
-    pub(super) fn join<O: Output>(
+    pub fn join<O: Output>(
         out: O,
         mut parts: impl Iterator<Item = (Bits<'a>, Range<usize>, bool)>,
     ) -> O::Made {

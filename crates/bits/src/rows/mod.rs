@@ -5,9 +5,9 @@ mod order;
 mod vector;
 mod words;
 
-pub use self::moves::{advance, gather, scatter};
+pub use self::moves::{advance, gather, scatter, scatter_sums};
 pub use self::order::RandomOrder;
-pub use self::vector::{RowVector, fold_pieces};
+pub use self::vector::{RowVector, RowWeights, fold_pieces};
 
 /// The destination of a row that is dropped.
 pub const NOWHERE: u32 = u32::MAX;
@@ -17,7 +17,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::{Element, Isa, Line, Plane, Prg};
+    use crate::{Element, Isa, Plane, Prg};
 
     fn planes(count: u64, len: usize) -> Vec<Plane> {
         (0..count).map(|stream| Prg::new(&[1; 16]).plane(stream, len)).collect()
@@ -42,12 +42,17 @@ mod tests {
         #[test]
         fn scatters_bit_by_bit(count in prop_oneof![1..34u64, 1..140u64], len in 1..2700usize, destinations in destinations()) {
             let planes = planes(count, destinations.len());
+            let (masks, others) = (self::planes(count, len), Vec::from_iter(planes.iter().rev().cloned()));
+            let sums = Vec::from_iter(planes.iter().zip(&others).map(|(plane, other)| plane ^ other));
             let mut sources = vec![None; 2700];
             destinations.iter().enumerate().for_each(|(row, &to)| sources[to as usize] = Some(row));
             let expected = |plane: &Plane| Plane::from_fn(len, |i| sources[i].is_some_and(|row| plane.get(row)));
             let expected: Vec<Plane> = planes.iter().map(expected).collect();
             for isa in Isa::available() {
                 prop_assert_eq!(&isa.as_best(|| scatter(&Vec::from_iter(&planes), &destinations, len)), &expected);
+                let terms = [&Vec::from_iter(&others)[..], &Vec::from_iter(&sums)];
+                let masked = isa.as_best(|| scatter_sums(terms, &destinations, len, &Vec::from_iter(&masks)));
+                prop_assert!(masked.iter().zip(&masks).map(|(plane, mask)| plane ^ mask).eq(expected.iter().cloned()));
             }
         }
 
@@ -64,24 +69,40 @@ mod tests {
 
         #[test]
         fn sending_back_is_the_transpose_of_scattering(count in prop_oneof![1..34u64, 1..140u64], destinations in destinations()) {
-            let (planes, weights, rows) = (planes(count, destinations.len()), &[1 << 63, 77].map(Element), 2300);
+            let (planes, rows) = (planes(count, destinations.len()), 2300);
             let (planes, prg) = (&Vec::from_iter(&planes), &Prg::new(&[2; 16]));
             let destinations = Vec::from_iter(destinations.into_iter().map(|to| if to < 2300 { to } else { NOWHERE }));
             let scattered = scatter(planes, &destinations, rows);
-            let after = RowVector::Weighed { planes: &Vec::from_iter(&scattered), weights };
-            let (u, v) = (RowVector::SentBack { prg, destinations: &destinations }, RowVector::Weighed { planes, weights });
             for isa in Isa::available() {
-                let sum = RowVector::Random { prg, rows }.dots(isa, &[after])[0];
-                prop_assert_ne!(sum, Element::ZERO);
-                prop_assert_eq!(u.dots(isa, &[v, v]), [sum; 2]);
+                let weights = RowWeights::new(isa, prg, planes.len(), rows);
+                let (u, v, sum) = (weights.sent_back(&destinations), weights.weigh(planes), weights.claim(&Vec::from_iter(&scattered)));
+                let (grid, product) = u.grid(&v, Some(&v));
+                prop_assert!(sum != Element::ZERO && product == sum);
+                prop_assert_eq!([0, 1, 3, 4, 9, 10, 12, 13].map(|point| grid[point]).into_iter().sum::<Element>(), sum);
 
-                let (table, random) = (u.table(isa, v), prg.lines(9, 2));
-                prop_assert_eq!(table.iter().step_by(RowVector::PIECES + 1).copied().sum::<Element>(), sum);
-                let (alpha, beta) = bytemuck::cast_slice::<Line, Element>(&random).split_at(RowVector::PIECES);
-                let folded_rows: Vec<Element> = table.chunks(RowVector::PIECES).map(|row| Element::dot(row, beta)).collect();
-                let folded = Element::dot_lines(isa, &u.fold(isa, alpha), &v.fold(isa, beta));
-                prop_assert_eq!(folded, Element::dot(alpha, &folded_rows));
+                // The point (inf, 1, inf) has the sum of the pieces 2, 3, 6 and 7.
+                let (pieces, lines) = ([0, 0, 1, 1, 0, 0, 1, 1].map(Element), RowVector::piece_lines(destinations.len()));
+                prop_assert_eq!(Element::dot_lines(isa, &u.fold(&pieces, lines), &v.fold(&pieces, lines)), grid[23]);
             }
+        }
+    }
+
+    /// Two equal errors would cancel if their places had one weight.
+    #[test]
+    fn each_bit_of_each_row_has_a_weight_of_its_own() {
+        for count in [8, 9, 32, 66] {
+            let (rows, zeros) = (600, Plane::zeros(600));
+            let weights = RowWeights::new(Isa::best(), &Prg::new(&[3; 16]), count, rows);
+            let of_bit = |(plane, row): (usize, usize)| {
+                let (mut planes, error) = (vec![&zeros; count], Plane::from_fn(rows, |at| at == row));
+                planes[plane] = &error;
+                weights.claim(&planes).0
+            };
+            let bits = (0..count).flat_map(|plane| (0..rows).map(move |row| (plane, row)));
+            assert_eq!(
+                std::collections::HashSet::<u64>::from_iter(bits.map(of_bit).chain([0])).len(),
+                count * rows + 1
+            );
         }
     }
 

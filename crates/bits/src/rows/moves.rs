@@ -6,7 +6,7 @@ use super::words::{
     MAX_PLANES, STRIP_BLOCKS, bits, first_places, for_each_row, lines_of, narrowest, read_words, word_of,
     write_planes,
 };
-use crate::simd::{Isa, Line, dispatch, prefetch};
+use crate::simd::{Isa, Line, Vector, dispatch, prefetch};
 use crate::{Assembly, Plane};
 
 /// A longer table is unlikely to be in the cache, and is asked for ahead of its use.
@@ -27,12 +27,12 @@ fn gather_words<W: Pod>(planes: &[&[Line]], len: usize, places: &[u32], offset: 
     dispatch!(Isa::best(), V => {
         for first in (0..blocks).step_by(STRIP_BLOCKS) {
             table.resize(blocks.min(first + STRIP_BLOCKS) * bits::<W>(), Line::ZERO);
-            read_words::<V, W>(planes, first, &mut table[first * bits::<W>()..]);
+            read_words::<V, W, W, 1>([planes], first, &mut table[first * bits::<W>()..]);
         }
         // The row after the last is there, and is zero.
         table.resize((blocks + 1) * bits::<W>(), Line::ZERO);
         let words = cast_slice::<Line, W>(&table);
-        write_planes::<V, W>(planes.len(), places.len(), #[inline(always)] |number, block| {
+        write_planes::<V, W>(planes.len(), places.len(), &[], #[inline(always)] |number, block| {
             let block = &mut cast_slice_mut::<Line, W>(block)[..Line::BITS];
             let places = &places[number * Line::BITS..];
             for_each_place(words.as_ptr(), len, places, offset, |own, place| block[own] = words[place]);
@@ -43,12 +43,36 @@ fn gather_words<W: Pod>(planes: &[&[Line]], len: usize, places: &[u32], offset: 
 /// Bit `i` of each old plane becomes bit `destinations[i]` of a new one of `len` bits, or is dropped if that is past
 /// the end. No two rows may have one destination. The other bits are zero.
 pub fn scatter(planes: &[&Plane], destinations: &[u32], len: usize) -> Vec<Plane> {
-    assert!(planes.iter().all(|plane| plane.len() == destinations.len()));
-    let scattered = |group: &[_]| narrowest!(group.len(), W => scatter_words::<W>(group, destinations, len));
-    lines_of(planes).chunks(MAX_PLANES).flat_map(scattered).collect()
+    scatter_sums([planes], destinations, len, &[])
 }
 
-fn scatter_words<W: Pod>(planes: &[&[Line]], destinations: &[u32], len: usize) -> Vec<Plane> {
+/// The same for planes that are each the XOR of their `terms`. It adds the `masks` to the new ones, if there are any.
+pub fn scatter_sums<const TERMS: usize>(
+    terms: [&[&Plane]; TERMS],
+    destinations: &[u32],
+    len: usize,
+    masks: &[&Plane],
+) -> Vec<Plane> {
+    let count = terms[0].len();
+    assert!(
+        terms.iter().all(|it| it.len() == count && it.iter().all(|plane| plane.len() == destinations.len()))
+    );
+    assert!(masks.is_empty() || masks.len() == count && masks[0].len() == len);
+    let (terms, masks) = (terms.map(lines_of), lines_of(masks));
+    let scattered = |first: usize| {
+        let group = first..count.min(first + MAX_PLANES);
+        let (terms, masks) = (terms.each_ref().map(|it| &it[group.clone()]), masks.get(group.clone()));
+        narrowest!(group.len(), W => scatter_words::<W, TERMS>(terms, destinations, len, masks.unwrap_or_default()))
+    };
+    (0..count).step_by(MAX_PLANES).flat_map(scattered).collect()
+}
+
+fn scatter_words<W: Pod, const TERMS: usize>(
+    terms: [&[&[Line]]; TERMS],
+    destinations: &[u32],
+    len: usize,
+    masks: &[&[Line]],
+) -> Vec<Plane> {
     let blocks = destinations.len().div_ceil(Line::BITS);
     // The row after the last takes those that are dropped.
     let mut table = vec![Line::ZERO; (len / Line::BITS + 1) * bits::<W>()];
@@ -57,13 +81,13 @@ fn scatter_words<W: Pod>(planes: &[&[Line]], destinations: &[u32], len: usize) -
         let words = cast_slice_mut::<Line, W>(&mut table);
         for first in (0..blocks).step_by(STRIP_BLOCKS) {
             let strip = &mut strip[..STRIP_BLOCKS.min(blocks - first) * bits::<W>()];
-            read_words::<V, W>(planes, first, strip);
+            read_words::<V, W, W, TERMS>(terms, first, strip);
             for (block, number) in cast_slice::<Line, W>(strip).chunks_exact(Line::BITS).zip(first..) {
                 let places = &destinations[number * Line::BITS..];
                 for_each_place(words.as_ptr(), len, places, 0, |own, place| words[place] = block[own]);
             }
         }
-        write_planes::<V, W>(planes.len(), len, #[inline(always)] |number, block| {
+        write_planes::<V, W>(terms[0].len(), len, masks, #[inline(always)] |number, block| {
             block.copy_from_slice(&table[number * bits::<W>()..][..bits::<W>()]);
         })
     })
@@ -115,7 +139,7 @@ pub fn advance(list: &Plane, bits: &[&Plane], by: u32) -> Plane {
                 *place += if mask & lane != 0 { step } else { 0 };
             }
         }
-        advanced.push_lines::<V>([&bytemuck::cast(places)].into_iter());
+        advanced.push_line(V::load(&bytemuck::cast(places)));
     });
     advanced.into_plane(list.len())
 }

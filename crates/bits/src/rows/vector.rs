@@ -2,128 +2,159 @@
 //!
 //! They are never stored whole. Each pass makes them again, a few blocks at a time, in the cache.
 
-use bytemuck::cast;
+use bytemuck::cast_slice;
 
-use super::words::{MAX_PLANES, STRIP_BLOCKS, bits, first_places, lines_of, narrowest, read_words};
-use crate::field::{dot_lanes, finish_dot, mul_lanes, reduce_lanes};
+use super::words::{MAX_PLANES, STRIP_BLOCKS, bits, first_places, lines_of, narrowest, read_words, word_of};
+use crate::field::{mul_lanes, reduce_lanes};
+use crate::kernels::{ProductGrid, ROW_LINES};
 use crate::simd::{Isa, Line, Vector, dispatch, each_of_eight};
 use crate::{Element, Plane, Prg};
 
-/// The elements of 512 rows. Row `i` is in lane `i / 64` of line `i % 64`.
+/// The elements of 512 rows, in the order of their words.
 type Block = [Line; 64];
-/// A row's random element is half of a block of its key's stream 0. This bit of its number says which half, and
-/// the other bits which block.
-const HALF_BIT: u32 = 6;
 
-/// A field element for each row, in an order of its own, and then some up to a multiple of 512.
-#[derive(Clone, Copy)]
-pub enum RowVector<'a> {
-    /// For each row, its word of the first 64 planes, plus each further word times its own weight. Past the rows it is zero.
-    Weighed {
-        /// One or more, of equal length.
-        planes: &'a [&'a Plane],
-        /// One for each 64 planes after the first.
-        weights: &'a [Element],
-    },
-    /// The random vector of a key.
-    Random {
-        /// The key.
-        prg: &'a Prg,
-        /// The vector's length.
-        rows: usize,
-    },
-    /// The transpose of [`scatter`](crate::scatter), applied to a random vector: each row has the element of its
-    /// destination, or zero if that is [`NOWHERE`](crate::NOWHERE).
-    SentBack {
-        /// The random vector's key.
-        prg: &'a Prg,
-        /// One for each row of this vector.
-        destinations: &'a [u32],
-    },
+/// The random choices that turn a move's planes into one number.
+///
+/// A row's *element* is its word of the first 64 planes, plus each further word times its own weight. The rows after the
+/// move have the random vector `r`: the weight of a row's block, times that of its place in the block.
+pub struct RowWeights {
+    isa: Isa,
+    /// One for each 64 planes after the first.
+    of_words: Vec<Element>,
+    /// They are followed by zeros, up to a power of two. So the last one is the weight of [`NOWHERE`](crate::NOWHERE).
+    of_blocks: Vec<Element>,
+    /// One for each 64 bits of a block's words. Narrow words that share one are told apart by their powers of X.
+    of_lanes: Vec<Line>,
+    /// What that comes to for each row of a block.
+    of_places: [Element; Line::BITS],
+}
+
+impl RowWeights {
+    /// For so many `planes`, which have so many `rows` after the move.
+    pub fn new(isa: Isa, prg: &Prg, planes: usize, rows: usize) -> RowWeights {
+        let blocks = rows.div_ceil(Line::BITS);
+        let mut of_blocks = prg.elements(0, blocks);
+        of_blocks.resize((blocks + 1).next_power_of_two(), Element::ZERO);
+        let (of_lanes, of_places) = narrowest!(planes, W => {
+            let of_lanes = prg.lines(2, bits::<W>());
+            let of_places = of_places::<W>(isa, &of_lanes);
+            (of_lanes, of_places)
+        });
+        RowWeights { isa, of_words: prg.elements(1, planes / MAX_PLANES), of_blocks, of_lanes, of_places }
+    }
+
+    /// The elements of some planes. Past their rows they are zero.
+    pub fn weigh<'a>(&'a self, planes: &'a [&'a Plane]) -> RowVector<'a> {
+        assert_eq!(self.of_words.len(), planes.len() / MAX_PLANES);
+        RowVector { weights: self, rows: planes[0].len(), source: Source::Planes(lines_of(planes)) }
+    }
+
+    /// The transpose of [`scatter`](crate::scatter), applied to `r`: each row has the weight of its destination.
+    pub fn sent_back<'a>(&'a self, destinations: &'a [u32]) -> RowVector<'a> {
+        RowVector { weights: self, rows: destinations.len(), source: Source::Destinations(destinations) }
+    }
+
+    /// The inner product of `r` and the elements of some planes.
+    pub fn claim(&self, planes: &[&Plane]) -> Element {
+        let (vector, lines) = (self.weigh(planes), lines_of(planes));
+        let (mut strip, mut sums) = (Strip::new(), Vec::with_capacity(self.of_blocks.len()));
+        for (first, blocks) in vector.strips() {
+            let words = if planes.len() > MAX_PLANES {
+                strip.read(&vector, first, blocks).as_flattened()
+            } else {
+                let words = &mut strip.0.as_flattened_mut()[..blocks * self.of_lanes.len()];
+                narrowest!(planes.len(), W => dispatch!(self.isa, V => read_words::<V, W, W, 1>([&lines], first, words)));
+                words
+            };
+            let sum = |block| Element::dot_lines(self.isa, block, &self.of_lanes);
+            sums.extend(words.chunks(self.of_lanes.len()).map(sum));
+        }
+        Element::dot(&sums, &self.of_blocks[..sums.len()])
+    }
+}
+
+fn of_places<W>(isa: Isa, of_lanes: &[Line]) -> [Element; Line::BITS] {
+    let mut shifted: Block = [Line::ZERO; 64];
+    dispatch!(isa, V => for (at, line) in shifted.iter_mut().enumerate() {
+        let power = at / bits::<W>() * bits::<W>();
+        *line = mul_lanes(V::load(&of_lanes[at - power]), V::splat(1 << power)).line();
+    });
+    let (shifted, in_lane) = (cast_slice::<Line, Element>(&shifted), 64 / bits::<W>());
+    std::array::from_fn(|row| {
+        let word = word_of::<W>(row as u32) as usize;
+        shifted[word % in_lane * 8 * bits::<W>() + word / in_lane]
+    })
+}
+
+/// A field element for each row, in an order of its own, and then zeros up to a multiple of 512.
+pub struct RowVector<'a> {
+    weights: &'a RowWeights,
+    rows: usize,
+    source: Source<'a>,
+}
+
+enum Source<'a> {
+    Planes(Vec<&'a [Line]>),
+    Destinations(&'a [u32]),
 }
 
 impl RowVector<'_> {
-    /// A vector is dealt, a line at a time, into so many pieces.
-    pub const PIECES: usize = 8;
+    /// So many variables number the pieces that a vector is dealt into, a few lines at a time.
+    pub const VARS: usize = 3;
 
     /// The lines of a piece of a vector for so many rows.
     pub fn piece_lines(rows: usize) -> usize {
-        rows.div_ceil(Line::BITS) * size_of::<Block>() / size_of::<Line>() / RowVector::PIECES
+        rows.div_ceil(Line::BITS) * ROW_LINES
     }
 
-    /// The inner product with each of `others`.
-    pub fn dots(self, isa: Isa, others: &[RowVector<'_>]) -> Vec<Element> {
-        assert!(others.iter().all(|other| other.rows() == self.rows()));
-        let mut sums = Vec::from_iter(others.iter().map(|&other| (Reader::new(other), Element::ZERO)));
-        let mut own = Reader::new(self);
+    /// The [grid](ProductGrid) of its pieces and those of `other`; and its inner product with a `third`, if there is one.
+    pub fn grid(&self, other: &RowVector<'_>, third: Option<&RowVector<'_>>) -> (Vec<Element>, Element) {
+        assert!(third.into_iter().chain([other]).all(|it| it.rows == self.rows));
+        let (isa, mut own, mut others) = (self.weights.isa, Strip::new(), Strip::new());
+        let (mut grid, mut product) = (ProductGrid::new(isa, RowVector::VARS), Element::ZERO);
         for (first, blocks) in self.strips() {
-            let u = own.read(isa, first, blocks);
-            for (other, sum) in &mut sums {
-                *sum = *sum + Element::dot_lines(isa, u, other.read(isa, first, blocks));
+            let own = own.read(self, first, blocks);
+            for (u, v) in own.iter().zip(others.read(other, first, blocks)) {
+                grid.add(u.chunks(ROW_LINES).zip(v.chunks(ROW_LINES)));
+            }
+            if let Some(third) = third {
+                let third = others.read(third, first, blocks);
+                product = product + Element::dot_lines(isa, own.as_flattened(), third.as_flattened());
             }
         }
-        sums.into_iter().map(|(_, sum)| sum).collect()
+        (grid.finish(), product)
     }
 
-    /// Entry `i * PIECES + j` is the inner product of piece `i` with piece `j` of `other`.
-    pub fn table(self, isa: Isa, other: RowVector<'_>) -> Vec<Element> {
-        const PIECES: usize = RowVector::PIECES;
-        let mut table = [[Line::ZERO; PIECES]; PIECES];
-        assert_eq!(self.rows(), other.rows());
-        let mut readers = [self, other].map(Reader::new);
+    /// The sum of the pieces, each times its coefficient; and then zeros, up to so many `lines`.
+    pub fn fold(&self, coefficients: &[Element], lines: usize) -> Vec<Line> {
+        let coefficients: &[_; 1 << RowVector::VARS] = coefficients.try_into().expect("each piece has one");
+        let (mut folded, mut strip) = (Vec::with_capacity(lines), Strip::new());
         for (first, blocks) in self.strips() {
-            let [u, v] = readers.each_mut().map(|reader| reader.read(isa, first, blocks));
-            dispatch!(isa, V => for (i, entries) in table.iter_mut().enumerate() {
-                let mut sums = [V::splat(0); PIECES];
-                for (u, v) in u.as_chunks::<PIECES>().0.iter().zip(v.as_chunks::<PIECES>().0) {
-                    for j in 0..PIECES {
-                        sums[j] = sums[j] ^ dot_lanes(V::load(&u[i]), V::load(&v[j]));
-                    }
-                }
-                for j in 0..PIECES {
-                    entries[j] = (V::load(&entries[j]) ^ sums[j]).line();
+            let blocks = strip.read(self, first, blocks);
+            dispatch!(self.weights.isa, V => for block in blocks {
+                for line in 0..ROW_LINES {
+                    folded.push(combine::<V>(block.as_chunks::<ROW_LINES>().0.iter().map(|piece| &piece[line]), coefficients));
                 }
             })
         }
-        table.as_flattened().iter().map(finish_dot).collect()
-    }
-
-    /// The sum of the pieces, each times its coefficient.
-    pub fn fold(self, isa: Isa, coefficients: &[Element]) -> Vec<Line> {
-        assert_eq!(coefficients.len(), RowVector::PIECES);
-        let mut folded = Vec::with_capacity(RowVector::piece_lines(self.rows()));
-        let mut reader = Reader::new(self);
-        for (first, blocks) in self.strips() {
-            let lines = reader.read(isa, first, blocks);
-            dispatch!(isa, V => for lines in lines.as_chunks::<{ RowVector::PIECES }>().0 {
-                folded.push(combine::<V>(lines.iter(), coefficients));
-            })
-        }
+        assert!(folded.len() <= lines);
+        folded.resize(lines, Line::ZERO);
         folded
     }
 
     /// The first block of each strip, and how many it has.
-    fn strips(self) -> impl Iterator<Item = (usize, usize)> {
-        let blocks = self.rows().div_ceil(Line::BITS);
+    fn strips(&self) -> impl Iterator<Item = (usize, usize)> {
+        let blocks = self.rows.div_ceil(Line::BITS);
         (0..blocks).step_by(STRIP_BLOCKS).map(move |first| (first, STRIP_BLOCKS.min(blocks - first)))
-    }
-
-    fn rows(self) -> usize {
-        match self {
-            RowVector::Weighed { planes, .. } => planes[0].len(),
-            RowVector::Random { rows, .. } => rows,
-            RowVector::SentBack { destinations, .. } => destinations.len(),
-        }
     }
 }
 
-/// The sum of equally long consecutive pieces of `lines`, each times its coefficient.
-pub fn fold_pieces(isa: Isa, lines: &[Line], coefficients: &[Element]) -> Vec<Line> {
-    assert!(lines.len().is_multiple_of(coefficients.len()));
-    let mut folded = vec![Line::ZERO; lines.len() / coefficients.len()];
-    let piece_lines = folded.len();
+/// The sum of equally long `pieces`, each times its coefficient.
+pub fn fold_pieces(isa: Isa, pieces: &[&[Line]], coefficients: &[Element]) -> Vec<Line> {
+    assert!(pieces.len() == coefficients.len() && pieces.iter().all(|piece| piece.len() == pieces[0].len()));
+    let mut folded = vec![Line::ZERO; pieces[0].len()];
     dispatch!(isa, V => for (index, line) in folded.iter_mut().enumerate() {
-        *line = combine::<V>(lines[index..].iter().step_by(piece_lines), coefficients);
+        *line = combine::<V>(pieces.iter().map(|piece| &piece[index]), coefficients);
     });
     folded
 }
@@ -138,121 +169,56 @@ fn combine<'a, V: Vector>(lines: impl Iterator<Item = &'a Line>, coefficients: &
     reduce_lanes(sums).line()
 }
 
-/// Makes the strips of one vector.
-struct Reader<'a> {
-    vector: RowVector<'a>,
-    planes: Vec<&'a [Line]>,
-    /// Room for a strip, and for what it is made from.
-    strips: Vec<Block>,
-}
+/// Room for a strip of a vector, and for what it is made from.
+struct Strip(Vec<Block>);
 
-impl<'a> Reader<'a> {
-    fn new(vector: RowVector<'a>) -> Reader<'a> {
-        let planes =
-            if let RowVector::Weighed { planes, .. } = vector { lines_of(planes) } else { Vec::new() };
-        Reader { vector, planes, strips: vec![[Line::ZERO; 64]; 2 * STRIP_BLOCKS] }
+impl Strip {
+    fn new() -> Strip {
+        Strip(vec![[Line::ZERO; 64]; 2 * STRIP_BLOCKS])
     }
 
     /// So many blocks, from number `first` on.
-    fn read(&mut self, isa: Isa, first: usize, blocks: usize) -> &[Line] {
-        let (strip, spare) = self.strips.split_at_mut(blocks);
-        let spare = spare.as_flattened_mut();
-        match self.vector {
-            RowVector::Weighed { weights, .. } => {
-                assert!(weights.len() + 1 >= self.planes.len().div_ceil(MAX_PLANES));
-                for (number, group) in self.planes.chunks(MAX_PLANES).enumerate() {
-                    let weight = number.checked_sub(1).map(|number| weights[number]);
-                    narrowest!(group.len(), W => weigh::<W>(isa, group, weight, first, strip, spare));
+    fn read(&mut self, vector: &RowVector<'_>, first: usize, blocks: usize) -> &[Block] {
+        let ((strip, spare), weights) = (self.0.split_at_mut(blocks), vector.weights);
+        match &vector.source {
+            Source::Planes(planes) => {
+                let (strip, spare) = (strip.as_flattened_mut(), spare[..blocks].as_flattened_mut());
+                for (number, group) in planes.chunks(MAX_PLANES).enumerate() {
+                    let words = if number == 0 { &mut *strip } else { &mut *spare };
+                    narrowest!(group.len(), W => dispatch!(weights.isa, V => read_words::<V, W, u64, 1>([group], first, words)));
+                    if let Some(Element(weight)) =
+                        number.checked_sub(1).map(|number| weights.of_words[number])
+                    {
+                        dispatch!(weights.isa, V => for (sum, words) in strip.iter_mut().zip(&*spare) {
+                            *sum = (V::load(sum) ^ mul_lanes(V::load(words), V::splat(weight))).line();
+                        })
+                    }
                 }
             }
-            RowVector::Random { prg, .. } => random(isa, prg, first, strip),
-            RowVector::SentBack { prg, destinations } => {
+            Source::Destinations(destinations) => {
                 for (block, number) in strip.iter_mut().zip(first..) {
-                    send_back(isa, prg, &destinations[number * Line::BITS..], block, spare);
+                    send_back(weights, &destinations[number * Line::BITS..], block);
                 }
             }
         }
-        strip.as_flattened()
+        strip
     }
 }
 
-/// Writes the words of `planes` into `strip`, or adds them to it times a `weight`.
-fn weigh<W>(
-    isa: Isa,
-    planes: &[&[Line]],
-    weight: Option<Element>,
-    first: usize,
-    strip: &mut [Block],
-    spare: &mut [Line],
-) {
-    dispatch!(isa, V => {
-        let words = &mut spare[..strip.len() * bits::<W>()];
-        match weight {
-            None if size_of::<W>() == size_of::<Element>() => read_words::<V, W>(planes, first, strip.as_flattened_mut()),
-            None => {
-                read_words::<V, W>(planes, first, words);
-                widen::<V, W>(words, strip, #[inline(always)] |element, word| *element = word.line());
-            }
-            Some(weight) => {
-                read_words::<V, W>(planes, first, words);
-                widen::<V, W>(words, strip, #[inline(always)] |element, word| {
-                    *element = (V::load(element) ^ mul_lanes(word, V::splat(weight.0))).line();
-                });
-            }
-        }
-    })
-}
-
-/// Shows `visit` each line of `strip`, with the `words` of its rows as elements.
-#[inline(always)]
-fn widen<V: Vector, W>(words: &[Line], strip: &mut [Block], mut visit: impl FnMut(&mut Line, V)) {
-    let mask = V::splat(u64::MAX >> (64 - bits::<W>()));
-    for (block, words) in strip.iter_mut().zip(words.chunks_exact(bits::<W>())) {
-        for (line, words) in words.iter().enumerate() {
-            each_of_eight!(k => if k * bits::<W>() < 64 {
-                visit(&mut block[k * bits::<W>() + line], V::load(words).shr((k * bits::<W>()) as u32) & mask);
+/// For the first block of `destinations`, their weights.
+fn send_back(weights: &RowWeights, destinations: &[u32], block: &mut Block) {
+    dispatch!(weights.isa, V => {
+        let (mut padded, last) = (None, weights.of_blocks.len() - 1);
+        let (of_blocks, of_places) = (&weights.of_blocks[..=last], &weights.of_places);
+        let destinations = first_places::<{ Line::BITS }>(destinations, &mut padded);
+        for (number, line) in block.iter_mut().enumerate() {
+            let (mut one, mut other) = (Line::ZERO, Line::ZERO);
+            each_of_eight!(lane => {
+                // The inverse of `word_of`.
+                let to = destinations[number / 8 + number % 8 * 16 + lane / 2 * 128 + lane % 2 * 8] as usize;
+                (one.0[lane], other.0[lane]) = (of_blocks[(to / Line::BITS) & last].0, of_places[to % Line::BITS].0);
             });
-        }
-    }
-}
-
-/// The blocks of the random vector, from number `first` on.
-fn random(isa: Isa, prg: &Prg, first: usize, strip: &mut [Block]) {
-    dispatch!(isa, V => {
-        let (rows, counters) = (V::load(&Line([0, 0, 128, 0, 256, 0, 384, 0])), V::load(&cast([[!0u64, 0]; 4])));
-        for (block, number) in strip.iter_mut().zip(first..) {
-            for (line, row) in block.iter_mut().zip(number * Line::BITS..) {
-                *line = (rows ^ (V::splat(row as u64) & counters)).line();
-            }
-        }
-    });
-    prg.encrypt(strip.as_flattened_mut());
-}
-
-/// For the first block of `destinations`, their elements of the random vector.
-fn send_back(isa: Isa, prg: &Prg, destinations: &[u32], block: &mut Block, spare: &mut [Line]) {
-    let mut padded = None;
-    let destinations = first_places::<{ Line::BITS }>(destinations, &mut padded);
-    let (fours, counters) = (destinations.as_chunks::<4>().0, &mut spare.as_chunks_mut::<2>().0[..64]);
-    dispatch!(isa, V => {
-        let zero = V::splat(0);
-        for (at, (lines, counters)) in block.chunks_exact_mut(4).zip(counters.chunks_exact_mut(4)).enumerate() {
-            // Four rows of each even lane, and of each odd one.
-            let even = V::load(&cast([fours[at], fours[at + 32], fours[at + 64], fours[at + 96]]));
-            let odd = V::load(&cast([fours[at + 16], fours[at + 48], fours[at + 80], fours[at + 112]]));
-            let [low, high] = even.interleave::<4>(odd);
-            let ([a, b], [c, d]) = (low.interleave::<4>(zero), high.interleave::<4>(zero));
-            for (k, places) in [a, b, c, d].into_iter().enumerate() {
-                let [even, odd] = (places & V::splat(!(1 << HALF_BIT))).interleave::<8>(zero);
-                (lines[k], counters[k]) = (places.line(), [even.line(), odd.line()]);
-            }
-        }
-        prg.encrypt(counters.as_flattened_mut());
-        for (line, [even, odd]) in block.iter_mut().zip(&*counters) {
-            let ([low, high], places) = (V::load(even).interleave::<8>(V::load(odd)), V::load(line));
-            let is_high = zero.flip_lanes(places.shl(63 - HALF_BIT).top_bits());
-            let is_kept = V::splat(!0).flip_lanes(places.shl(32).top_bits());
-            *line = (is_high.select(high, low) & is_kept).line();
+            *line = mul_lanes(V::load(&one), V::load(&other)).line();
         }
     })
 }

@@ -1,18 +1,21 @@
 //! Turning planes into one word for each row, and back.
 //!
 //! A word has 8, 16, 32 or 64 bits, so that a table of narrow rows stays in the cache. A *block* is the words of 512 rows,
-//! in as many lines as a word has bits. The lanes of those lines are transposed side by side, which gives the order of [`word_of`].
+//! in as many lines as a word has bits. Each eight planes are transposed into a byte for each row, and those bytes are
+//! interleaved. That gives the order of [`word_of`].
 
 use bytemuck::Pod;
 
 use super::NOWHERE;
-use crate::simd::{Line, Vector, each_of_eight, prefetch, transpose_eight, transpose_runs};
+use crate::simd::{Line, Vector, each_of_eight, prefetch, transpose_bits};
 use crate::{Assembly, Plane};
 
 /// Each plane is read and written a *strip* of so many lines at a time, since many planes can begin in one set of the cache.
 pub const STRIP_BLOCKS: usize = 4;
 /// The most planes that a word holds.
 pub const MAX_PLANES: usize = 64;
+
+static ZEROS: [Line; STRIP_BLOCKS] = [Line::ZERO; STRIP_BLOCKS];
 
 /// `narrowest!(planes, W => expression)` evaluates the expression with `W` as the narrowest word for so many planes.
 macro_rules! narrowest {
@@ -38,17 +41,19 @@ pub const fn bits<W>() -> usize {
 
 /// Where a row's word lies, among the words of all blocks.
 #[inline(always)]
-pub fn word_of<W>(row: u32) -> u32 {
-    let bits = bits::<W>() as u32;
-    row & !511 | (row % bits * (512 / bits)) | (row % 512 / bits)
+pub const fn word_of<W>(row: u32) -> u32 {
+    // So many words lie side by side, in a quarter of a line.
+    let run = 16 / size_of::<W>() as u32;
+    let (bit, byte, quarter) = (row % 8, row / 8 % 16, row / 128 % 4);
+    row & !511 | (64 * bit) | (byte / run * 4 * run) | (quarter * run) | (byte % run)
 }
 
 /// Calls `visit(row, word)` for the rows of a block in turn, with the place of each one's word.
 #[inline(always)]
 pub fn for_each_row<W>(mut visit: impl FnMut(usize, usize)) {
     for first in (0..Line::BITS).step_by(8) {
-        let word = word_of::<W>(first as u32) as usize;
-        each_of_eight!(k => visit(first + k, word + k * (Line::BITS / bits::<W>())));
+        let word = word_of::<W>(first as u32) as usize % 64;
+        each_of_eight!(k => visit(first + k, word + 64 * k));
     }
 }
 
@@ -72,73 +77,100 @@ pub fn lines_of<'a>(planes: &[&'a Plane]) -> Vec<&'a [Line]> {
     planes.iter().map(|plane| plane.lines()).collect()
 }
 
-/// Writes the blocks of some `planes` into `strip`, from number `first` on.
+/// So many lines of one of the `planes`, from number `first` on; or zeros, if there is no such plane.
 #[inline(always)]
-pub fn read_words<V: Vector, W>(planes: &[&[Line]], first: usize, strip: &mut [Line]) {
-    static ZEROS: [Line; STRIP_BLOCKS] = [Line::ZERO; STRIP_BLOCKS];
-    let blocks = strip.len() / bits::<W>();
-    for group in (0..bits::<W>()).step_by(8) {
-        let mut sources = [&ZEROS[..blocks]; 8];
-        for (source, plane) in sources.iter_mut().zip(planes.get(group..).unwrap_or_default()) {
-            *source = &plane[first..first + blocks];
-            // No processor follows 64 streams by itself.
-            (0..STRIP_BLOCKS).for_each(|line| prefetch(source.as_ptr().wrapping_add(STRIP_BLOCKS + line)));
+fn strip_of<'a>(planes: &[&'a [Line]], plane: usize, first: usize, blocks: usize) -> &'a [Line] {
+    let Some(plane) = planes.get(plane) else { return &ZEROS[..blocks] };
+    // No processor follows 64 streams by itself.
+    (0..STRIP_BLOCKS).for_each(|line| prefetch(plane.as_ptr().wrapping_add(first + STRIP_BLOCKS + line)));
+    &plane[first..first + blocks]
+}
+
+/// Writes the blocks of some planes into `strip`, from number `first` on. Each plane is the XOR of its `terms`. They fit
+/// in a word `W`, and are written as words `Wide`.
+#[inline(always)]
+pub fn read_words<V: Vector, W, Wide, const TERMS: usize>(
+    terms: [&[&[Line]]; TERMS],
+    first: usize,
+    strip: &mut [Line],
+) {
+    let (blocks, bytes) = (strip.len() / bits::<Wide>(), size_of::<Wide>());
+    for group in 0..size_of::<W>() {
+        let mut sources = [[&ZEROS[..blocks]; 8]; TERMS];
+        for (sources, planes) in sources.iter_mut().zip(terms) {
+            each_of_eight!(k => sources[k] = strip_of(planes, 8 * group + k, first, blocks));
         }
-        for (number, block) in strip.chunks_exact_mut(bits::<W>()).enumerate() {
+        for (number, block) in strip.chunks_exact_mut(bits::<Wide>()).enumerate() {
             for part in 0..V::PARTS {
                 let mut lines = [V::splat(0); 8];
-                each_of_eight!(k => lines[k] = V::load_part(&sources[k][number], part));
-                transpose_eight::<V, 1>(&mut lines);
-                each_of_eight!(k => lines[k].store_part(&mut block[group + k], part));
+                for sources in &sources {
+                    each_of_eight!(k => lines[k] = lines[k] ^ V::load_part(&sources[k][number], part));
+                }
+                transpose_bits(&mut lines);
+                each_of_eight!(k => lines[k].store_part(&mut block[k * bytes + group], part));
             }
         }
     }
-    for block in strip.chunks_exact_mut(bits::<W>()) {
-        transpose_bytes::<V, W>(block);
-    }
+    interleave_bytes::<V, Wide>(strip, size_of::<W>(), bytes.ilog2());
 }
 
-/// Makes `count` planes of `len` bits from their rows' words, which `fill(number, block)` gives a block at a time.
+/// Makes `count` planes of `len` bits from their rows' words, which `fill(number, block)` gives a block at a time. It adds
+/// the `masks` to them, if there are any.
 #[inline(always)]
 pub fn write_planes<V: Vector, W: Pod>(
     count: usize,
     len: usize,
+    masks: &[&[Line]],
     mut fill: impl FnMut(usize, &mut [Line]),
 ) -> Vec<Plane> {
-    let blocks = len.div_ceil(Line::BITS);
+    let (blocks, bytes) = (len.div_ceil(Line::BITS), size_of::<W>());
     let mut planes: Vec<_> = (0..count).map(|_| Assembly::new(blocks * size_of::<Line>())).collect();
     let mut strip = vec![Line::ZERO; STRIP_BLOCKS.min(blocks) * bits::<W>()];
     for first in (0..blocks).step_by(STRIP_BLOCKS) {
-        let strip = &mut strip[..STRIP_BLOCKS.min(blocks - first) * bits::<W>()];
+        let blocks = STRIP_BLOCKS.min(blocks - first);
+        let strip = &mut strip[..blocks * bits::<W>()];
         for (block, number) in strip.chunks_exact_mut(bits::<W>()).zip(first..) {
             fill(number, block);
-            transpose_bytes::<V, W>(block);
-            for group in block.as_chunks_mut::<8>().0.iter_mut().take(count.div_ceil(8)) {
+            // With the steps that made the words, these are a whole turn.
+            interleave_bytes::<V, W>(block, bytes, 4);
+        }
+        for (group, planes) in planes.chunks_mut(8).enumerate() {
+            let mut strips = [[Line::ZERO; STRIP_BLOCKS]; 8];
+            for (number, block) in (0..STRIP_BLOCKS).zip(strip.chunks_exact(bits::<W>())) {
                 for part in 0..V::PARTS {
                     let mut lines = [V::splat(0); 8];
-                    each_of_eight!(k => lines[k] = V::load_part(&group[k], part));
-                    transpose_eight::<V, 1>(&mut lines);
-                    each_of_eight!(k => lines[k].store_part(&mut group[k], part));
+                    each_of_eight!(k => lines[k] = V::load_part(&block[k * bytes + group], part));
+                    transpose_bits(&mut lines);
+                    each_of_eight!(k => lines[k].store_part(&mut strips[k][number], part));
                 }
             }
-        }
-        for (number, plane) in planes.iter_mut().enumerate() {
-            plane.push_lines::<V>(strip.chunks_exact(bits::<W>()).map(|block| &block[number]));
+            for ((plane, strip), number) in planes.iter_mut().zip(&strips).zip(8 * group..) {
+                for (line, mask) in strip.iter().zip(strip_of(masks, number, first, blocks)) {
+                    plane.push_line(V::load(line) ^ V::load(mask));
+                }
+            }
         }
     }
     planes.into_iter().map(|plane| plane.into_plane(len)).collect()
 }
 
-/// The steps of a block's transposition that move whole bytes.
+/// Takes as many lines together as a word has bytes, of which only the first so many are `filled`. Each step interleaves
+/// the bytes of their first half and their second.
 #[inline(always)]
-fn transpose_bytes<V: Vector, W>(block: &mut [Line]) {
+fn interleave_bytes<V: Vector, W>(all: &mut [Line], filled: usize, steps: u32) {
     let bytes = size_of::<W>();
-    for first in 0..if bytes > 1 { 8 } else { 0 } {
+    if bytes == 1 {
+        return;
+    }
+    for together in all.chunks_exact_mut(bytes) {
         for part in 0..V::PARTS {
             let mut lines = [V::splat(0); 8];
-            each_of_eight!(k => if k < bytes { lines[k] = V::load_part(&block[first + 8 * k], part) });
-            transpose_runs::<V, 8>(&mut lines, bytes);
-            each_of_eight!(k => if k < bytes { lines[k].store_part(&mut block[first + 8 * k], part) });
+            each_of_eight!(k => if k < filled { lines[k] = V::load_part(&together[k], part) });
+            each_of_eight!(step => if step < steps as usize {
+                let old = lines;
+                each_of_eight!(k => if k < bytes { lines[k] = old[k / 2].interleave::<1>(old[(k + bytes) / 2])[k % 2] });
+            });
+            each_of_eight!(k => if k < bytes { lines[k].store_part(&mut together[k], part) });
         }
     }
 }

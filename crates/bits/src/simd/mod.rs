@@ -220,32 +220,20 @@ pub(crate) trait Vector: Copy + BitXor<Output = Self> + BitAnd<Output = Self> {
     }
 }
 
-/// In each run of eight pieces of `BITS` bits, moves piece `i` of line `j` to piece `j` of line `i`.
+/// In each byte, moves bit `i` of line `j` to bit `j` of line `i`.
 #[inline(always)]
-pub(crate) fn transpose_eight<V: Vector, const BITS: usize>(lines: &mut [V; 8]) {
-    transpose_runs::<V, BITS>(lines, 8);
-}
-
-/// The same for runs of 1, 2, 4 or 8 pieces, in so many lines.
-#[inline(always)]
-pub(crate) fn transpose_runs<V: Vector, const BITS: usize>(lines: &mut [V; 8], run: usize) {
-    if run > 1 {
-        swap_pieces::<V, BITS, 1>(lines);
-    }
-    if run > 2 {
-        swap_pieces::<V, BITS, 2>(lines);
-    }
-    if run > 4 {
-        swap_pieces::<V, BITS, 4>(lines);
-    }
+pub(crate) fn transpose_bits<V: Vector>(lines: &mut [V; 8]) {
+    swap_bits::<V, 1>(lines);
+    swap_bits::<V, 2>(lines);
+    swap_bits::<V, 4>(lines);
 }
 
 #[inline(always)]
-fn swap_pieces<V: Vector, const BITS: usize, const STEP: usize>(lines: &mut [V; 8]) {
-    let (shift, mask) = ((STEP * BITS) as u32, V::splat(const { u64::MAX / ((1 << (STEP * BITS)) + 1) }));
+fn swap_bits<V: Vector, const STEP: usize>(lines: &mut [V; 8]) {
+    let mask = V::splat(const { u64::MAX / ((1 << STEP) + 1) });
     for pair in 0..4 {
         let i = pair / STEP * 2 * STEP + pair % STEP;
-        [lines[i], lines[i + STEP]] = mask.exchange([lines[i], lines[i + STEP]], shift);
+        [lines[i], lines[i + STEP]] = mask.exchange([lines[i], lines[i + STEP]], STEP as u32);
     }
 }
 

@@ -5,7 +5,7 @@ use trefoil_bits::kernels::MASK_ROWS;
 
 /// Interpolation coefficients at `point` for a polynomial of degree 1 in each variable, given on
 /// {0, 1}^m. The first variable is the most significant.
-pub(super) fn cube_coefficients(point: &[Element]) -> Vec<Element> {
+pub(crate) fn cube_coefficients(point: &[Element]) -> Vec<Element> {
     point.iter().fold(vec![Element::ONE], |outer, &x| {
         outer.into_iter().map(|c| (c, c * x)).flat_map(|(c, cx)| [c + cx, cx]).collect()
     })
@@ -65,14 +65,18 @@ impl Shares {
             .filter_map(|point| if is_on_cube(point) { on_cube.next() } else { off_cube.next() })
             .copied()
             .collect();
-        let claim = evaluate(&first_grid, first_challenge);
-
-        let mut grid = [&[claim], &self.second[..]].concat();
-        let cube: Vec<usize> = (1..grid.len()).filter(|&point| is_on_cube(point)).collect();
-        // The last points of the cube are the masks', and no part of the claim.
-        grid[0] = claim + cube[..cube.len() - MASK_ROWS].iter().map(|&point| grid[point]).sum();
-        evaluate(&grid, second_challenge)
+        next_claim(evaluate(&first_grid, first_challenge), &self.second, MASK_ROWS, second_challenge)
     }
+}
+
+/// A share of a polynomial's value at `point`, from shares of its grid without the first entry, and of the `claim` that is its
+/// sum on {0, 1}^m. The last so many points there are those of `masks`, and no part of that sum.
+pub(crate) fn next_claim(claim: Element, message: &[Element], masks: usize, point: &[Element]) -> Element {
+    let mut grid = [&[claim], message].concat();
+    assert_eq!(grid.len(), 3usize.pow(point.len() as u32));
+    let cube: Vec<usize> = (1..grid.len()).filter(|&point| is_on_cube(point)).collect();
+    grid[0] = claim + cube[..cube.len() - masks].iter().map(|&point| grid[point]).sum();
+    evaluate(&grid, point)
 }
 
 #[cfg(test)]

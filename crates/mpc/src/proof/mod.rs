@@ -18,6 +18,7 @@ mod queue;
 mod secrets;
 mod segment;
 
+pub(crate) use algebra::{cube_coefficients, next_claim};
 pub(crate) use exchange::hear_verdicts;
 pub(crate) use plan::Plan;
 pub(crate) use queue::{Proofs, Proved};

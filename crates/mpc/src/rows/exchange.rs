@@ -5,7 +5,7 @@
 use trefoil_bits::{Element, Plane};
 
 use super::proof::{
-    Checker, FIRST_TABLE_LEN, Mover, Opening, SECOND_TABLE_LEN, Secrets, Seed, Statement, opening_len,
+    Checker, FIRST_GRID_LEN, Mover, Opening, SECOND_GRID_LEN, Secrets, Seed, Statement, opening_len,
 };
 use crate::link::Lane;
 use crate::proof::{ACCEPT, Plan, REJECT, hear_verdicts};
@@ -17,11 +17,11 @@ pub(crate) struct MoveProof(State);
 
 enum State {
     /// Nothing: the partner is bound to its rows, because they are here.
-    Bound(Box<Moved>, Vec<Plane>),
-    Weights(Box<Moved>, Vec<Plane>),
-    FirstTable(Box<Moved>, Claim),
+    Bound(Box<Moved>, Received),
+    Weights(Box<Moved>, Received),
+    FirstGrid(Box<Moved>, Claim),
     Challenge(Box<Moved>, Claim, Vec<Element>),
-    SecondTable(Box<Moved>, Box<Checker>, Vec<Element>),
+    SecondGrid(Box<Moved>, Box<Checker>, Vec<Element>),
     /// A witness has so many steps to wait before it sends these.
     Witness(u32, [Opening; 2]),
     /// It has sent them, and the movers judge in this step.
@@ -40,6 +40,13 @@ struct Moved {
     own: Vec<Plane>,
 }
 
+/// What a mover checks.
+pub(super) struct Received {
+    pub message: Vec<Plane>,
+    /// The share that both movers have, if the message includes it.
+    pub common: Option<Vec<Plane>>,
+}
+
 /// The partner's part of the weights, and this mover's share of the claim about the partner's rows.
 struct Claim(Seed, Element);
 
@@ -51,7 +58,7 @@ impl MoveProof {
         secrets: [Secrets; 2],
         destinations: Vec<u32>,
         own: Vec<Plane>,
-        received: Vec<Plane>,
+        received: Received,
     ) -> MoveProof {
         MoveProof(State::Bound(Box::new(Moved { statement, side, secrets, destinations, own }), received))
     }
@@ -70,29 +77,25 @@ impl MoveProof {
             }
             State::Weights(moved, received) => {
                 let (released, own) = (lane.recv_array(moved.partner())?, Vec::from_iter(&moved.own));
-                let mover = moved.mover(released, &own);
-                lane.send_elements(moved.partner(), &mover.first_table())?;
-                let claim = Claim(released, mover.claim(&received));
-                State::FirstTable(moved, claim)
+                let (grid, claim) =
+                    moved.mover(released, &own).first_grid(&received.message, received.common.as_deref());
+                lane.send_elements(moved.partner(), &grid)?;
+                State::FirstGrid(moved, Claim(released, claim))
             }
-            State::FirstTable(moved, claim) => {
-                let first = lane.recv_elements(moved.partner(), FIRST_TABLE_LEN)?;
+            State::FirstGrid(moved, claim) => {
+                let first = lane.recv_elements(moved.partner(), FIRST_GRID_LEN)?;
                 lane.send(moved.partner(), moved.with_witness().first_challenge())?;
                 State::Challenge(moved, claim, first)
             }
             State::Challenge(mut moved, Claim(weights, claim), first) => {
                 let (released, own) = (lane.recv_array(moved.partner())?, Vec::from_iter(&moved.own));
-                let (table, checker) = moved.mover(weights, &own).second_table(
-                    released,
-                    claim,
-                    moved.with_partner(),
-                    lane.party,
-                );
-                lane.send_elements(moved.partner(), &table)?;
+                let (grid, checker) =
+                    moved.mover(weights, &own).second_grid(released, claim, moved.with_partner(), lane.party);
+                lane.send_elements(moved.partner(), &grid)?;
                 (moved.destinations, moved.own) = Default::default();
-                State::SecondTable(moved, Box::new(checker), first)
+                State::SecondGrid(moved, Box::new(checker), first)
             }
-            State::SecondTable(moved, checker, first) => moved.judge(lane, *checker, first)?,
+            State::SecondGrid(moved, checker, first) => moved.judge(lane, *checker, first)?,
             State::Witness(steps @ 1.., openings) => State::Witness(steps - 1, openings),
             State::Witness(0, openings) => {
                 for (opening, checker) in openings.into_iter().zip(Peer::BOTH.into_iter().rev()) {
@@ -126,9 +129,9 @@ impl Moved {
     /// The second challenge is never released.
     fn judge(&self, lane: &Lane, checker: Checker, first: Vec<Element>) -> Result<State, Error> {
         let (partner, witness) = (self.partner(), Peer::BOTH[1 - self.side]);
-        let (tables, prover) =
-            ([first, lane.recv_elements(partner, SECOND_TABLE_LEN)?], lane.party.peer(partner));
-        let ours = checker.open(tables, self.with_witness(), self.with_partner(), prover);
+        let (grids, prover) =
+            ([first, lane.recv_elements(partner, SECOND_GRID_LEN)?], lane.party.peer(partner));
+        let ours = checker.open(grids, self.with_witness(), self.with_partner(), prover);
         let is_accepted = ours.fits(&lane.recv_elements(witness, opening_len(self.statement.from))?);
 
         let sent = Peer::BOTH.map(|peer| lane.send(peer, if is_accepted { ACCEPT } else { REJECT }));

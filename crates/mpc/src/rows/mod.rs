@@ -103,9 +103,9 @@ pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
     }
 }
 
-/// What the proofs of a move keep: a share of the old planes, the partner's message, the places, and the folded vectors.
+/// What the proofs of a move keep: both shares of the old planes, the partner's message, the places, and the folded vectors.
 pub(crate) fn proving_bytes(from: usize, to: usize, planes: usize) -> u64 {
-    (planes * (from + to).div_ceil(8) + 7 * from) as u64
+    (planes * (2 * from + to).div_ceil(8) + 6 * from) as u64
 }
 
 fn shares<'a>(planes: &[&'a Shared], side: usize) -> Vec<&'a Plane> {

@@ -4,18 +4,18 @@
 //! common with the *witness*. Those two shares are replaced by fresh masks `y` and `z`, and `x` takes up the rest:
 //!
 //! ```text
-//! x' = M x + (M a + y) + (M b + z)
+//! x' = (M (x + a) + y) + (M b + z)
 //! ```
 //!
 //! Each mover sends the bracket that it knows to the other, and proves it.
 
 use std::sync::OnceLock;
 
-use trefoil_bits::{Plane, scatter};
+use trefoil_bits::{Plane, scatter_sums};
 use trefoil_gates::rows::{Draw, Overflow, Pass, Seed};
 use zeroize::Zeroizing;
 
-use super::exchange::MoveProof;
+use super::exchange::{MoveProof, Received};
 use super::pair::known_to_pair;
 use super::proof::{self, Secrets, Statement};
 use super::{Rows, shares};
@@ -74,17 +74,18 @@ impl Rows {
         side: usize,
         secrets: [Secrets; 2],
     ) -> Result<([Vec<Plane>; 2], MoveProof), Error> {
-        let (partner, own) = (Peer::BOTH[side], shares(planes, 1 - side));
-        let masks = secrets[1 - side].new_share(statement);
-        let mut moved = scatter(&[&own[..], &shares(planes, side)].concat(), &destinations, statement.to);
-        let common = moved.split_off(planes.len());
-        let sent = Vec::from_iter(moved.into_iter().zip(&masks).map(|(plane, mask)| &plane ^ mask));
+        let (partner, [common, own]) = (Peer::BOTH[side], [side, 1 - side].map(|side| shares(planes, side)));
+        let (masks, moves_common) = (secrets[1 - side].new_share(statement), side == 0);
+        let sent = match moves_common {
+            true => scatter_sums([&own, &common], &destinations, statement.to, &Vec::from_iter(&masks)),
+            false => scatter_sums([&own], &destinations, statement.to, &Vec::from_iter(&masks)),
+        };
         self.lane.send_planes(partner, &Vec::from_iter(&sent))?;
-        let received = self.lane.recv_planes(partner, &vec![statement.to; planes.len()])?;
+        let message = self.lane.recv_planes(partner, &vec![statement.to; planes.len()])?;
 
-        let sums = common.into_iter().zip(sent).zip(&received);
-        let common = sums.map(|((own, sent), received)| Plane::xor_all(&[&own, &sent, received])).collect();
-        let own = own.into_iter().cloned().collect();
+        let [own, old_common] = [own, common].map(|planes| planes.into_iter().cloned().collect());
+        let common = sent.into_iter().zip(&message).map(|(sent, received)| &sent ^ received).collect();
+        let received = Received { message, common: (!moves_common).then_some(old_common) };
         let proof = MoveProof::of_mover(statement, side, secrets, destinations, own, received);
         Ok((if side == 0 { [common, masks] } else { [masks, common] }, proof))
     }
