@@ -4,7 +4,7 @@
 //! a gate a row and one round in each layer. The layers that cross chunks pair rows at the same place,
 //! so one stage does them all: each of its tasks takes a strip of places from every chunk.
 
-use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
+use trefoil_gates::{Circuit, Route, Shape, Steps, Wire};
 
 use crate::butterfly::exchange;
 use crate::compact::Ranks;
@@ -78,16 +78,9 @@ impl CompactionNetwork {
     pub fn widen(&self, c: &mut Circuit, switches: &[Wire], wire: Wire) -> Wire {
         let (inner, outer) = switches.split_at(self.inner);
         let (places, strip) = (1 << self.inner, self.strip);
-        let task = |task: usize| {
-            let line = |line: usize| {
-                let [start, end] =
-                    [task, task + 1].map(|at| self.narrow.rows().min(line * places + at * strip));
-                Route::rows_of(0, self.narrow, start..end).chain([Piece::Zeros(strip - (end - start))])
-            };
-            (0..1 << self.outer).flat_map(line).collect()
-        };
-        let wire =
-            c.route(&Route::new(vec![self.narrow], (0..self.strips().chunks).map(task).collect()), &[wire]);
+        let (lines, tasks) = (Steps { count: 1 << self.outer, rows: places }, self.strips().chunks);
+        let to = self.strips().with_len(lines.count * strip);
+        let wire = c.route(&Route::transposed(self.narrow, lines, strip, tasks, to), &[wire]);
         let wire = c.tile(wire, self.lines() >> self.outer);
         let wire = through(c, self.strips(), strip, outer.iter().copied().enumerate().rev(), wire);
         let wire = c.route(&self.out_of_strips(self.lines(), self.wide.with_len(places)), &[wire]);
@@ -106,24 +99,13 @@ impl CompactionNetwork {
     }
 
     fn in_strips(&self, from: Shape, lines: usize) -> Route {
-        let task = |task: usize| {
-            let piece = |chunk| Piece::Range { source: 0, chunk, start: task * self.strip, len: self.strip };
-            (0..from.chunks).map(piece).chain([Piece::Zeros((lines - from.chunks) * self.strip)]).collect()
-        };
-        Route::new(vec![from], (0..self.strips().chunks).map(task).collect())
+        let to = self.strips().with_len(lines * self.strip);
+        Route::transposed(from, Steps { count: lines, rows: from.len }, self.strip, to.chunks, to)
     }
 
     fn out_of_strips(&self, lines: usize, to: Shape) -> Route {
         let from = self.strips().with_len(lines * self.strip);
-        let line = |line: usize| {
-            (0..from.chunks).map(move |chunk| Piece::Range {
-                source: 0,
-                chunk,
-                start: line * self.strip,
-                len: self.strip,
-            })
-        };
-        Route::packed(vec![from], (0..lines).flat_map(line), to)
+        Route::transposed(from, Steps::chunks(from), self.strip, lines, to)
     }
 }
 

@@ -5,7 +5,7 @@
 //! some order, so they may be opened after a shuffle, and the rows moved there (`docs/shuffle.md`).
 
 use trefoil_gates::rows::{Pass, RowOp};
-use trefoil_gates::{Circuit, CostModel, Piece, Route, Shape, Wire};
+use trefoil_gates::{Circuit, CostModel, Route, Shape, Steps, Wire};
 
 use crate::add::{add_all, add_rippled};
 use crate::compact::{prefix_sum, sums_before_in_chunks, sums_before_in_trees};
@@ -212,13 +212,10 @@ fn starts_of_blocks(
 
 /// Each chunk has a total for each value. The sum of all those of smaller values, and of its own in earlier chunks.
 fn sums_before_by_value(c: &mut Circuit, values: Shape, totals: &[Wire], width: usize) -> Vec<Wire> {
-    let (all, one) =
-        (Shape::single(values.rows()), |chunk, start| Piece::Range { source: 0, chunk, start, len: 1 });
-    let by_value = (0..values.len).flat_map(|value| (0..values.chunks).map(move |chunk| one(chunk, value)));
-    let there = Route::new(vec![values], vec![by_value.collect()]);
-    let by_chunk =
-        |chunk: usize| (0..values.len).map(|value| one(0, value * values.chunks + chunk)).collect();
-    let back = Route::new(vec![all], (0..values.chunks).map(by_chunk).collect());
+    let all = Shape::single(values.rows());
+    let there = Route::transposed(values, Steps::chunks(values), 1, values.len, all);
+    let back =
+        Route::transposed(all, Steps { count: values.len, rows: values.chunks }, 1, values.chunks, values);
     let totals: Vec<Wire> = totals.iter().map(|&bit| c.route(&there, &[bit])).collect();
     prefix_sum(c, all, &totals, width).before.into_iter().map(|bit| c.route(&back, &[bit])).collect()
 }

@@ -3,7 +3,7 @@
 //! The rows with a count are compacted, a butterfly network runs backwards to send each to the place
 //! of its first copy, and a running XOR fills the gaps for free (after Krastnikov et al., VLDB 2020).
 
-use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
+use trefoil_gates::{Circuit, Route, Shape, Steps, Wire};
 
 use crate::add::subtract;
 use crate::butterfly::{Butterfly, exchange};
@@ -135,12 +135,8 @@ pub fn distribute_in_strips(
 
 /// Each new chunk has the strip of its own number from every old one.
 fn transposed(from: Shape, strip: usize) -> Route {
-    let gathered = |number: usize| {
-        (0..from.chunks)
-            .map(|chunk| Piece::Range { source: 0, chunk, start: number * strip, len: strip })
-            .collect()
-    };
-    Route::new(vec![from], (0..from.len / strip).map(gathered).collect())
+    let to = Shape::new(from.len / strip, from.chunks * strip);
+    Route::transposed(from, Steps::chunks(from), strip, to.chunks, to)
 }
 
 /// Which pairs must change places. It takes out of both sides the column with this layer's bit of their places.

@@ -128,10 +128,10 @@ impl Graph {
         self.stages.iter().map(of_stage).sum::<usize>() as u64
     }
 
-    /// The pairs of tasks of which one reads from the other in an exchange. A scheduler has to list them all.
+    /// The pairs of tasks of which one reads from the other by way of a route. A scheduler has to list them all.
     pub fn exchanging_pairs(&self) -> u64 {
-        let exchanging = self.stages.iter().filter(|stage| stage.routes.iter().any(Route::is_exchange));
-        exchanging.map(|stage| (stage.chunks as u64).saturating_pow(2)).fold(0, u64::saturating_add)
+        let pairs = |stage: &Stage| stage.routes.iter().map(Route::pairs).max();
+        self.stages.iter().filter_map(pairs).fold(0, u64::saturating_add)
     }
 
     /// Every task, each after all that it reads from.

@@ -1,6 +1,8 @@
 //! The one move between chunks. It sends nothing between parties, but it ends a stage.
 
+use std::collections::HashSet;
 use std::hash::{Hash, Hasher};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +28,90 @@ impl Piece {
     }
 }
 
+/// Places that a route takes from one source, or zeros. A source's rows are counted across its chunks, and zeros follow them.
+///
+/// An exchange has as many pieces as the square of the chunks, and is one run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Run {
+    /// So many zeros.
+    Zeros(usize),
+    /// Rows `start..start + len`.
+    Rows { source: usize, start: usize, len: usize },
+    /// Cells of `len` rows of the first source, as two nested loops take them from `start` on.
+    Cells { start: usize, len: usize, outer: Steps, inner: Steps },
+}
+
+/// A loop that goes `count` times, and moves on by `rows` each time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Steps {
+    /// How often it goes.
+    pub count: usize,
+    /// How far it moves.
+    pub rows: usize,
+}
+
+impl Steps {
+    /// A loop that stays where it is.
+    pub fn repeat(count: usize) -> Steps {
+        Steps { count, rows: 0 }
+    }
+
+    /// A loop over the chunks of `shape`.
+    pub fn chunks(shape: Shape) -> Steps {
+        Steps { count: shape.chunks, rows: shape.len }
+    }
+}
+
+impl Run {
+    /// The run as the most general kind: its source, start, length and loops. Zeros have no source.
+    fn cells(self) -> (Option<usize>, usize, usize, [Steps; 2]) {
+        match self {
+            Run::Zeros(len) => (None, 0, len, [Steps::repeat(1); 2]),
+            Run::Rows { source, start, len } => (Some(source), start, len, [Steps::repeat(1); 2]),
+            Run::Cells { start, len, outer, inner } => (Some(0), start, len, [outer, inner]),
+        }
+    }
+
+    fn rows(self) -> usize {
+        let (_, _, len, [outer, inner]) = self.cells();
+        len * outer.count * inner.count
+    }
+
+    /// The pieces that make up some of its `places`.
+    fn pieces(self, sources: &[Shape], places: Range<usize>) -> impl Iterator<Item = Piece> {
+        let (source, start, len, [outer, inner]) = self.cells();
+        let shape = source.map_or(Shape::single(0), |source| sources[source]);
+        (places.start / len..places.end.div_ceil(len)).flat_map(move |cell| {
+            let first = start + cell / inner.count * outer.rows + cell % inner.count * inner.rows;
+            let [from, to] =
+                [places.start, places.end].map(|at| first + at.saturating_sub(cell * len).min(len));
+            let real = from..to.min(shape.rows()).max(from);
+            let pieces = Route::rows_of(source.unwrap_or(0), shape, real.clone());
+            pieces.chain([Piece::Zeros(to - real.end)]).filter(|piece| piece.rows() > 0)
+        })
+    }
+
+    fn has_zeros(self, sources: &[Shape]) -> bool {
+        let (source, start, len, loops) = self.cells();
+        let end = start + len + loops.iter().map(|steps| (steps.count - 1) * steps.rows).sum::<usize>();
+        source.is_none_or(|source| end > sources[source].rows())
+    }
+
+    /// Takes in `next` if that only carries on where this ends.
+    fn absorbs(&mut self, next: Run) -> bool {
+        match (self, next) {
+            (Run::Zeros(len), Run::Zeros(more)) => *len += more,
+            (Run::Rows { source, start, len }, Run::Rows { source: other, start: at, len: more })
+                if *source == other && *start + *len == at =>
+            {
+                *len += more
+            }
+            _ => return false,
+        }
+        true
+    }
+}
+
 /// Says of each new chunk which pieces of old chunks make it up. Make one, and use it for many wires.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Route(Arc<Table>);
@@ -33,17 +119,10 @@ pub struct Route(Arc<Table>);
 #[derive(Debug, Serialize, Deserialize)]
 struct Table {
     sources: Vec<Shape>,
-    pieces: Pieces,
+    /// Laid end to end, each with the place at which it ends. None is empty, and together they fill the shape.
+    runs: Vec<(Run, usize)>,
     shape: Shape,
     digest: [u8; 32],
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-enum Pieces {
-    /// For each new chunk.
-    Listed(Vec<Vec<Piece>>),
-    /// Those of [`Route::exchange`], which are too many to list: the square of the chunks.
-    Exchange { stride: usize, len: usize },
 }
 
 impl PartialEq for Route {
@@ -62,49 +141,63 @@ impl Hash for Route {
 
 impl Route {
     /// A route from wires of the shapes `sources`. All the new `chunks` must be equally long.
-    pub fn new(sources: Vec<Shape>, mut chunks: Vec<Vec<Piece>>) -> Route {
+    pub fn new(sources: Vec<Shape>, chunks: Vec<Vec<Piece>>) -> Route {
         let len_of = |pieces: &[Piece]| pieces.iter().map(|piece| piece.rows()).sum();
         let shape = Shape::new(chunks.len(), len_of(&chunks[0]));
-        for pieces in &mut chunks {
-            pieces.retain(|piece| piece.rows() > 0);
-            assert_eq!(len_of(pieces), shape.len, "a route's chunks differ in length");
-            for &piece in pieces.iter() {
-                if let Piece::Range { source, chunk, start, len } = piece {
-                    assert!(chunk < sources[source].chunks && start + len <= sources[source].len);
-                }
-            }
-        }
-        Route::of(sources, Pieces::Listed(chunks), shape)
+        assert!(chunks.iter().all(|pieces| len_of(pieces) == shape.len), "a route's chunks differ in length");
+        Route::packed(sources, chunks.into_iter().flatten(), shape)
     }
 
-    fn of(sources: Vec<Shape>, pieces: Pieces, shape: Shape) -> Route {
-        let digest = digest(&(&sources, &pieces));
-        Route(Arc::new(Table { sources, pieces, shape, digest }))
-    }
-
-    /// Lays `pieces`, of any lengths, end to end and cuts them to `shape`. Zeros fill what is left,
+    /// Lays `runs`, of any lengths, end to end and cuts them to `shape`. Zeros fill what is left,
     /// and what does not fit is dropped.
-    pub fn packed(sources: Vec<Shape>, pieces: impl IntoIterator<Item = Piece>, shape: Shape) -> Route {
-        let mut chunks = vec![Vec::new(); shape.chunks];
-        let mut at = 0;
-        for piece in pieces.into_iter().chain([Piece::Zeros(shape.rows())]) {
-            let mut done = 0;
-            while done < piece.rows() && at < shape.rows() {
-                let len = (piece.rows() - done).min(shape.len - at % shape.len);
-                chunks[at / shape.len].push(match piece {
-                    Piece::Zeros(_) => Piece::Zeros(len),
-                    Piece::Range { source, chunk, start, .. } => {
-                        Piece::Range { source, chunk, start: start + done, len }
-                    }
-                });
-                (done, at) = (done + len, at + len);
+    pub fn of_runs(sources: Vec<Shape>, all: impl IntoIterator<Item = Run>, shape: Shape) -> Route {
+        let (mut runs, mut end) = (Vec::<(Run, usize)>::new(), 0);
+        for mut run in all.into_iter().chain([Run::Zeros(shape.rows())]).filter(|run| run.rows() > 0) {
+            if end == shape.rows() {
+                break;
+            }
+            if let Run::Zeros(len) | Run::Rows { len, .. } = &mut run {
+                *len = (*len).min(shape.rows() - end);
+            }
+            end = shape.rows().min(end + run.rows());
+            match runs.last_mut().and_then(|(last, its_end)| last.absorbs(run).then_some(its_end)) {
+                Some(its_end) => *its_end = end,
+                None => runs.push((run, end)),
             }
         }
-        Route::new(sources, chunks)
+        runs.shrink_to_fit();
+        let digest = digest(&(&sources, &runs, shape));
+        Route(Arc::new(Table { sources, runs, shape, digest }))
+    }
+
+    /// As [`Route::of_runs`], from pieces.
+    pub fn packed(sources: Vec<Shape>, pieces: impl IntoIterator<Item = Piece>, shape: Shape) -> Route {
+        let run = |piece| match piece {
+            Piece::Zeros(len) | Piece::Range { len: len @ 0, .. } => Run::Zeros(len),
+            Piece::Range { source, chunk, start, len } => {
+                assert!(chunk < sources[source].chunks && start + len <= sources[source].len);
+                Run::Rows { source, start: chunk * sources[source].len + start, len }
+            }
+        };
+        Route::of_runs(sources.clone(), pieces.into_iter().map(run), shape)
+    }
+
+    /// The first `strip` places of each of the `blocks` of `from`, then the next of each, and so on for so many `lines`.
+    /// They are cut to the shape `to`.
+    pub fn transposed(from: Shape, blocks: Steps, strip: usize, lines: usize, to: Shape) -> Route {
+        let outer = Steps { count: lines, rows: strip };
+        Route::of_runs(vec![from], [Run::Cells { start: 0, len: strip, outer, inner: blocks }], to)
+    }
+
+    /// A copy of these `rows` of `from` in each of so many `chunks`.
+    fn broadcast(from: Shape, rows: Range<usize>, chunks: usize) -> Route {
+        let (start, len) = (rows.start, rows.len());
+        let copies = Run::Cells { start, len, outer: Steps::repeat(chunks), inner: Steps::repeat(1) };
+        Route::of_runs(vec![from], [copies], Shape::new(chunks, len))
     }
 
     /// The pieces that hold `rows`, counted across chunks, of the source number `source`.
-    pub fn rows_of(source: usize, shape: Shape, rows: std::ops::Range<usize>) -> impl Iterator<Item = Piece> {
+    pub fn rows_of(source: usize, shape: Shape, rows: Range<usize>) -> impl Iterator<Item = Piece> {
         let len = shape.len.max(1);
         (rows.start / len..rows.end.div_ceil(len)).map(move |chunk| {
             let (start, end) = (rows.start.max(chunk * len), rows.end.min((chunk + 1) * len));
@@ -114,16 +207,21 @@ impl Route {
 
     /// All rows of all `sources` in turn, cut to `shape` as by [`Route::packed`].
     pub fn append(sources: &[Shape], shape: Shape) -> Route {
-        let pieces =
-            sources.iter().enumerate().flat_map(|(i, &from)| Route::rows_of(i, from, 0..from.rows()));
-        Route::packed(sources.to_vec(), pieces, shape)
+        let runs =
+            sources.iter().enumerate().map(|(source, from)| Run::Rows { source, start: 0, len: from.rows() });
+        Route::of_runs(sources.to_vec(), runs, shape)
     }
 
     /// Every chunk sends `len` places to every chunk: to the first from its start, and to each next one from
     /// `stride` places further on. The last piece is followed by none.
     pub fn exchange(chunks: usize, stride: usize, len: usize) -> Route {
         let source = Shape::new(chunks, (chunks - 1) * stride + len);
-        Route::of(vec![source], Pieces::Exchange { stride, len }, Shape::new(chunks, chunks * len))
+        let (outer, inner) = (Steps { count: chunks, rows: stride }, Steps::chunks(source));
+        Route::of_runs(
+            vec![source],
+            [Run::Cells { start: 0, len, outer, inner }],
+            Shape::new(chunks, chunks * len),
+        )
     }
 
     /// The shape of the result.
@@ -138,24 +236,25 @@ impl Route {
 
     /// What one new chunk is made of.
     pub fn pieces(&self, chunk: usize) -> impl Iterator<Item = Piece> {
-        let (listed, senders, start, len) = match self.0.pieces {
-            Pieces::Listed(ref chunks) => (&chunks[chunk][..], 0, 0, 0),
-            Pieces::Exchange { stride, len } => (&[][..], self.shape().chunks, chunk * stride, len),
-        };
-        let exchanged = (0..senders).map(move |from| Piece::Range { source: 0, chunk: from, start, len });
-        listed.iter().copied().chain(exchanged.filter(|piece| piece.rows() > 0))
+        let Table { sources, runs, shape, .. } = &*self.0;
+        let (start, end) = (chunk * shape.len, (chunk + 1) * shape.len);
+        let first = runs.partition_point(|&(_, run_end)| run_end <= start);
+        let begin = |run: usize| run.checked_sub(1).map_or(0, |before| runs[before].1);
+        (first..runs.len()).take_while(move |&run| begin(run) < end).flat_map(move |run| {
+            let at = begin(run);
+            runs[run].0.pieces(sources, start.max(at) - at..end.min(runs[run].1) - at)
+        })
     }
 
-    pub(crate) fn is_exchange(&self) -> bool {
-        matches!(self.0.pieces, Pieces::Exchange { .. })
-    }
-
-    fn listed(&self) -> &[Vec<Piece>] {
-        if let Pieces::Listed(chunks) = &self.0.pieces { chunks } else { &[] }
+    /// About how many pairs of an old and a new chunk it joins.
+    pub(crate) fn pairs(&self) -> u64 {
+        let cells = |&(run, _): &(Run, usize)| (run.rows() / run.cells().2) as u64;
+        let senders: usize = self.sources().iter().map(|source| source.chunks).sum();
+        self.0.runs.iter().map(cells).sum::<u64>().min(senders as u64 * self.shape().chunks as u64)
     }
 
     pub(crate) fn memory_bytes(&self) -> usize {
-        self.listed().iter().map(|pieces| size_of_val(pieces) + size_of_val(&pieces[..])).sum()
+        size_of_val(&self.0.runs[..])
     }
 
     /// Whether every chunk is made in the same way, and only from chunks of its own number.
@@ -170,7 +269,7 @@ impl Route {
     }
 
     fn has_zeros(&self) -> bool {
-        self.listed().iter().flatten().any(|piece| matches!(piece, Piece::Zeros(_)))
+        self.0.runs.iter().any(|(run, _)| run.has_zeros(self.sources()))
     }
 }
 
@@ -205,8 +304,8 @@ impl Circuit {
     /// of `wire`, and so keeps the outputs of no other.
     pub fn end_of(&mut self, wire: Wire, to: Shape) -> Wire {
         let Some(from) = self.shape(wire) else { return wire };
-        let bit = Piece::Range { source: 0, chunk: from.chunks - 1, start: 0, len: 1 };
-        let bit = self.route(&Route::new(vec![from], vec![vec![bit]; to.chunks]), &[wire]);
+        let last = from.rows() - from.len;
+        let bit = self.route(&Route::broadcast(from, last..last + 1, to.chunks), &[wire]);
         self.spread(bit, to.len)
     }
 
@@ -227,8 +326,7 @@ impl Circuit {
 
     /// A copy of a wire's only chunk in each chunk of `to`.
     pub fn replicate(&mut self, wire: Wire, to: Shape) -> Wire {
-        let whole = Piece::Range { source: 0, chunk: 0, start: 0, len: to.len };
-        self.route(&Route::new(vec![Shape::single(to.len)], vec![vec![whole]; to.chunks]), &[wire])
+        self.route(&Route::broadcast(Shape::single(to.len), 0..to.len, to.chunks), &[wire])
     }
 
     /// Moves all rows `by` places towards the end, or the start if negative. Zeros come in.
@@ -247,8 +345,8 @@ impl Circuit {
                 .concat(shape.chunks, &if by < 0 { [staying, arriving] } else { [arriving, staying] });
         }
         let (lead, first) = if by < 0 { (0, gap) } else { (gap, 0) };
-        let pieces = [Piece::Zeros(lead)].into_iter().chain(Route::rows_of(0, shape, first..shape.rows()));
-        self.route(&Route::packed(vec![shape], pieces, shape), &[wire])
+        let runs = [Run::Zeros(lead), Run::Rows { source: 0, start: first, len: shape.rows() - first }];
+        self.route(&Route::of_runs(vec![shape], runs, shape), &[wire])
     }
 
     /// All rows from last to first.
@@ -262,6 +360,60 @@ impl Circuit {
     fn add_route(&mut self, route: &Route, sources: &[Wire]) -> Wire {
         let sources =
             sources.iter().zip(route.sources()).map(|(&w, &shape)| self.materialise(w, shape)).collect();
+        // Callers make equal routes again for each wire, and only one is kept.
+        let known = self.notes::<HashSet<Route>>();
+        let route = known.get(route).unwrap_or(route).clone();
+        known.insert(route.clone());
         self.add(Op::Route(route.clone()), sources, route.shape())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    /// The source and the row at each place of a run, by its definition.
+    fn places(run: Run, sources: &[Shape]) -> Vec<Option<(usize, usize)>> {
+        let (source, start, len, [outer, inner]) = run.cells();
+        let firsts =
+            (0..outer.count).flat_map(|i| (0..inner.count).map(move |j| i * outer.rows + j * inner.rows));
+        let rows = firsts.flat_map(|first| start + first..start + first + len);
+        rows.map(|row| source.filter(|&source| row < sources[source].rows()).map(|source| (source, row)))
+            .collect()
+    }
+
+    #[test]
+    fn any_runs_give_the_pieces_that_they_stand_for() {
+        let mut random = StdRng::seed_from_u64(72);
+        for _ in 0..20_000 {
+            let mut below = |end: usize| random.random_range(0..end);
+            let [a, b, shape] = [(); 3].map(|()| Shape::new(1 + below(5), 1 + below(9)));
+            let count = below(5);
+            let runs = Vec::from_iter((0..count).map(|_| {
+                let [outer, inner] = [(); 2].map(|()| Steps { count: below(4), rows: below(7) });
+                let (source, start, len) = (below(2), below(9), below(6));
+                [Run::Zeros(len), Run::Rows { source, start, len }, Run::Cells { start, len, outer, inner }]
+                    [below(3)]
+            }));
+            let (route, sources) = (Route::of_runs(vec![a, b], runs.clone(), shape), [a, b]);
+            let mut expected = Vec::from_iter(runs.iter().flat_map(|&run| places(run, &sources)));
+            expected.resize(shape.rows(), None);
+            assert!(route.has_zeros() || !expected.contains(&None), "{runs:?}");
+            for (chunk, expected) in expected.chunks(shape.len).enumerate() {
+                let found = route.pieces(chunk).flat_map(|piece| match piece {
+                    Piece::Zeros(len) => vec![None; len],
+                    Piece::Range { source, chunk, start, len } => {
+                        assert!(len > 0 && start + len <= sources[source].len);
+                        (start..start + len)
+                            .map(|at| Some((source, chunk * sources[source].len + at)))
+                            .collect()
+                    }
+                });
+                assert_eq!(Vec::from_iter(found), expected, "{runs:?}");
+            }
+        }
     }
 }

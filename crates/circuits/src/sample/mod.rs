@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 
 use trefoil_bits::Plane;
 use trefoil_gates::rows::{PLACE_BITS, Steer, list};
-use trefoil_gates::{Circuit, Pattern, Piece, Route, Shape, Wire};
+use trefoil_gates::{Circuit, Pattern, Piece, Route, Run, Shape, Steps, Wire};
 
 pub use self::placement::Placement;
 pub(crate) use self::placement::unless_constant;
@@ -160,11 +160,18 @@ fn marks(c: &mut Circuit, shape: Shape, valid: Wire, kept: usize) -> Wire {
 
 /// From each chunk's [`Steer::Starts`] of two gaps, to the bounds of its first gap's rows among those of all chunks.
 fn bounds_route(starts: Shape) -> Route {
-    let count = |chunk| Piece::Range { source: 0, chunk, start: PLACE_BITS, len: PLACE_BITS };
-    let count_if = |counts: bool, chunk| if counts { count(chunk) } else { Piece::Zeros(PLACE_BITS) };
-    let bounds =
-        |own| (0..starts.chunks).flat_map(|at| [count_if(at < own, at), count_if(at <= own, at)]).collect();
-    Route::new(vec![starts], (0..starts.chunks).map(bounds).collect())
+    let (len, to) = (PLACE_BITS, starts.with_len(starts.chunks * 2 * PLACE_BITS));
+    // Each earlier chunk's count is in both bounds, and its own in the second.
+    let bounds = |own: usize| {
+        let earlier = Steps { count: own, rows: starts.len };
+        [
+            Run::Cells { start: len, len, outer: earlier, inner: Steps::repeat(2) },
+            Run::Zeros(len),
+            Run::Rows { source: 0, start: own * starts.len + len, len },
+            Run::Zeros(to.len - 2 * (own + 1) * len),
+        ]
+    };
+    Route::of_runs(vec![starts], (0..starts.chunks).flat_map(bounds), to)
 }
 
 /// Shuffled rows whose order is known.

@@ -15,7 +15,7 @@ use super::pass::Source;
 use super::{Pass, RowOp, SURETY, at_most, surely_at_most};
 use crate::circuit::Op;
 use crate::digest::digest;
-use crate::{Circuit, Piece, Route, Shape, Wire};
+use crate::{Circuit, Piece, Route, Shape, Steps, Wire};
 
 /// One party knows both seeds, and could search for some that overflow the last pass only if a guess about the data
 /// is right. So that pass has room for all but a chance below 2^-190 for each slot.
@@ -235,13 +235,8 @@ impl StoredMove {
 
 /// Each of so many `senders` has `len` bits for each of so many `receivers`.
 fn exchange(senders: usize, receivers: usize, len: usize) -> Route {
-    if senders == receivers {
-        return Route::exchange(senders, len, len);
-    }
-    let pieces = |to: usize| {
-        (0..senders).map(|chunk| Piece::Range { source: 0, chunk, start: to * len, len }).collect()
-    };
-    Route::new(vec![Shape::new(senders, receivers * len)], (0..receivers).map(pieces).collect())
+    let from = Shape::new(senders, receivers * len);
+    Route::transposed(from, Steps::chunks(from), len, receivers, Shape::new(receivers, senders * len))
 }
 
 /// These `bits` of each chunk of a dataset whose planes lie end to end, one chunk after another, cut to the shape `to`.
