@@ -13,7 +13,7 @@ FULL = PLAIN | {
     "envSecrets": ["s3"],
     "revoked": ["00" * 32, "11" * 32],
     "coordinator": {"replicas": 3, "etcdSecret": "etcd", "service": {"annotations": {"a": "b"}}},
-    "worker": {"nodeSelector": {"pool": "mpc"}, "tolerations": [{"key": "mpc", "operator": "Exists"}]},
+    "worker": {"replicas": 100, "nodeSelector": {"pool": "mpc"}, "tolerations": [{"key": "mpc", "operator": "Exists"}]},
 }
 
 for name, values in {"plain": PLAIN, "full": FULL}.items():

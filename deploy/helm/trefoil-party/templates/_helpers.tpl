@@ -122,3 +122,8 @@ spec:
     - {name: etcd, secret: {secretName: {{ . | quote }}, defaultMode: 288}}
     {{- end }}
 {{- end }}
+
+{{/* A tenth of the workers may be away at once, so that one pod that cannot start blocks no drain of a large party. */}}
+{{- define "trefoil.workersAway" -}}
+{{ max 1 (div .Values.worker.replicas 10) }}
+{{- end }}

@@ -5,7 +5,7 @@ kind: PodDisruptionBudget
 metadata:
   name: {{ $.Release.Name }}-{{ $role }}
 spec:
-  maxUnavailable: 1
+  maxUnavailable: {{ eq $role "worker" | ternary (include "trefoil.workersAway" $) 1 }}
   selector:
     matchLabels:
       {{- include "trefoil.labels" (dict "top" $ "role" $role) | nindent 6 }}

@@ -26,6 +26,10 @@ metadata:
   annotations: {{ toJson $.Values.coordinator.service.annotations }}
 spec:
   type: {{ $.Values.coordinator.service.type }}
+  {{- if ne $.Values.coordinator.service.type "ClusterIP" }}
+  # Callers keep their own addresses, so that a coordinator can tell a flood from the others.
+  externalTrafficPolicy: Local
+  {{- end }}
   # A coordinator that drains is not ready, but must still be reached.
   publishNotReadyAddresses: true
   selector:

@@ -9,7 +9,7 @@ spec:
   replicas: {{ .Values.worker.replicas }}
   # A new worker needs the ports of the old one on its machine.
   strategy:
-    rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
+    rollingUpdate: {maxSurge: 0, maxUnavailable: {{ include "trefoil.workersAway" . }}}
   selector:
     matchLabels:
       {{- include "trefoil.labels" $it | nindent 6 }}
