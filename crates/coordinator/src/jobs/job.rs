@@ -235,12 +235,13 @@ impl Job {
         })
     }
 
-    /// Counts an attempt that is about to start, and refuses one too many.
+    /// Counts an attempt that is about to start, and refuses one too many at its task. The job as a whole is bounded by
+    /// its [account](super::accounts), which counts only the attempts that may have been failed guesses.
     pub fn count_try(&mut self, name: AttemptName) -> Result<(), JobError> {
         self.tries[name.task] += 1;
         self.names.insert(name);
         self.stagnation.note_try(name.task, self.tries[name.task]);
-        if self.tries[name.task] > MAX_TRIES || self.names.len() as u64 > trefoil_mpc::MAX_ATTEMPTS {
+        if self.tries[name.task] > MAX_TRIES {
             let why = self.last_fault.as_deref().unwrap_or("it failed at another party");
             return Err(JobError::Unavailable(format!("task {} was tried too often: {why}", name.task)));
         }

@@ -27,8 +27,8 @@ pub(crate) use segment::{OpenSegment, Segment};
 pub(crate) const ACCEPT: [u8; 1] = [1];
 pub(crate) const REJECT: [u8; 1] = [0];
 
-/// The most attempts that one job may make, over all its tasks and tries.
+/// The most attempts of one job that may be under way or have failed, over all its tasks and tries.
 ///
 /// An attempt with a wrong gate is verified only if the first false proof in it is accepted, which has
-/// probability below 2^-58. So a job of this many attempts errs with probability below 2^-40.
+/// probability below 2^-58. So a job in which a cheat has this many tries errs with probability below 2^-40.
 pub const MAX_ATTEMPTS: u64 = 1 << 18;

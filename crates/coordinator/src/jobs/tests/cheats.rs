@@ -105,6 +105,19 @@ async fn a_party_counts_tries_itself() {
     .await;
 }
 
+#[tokio::test]
+async fn a_job_may_have_more_tasks_than_a_cheat_has_guesses() {
+    let (mut c, shape) = (Circuit::new(), Shape::new(trefoil_mpc::MAX_ATTEMPTS as usize + 1, 8));
+    let (rig, stored) = (Rig::new(Shape::single(8)).await, c.stored(0, 0, shape));
+    let prepared = Prepared::new(rig.spec(&c.finish(&[(shape, vec![stored])]), 0, Class::Background));
+    let mut job = super::super::job::Job::new(&prepared, Parcel::Direct(prepared.compressed.clone()));
+    let (mut accounts, account) = (super::super::accounts::Accounts::default(), prepared.plan.spec.account);
+    for task in 0..shape.chunks {
+        assert!(accounts.charge(account) && job.count_try(name(task, 0)).is_ok());
+        accounts.refund(account);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn tries_count_on_when_a_job_is_opened_again_under_another_name() {
     Puppeteer::undisturbed(TWO_CHUNKS, async |cheat| {
