@@ -1,7 +1,7 @@
 //! The three parties' workers: who has room, and who has which chunk in its cache.
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use trefoil_protocol::job::JobId;
@@ -40,6 +40,8 @@ const MAX_SLOWNESS: f64 = 64.0;
 /// How soon a worker's slowness is forgotten, if nothing confirms it.
 const SLOWNESS_HALF_LIFE: Duration = Duration::from_secs(30);
 const MAX_HOMES: usize = 1 << 20;
+/// A worker's cache has at most so many of one table's odd chunks. More would share the work out more evenly.
+const MAX_ODD_CHUNKS: usize = 3;
 
 /// The share of the memory that long jobs may take, outputs included. The rest lets short ones fill the cores at once.
 fn long_share(cores: u64, memory_bytes: u64) -> f64 {
@@ -84,8 +86,8 @@ pub struct Need {
     pub chunk: usize,
     /// The number of tasks in its stage.
     pub chunks: usize,
-    /// Whether it reads planes that its chunk's home has in its cache.
-    pub has_home: bool,
+    /// If it reads planes that its chunk's home has in its cache: its job's [seat](crate::job::Job::seat).
+    pub seat: Option<usize>,
     /// Whether its job gets one attempt on each worker, however full that is.
     pub is_protected: bool,
     /// For a long job: the share of the memory that more urgent long jobs are about to need.
@@ -161,8 +163,8 @@ struct Worker {
     slowness: f64,
     /// In how many of its last stages it was notably slow.
     slow_stages: u32,
-    /// How many chunks are at home here, by the number of chunks in their table.
-    homes: BTreeMap<usize, u32>,
+    /// The chunks that are at home here, by the number of chunks in their table.
+    homes: BTreeMap<usize, BTreeSet<usize>>,
     load: Load,
 }
 
@@ -172,7 +174,7 @@ impl Worker {
     }
 
     fn homes_among(&self, chunks: usize) -> f64 {
-        self.homes.get(&chunks).map_or(0.0, |&count| count.into())
+        self.homes.get(&chunks).map_or(0.0, |homes| homes.len() as f64)
     }
 
     fn has_room(&self, need: &Need) -> bool {
@@ -238,7 +240,7 @@ impl Crew {
     /// A query's task waits for room at its chunk's home, where its stored planes and its inputs are. Other tasks
     /// go to the worker at the place `partner` if they can: each new pair of workers costs a dozen connections.
     fn choose(&mut self, need: &Need, partner: Option<usize>) -> Option<WorkerId> {
-        let home = if need.has_home { self.home(need.chunk, need.chunks) } else { None };
+        let home = need.seat.and_then(|seat| self.home_for_seat(need.chunk, need.chunks, seat));
         let avoided = |worker: &Worker| need.avoid.iter().filter(|&&id| id == worker.member.id).count();
         // If none is large enough, the party's coordinator refuses the task, and says why.
         let takes = |worker: &Worker| {
@@ -275,20 +277,45 @@ impl Crew {
         best.map(|worker| worker.member.id)
     }
 
+    /// Some workers have one chunk more than their share, and would have most to do in every query. So queries that run
+    /// side by side take those *odd* chunks to different workers. Each seat moves them all on by their own number, so
+    /// the seats cover the workers evenly, and no worker has two of them in one query.
+    fn home_for_seat(&mut self, chunk: usize, chunks: usize, seat: usize) -> Option<WorkerId> {
+        let id = self.home(chunk, chunks)?;
+        let (home, count) = (&self.workers[&id], self.workers.len());
+        let odd_chunks = chunks % count;
+        let is_odd = home.homes[&chunks].last() == Some(&chunk)
+            && home.homes_among(chunks) > chunks as f64 * home.speed() / self.speed;
+        if !is_odd || odd_chunks == 0 {
+            return Some(id);
+        }
+        let shift = seat % (MAX_ODD_CHUNKS * count / odd_chunks) * odd_chunks;
+        let other = self.workers.values().nth((self.workers.range(..id).count() + shift) % count)?;
+        Some(if other.speed() >= home.speed() { other.member.id } else { id })
+    }
+
     /// A chunk's home. It moves only if its worker has gone, or has more than its share.
     fn home(&mut self, chunk: usize, chunks: usize) -> Option<WorkerId> {
         if let Some(home) = self.homes.get(&(chunk, chunks)).and_then(|home| self.workers.get_mut(home)) {
+            // A worker that was left out for a while has forgotten its chunks.
+            home.homes.entry(chunks).or_default().insert(chunk);
             // A share is rounded up, but a slow worker's down: even one task on it may be the last to end.
             let most = chunks as f64 * home.speed() / self.speed + 1.0 / home.slowness;
             if home.homes_among(chunks) < most {
                 return Some(home.member.id);
             }
-            home.homes.entry(chunks).and_modify(|count| *count = count.saturating_sub(1));
+            home.homes.entry(chunks).and_modify(|homes| _ = homes.remove(&chunk));
         }
         self.homes.remove(&(chunk, chunks));
-        let fullness = |worker: &Worker| (worker.homes_among(chunks) + 1.0) / worker.speed();
-        let home = self.workers.values_mut().min_by(|a, b| fullness(a).total_cmp(&fullness(b)))?;
-        *home.homes.entry(chunks).or_default() += 1;
+        // Tables that have fewer chunks than there are workers begin at different ones.
+        let few = if chunks < self.workers.len() { self.workers.len() } else { 0 };
+        let fullness = |worker: &Worker| {
+            let of_small_tables: usize = worker.homes.range(..few).map(|(_, homes)| homes.len()).sum();
+            ((worker.homes_among(chunks) + 1.0) / worker.speed(), of_small_tables)
+        };
+        let order = |a: (f64, usize), b: (f64, usize)| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1));
+        let home = self.workers.values_mut().min_by(|a, b| order(fullness(a), fullness(b)))?;
+        home.homes.entry(chunks).or_default().insert(chunk);
         self.homes.insert((chunk, chunks), home.member.id);
         Some(home.member.id)
     }
@@ -465,7 +492,7 @@ impl Fleet {
             if let Some(worker) = crew.workers.get_mut(id)
                 && let Entry::Vacant(home) = crew.homes.entry((chunk, chunks))
             {
-                *worker.homes.entry(chunks).or_default() += 1;
+                worker.homes.entry(chunks).or_default().insert(chunk);
                 home.insert(*id);
             }
         }

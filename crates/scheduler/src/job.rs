@@ -228,6 +228,8 @@ pub struct Job {
     pub may_double: bool,
     /// `None` until it is admitted.
     pub grant: Option<Grant>,
+    /// The lowest number that no other running query had when this one was admitted. It says where its odd chunks go.
+    pub seat: usize,
     /// Why it was not admitted, when that was last tried.
     pub waits_for: Wait,
     /// The outputs that it has, or that its running attempts will have.

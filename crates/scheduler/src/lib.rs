@@ -20,7 +20,7 @@ mod shares;
 #[cfg(test)]
 mod simulation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -338,7 +338,11 @@ impl Scheduler {
         let (first, count) = self.admissions.get_or_insert((now, 0));
         let is_too_soon =
             now - *first < SLOW_START.min(SLOW_START_PERIOD * count.saturating_sub(SLOW_START_JOBS - 1));
+        let running =
+            self.jobs.values().filter(|job| job.has_begun() && job.can_run() && !job.is_background());
+        let taken = BTreeSet::from_iter(running.map(|job| job.seat));
         let job = self.jobs.get_mut(&id).expect("it was just read");
+        job.seat = (0..taken.len()).find(|seat| !taken.contains(seat)).unwrap_or(taken.len());
         match (grant.awaits_lull, grant.fits, is_too_soon) {
             (true, _, _) => job.waits_for = Wait::Lull,
             (false, false, _) => job.waits_for = Wait::Room,
@@ -372,7 +376,7 @@ impl Scheduler {
                 claim: job.claim(id, task, ahead),
                 chunk,
                 chunks,
-                has_home: !job.is_background(),
+                seat: (!job.is_background()).then_some(job.seat),
                 is_protected: job.is_protected,
                 reserved_share,
                 avoid: job.workers_to_avoid(task),

@@ -1,7 +1,8 @@
 //! A network without faults, which is quick enough for an hour of jobs at full size.
 //!
-//! The three parties are alike, so only one is followed. Its processors are a fluid that goes to the jobs by rank. A task
-//! takes no more of it than its rounds let it, so a job keeps the processors busy only if many of its tasks have memory.
+//! The three parties are alike, so only one is followed. Each worker's processors and link are a fluid that goes to the jobs
+//! by rank. A task takes no more of it than its rounds let it, so a job keeps a worker busy only if many of its tasks have
+//! memory. Fetches cost nothing, and a store costs only processor time.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -26,7 +27,7 @@ const CHECKPOINT_WORK_PER_BYTE: u64 = 7;
 pub struct Hardware {
     pub workers: u64,
     pub each: Capacity,
-    pub store_bytes: u64,
+    pub store: StoreRoom,
     /// What a unit of planned work really takes.
     pub work_ns: f64,
 }
@@ -39,6 +40,8 @@ pub struct Outcome {
     pub peak_bytes: u64,
     pub peak_stored_bytes: u64,
     pub written_bytes: u64,
+    /// The part of all processors' time that was used.
+    pub busy_share: f64,
 }
 
 impl Outcome {
@@ -55,9 +58,9 @@ struct Attempt {
     progress: Progress,
     /// How many of its inputs it has seen reach the progress that it waits for.
     inputs_seen: usize,
-    /// The time that it would yet take on a processor of its own, and the part of that in which it computes.
+    /// The time that it would yet take on a processor of its own, and the parts of that in which it computes and sends.
     left: Duration,
-    duty: f64,
+    duty: [f64; 2],
 }
 
 #[derive(Default)]
@@ -74,7 +77,7 @@ fn job_id(number: usize) -> JobId {
     JobId::of("simulated job", &number)
 }
 
-/// Runs jobs that arrive at the given times, which ascend, until all have ended.
+/// Runs jobs that arrive at the given times, which ascend, until all have ended. Merges run one after another.
 pub fn run(hardware: Hardware, arrivals: &[(Duration, Arc<GraphSummary>, Class)]) -> Outcome {
     let (mut scheduler, mut network) = (Scheduler::new(0), Network::default());
     let mut outcome = Outcome { waits: vec![Duration::MAX; arrivals.len()], ..Outcome::default() };
@@ -85,15 +88,26 @@ pub fn run(hardware: Hardware, arrivals: &[(Duration, Arc<GraphSummary>, Class)]
     network
         .reports
         .push(Report::Hello { members: (0..hardware.workers).map(member).collect(), jobs: vec![] });
-    network.reports.push(Report::Store(StoreRoom { bytes: hardware.store_bytes, is_remote: false }));
+    network.reports.push(Report::Store(hardware.store));
     network.reports.push(Report::Echo(Duration::ZERO));
     network.now = 2 * FLIGHT;
 
     let ids = Vec::from_iter((0..arrivals.len()).map(job_id));
-    let mut coming = arrivals.iter().enumerate().peekable();
-    while coming.peek().is_some() || !network.jobs.is_empty() {
+    let mut busy_cores = 0.0;
+    let mut coming = [true, false].map(|is_background| {
+        arrivals
+            .iter()
+            .enumerate()
+            .filter(move |(_, it)| (it.2 == Class::Background) == is_background)
+            .peekable()
+    });
+    while coming.iter_mut().any(|jobs| jobs.peek().is_some()) || !network.jobs.is_empty() {
         assert!(network.now < Duration::from_secs(4 * 3600), "a job is stuck");
-        while let Some((number, (_, summary, class))) = coming.next_if(|(_, (at, ..))| *at <= network.now) {
+        let (now, [merges, queries]) = (network.now, &mut coming);
+        let is_merging = network.jobs.values().any(|&(number, _)| arrivals[number].2 == Class::Background);
+        let merge = merges.next_if(|(_, (at, ..))| *at <= now && !is_merging);
+        let queries = std::iter::from_fn(|| queries.next_if(|(_, (at, ..))| *at <= now));
+        for (number, (_, summary, class)) in merge.into_iter().chain(queries) {
             scheduler.describe(ids[number], summary.clone(), class.clone(), network.now);
             network.jobs.insert(ids[number], (number, summary.clone()));
             network.reports.push(Report::Opened(Opened { job: ids[number], attempts: vec![] }));
@@ -102,20 +116,26 @@ pub fn run(hardware: Hardware, arrivals: &[(Duration, Arc<GraphSummary>, Class)]
             (0..PARTIES).for_each(|party| scheduler.report(party, report.clone(), network.now));
         }
         for command in scheduler.commands(network.now) {
-            if let Some(number) = network.apply(command, hardware.work_ns, &mut outcome) {
+            if let Some(number) = network.apply(command, hardware, &mut outcome) {
                 outcome.waits[number] = network.now - arrivals[number].0;
             }
         }
-        network.work(&ids, (hardware.workers * u64::from(hardware.each.cores)) as f64);
+        busy_cores += network.work(&ids, hardware.each.cores.into());
         network.measure(&mut outcome);
         network.now += STEP;
     }
-    outcome
+    let cores = (hardware.workers * u64::from(hardware.each.cores)) as f64;
+    Outcome { busy_share: busy_cores / cores / network.now.div_duration_f64(STEP), ..outcome }
 }
 
 impl Network {
     /// Returns the number of the job that this has finished, if any.
-    fn apply(&mut self, command: SchedulerCommand, work_ns: f64, outcome: &mut Outcome) -> Option<usize> {
+    fn apply(
+        &mut self,
+        command: SchedulerCommand,
+        hardware: Hardware,
+        outcome: &mut Outcome,
+    ) -> Option<usize> {
         match command {
             SchedulerCommand::Heartbeat { .. } | SchedulerCommand::StoreIsDown => {}
             SchedulerCommand::Prioritise(all) => {
@@ -128,9 +148,12 @@ impl Network {
                 let written_bytes = if placement.checkpoint { cost.output_bytes } else { 0 };
                 outcome.written_bytes += written_bytes;
                 let work = Duration::from_nanos(cost.work + written_bytes * CHECKPOINT_WORK_PER_BYTE)
-                    .mul_f64(work_ns);
-                let left = work + FLIGHT * cost.rounds.max(1);
-                let (name, duty) = (placement.name, work.div_duration_f64(left));
+                    .mul_f64(hardware.work_ns);
+                let sending = Duration::from_micros(
+                    hardware.each.link_mbit.map_or(0, |mbit| 8 * cost.sent_bytes / u64::from(mbit)),
+                );
+                let left = work.max(sending) + FLIGHT * cost.rounds.max(1);
+                let (name, duty) = (placement.name, [work, sending].map(|time| time.div_duration_f64(left)));
                 let attempt =
                     Attempt { placement, cost, progress: Progress::Placed, inputs_seen: 0, left, duty };
                 self.attempts.insert((*number, name), attempt);
@@ -145,24 +168,29 @@ impl Network {
         None
     }
 
-    /// The speed at which each job's tasks go, as a part of their greatest.
-    fn speeds(&self, ids: &[JobId], mut cores: f64) -> BTreeMap<usize, f64> {
-        let mut demands = BTreeMap::<usize, f64>::new();
+    /// The speed at which each job's tasks go on each worker, as a part of their greatest; and the cores that they use.
+    fn speeds(&self, ids: &[JobId], cores: f64) -> (HashMap<(usize, u64), f64>, f64) {
+        let mut demands = BTreeMap::<(usize, u64), [f64; 2]>::new();
         for ((job, _), attempt) in self.attempts.iter().filter(|(_, it)| it.progress == Progress::Running) {
-            *demands.entry(*job).or_default() += attempt.duty;
+            let demand = demands.entry((*job, attempt.placement.workers[0].run)).or_default();
+            *demand = [0, 1].map(|kind| demand[kind] + attempt.duty[kind]);
         }
         let mut demands = Vec::from_iter(demands);
-        demands.sort_by_key(|(job, _)| self.ranks.get(&ids[*job]));
-        let serve = |(job, demand): (usize, f64)| {
-            let speed = (cores / demand.max(f64::MIN_POSITIVE)).clamp(0.0, 1.0);
-            cores -= speed * demand;
-            (job, speed)
+        demands.sort_by_cached_key(|((job, _), _)| self.ranks.get(&ids[*job]));
+        let (mut free, mut used) = (HashMap::<u64, [f64; 2]>::new(), 0.0);
+        let serve = |((job, worker), demand): ((usize, u64), [f64; 2])| {
+            let free = free.entry(worker).or_insert([cores, 1.0]);
+            let allowed = |kind: usize| if demand[kind] > 0.0 { free[kind] / demand[kind] } else { 1.0 };
+            let speed = allowed(0).min(allowed(1)).clamp(0.0, 1.0);
+            (*free, used) = ([0, 1].map(|kind| free[kind] - speed * demand[kind]), used + speed * demand[0]);
+            ((job, worker), speed)
         };
-        demands.into_iter().map(serve).collect()
+        (demands.into_iter().map(serve).collect(), used)
     }
 
-    fn work(&mut self, ids: &[JobId], cores: f64) {
-        let speeds = self.speeds(ids, cores);
+    /// Returns the number of cores that were used.
+    fn work(&mut self, ids: &[JobId], cores: f64) -> f64 {
+        let (speeds, used) = self.speeds(ids, cores);
         let going = self.attempts.iter().filter(|(_, attempt)| attempt.progress < Progress::Settled);
         for key @ (job, name) in Vec::from_iter(going.map(|(&key, _)| key)) {
             let Attempt { placement, progress, inputs_seen, .. } = &self.attempts[&key];
@@ -173,7 +201,11 @@ impl Network {
             let seen = inputs_seen + placement.inputs[*inputs_seen..].iter().take_while(is_there).count();
 
             let attempt = self.attempts.get_mut(&key).expect("it was just read");
-            let speed = if attempt.progress == Progress::Running { speeds[&job] } else { 1.0 };
+            let speed = if attempt.progress == Progress::Running {
+                speeds[&(job, attempt.placement.workers[0].run)]
+            } else {
+                1.0
+            };
             let has_inputs = seen == attempt.placement.inputs.len();
             attempt.inputs_seen = seen;
             if attempt.progress > Progress::Placed {
@@ -191,6 +223,7 @@ impl Network {
             };
             self.reports.push(Report::Progress(ids[job], name, attempt.progress));
         }
+        used
     }
 
     fn measure(&self, outcome: &mut Outcome) {

@@ -10,7 +10,7 @@ const GB: u64 = 1_000_000_000;
 const PARTY: Hardware = Hardware {
     workers: 2,
     each: Capacity { cores: 5, memory_bytes: 13 * GB, link_mbit: None },
-    store_bytes: 8 * GB,
+    store: StoreRoom { bytes: 8 * GB, is_remote: false },
     work_ns: 0.7,
 };
 
@@ -79,7 +79,7 @@ fn hour(expensive: &[Arc<GraphSummary>]) -> Outcome {
 fn assert_within(party: Hardware, outcome: &Outcome) {
     let Outcome { peak_bytes, peak_stored_bytes, .. } = *outcome;
     assert!(peak_bytes < party.each.memory_bytes / 10 * 11, "a worker held {peak_bytes} bytes");
-    assert!(peak_stored_bytes < party.store_bytes / 10 * 11, "the store held {peak_stored_bytes} bytes");
+    assert!(peak_stored_bytes < party.store.bytes / 10 * 11, "the store held {peak_stored_bytes} bytes");
 }
 
 #[test]
@@ -108,7 +108,7 @@ fn a_long_query_after_cheap_ones_has_all_the_memory_and_writes_nothing() {
 #[test]
 fn a_query_that_fits_neither_in_memory_nor_in_the_store_has_both() {
     let sort = sorting(300.0, 14.0);
-    assert!(sort.peak_output_bytes() > PARTY.store_bytes.max(2 * PARTY.each.memory_bytes));
+    assert!(sort.peak_output_bytes() > PARTY.store.bytes.max(2 * PARTY.each.memory_bytes));
     let outcome = fluid::run(PARTY, &[at(0, &sort)]);
     assert!(outcome.written_bytes > 0);
     assert_within(PARTY, &outcome);
@@ -129,9 +129,10 @@ fn branches_that_run_side_by_side_do_not_share_their_memory() {
 fn any_queries_that_fit_alone_all_end_and_keep_within_the_memory_and_the_store() {
     for seed in 0..12 {
         let mut random = StdRng::seed_from_u64(seed);
-        let party = Hardware { store_bytes: random.random_range(1..16) * GB, ..PARTY };
+        let party =
+            Hardware { store: StoreRoom { bytes: random.random_range(1..16) * GB, ..PARTY.store }, ..PARTY };
         let most_gb =
-            (party.store_bytes + crate::memory_for_outputs([party.each; 2].into_iter())) as f64 / 2e9;
+            (party.store.bytes + crate::memory_for_outputs([party.each; 2].into_iter())) as f64 / 2e9;
         let arrival = |place: u64| {
             let query = match random.random_range(0..3) {
                 0 => cohort(random.random_range(1.0..30.0)),

@@ -1,5 +1,6 @@
 //! Jobs of the size that a billion rows give.
 
+use super::fluid::{self, Hardware};
 use super::*;
 
 /// Two large stages whose outputs wait to the end, and between them an exchange of all chunks with all.
@@ -43,6 +44,28 @@ fn a_large_exchange_is_not_placed_before_its_inputs_exist() {
         assert_eq!(world.jobs[&job].placements.len() > chunks, is_early);
         world.finish(job);
     }
+}
+
+#[test]
+fn many_queries_keep_all_workers_busy_however_many_chunks_are_odd() {
+    let each = Capacity { cores: 2, memory_bytes: 4096 * MIB, link_mbit: None };
+    for (workers, chunks) in [(64, 72), (64, 97), (8, 9)] {
+        let party = Hardware { workers, each, store: StoreRoom::default(), work_ns: 1.0 };
+        let query = (Duration::ZERO, scan(chunks, 500), researcher("ada"));
+        let busy_share = fluid::run(party, &vec![query; 150 * workers as usize / chunks]).busy_share;
+        eprintln!("BUSY {workers} {chunks} {busy_share}");
+        assert!(busy_share > 0.85, "{chunks} chunks keep {workers} workers {busy_share} busy");
+    }
+}
+
+#[test]
+fn a_query_that_runs_alone_finds_its_odd_chunks_where_the_last_one_did() {
+    let mut world = World::new([8; PARTIES]);
+    let homes = [(); 3].map(|()| {
+        let job = ask(&mut world, &scan(11, 50)).0;
+        BTreeMap::from_iter(world.jobs[&job].placements.iter().map(|it| (it.name.task, it.workers)))
+    });
+    assert!(homes[0] == homes[1] && homes[1] == homes[2]);
 }
 
 #[test]
