@@ -38,6 +38,7 @@ pub struct Placement {
     /// Whether the outputs go to the party's store. Otherwise they are only in the worker's memory.
     pub checkpoint: bool,
     /// Whether the worker keeps a checkpoint in its memory too, so that the store is read only if the worker is lost.
+    /// Without a checkpoint, the outputs take the memory that such a copy would have had.
     pub cached: bool,
 }
 

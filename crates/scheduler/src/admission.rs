@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 
+use crate::cuts::SMALL_MERGE_BYTES;
 use crate::fleet::Fleet;
 use crate::job::{Job, Size};
 
@@ -18,9 +19,6 @@ const MAX_TIME_AT_RISK: Duration = Duration::from_secs(60);
 const CHECKPOINT_WORK_PER_BYTE: u64 = 6;
 /// Faults are rare, so checkpoints pay only in a query that lasts this many times as long as they take.
 const CHECKPOINT_PAYBACK: u32 = 25;
-/// A merge whose outputs are smaller than this checkpoints them, since that costs next to nothing. Otherwise faults
-/// that come faster than a whole merge would keep uploads waiting for as long as they last.
-const SMALL_MERGE_BYTES: u64 = 32 << 20;
 /// A check or a merge whose outputs would take more of the memory than this checkpoints them all.
 const BACKGROUND_OUTPUTS_SHARE: f64 = 0.2;
 /// The share of the smallest worker's memory for the plans of short queries, and again for those of long ones.

@@ -11,11 +11,11 @@ use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, StageSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
-use crate::Time;
 use crate::admission::{Grant, Profile, Space};
 use crate::caching::Pieces;
 use crate::fleet::{Charge, Claim, Fleet};
 use crate::priority::Kind;
+use crate::{Time, cuts};
 
 /// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
 /// stage, and [`LATE_SLACK`] more. Tasks of long jobs get the processors unevenly, and so more patience.
@@ -43,6 +43,8 @@ const MAX_BACKOFF: [Duration; 2] = [Duration::from_secs(120), Duration::from_sec
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
 const EARLY_TRIES: u32 = 3;
 const HEDGING_TRIES: u32 = 8;
+/// Once a task of a merge has had so many attempts, faults may come faster than [cuts](crate::cuts), and all is written.
+const TRIES_BETWEEN_CUTS: u32 = 4;
 /// Only so many attempts at a task may borrow memory. Each may be ended for that, and a task's tries are few.
 const BORROWING_TRIES: u32 = 2;
 /// A review follows every link between two tasks, and a large merge has millions. So a long job rests this long for
@@ -257,6 +259,8 @@ pub struct Job {
     /// For each task, the healthy attempt that had come furthest at the last review. One pass reads millions of these.
     best: Vec<Option<Input>>,
     stages: Vec<StageState>,
+    /// For each stage, whether it waits at a [cut](crate::cuts).
+    is_written: Vec<bool>,
     /// Of any one task.
     max_tries: u32,
 }
@@ -265,7 +269,7 @@ impl Job {
     pub fn describe(&mut self, summary: Arc<GraphSummary>, class: Class, now: Time) {
         self.tasks = vec![TaskState::default(); summary.tasks.len()];
         self.best = vec![None; summary.tasks.len()];
-        self.pieces = Pieces::of(&summary);
+        (self.pieces, self.is_written) = (Pieces::of(&summary), cuts::written_stages(&summary));
         self.stages = vec![StageState::default(); summary.stages.len()];
         (self.size, self.profile) = (Size::of(&summary), Profile::of(&summary));
         let links: usize = summary.tasks.iter().map(|task| task.inputs.len()).sum();
@@ -305,6 +309,11 @@ impl Job {
 
     pub fn checkpoints_all(&self) -> bool {
         self.grant.is_some_and(|grant| grant.checkpoints_all)
+    }
+
+    /// Whether the outputs of `task` are better made again after a fault than written to S3.
+    pub fn is_between_cuts(&self, task: TaskIndex) -> bool {
+        !self.is_written[self.summary.tasks[task].stage] && self.max_tries < TRIES_BETWEEN_CUTS
     }
 
     pub fn has_checkpoints(&self) -> bool {
@@ -726,6 +735,8 @@ impl Job {
         self.summary.finals.iter().for_each(|&task| needed[task] = true);
         let (mut missing, mut kept, mut read) = (Vec::new(), BTreeSet::new(), BTreeSet::<AttemptName>::new());
         let mut best_is_read = vec![false; self.tasks.len()];
+        // The tasks that a merge would need again if it lost all that is in memory. Their checkpoints stay.
+        let mut is_fallback = vec![false; self.tasks.len()];
         let mut attempts = self.attempts.iter().rev().skip_while(|(name, _)| name.task >= self.tasks.len());
         let mut next = attempts.next();
         for (task, best) in self.best.iter().enumerate().rev() {
@@ -735,11 +746,15 @@ impl Job {
             }
             // Until one attempt at a task has settled, all that are not lost race for it.
             let decided = best.is_some_and(|best| best.is_settled);
+            let (mut is_wanted, mut is_stored) = (is_fallback[task], false);
             while let Some((&name, attempt)) = next.filter(|(name, _)| name.task == task) {
                 let is_best = self.if_best(&name).is_some();
                 let is_read = if is_best { best_is_read[task] } else { read.contains(&name) };
-                let wanted = is_read || needed[task] && (is_best || !decided);
+                let is_durable = is_best && self.is_durable(attempt);
+                let wanted =
+                    is_read || needed[task] && (is_best || !decided) || is_fallback[task] && is_durable;
                 if wanted && attempt.health != Health::Lost {
+                    (is_wanted, is_stored) = (true, is_stored || is_durable);
                     kept.insert(name);
                     for input in if attempt.is_settled() { &[] } else { &attempt.placement.inputs[..] } {
                         match self.if_best(input) {
@@ -749,6 +764,9 @@ impl Job {
                     }
                 }
                 next = attempts.next();
+            }
+            if self.summary.is_merge && is_wanted && !is_stored {
+                self.summary.tasks[task].inputs.iter().for_each(|&input| is_fallback[input] = true);
             }
         }
         missing.reverse();

@@ -53,7 +53,6 @@ fn many_queries_keep_all_workers_busy_however_many_chunks_are_odd() {
         let party = Hardware { workers, each, store: StoreRoom::default(), work_ns: 1.0 };
         let query = (Duration::ZERO, scan(chunks, 500), researcher("ada"));
         let busy_share = fluid::run(party, &vec![query; 150 * workers as usize / chunks]).busy_share;
-        eprintln!("BUSY {workers} {chunks} {busy_share}");
         assert!(busy_share > 0.85, "{chunks} chunks keep {workers} workers {busy_share} busy");
     }
 }

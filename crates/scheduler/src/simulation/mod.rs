@@ -236,8 +236,7 @@ fn a_crash_late_in_a_long_job_costs_little() {
 fn checkpoints_in_s3_stay_in_memory_too_as_far_as_there_is_room() {
     let summary = butterfly(6);
     for (workers, expected) in [(2, 0..1), (8, 64..6 * 64), (16, 6 * 64..6 * 64 + 1)] {
-        let mut world = World::new([workers; PARTIES]);
-        world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
+        let mut world = world_with_s3(workers);
         let job = world.submit(&summary, Class::Background);
         world.finish(job);
         let placements = &world.jobs[&job].placements;
@@ -245,6 +244,74 @@ fn checkpoints_in_s3_stay_in_memory_too_as_far_as_there_is_room() {
         assert!(placements.iter().all(|placed| placed.checkpoint) && expected.contains(&cached), "{cached}");
         assert!(world.peak_bytes <= CAPACITY.memory_bytes);
     }
+}
+
+/// A merge of so many exchanges, each of which sends twice as much as it leaves for the next.
+fn exchanges(stages: usize, chunks: usize, each: TaskCost) -> Arc<GraphSummary> {
+    let mut summary = GraphSummary { is_merge: true, ..GraphSummary::default() };
+    for stage in 0..stages {
+        let cost = TaskCost { sent_bytes: 2 * each.output_bytes, ..each };
+        summary.add_stage(cost, vec![(stage.saturating_sub(1) * chunks..stage * chunks).collect(); chunks]);
+    }
+    summary.set_outputs([stages - 1].into_iter());
+    Arc::new(summary)
+}
+
+fn world_with_s3(workers: usize) -> World {
+    let mut world = World::new([workers; PARTIES]);
+    world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
+    world
+}
+
+#[test]
+fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
+    let (summary, mut calm) = (exchanges(32, 16, cost(400, 20, 8)), world_with_s3(2));
+    let job = calm.submit(&summary, Class::Background);
+    let usual = calm.finish(job);
+    let written = calm.jobs[&job].placements.iter().filter(|placed| placed.checkpoint);
+    assert!(
+        BTreeSet::from_iter(written.map(|placed| placed.name.task / 16)).into_iter().eq((3..32).step_by(4))
+    );
+    assert!(calm.peak_bytes <= CAPACITY.memory_bytes && calm.peak_stored_bytes <= 2 * 16 * 8 * MIB);
+    for (percent, with_scheduler) in
+        (70..95).step_by(2).flat_map(|percent| [(percent, false), (percent, true)])
+    {
+        let mut world = world_with_s3(2);
+        let job = world.submit(&summary, Class::Background);
+        world.run_for(usual * percent / 100);
+        if with_scheduler {
+            world.kill_coordinator(0);
+            world.start_coordinator(0);
+            world.run_for(Duration::from_millis(50));
+        }
+        world.kill_worker(1, worker(&world, 1, 0));
+        world.start_worker(1);
+        world.finish(job);
+        // Four stages are made again at most, and as many had been placed early.
+        assert!(world.jobs[&job].placements.len() <= (32 + 8) * 16, "at {percent}%");
+    }
+}
+
+#[test]
+fn a_merge_ends_though_faults_come_faster_than_its_cuts() {
+    let mut world = world_with_s3(2);
+    let job = world.submit(&exchanges(32, 16, cost(400, 20, 8)), Class::Background);
+    for _ in 0..30 {
+        world.run_for(Duration::from_secs(2));
+        world.kill_worker(1, worker(&world, 1, 0));
+        world.start_worker(1);
+    }
+    assert!(world.jobs[&job].took.is_some());
+}
+
+#[test]
+fn every_merge_beside_s3_ends_whatever_fails() {
+    for_each_seed(40, |seed, outlines| {
+        let is_remote = |world: &mut World, _: &mut StdRng| {
+            world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
+        };
+        storm(seed, &[exchanges(12, 4, cost(20, 10, 100)), outlines[1].clone()], is_remote);
+    });
 }
 
 #[test]
