@@ -118,7 +118,7 @@ impl Mesh {
         let own = self.dialler.endpoint.party();
         let mut pools = self.pools.lock();
         let peers = pools.len();
-        pools.retain(|_, pools| !Pools::are_forgotten(pools, peers));
+        pools.extract_if(|_, pools| Pools::are_forgotten(pools, peers)).for_each(|(_, pools)| pools.part());
         let mut pools_to = |party| {
             let new = || Pools::new(&self.dialler, (party, workers[party]), self.pool_size);
             pools.entry((party, workers[party])).or_insert_with(new).clone()
@@ -203,7 +203,7 @@ struct Greeting {
 }
 
 /// What comes before each message.
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq)]
 pub(crate) struct Header {
     pub tag: Tag,
     pub mark: Mark,
@@ -214,6 +214,8 @@ pub(crate) struct Header {
 
 impl Header {
     pub const BYTES: usize = 33;
+    /// The last on a connection that is closed for being idle. No message has been lost, so no line breaks.
+    pub const FAREWELL: Self = Self { tag: [0; 16], mark: [0; 8], lane: 0, number: u32::MAX, len: 0 };
 
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
@@ -294,6 +296,26 @@ mod tests {
         };
         let _open = Vec::from_iter((0..12).map(greet));
         assert_eq!(threads(), before);
+    }
+
+    /// See journal/bugs/X4600.
+    #[test]
+    fn closing_idle_connections_breaks_no_line_that_the_peer_has_just_opened() {
+        let guests = Guests::default();
+        let (_listening, inbox, line) = counted(&guests);
+        let (pools, connections) = (line.pools[1].clone().unwrap(), guests.admit(&SENDER, 1).unwrap());
+        let dialled = pools.await_all_dials();
+        // The count has this test's own place and the table's too.
+        let await_open = |count: usize| {
+            while Arc::strong_count(&connections) != count + 2 {
+                std::thread::sleep(Duration::from_millis(5));
+            }
+        };
+        await_open(dialled);
+        pools.part();
+        await_open(0);
+        line.send(1, 0, b"again").unwrap();
+        assert_eq!(inbox.take(0, 0, LONG).unwrap(), &b"again"[..]);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use rustls::ClientConnection;
 use tokio_rustls::TlsConnector;
 
 use super::threads::Threads;
-use super::{Address, BAND_LIMITS, Greeting, READER_NICENESS};
+use super::{Address, BAND_LIMITS, Greeting, Header, READER_NICENESS};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
 use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, stretched, tls};
 
@@ -68,6 +68,25 @@ impl Pools {
     /// The memory of the connections with the usual number of workers, if pools have this `size`.
     pub fn usual_bytes(size: usize) -> usize {
         USUAL_PEERS * (BAND_LIMITS.len() + 1) * (size + SMALL_POOL_SIZE) * CONNECTION_BYTES
+    }
+
+    /// Closes the idle connections, and tells the other end that nothing is amiss.
+    pub fn part(&self) {
+        for pool in self.0.iter().flatten() {
+            let mut state = pool.state.lock();
+            state.count -= state.idle.len();
+            for mut connection in state.idle.drain(..) {
+                // If the peer has stopped reading, it is lost in any case.
+                _ = connection.socket.set_nonblocking(true);
+                _ = connection.write(&Header::FAREWELL.to_bytes(), &[]);
+            }
+        }
+    }
+
+    /// Returns the number of connections.
+    #[cfg(test)]
+    pub fn await_all_dials(&self) -> usize {
+        self.0.iter().flatten().inspect(|pool| pool.await_dials()).map(|pool| pool.size).sum()
     }
 
     /// Whether to close these connections, while there are some to so many `peers`.

@@ -142,6 +142,9 @@ impl Reader {
             let message = self.check_key().and(message);
             let Some(inboxes) = inboxes.upgrade() else { return };
             let Ok((header, bytes)) = message else { return inboxes.lost(self.peer.party, greeting.from) };
+            if header == Header::FAREWELL {
+                return;
+            }
             let due = self.endpoint.shaper.arrival(&self.peer, Header::BYTES + bytes.len());
             inboxes.deliver(self.peer.party, Message { header, due, bytes });
         }
