@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use trefoil_mpc::AttemptId;
-use trefoil_store::Digest;
+use trefoil_store::{Digest, Folder, ObjectId};
 
 use crate::job::{Delivery, JobId};
 use crate::links::{ImpairedLink, Neighbour};
@@ -38,6 +38,14 @@ pub enum Command {
     Neighbours(Vec<Neighbour>),
     /// The alarm about this job is durable, so the worker need not tell of it again.
     AlarmStored(JobId),
+    /// Read all of an object, and answer with [`WorkerEvent::Checked`]. If it is to be kept, queries will soon read it.
+    Check {
+        number: u64,
+        object: ObjectId,
+        keep: bool,
+    },
+    /// The folders of the newest snapshot's timelines.
+    Timelines(Vec<Folder>),
 }
 
 /// An attempt that the coordinator has checked against its party's plan.
@@ -89,6 +97,8 @@ pub enum WorkerEvent {
     NoGuess(Digest),
     /// A proof of this job has failed. It is said again after each hello, until [`Command::AlarmStored`].
     Alarm(JobId, String),
+    /// The number of a [`Command::Check`], and the object's size if every byte matched its commitment.
+    Checked(u64, Option<usize>),
 }
 
 /// Who a worker is, and all that it has. A new coordinator carries on from this.

@@ -106,6 +106,14 @@ impl Object {
         sound.then_some(Self { share, commitment, size, bytes })
     }
 
+    /// Its first `count` planes.
+    pub fn planes(&self, count: usize) -> Vec<Plane> {
+        let written = |index| Plane::from_bytes(self.size.rows, &self.bytes[self.size.plane_range(index)]);
+        let header = Header { size: self.size, bytes: self.bytes.clone() };
+        let implied = header.implied_planes(&Vec::from_iter(0..count));
+        implied.unwrap_or_else(|| (0..count).map_while(written).collect())
+    }
+
     /// The name that it has in `folder`.
     pub fn id_in(&self, folder: Folder) -> ObjectId {
         ObjectId { folder, share: self.share, commitment: self.commitment, size: self.size }

@@ -10,15 +10,18 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use trefoil_bits::Plane;
 use trefoil_mpc::Shared;
 use trefoil_protocol::work::Fault;
 use trefoil_store::upload::Failure;
-use trefoil_store::{ObjectId, Salt, Shares, StoreError};
+use trefoil_store::{Folder, ObjectId, Salt, Shares, StoreError};
 use trefoil_wire::{Endpoint, Service, rpc};
 
 /// What a kept plane costs beside its bits.
 const ENTRY_BYTES: u64 = 512;
+/// Each is held in memory whole.
+const CHECKS_AT_ONCE: usize = 2;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
 /// The twelfths of a worker's memory that the cache has to itself. Beside a folder that is about what running tasks have
 /// read. A read from S3 is slow, so there it should also hold the planes that most queries read.
@@ -85,6 +88,7 @@ pub struct StoredPlanes {
     shares: Shares,
     coordinator: rpc::Client<ObjectId, Result<(), Failure>>,
     cache: Mutex<Cache>,
+    checks: Semaphore,
     pub memory: Memory,
 }
 
@@ -94,6 +98,7 @@ impl StoredPlanes {
             shares: Shares::open(store)?,
             coordinator: rpc::Client::coordinator(endpoint, endpoint.party(), Service::Repair),
             cache: Mutex::default(),
+            checks: Semaphore::new(CHECKS_AT_ONCE),
             memory,
         })
     }
@@ -144,6 +149,31 @@ impl StoredPlanes {
                 .for_each(|(slot, bits)| *slot = Some(bits));
         }
         Ok(found.into_iter().flatten().collect())
+    }
+
+    /// Reads all of an object, and returns its size if it is sound. To `keep` its planes pushes no others out.
+    pub async fn check(&self, id: ObjectId, keep: bool) -> Option<usize> {
+        let _turn = self.checks.acquire().await;
+        let object = self.shares.get(&id).await.ok()?;
+        let size = object.bytes().len();
+        let free_bytes = self.memory.for_cache_bytes().saturating_sub(self.cache.lock().bytes);
+        let fitting = (free_bytes / (id.size.rows.div_ceil(8) as u64 + ENTRY_BYTES)) as usize;
+        let count = if keep { fitting.min(id.size.planes) } else { 0 };
+        let planes = tokio::task::spawn_blocking(move || object.planes(count)).await.ok()?;
+        let mut cache = self.cache.lock();
+        planes.into_iter().enumerate().for_each(|(plane, bits)| cache.put((id, plane), bits));
+        cache.shrink_to(self.memory.for_cache_bytes());
+        Some(size)
+    }
+
+    /// Drops the planes of the timelines that are in none of the `newest` folders.
+    pub fn forget_replaced(&self, newest: &[Folder]) {
+        let is_replaced = |folder| matches!(folder, Folder::Timelines { .. }) && !newest.contains(&folder);
+        let Cache { bytes, planes, by_last_use, .. } = &mut *self.cache.lock();
+        for (_, (last_use, plane)) in planes.extract_if(|(object, _), _| is_replaced(object.folder)) {
+            by_last_use.remove(&last_use);
+            *bytes -= cost(&plane);
+        }
     }
 
     /// The secret that the two holders of an object have in common.
@@ -213,7 +243,9 @@ impl Cache {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_store::{ChunkSize, Folder};
+    use trefoil_node::dev::DevNetwork;
+    use trefoil_store::{ChunkSize, Object, Seed};
+    use trefoil_wire::Policy;
 
     use super::*;
 
@@ -232,6 +264,37 @@ mod tests {
         }
         cache.shrink_to(2 * (ENTRY_BYTES + 1));
         assert_eq!([0, 1, 2].map(|plane| cache.get((object, plane)).is_some()), [true, false, true]);
+    }
+
+    #[tokio::test]
+    async fn a_checked_timeline_takes_the_place_of_the_last_and_is_then_read_from_memory() {
+        let (store, keys) = (
+            tempfile::tempdir().unwrap(),
+            DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::Open, 1),
+        );
+        let endpoint = keys.unwrap().worker(0, 1, 1, store.path()).unwrap().endpoint().unwrap();
+        // The cache has room for one timeline, of two objects with three planes each.
+        let memory = Memory::new(12 * 5000 / MAX_TWELFTHS, true);
+        let stored = StoredPlanes::open(store.path().to_str().unwrap(), &endpoint, memory).unwrap();
+        let planes = Vec::from_iter((0..3).map(|plane| Seed::derive(&[1; 32]).planes().plane(plane, 2000)));
+        let written = Object::from_planes(0, &[2; 32], &planes);
+        let objects = [Object::from_seed(1, &[3; 32], &Seed::derive(&[4; 32]), written.size()), written];
+        for snapshot in 1..3 {
+            let folder = Folder::Timelines { snapshot, nonce: 0 };
+            let ids = objects.each_ref().map(|object| object.id_in(folder));
+            stored.forget_replaced(&[folder]);
+            let mut expected = Vec::new();
+            for (object, id) in objects.iter().zip(ids) {
+                assert_eq!(stored.check(id, true).await, None);
+                stored.shares.put(folder, object).await.unwrap();
+                assert_eq!(stored.check(id, true).await, Some(object.bytes().len()));
+                expected.push(stored.shares.read(&id, &[0, 1, 2]).await.unwrap());
+            }
+            stored.shares.retain(folder, &Default::default()).await.unwrap();
+            for (id, expected) in ids.into_iter().zip(expected) {
+                assert!(stored.read_share(id, &[0, 1, 2], Keep::Never).await.unwrap() == expected);
+            }
+        }
     }
 
     #[test]

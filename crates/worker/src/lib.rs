@@ -403,6 +403,15 @@ impl Worker {
                 holdings.siblings = all;
             }
             Command::AlarmStored(job) => _ = holdings.alarms.remove(&job),
+            Command::Check { number, object, keep } => {
+                // A folder's files are in the kernel's cache, or soon read.
+                let (worker, keep) = (self.clone(), keep && self.scratch.is_remote());
+                tokio::spawn(async move {
+                    let size = worker.stored.check(object, keep).await;
+                    worker.holdings.lock().tell(WorkerEvent::Checked(number, size));
+                });
+            }
+            Command::Timelines(newest) => self.stored.forget_replaced(&newest),
             Command::End(job) => holdings.end(|other| *other == job),
         }
     }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Plan};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::parcel::Parcel;
@@ -14,7 +14,7 @@ use trefoil_protocol::schedule::{
 };
 use trefoil_protocol::status::{Pace, Status, WorkerStatus};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
-use trefoil_store::Scratch;
+use trefoil_store::{ObjectId, Scratch};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender, stretched};
 use trefoil_worker::checkpoint::Record;
@@ -24,6 +24,7 @@ use super::Prepared;
 use super::accounts::Accounts;
 use super::alarms::Alarms;
 use super::availability::Availability;
+use super::checks::{Chunk, Homes};
 use super::crashes::Crashes;
 use super::folders::JobFolders;
 use super::job::{Job, LINGER, View};
@@ -63,6 +64,8 @@ struct Session {
     impaired_links: Vec<ImpairedLink>,
     /// How many attempts it has lately failed by itself, and when it last did.
     failures: Option<(u32, Instant)>,
+    /// Who waits for each of its checks of stored objects.
+    checks: HashMap<u64, oneshot::Sender<Option<usize>>>,
 }
 
 impl Session {
@@ -91,6 +94,7 @@ pub struct JobTable {
     sessions: u64,
     suspicion: Suspicion,
     crashes: Crashes,
+    homes: Homes,
     jobs: HashMap<JobId, Job>,
     orphans: HashMap<JobId, Orphan>,
     pub(super) alarms: Alarms,
@@ -130,6 +134,7 @@ impl JobTable {
             sessions,
             suspicion,
             crashes: Crashes::default(),
+            homes: Homes::default(),
             jobs,
             orphans,
             alarms,
@@ -497,6 +502,7 @@ impl JobTable {
             return self.close(id, Some(JobError::TooLarge("too many of its attempts have failed".into())));
         }
         job.record(assignment.placement.clone(), AttemptState::Going(Progress::Placed));
+        self.homes.note(&job.plan, name.task, session.member.id);
         if job.told.insert(session.member.id) {
             session.sender.post(&Command::Job(id, job.parcel.clone()));
         }
@@ -523,8 +529,30 @@ impl JobTable {
 
 /// The party's own workers.
 impl JobTable {
-    fn command_all(&self, command: &Command) {
+    pub(super) fn command_all(&self, command: &Command) {
         self.workers.values().for_each(|session| session.sender.post(command));
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.workers.len()
+    }
+
+    /// See [`super::Jobs::check_object`]. `None` if no worker is fit for it.
+    pub fn check_object(
+        &mut self,
+        object: ObjectId,
+        chunk: Chunk,
+        keep: bool,
+    ) -> Option<oneshot::Receiver<Option<usize>>> {
+        let fit = self.workers.values().map(Session::offer).filter(|it| !it.suspected && !it.draining);
+        let session = self.workers.get_mut(&self.homes.choose(chunk, fit.map(|it| it.id).collect())?)?;
+        // The number is random, since a worker may yet answer the last coordinator's checks.
+        let (number, (sender, answer)) =
+            (u64::from_le_bytes(trefoil_wire::random_bytes()), oneshot::channel());
+        session.checks.retain(|_, waiting| !waiting.is_closed());
+        session.checks.insert(number, sender);
+        session.sender.post(&Command::Check { number, object, keep });
+        Some(answer)
     }
 
     /// Tells the workers whose links to watch, given the other parties' `neighbours`. Returns where they take fetches.
@@ -575,6 +603,7 @@ impl JobTable {
             link_is_busy: false,
             impaired_links: Vec::new(),
             failures: self.crashes.are_frequent(now).then_some((FAILING_AFTER, now)),
+            checks: HashMap::new(),
         };
         self.max_task_bytes = self.max_task_bytes.max(Some(hello.capacity.max_task_bytes()));
         session.sender.post(&Command::Neighbours(self.neighbours.clone()));
@@ -624,6 +653,11 @@ impl JobTable {
         if let WorkerEvent::Condition { draining, pace, link_is_busy } = event {
             (session.member.draining, session.pace, session.link_is_busy) = (draining, pace, link_is_busy);
         }
+        if let WorkerEvent::Checked(number, size) = event
+            && let Some(waiting) = session.checks.remove(&number)
+        {
+            _ = waiting.send(size);
+        }
         if let WorkerEvent::Links(links) = &event {
             session.impaired_links.clone_from(links);
             self.scheduler.iter().for_each(|scheduler| scheduler.post(&Report::Links(worker, links.clone())));
@@ -647,6 +681,7 @@ impl JobTable {
             WorkerEvent::Hello(_)
             | WorkerEvent::Heartbeat
             | WorkerEvent::Condition { .. }
+            | WorkerEvent::Checked(..)
             | WorkerEvent::Links(_) => {}
         }
     }

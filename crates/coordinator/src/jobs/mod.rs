@@ -7,6 +7,7 @@
 mod accounts;
 pub mod alarms;
 mod availability;
+mod checks;
 mod crashes;
 mod folders;
 mod job;
@@ -42,6 +43,7 @@ use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Channel, Endpoint, Service, stretched};
 use trefoil_worker::checkpoint;
 
+pub(crate) use self::checks::Chunk;
 pub(crate) use self::job::View;
 use self::job_table::JobTable;
 use self::scratch_room::ScratchRoom;

@@ -1,4 +1,7 @@
 //! Making good a lost or damaged object from its other holder, against the signed commitment.
+//!
+//! Workers read the objects that are probably sound. The coordinator reads only those that no worker has found so, and it
+//! alone decides that one is damaged.
 
 use std::collections::{BTreeSet, HashMap};
 use std::convert::Infallible;
@@ -17,6 +20,7 @@ use trefoil_wire::{PARTIES, Party};
 use super::parties::Request;
 use super::running::Running;
 use super::{Ledger, POLL, await_flag, blocking, seconds};
+use crate::jobs::Chunk;
 
 /// Each is held in memory whole.
 pub(super) const OBJECTS_AT_ONCE: usize = 4;
@@ -77,6 +81,8 @@ pub(crate) struct Repair {
     /// How many objects, or parts of large ones, it has lent to each party.
     lent: parking_lot::Mutex<[u64; PARTIES]>,
     pub(super) damage_found: Notify,
+    #[cfg(test)]
+    own_reads: parking_lot::Mutex<Vec<ObjectId>>,
 }
 
 impl Repair {
@@ -91,6 +97,8 @@ impl Repair {
             lending: Semaphore::new(OBJECTS_AT_ONCE),
             lent,
             damage_found,
+            #[cfg(test)]
+            own_reads: Default::default(),
         }
     }
 
@@ -134,6 +142,24 @@ impl Repair {
         self.examine_unless_deleted(id).await?.ok_or_else(deleted)
     }
 
+    /// As [`Self::examine`], for an object of this `chunk` that gives no cause for doubt. See [`crate::jobs::Jobs::check_object`].
+    async fn verify(self: &Arc<Self>, id: ObjectId, chunk: Chunk, keep: bool) -> Result<Condition, Failure> {
+        let is_lost = self.lost.lock().contains(&id);
+        if !is_lost && let Some(bytes) = self.ledger.parts.jobs.check_object(id, chunk, keep).await {
+            return Ok(Condition::Sound(bytes));
+        }
+        self.examine(id).await
+    }
+
+    /// This party's objects of `datasets`, chunk by chunk.
+    fn objects_of(&self, datasets: &[Dataset]) -> Vec<(ObjectId, Chunk)> {
+        let chunks = datasets.iter().flat_map(|set| (0..set.chunks.len()).map(move |chunk| (set, chunk)));
+        let objects = |(set, chunk): (&Dataset, usize)| {
+            shares_of(self.ledger.party).map(|share| (set.object(chunk, share), (chunk, set.chunks.len())))
+        };
+        chunks.flat_map(objects).collect()
+    }
+
     async fn examine_unless_deleted(self: &Arc<Self>, id: ObjectId) -> Result<Option<Condition>, Failure> {
         let turn = self.repairing.turn(id);
         let (_turn, _room) = (turn.lock().await, self.repairing.room.acquire().await);
@@ -152,6 +178,8 @@ impl Repair {
     }
 
     async fn read_or_fetch(self: &Arc<Self>, id: ObjectId) -> Result<Option<Condition>, Failure> {
+        #[cfg(test)]
+        self.own_reads.lock().push(id);
         match self.ledger.parts.shares.get(&id).await {
             Ok(object) => return Ok(Some(Condition::Sound(object.bytes().len()))),
             Err(StoreError::Damaged(_)) => {}
@@ -270,13 +298,25 @@ impl Repair {
     ) -> Result<BTreeSet<Folder>, Failure> {
         // A deletion that was decided before the log listed these ends first.
         drop(self.ledger.custodian.lock().await);
-        let objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.ledger.party));
-        let (objects, repair): (Vec<_>, _) = (objects.map(|(_, id)| id).collect(), &self);
-        let folder_if_lost = |id: ObjectId| async move {
-            Ok::<_, Failure>(matches!(repair.examine(id).await?, Condition::Lost).then_some(id.folder))
+        let (repair, jobs) = (&self, &self.ledger.parts.jobs);
+        let keep = {
+            let history = self.ledger.log.history();
+            history.snapshot(history.head().number).is_some_and(|newest| newest.manifest.datasets == datasets)
         };
+        if keep {
+            jobs.announce_timelines(
+                BTreeSet::from_iter(datasets.iter().map(|set| set.folder)).into_iter().collect(),
+            );
+        }
+        let folder_if_lost = |(id, chunk): (ObjectId, Chunk)| async move {
+            Ok::<_, Failure>(
+                matches!(repair.verify(id, chunk, keep).await?, Condition::Lost).then_some(id.folder),
+            )
+        };
+        // Each worker reads one chunk's two objects at a time.
+        let at_once = OBJECTS_AT_ONCE.max(2 * jobs.worker_count());
         let mut examined =
-            futures::stream::iter(objects).map(folder_if_lost).buffer_unordered(OBJECTS_AT_ONCE);
+            futures::stream::iter(self.objects_of(&datasets)).map(folder_if_lost).buffer_unordered(at_once);
         let stalled = |_| Failure::Unavailable("the reading of its shares has stalled".into());
         let mut lost = BTreeSet::new();
         while let Some(folder) = timeout(INSPECTION_STALL, examined.try_next()).await.map_err(stalled)?? {
@@ -332,24 +372,22 @@ impl Repair {
         }
     }
 
-    async fn scrub_all(self: &Arc<Self>) -> Vec<ObjectId> {
+    async fn scrub_all(self: &Arc<Self>) -> Vec<(ObjectId, Chunk)> {
         self.ledger.log_scrub_due.notify_one();
         if let Err(error) = self.ledger.custodian.mend_record().await {
             tracing::warn!(%error, "cannot check the record of this party's signatures");
         }
-        let datasets = self.needed_datasets();
-        let objects = datasets.iter().flat_map(|dataset| dataset.objects_of_party(self.ledger.party));
-        self.scrub(objects.map(|(_, id)| id).collect()).await
+        self.scrub(self.objects_of(&self.needed_datasets())).await
     }
 
     /// Returns the objects that could be neither read nor repaired, and are to be tried again.
-    async fn scrub(self: &Arc<Self>, objects: Vec<ObjectId>) -> Vec<ObjectId> {
+    async fn scrub(self: &Arc<Self>, objects: Vec<(ObjectId, Chunk)>) -> Vec<(ObjectId, Chunk)> {
         let (mut failed, mut last_failure) = (Vec::new(), None);
-        for id in objects {
-            match self.scrub_object(id).await {
+        for (id, chunk) in objects {
+            match self.scrub_object(id, chunk).await {
                 Ok(bytes) => sleep(Duration::from_secs_f64(bytes as f64 / SCRUB_BYTES_PER_S)).await,
                 Err(failure) => {
-                    failed.push(id);
+                    failed.push((id, chunk));
                     last_failure = Some(failure);
                 }
             }
@@ -361,13 +399,13 @@ impl Repair {
     }
 
     /// Returns how many bytes were read and found sound.
-    async fn scrub_object(self: &Arc<Self>, id: ObjectId) -> Result<usize, Failure> {
+    async fn scrub_object(self: &Arc<Self>, id: ObjectId, chunk: Chunk) -> Result<usize, Failure> {
         // Pinned object by object, so that a long scrub keeps no replaced timeline alive.
         let _pinned = self.ledger.pin_newest().await?;
         if !self.is_needed(&id) {
             return Ok(0);
         }
-        Ok(if let Condition::Sound(bytes) = self.examine(id).await? { bytes } else { 0 })
+        Ok(if let Condition::Sound(bytes) = self.verify(id, chunk, false).await? { bytes } else { 0 })
     }
 
     /// What the newest snapshot and the kept ones consist of.
@@ -401,6 +439,34 @@ impl Ledger {
 mod tests {
     use super::*;
     use crate::ledger::tests::cluster::Cluster;
+
+    #[tokio::test]
+    async fn workers_read_the_timeline_and_the_coordinator_only_what_they_do_not_find_sound() {
+        let cluster = Cluster::start();
+        cluster.upload(1, "base", &[1]).await.unwrap();
+        cluster.await_settled(|_| true).await;
+        let (timelines, repair) =
+            (cluster.newest(0).await.manifest.datasets.clone(), cluster.ledger(0).repair.clone());
+        let inspect = async || {
+            repair.own_reads.lock().clear();
+            assert!(repair.clone().inspect(timelines.clone()).await.unwrap().is_empty());
+            BTreeSet::from_iter(repair.own_reads.lock().iter().copied())
+        };
+        assert!(inspect().await.is_empty());
+        assert!(repair.scrub_all().await.is_empty() && repair.own_reads.lock().is_empty());
+
+        let id = timelines[0].object(0, 0);
+        let file = cluster.path(0, &format!("store/{id}"));
+        let sound = std::fs::read(&file).unwrap();
+        let mut damaged = sound.clone();
+        *damaged.last_mut().unwrap() ^= 1;
+        cluster.harm(|| std::fs::write(&file, damaged).unwrap());
+        assert!(inspect().await.iter().all(|read| *read == id));
+        assert_eq!(std::fs::read(&file).unwrap(), sound);
+
+        cluster.kill_node(0, "worker");
+        assert_eq!(inspect().await.len(), repair.objects_of(&timelines).len());
+    }
 
     #[tokio::test]
     async fn a_party_that_keeps_asking_for_a_missing_object_piles_up_no_repairs() {
