@@ -142,7 +142,7 @@ impl Splice {
 
     /// Each of the `long` wires, with the `added` wire of the same number among its rows. They wait until `start` is made.
     pub fn forward(&self, c: &mut Circuit, long: &[Wire], added: &[Wire], start: Wire) -> Vec<Wire> {
-        let route = self.into_windows();
+        let route = self.route_to_windows();
         let start = c.end_of(start, route.shape());
         let windows = Vec::from_iter(long.iter().zip(added).map(|(&long, &added)| {
             let reversed = c.reverse(added);
@@ -178,7 +178,7 @@ impl Splice {
         <(Vec<_>, Vec<_>)>::from_iter(moved.into_iter().map(split)).into()
     }
 
-    fn into_windows(&self) -> Route {
+    fn route_to_windows(&self) -> Route {
         let Splice { long, added, to, .. } = *self;
         let window = |chunk: usize| {
             let (start, end) = ((chunk * to.len).saturating_sub(added), (chunk + 1) * to.len);

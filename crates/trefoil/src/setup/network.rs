@@ -23,7 +23,7 @@ const CALLED_OFF: &str =
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Put a network file together, for the parties to sign. Anybody may do this
-    Draft(Draft),
+    Draft(Box<Draft>),
     /// Show what a network file would change for this party, and sign it if you agree
     Sign(Sign),
     /// Show a network file's fingerprint and terms, and check that all three parties have signed it
@@ -95,7 +95,7 @@ pub struct Sign {
 
 pub fn run(command: Command) -> Result<(), Failure> {
     match command {
-        Command::Draft(arguments) => draft(arguments),
+        Command::Draft(arguments) => draft(*arguments),
         Command::Sign(arguments) => {
             let file = files::read_toml(&arguments.file)?;
             sign(arguments, file)
