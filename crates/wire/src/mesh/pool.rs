@@ -10,7 +10,7 @@ use rustls::ClientConnection;
 use tokio_rustls::TlsConnector;
 
 use super::threads::Threads;
-use super::{Address, BAND_LIMITS, Greeting, READER_NICENESS};
+use super::{Address, BAND_LIMITS, Greeting, Header, READER_NICENESS};
 use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
 use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, stretched, tls};
 
@@ -68,6 +68,25 @@ impl Pools {
     /// The memory of the connections with the usual number of workers, if pools have this `size`.
     pub fn usual_bytes(size: usize) -> usize {
         USUAL_PEERS * (BAND_LIMITS.len() + 1) * (size + SMALL_POOL_SIZE) * CONNECTION_BYTES
+    }
+
+    /// Closes the idle connections, and tells the other end that nothing is amiss.
+    pub fn part(&self) {
+        for pool in self.0.iter().flatten() {
+            let mut state = pool.state.lock();
+            state.count -= state.idle.len();
+            for mut connection in state.idle.drain(..) {
+                // If the peer has stopped reading, it is lost in any case.
+                _ = connection.socket.set_nonblocking(true);
+                _ = connection.write(&Header::FAREWELL.to_bytes(), &[]);
+            }
+        }
+    }
+
+    /// Returns the number of connections.
+    #[cfg(test)]
+    pub fn await_all_dials(&self) -> usize {
+        self.0.iter().flatten().inspect(|pool| pool.await_dials()).map(|pool| pool.size).sum()
     }
 
     /// Whether to close these connections, while there are some to so many `peers`.
@@ -186,9 +205,12 @@ impl Connection {
         let handshake = async {
             let socket = tokio::net::TcpStream::connect(address).await?;
             endpoint::configure((&socket).into())?;
-            TlsConnector::from(endpoint.dialling[peer.party].clone()).connect(tls::server_name(&peer), socket).await
+            TlsConnector::from(endpoint.dialling[peer.party].clone())
+                .connect(tls::server_name(&peer), socket)
+                .await
         };
-        let (socket, mut tls) = tokio::time::timeout(stretched(HANDSHAKE_TIMEOUT), handshake).await??.into_inner();
+        let (socket, mut tls) =
+            tokio::time::timeout(stretched(HANDSHAKE_TIMEOUT), handshake).await??.into_inner();
         let socket = socket.into_std()?;
         socket.set_nonblocking(false)?;
         socket.set_write_timeout(Some(stretched(WRITE_TIMEOUT)))?;
