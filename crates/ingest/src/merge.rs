@@ -155,9 +155,14 @@ pub fn merge_into(
         }
         let rows = match purge {
             Some(purge) => purge.apply(&mut c, runs, base, &sizes, extent),
-            None => {
-                Merged::new(&mut c, layout, &Vec::from_iter(runs.into_iter().map(|it| it.1)), base, extent, false)
-            }
+            None => Merged::new(
+                &mut c,
+                layout,
+                &Vec::from_iter(runs.into_iter().map(|it| it.1)),
+                base,
+                extent,
+                false,
+            ),
         };
         let planes = |c: &mut Circuit, numbers: &[usize], start| rows.planes(c, numbers, start);
         outputs.extend(match &rows {

@@ -25,13 +25,25 @@ pub(crate) enum Merged<'a> {
     /// All planes from hospitals have gone through the merging network.
     Whole(Vec<Wire>),
     /// Only the keys have been put in order, and each plane moves when it is asked for. It has a wire for each run.
-    Moved { planes: Vec<Vec<Wire>>, way: Scattering, keep: Wire, start: Wire },
+    Moved {
+        planes: Vec<Vec<Wire>>,
+        way: Scattering,
+        keep: Wire,
+        start: Wire,
+    },
     Spliced(Base<'a>, Box<Night>),
 }
 
 impl<'a> Merged<'a> {
     /// With a `base`, the first of the `runs` is that timeline. If rows `will_go`, the others must cross chunks anyway.
-    pub fn new(c: &mut Circuit, layout: &Layout, runs: &[Run<'_>], base: Option<Base<'a>>, to: Extent, will_go: bool) -> Self {
+    pub fn new(
+        c: &mut Circuit,
+        layout: &Layout,
+        runs: &[Run<'_>],
+        base: Option<Base<'a>>,
+        to: Extent,
+        will_go: bool,
+    ) -> Self {
         let shape = Shape::new(to.chunks, to.len);
         if layout.key.is_none() {
             return Merged::Whole(appended(c, layout, runs, shape));
@@ -53,7 +65,12 @@ impl<'a> Merged<'a> {
             merged_ranks(c, runs, shape)
         };
         let (route, planes) = end_to_end(layout, runs, shape);
-        Merged::Moved { planes, way: Scattering::new(c, route, &ranks, shape), keep: Wire::ONE, start: ranks[0] }
+        Merged::Moved {
+            planes,
+            way: Scattering::new(c, route, &ranks, shape),
+            keep: Wire::ONE,
+            start: ranks[0],
+        }
     }
 
     /// The planes with these `numbers`. Those that have yet to move wait until `start` is made.
@@ -106,13 +123,24 @@ fn merged_ranks(c: &mut Circuit, runs: &[Run<'_>], shape: Shape) -> Vec<Wire> {
     let left_over = word::mask(c, is_left_over, &numbers);
     origins = word::xor(c, &origins, &left_over);
     let numbers = Vec::from_iter(numbers.into_iter().map(|bit| [bit]));
-    Scattering::new(c, Route::append(&[shape], shape), &origins, shape).forward(c, &numbers, Wire::ONE, origins[0])
+    Scattering::new(c, Route::append(&[shape], shape), &origins, shape).forward(
+        c,
+        &numbers,
+        Wire::ONE,
+        origins[0],
+    )
 }
 
 /// The runs' sort keys in order, each with its `payload`.
-fn through_network(c: &mut Circuit, runs: &[Run<'_>], to: Shape, mut payload: impl FnMut(&mut Circuit, &Run<'_>) -> Vec<Wire>) -> Rows {
+fn through_network(
+    c: &mut Circuit,
+    runs: &[Run<'_>],
+    to: Shape,
+    mut payload: impl FnMut(&mut Circuit, &Run<'_>) -> Vec<Wire>,
+) -> Rows {
     let in_order = |run: &Run<'_>| {
-        let mut rows = Rows { shape: run.stored.shape, key: run.stored.sort_key(c), payload: payload(c, run) };
+        let mut rows =
+            Rows { shape: run.stored.shape, key: run.stored.sort_key(c), payload: payload(c, run) };
         if !run.is_sorted {
             // The rows after the run stay there, though they tie with its padding.
             rows.key.push(!c.rows_below(rows.shape, run.rows));

@@ -86,7 +86,13 @@ impl<'a> Building<'a> {
     }
 
     /// Keeps up each structure of this `turn` that can be.
-    fn keep_up(&mut self, c: &mut Circuit, sizes: &Sizes, upkeep: Option<Upkeep<'_>>, turn: Turn) -> Datasets {
+    fn keep_up(
+        &mut self,
+        c: &mut Circuit,
+        sizes: &Sizes,
+        upkeep: Option<Upkeep<'_>>,
+        turn: Turn,
+    ) -> Datasets {
         let Some((night, structures)) = upkeep else { return Datasets::new() };
         let kept_up = |(structure, earlier): &(&Structure, Arc<dyn Stored>)| {
             self.add(c, sizes, structure, |c, from, stored| stored.keep_up(c, from, &**earlier, night))
@@ -141,10 +147,12 @@ pub fn build_timeline(
     // The planes that no scan reads are asked for last. After a splice they then never wait.
     let is_projection = |it: &&Structure| it.projected_table().is_some() && c.shuffles != Shuffles::Never;
     let projections = Vec::from_iter(sizes.structures_of(table_group).filter(is_projection));
-    let is_kept_up = |structure| upkeep.is_some_and(|(_, earlier)| earlier.iter().any(|it| it.0 == structure));
+    let is_kept_up =
+        |structure| upkeep.is_some_and(|(_, earlier)| earlier.iter().any(|it| it.0 == structure));
     let mut is_scanned = scanned_planes(schema, layout, &projections);
     is_scanned.extend(projections.iter().filter(|it| !is_kept_up(**it)).flat_map(|it| &it.planes));
-    let (mut early, late): (Vec<_>, Vec<_>) = (0..layout.batch_planes).partition(|plane| is_scanned.contains(plane));
+    let (mut early, late): (Vec<_>, Vec<_>) =
+        (0..layout.batch_planes).partition(|plane| is_scanned.contains(plane));
     early.extend(upkeep.map(|(night, _)| night.plane_of_added()));
     let mut rows = BTreeMap::new();
     for numbers in [&early, &late] {

@@ -243,6 +243,14 @@ fn a_timeline_of_many_chunks_is_corrected_by_shuffles() {
     check_history(&[ddl.into()], 2, [40_000, 3]);
 }
 
+/// The second night is sorted anew, and the withdrawal merges only the keys.
+#[test]
+fn a_million_rows_move_once_when_some_go() {
+    let ddl = "CREATE TABLE t (person SMALLINT NOT NULL, hospital_id INT, id SMALLINT NOT NULL);
+               CREATE INDEX ON t (person); COMMENT ON TABLE t IS 'trefoil: key (id)';";
+    check_history(&[ddl.into()], 2, [133_000, 1]);
+}
+
 #[test]
 fn patients_leave_a_raw_batch_of_an_earlier_schema_and_its_deletions() {
     let wider = TIDEWATER
