@@ -1,6 +1,6 @@
-//! Which of a merge's outputs are worth writing to S3.
+//! Which of a merge's outputs are worth writing to the store.
 //!
-//! A write there takes a worker's link and processors much as gates do, and its readers wait for it. So a merge writes only
+//! A write takes a worker's processors, and its link or its disk, much as gates do, and its readers wait for it. So a merge writes only
 //! the outputs that wait at a few *cuts* between its stages, and keeps the others in memory. After a fault it goes back to
 //! the last cut, whose checkpoints stay until the next one is whole.
 

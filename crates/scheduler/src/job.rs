@@ -259,6 +259,9 @@ pub struct Job {
     /// For each task, the healthy attempt that had come furthest at the last review. One pass reads millions of these.
     best: Vec<Option<Input>>,
     stages: Vec<StageState>,
+    /// Whether the memory has lacked room for an output, where the stores are folders. All are then written, since the few
+    /// that did not fit would otherwise fill the disk until the next [cut](crate::cuts).
+    pub has_outgrown_memory: bool,
     /// For each stage, whether it waits at a [cut](crate::cuts).
     is_written: Vec<bool>,
     /// Of any one task.
@@ -311,9 +314,10 @@ impl Job {
         self.grant.is_some_and(|grant| grant.checkpoints_all)
     }
 
-    /// Whether the outputs of `task` are better made again after a fault than written to S3.
+    /// Whether the outputs of `task` are better made again after a fault than written to the store.
     pub fn is_between_cuts(&self, task: TaskIndex) -> bool {
-        !self.is_written[self.summary.tasks[task].stage] && self.max_tries < TRIES_BETWEEN_CUTS
+        let is_written = self.is_written[self.summary.tasks[task].stage];
+        !is_written && self.max_tries < TRIES_BETWEEN_CUTS && !self.has_outgrown_memory
     }
 
     pub fn has_checkpoints(&self) -> bool {

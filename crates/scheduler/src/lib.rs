@@ -396,8 +396,8 @@ impl Scheduler {
             let is_read = summary.tasks[task].first_reader.is_some();
             let is_scattered = job.pieces.is_scattered[summary.tasks[task].stage];
             let cached = checkpoint && is_read && cache_room.take(need.claim.output_bytes, is_scattered);
-            let checkpoint =
-                checkpoint && !(cached && self.fleet.has_remote_store() && job.is_between_cuts(task));
+            job.has_outgrown_memory |= checkpoint && is_read && !cached && !self.fleet.has_remote_store();
+            let checkpoint = checkpoint && !(cached && job.is_between_cuts(task));
             let placement = Placement { name, workers, inputs, checkpoint, cached };
             self.doubling.note_attempt(summary.stage_of(task).cost.work, job.is_untried(task), &self.fleet);
             job.add(placement.clone(), ahead);

@@ -293,6 +293,19 @@ fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
 }
 
 #[test]
+fn a_merge_writes_few_stages_to_a_folder_unless_they_outgrow_the_memory() {
+    let written = |each_mib: u64| {
+        let (summary, mut world) = (exchanges(32, 16, cost(400, 20, each_mib)), World::new([2; PARTIES]));
+        let job = world.submit(&summary, Class::Background);
+        world.finish(job);
+        assert!(world.peak_bytes <= CAPACITY.memory_bytes && world.peak_stored_bytes <= 3 * 16 * each_mib * MIB);
+        world.jobs[&job].placements.iter().filter(|placed| placed.checkpoint).count()
+    };
+    assert_eq!(written(4), 8 * 16);
+    assert!([40, 60, 80].map(written).iter().all(|&tasks| tasks > 30 * 16));
+}
+
+#[test]
 fn a_merge_ends_though_faults_come_faster_than_its_cuts() {
     let mut world = world_with_s3(2);
     let job = world.submit(&exchanges(32, 16, cost(400, 20, 8)), Class::Background);
@@ -305,12 +318,13 @@ fn a_merge_ends_though_faults_come_faster_than_its_cuts() {
 }
 
 #[test]
-fn every_merge_beside_s3_ends_whatever_fails() {
+fn every_merge_with_cuts_ends_whatever_fails() {
     for_each_seed(40, |seed, outlines| {
         let is_remote = |world: &mut World, _: &mut StdRng| {
             world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
         };
         storm(seed, &[exchanges(12, 4, cost(20, 10, 100)), outlines[1].clone()], is_remote);
+        storm(seed, &[exchanges(12, 4, cost(20, 10, 10)), outlines[1].clone()], |_, _| {});
     });
 }
 

@@ -1,0 +1,79 @@
+# The spliced night
+
+## The problem
+
+At 75 million rows a night of 44,000 took 596 s, since it merged and sorted everything again. The disk's peak was 65.6 GB, at the night's end: 46.6 of timelines, 5.2 of uploads and 13.8 of checkpoints.
+A profile of the same commit found 16% of the time in waits for the disk, and 12 to 15% of the processors in checkpoints.
+
+All figures are counted by `merge_costs` at 75 million rows, unless they say otherwise. Gates are for each row, and a pass takes each row through one move.
+
+| gates; passes | before | a plain night | `--update` of encounters |
+| --- | --- | --- | --- |
+| the timeline, with its derived planes | 3,714; 0 | 1,681; 14 | 3,367; 83 |
+| the set | 1,661; 31 | 507; 1 | 888; 3 |
+| orders by the encounter, the code and the provider | 8,803; 48 | 3,511; 111 | 3,699; 120 |
+| the order by the diagnosis group | 1,391; 43 | 943; 37 | 1,005; 40 |
+| the order by the hospital | 749; 16 | 498; 10 | 498; 10 |
+| projections | 1,963; 8 | 681; 8 | 863; 11 |
+| clustered indexes and the timeline of keys | 2,521; 26 | the same | the same |
+| **all** | **20,808; 178** | **10,348; 214** | **12,846; 297** |
+
+[The shuffle's page](../docs/shuffle.md#the-splice) has the design and its argument.
+
+## Options
+
+| question | chosen | the others, on paper unless a commit is named |
+| --- | --- | --- |
+| How do the rows move? | within windows: 2.2 gates a plane, in the stage that stores them | A move between chunks takes 4.1, and hands all rows on three times. A shifter takes 16. |
+| How are the ranks of a window made? | from flags, so they are a permutation for any flags | To add a running XOR to the old ranks saves about 130 gates an order. It is a permutation only if the search was right. |
+| How are blocks fetched? | A task has one offset of every block, so two compactions within tasks do it. | A placement between chunks costs twice the bits. A network costs four times. |
+| Where are an order's flags found? | from each new row's two neighbours | To move the columns and the keys' numbers once more costs 1,200 gates a night. |
+| What becomes of an update's old rows? | They leave at once. | If they were blanked where they lie, a key's first row could be blank. Every plan assumes that it is not, and the patient and the day would stay. |
+| How are the gaps closed? | by one move from the old rows, in place of the window | A window and then a compaction, with all rows sorted to find them, took 16,927 gates in all (counted; the first commit of this work has it). |
+| How are an update's rows found? | in the stored order by their key, for 615 gates | A sort of all rows takes 3,400. Other tables are cut out and sorted, so updates to all three take 14,234, where they took 25,465. |
+| Which job derives the planes? | the first, which stores the whole timeline | Rows that were stored for a second job took 5 GB until the night's end. |
+
+One entry can name any number of rows, so no window is wide enough for deletions. That is why an update moves a plane for 5.1 gates, and a plain night for 2.2.
+
+## What each further change gains by itself
+
+| change | gain |
+| --- | --- |
+| A first load sorts its keys, and moves its rows once. | 35,520 gates become 22,556. |
+| A withdrawal or a refresh merges only keys. | 23,708 gates become 21,317, and what it adds to the disk falls from 42.7 GB to 29.3. |
+| A sort for an order carries only its key, and counting gives ranks without a last move. | The narrow orders fall by 640 gates, and the wide ones rise by 480. The widest sort's checkpoints fall by a fifth. |
+| An order begins when the one before has been searched. | 4,888 rounds become 4,160. |
+| A merge writes only at cuts on folders too, while its outputs fit in memory. | A party writes 5.8 GB of checkpoints in a night, and not 71. Before the splice it wrote 157. |
+
+## The disk
+
+GB that a merge adds at all three parties, beside 25.7 at rest. The new snapshot is 20.5 of them.
+
+| | before | if all is written | with cuts |
+| --- | --- | --- | --- |
+| a night | 28.6 | 23.8 | 20.6 |
+| a night of updates | 36.7 | 26 | 22.7 |
+| a night in which patients withdraw | 37.5 | 28.5 | 24.4 |
+| a first load | 40.0 | 28.9 | 24.4 |
+
+The second column leaves out the stage that stores the timeline, whose inputs go as its outputs come. The third needs 4.5 to 8.3 GB of a party's memory, and came from a copy of the scheduler's rule in `merge_costs`, which was not kept.
+The one measured night had 11 GB more checkpoints at its end than the count. We take that for deletions that waited for the disk, and have not shown it.
+
+## Timed
+
+Nothing was timed at full size.
+
+## Wrong guesses
+
+- The study expected an order to cost 750 gates. With today's moves it takes about 900, and 7 for each bit. So an order of five bits is still counted anew.
+- A plane that was compared with the row before was handed on twice, once shifted. That had never shown, since such planes were stored ones.
+- To derive records among all rows, and not in the projection, seemed to cost only 650 gates. Their scans took 14 GB of checkpoints.
+- The first test of equal traffic failed, because the uploader pads a table to the bound on its keys. The two networks then had other public sizes.
+
+## What is left
+
+- Clustered indexes are a quarter of the night. Each opens its ranks twice, which is about 190 gates in all.
+- A night of more rows than a chunk has is not spliced. That is about 1.8 billion rows at this rate of growth.
+- A night of deletions alone, and a table whose key has no order, still sort to find their rows.
+- A failed check stops the merge as a crashed task does. It is in the workers' logs, and raises no alarm of its own.
+- To give the largest table another first index still adds 60 GB of checkpoints.
