@@ -79,8 +79,8 @@ impl Plain {
         let prefers_projections = rows % 2 == 1;
         // Nor in sets.
         let sets = [Sets::Never, Sets::Working, Sets::Stored, Sets::Never, Sets::Cheapest][rows % 5];
-        let options =
-            Options { sort, prefers_projections, prefers_pairs: rows % 7 < 5, sets, ..Default::default() };
+        let (prefers_pairs, avoids_weights) = (rows % 7 < 5, rows % 11 < 6);
+        let options = Options { sort, prefers_projections, prefers_pairs, avoids_weights, sets, ..Default::default() };
         Ok(Plain { schema: schema.clone(), timeline, options })
     }
 

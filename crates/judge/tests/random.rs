@@ -58,6 +58,16 @@ mod shape {
     }
 
     #[test]
+    fn without_weights() {
+        check("without weights");
+    }
+
+    #[test]
+    fn repeated_rows() {
+        check("repeated rows");
+    }
+
+    #[test]
     fn choices_between_rows() {
         check("choices between rows");
     }

@@ -28,6 +28,15 @@ impl Way {
         }
     }
 
+    /// About the gates a row that each of these wires would take.
+    pub fn gates_for(&self, c: &Circuit, wires: &[Wire]) -> u32 {
+        match self {
+            Way::Either(ways) => ways[usize::from(are_many(c, wires))].gates_for(c, wires),
+            Way::Stored { .. } => 5,
+            Way::Switches { .. } => 13,
+        }
+    }
+
     /// Wires of the timeline, in the structure's rows.
     pub fn forward(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         match self {

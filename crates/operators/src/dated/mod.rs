@@ -22,7 +22,7 @@ use crate::segments::{Kinds, Op, Segments};
 pub use band::{Band, Bounds};
 pub use recent::MAX_STEPS;
 pub use reordered::{Matching, Reordered};
-pub use small_table::{Interleaved, SmallTable};
+pub use small_table::{Comparison, SmallTable};
 
 /// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
 /// Rank 0 is the first row of a key, whatever its table.
@@ -175,6 +175,7 @@ impl Timeline {
             derived_columns,
         };
         digits.iter().for_each(|(bits, steps)| c.know_thermometer(bits, steps));
+        keys.name_parts(c, timeline.days.first, [&timeline.date[..], &[timeline.no_date]].concat());
         Some(timeline)
     }
 

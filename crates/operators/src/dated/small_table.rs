@@ -4,22 +4,26 @@
 //! The timeline is in order already, so only the first row of each block of it is sorted, together with the small
 //! table. It takes its block's dates along, and each row of the table finds its place among those. The first rows stay
 //! in their order, so what they take along and bring back travels as differences, which a running XOR adds up for free.
+//!
+//! If the rows must also share a value, such as the hospital, both sides are first put in the order of that value.
 
-use trefoil_circuits::add::{add, subtract};
+use trefoil_circuits::add::{add, add_rippled, subtract};
 use trefoil_circuits::compact::prefix_sum;
-use trefoil_circuits::compare::less;
+use trefoil_circuits::compare::{equal, less};
 use trefoil_circuits::expand::running_xor;
-use trefoil_circuits::scan::Direction;
+use trefoil_circuits::scan::{Direction, scan};
 use trefoil_circuits::sort::{Origins, Rows, sort_stably, unsort};
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Route, Shape, Wire};
 
 use super::Timeline;
 use crate::Number;
-use crate::segments::{Lanes, Op, Segments};
+use crate::segments::{Lanes, Op, Regrouped, Segments};
 
-/// Longer blocks leave fewer rows to sort, but wider ones.
-const BLOCK_ROWS: usize = 8;
+/// Longer blocks leave fewer rows to sort, but wider ones. A whole fold goes back to each row of a block, while only a
+/// term comes from it.
+const ROWS_THAT_RECEIVE: usize = 8;
+const ROWS_THAT_GIVE: usize = 16;
 
 /// One table's rows, in its projection and in the whole timeline.
 pub struct SmallTable {
@@ -28,15 +32,86 @@ pub struct SmallTable {
     /// Set in the table's rows there, and in the timeline.
     pub is_row: Wire,
     pub is_row_of_timeline: Wire,
+    /// Equally many bits that rows must share beside the key, in the projection and in the timeline. Each row of the table has
+    /// the same in both.
+    pub class: Vec<Wire>,
+    pub class_of_timeline: Vec<Wire>,
 }
 
-/// A small table's rows and the timeline's blocks, to be sorted together. A row of the table comes before the timeline's
-/// rows whose bound its value does not exceed.
+/// A comparison of each row of a small table with the timeline's rows of its key and class. A row of the table comes before
+/// those whose `bound` its `value` does not exceed.
+///
+/// The `bound` must be right in all rows that have a date, and never fall along a key.
+pub struct Comparison<'t> {
+    pub timeline: &'t Timeline,
+    pub table: SmallTable,
+    pub value: Number,
+    pub bound: Number,
+}
+
+impl Comparison<'_> {
+    /// In each row of the timeline, the fold of the `bits` of the table's rows that a scan meets before it.
+    pub fn fold_table(&self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let (both, [short, long]) = self.interleaved(c, ROWS_THAT_RECEIVE, [bits, &[]]);
+        let folded = both.fold_table(c, direction, op, &short.wires(bits));
+        long.back(c, &folded)
+    }
+
+    /// In each row of the table's projection, the fold of the `bits` of the timeline's rows that a scan meets before it.
+    pub fn fold_timeline(&self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let (both, [short, long]) = self.interleaved(c, ROWS_THAT_GIVE, [&[], bits]);
+        let folded = both.fold_timeline(c, direction, op, &long.wires(bits));
+        short.back(c, &folded)
+    }
+
+    /// Also gives the projection and the timeline in the order of their classes, each with its `payload`.
+    fn interleaved(&self, c: &mut Circuit, block: usize, payload: [&[Wire]; 2]) -> (Interleaved, [Side; 2]) {
+        let Comparison { timeline, table, value, bound } = self;
+        let unified = Number::unify(c, &[value.clone(), bound.clone()]);
+        let (value, bound) = (&unified[0].bits, &unified[1].bits);
+        let short = Side::new(c, table.keys, &table.class, &[payload[0], value, &[table.is_row]].concat());
+        let flags = [table.is_row_of_timeline, timeline.no_date];
+        let long = Side::new(c, timeline.keys, &table.class_of_timeline, &[payload[1], bound, &flags].concat());
+        let small = (short.keys, short.wires(&[table.is_row])[0], &short.wires(value)[..]);
+        let flags = long.wires(&flags);
+        (Interleaved::new(c, block, small, (long.keys, [flags[0], flags[1]], &long.wires(bound))), [short, long])
+    }
+}
+
+/// The rows of one side, in the ascending order of their classes.
+struct Side {
+    /// The rows of each class and key.
+    keys: Segments,
+    moved: Option<Regrouped>,
+}
+
+impl Side {
+    fn new(c: &mut Circuit, keys: Segments, class: &[Wire], payload: &[Wire]) -> Side {
+        if class.iter().all(|bit| bit.as_constant().is_some()) {
+            return Side { keys, moved: None };
+        }
+        let boundaries = keys.boundaries(c, class);
+        let moved = Regrouped::ascending(c, keys.shape, class, &[payload, boundaries.wires()].concat());
+        Side { keys: moved.segments(c, &boundaries, class), moved: Some(moved) }
+    }
+
+    /// Some wires of the payload, in that order.
+    fn wires(&self, wires: &[Wire]) -> Vec<Wire> {
+        wires.iter().map(|&wire| self.moved.as_ref().map_or(wire, |moved| moved.wire(wire))).collect()
+    }
+
+    fn back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
+        self.moved.as_ref().map_or_else(|| wires.to_vec(), |moved| moved.wires_back(c, wires))
+    }
+}
+
+/// A small table's rows and the timeline's blocks, to be sorted together.
 ///
 /// Keys are *numbered* alike on both sides, by counting those that have a row in the table. Any other key has the
 /// number of the one before, and lies beyond all values.
-pub struct Interleaved {
-    keys: Segments,
+struct Interleaved {
+    /// The timeline's rows of each number.
+    numbered: Segments,
     lanes: Lanes,
     /// The shapes of the projection, and of its rows followed by one for each block.
     small: Shape,
@@ -46,63 +121,60 @@ pub struct Interleaved {
     value_bits: usize,
     /// The low bits of the number just before a block.
     number_before: Vec<Wire>,
-    /// For each row of a block: its bound, whether it is beyond all values, and by how much its number is greater.
+    /// For each row of a block: its bound, whether it is beyond all values, and whether a number begins with it.
     rows: Vec<Vec<Wire>>,
-    /// In the timeline: whether the key has a row in the table, and whether its number is odd.
+    /// In the timeline: whether the key has a row in the table.
     has_rows: Wire,
-    is_odd: Wire,
 }
 
-/// The rows of both, in order.
+/// The rows of both, in order. The block of a row of the table is the last one before it.
 struct Sorted {
     /// Whether a row's number is odd.
     is_odd: Wire,
-    /// What a row of the table has brought along, and what the block before it has.
+    /// What a row of the table has brought along, and what its block has.
     of_table: Vec<Wire>,
     of_block: Vec<Wire>,
-    /// In a row of the table, for each row of that block, whether it lies beyond.
+    /// By how much a row of the table, and each row of its block, has a greater number than the row before that block.
+    rise: Vec<Wire>,
+    rises: Vec<Vec<Wire>>,
+    /// In a row of the table, for each row of its block, whether it lies beyond.
     are_beyond: Vec<Wire>,
     origins: Origins,
 }
 
-impl Timeline {
-    /// Interleaves the table's rows, by their `value`, with the timeline's. The `bound` of those must be right in all
-    /// rows that have a date, and never fall along a key.
-    pub fn interleaved(
-        &self,
+impl Interleaved {
+    /// Each side has its keys, the flag of the table's rows, and its numbers. The timeline also says which rows have no date.
+    fn new(
         c: &mut Circuit,
-        table: &SmallTable,
-        value: &Number,
-        bound: &Number,
+        block: usize,
+        (small_keys, is_row, value): (Segments, Wire, &[Wire]),
+        (keys, [is_row_of_timeline, no_date], bound): (Segments, [Wire; 2], &[Wire]),
     ) -> Interleaved {
-        let unified = Number::unify(c, &[value.clone(), bound.clone()]);
-        let (value, bound) = (&unified[0].bits, &unified[1].bits);
-        let (small, width) = (table.keys.shape, bits_for(table.keys.shape.rows() as u128));
-        let begins = first_rows(c, table.keys, table.is_row);
-        let of_table = [value.clone(), prefix_sum(c, small, &[begins], width).through].concat();
+        let (small, width) = (small_keys.shape, bits_for(small_keys.shape.rows() as u128));
+        let begins = first_rows(c, small_keys, is_row);
+        let of_table = [value, &prefix_sum(c, small, &[begins], width).through].concat();
 
-        let lanes = Lanes::new(c, self.keys, Direction::Forward, BLOCK_ROWS, |len| BLOCK_ROWS / len);
-        let has_rows = self.keys.whole(c, Op::Max, &[table.is_row_of_timeline])[0];
-        let begins = first_rows(c, self.keys, has_rows);
-        let (before, rises) = numbers_in_blocks(c, &lanes, begins, width);
-        let numbers = add(c, &before, &rises[0], width);
-        let is_beyond = c.or(!has_rows, self.no_date);
-        let bounds = lanes.of_word(c, &[&bound[..], &[is_beyond]].concat());
-        let first_bound: Vec<Wire> =
-            bounds[0][..bound.len()].iter().map(|&bit| c.or(bounds[0][bound.len()], bit)).collect();
+        let lanes = Lanes::new(c, keys, Direction::Forward, block, |len| block / len);
+        let has_rows = keys.whole(c, Op::Max, &[is_row_of_timeline])[0];
+        let (begins, is_beyond) = (first_rows(c, keys, has_rows), c.or(!has_rows, no_date));
+        let rows = lanes.of_word(c, &[bound, &[is_beyond, begins]].concat());
+        let flags = lanes.of(c, begins);
+        let in_block = rises(c, &flags).pop().expect("a block has a row");
+        let before = prefix_sum(c, lanes.shape, &in_block, width).before;
+        let numbers = add(c, &before, &flags[..1], width);
+        let first_bound = Vec::from_iter(rows[0][..bound.len()].iter().map(|&bit| c.or(rows[0][bound.len()], bit)));
         // The very first block comes before all of the table, so that each row of that has a block before it.
         let is_later = !c.rows_below(lanes.shape, 1);
         let of_blocks = word::mask(c, is_later, &[first_bound, numbers].concat());
 
-        let len = self.keys.shape.len;
+        let len = keys.shape.len;
         let mut interleaved = Interleaved {
-            keys: self.keys,
+            numbered: Segments::new(keys.shape, begins),
             both: Shape::new((small.rows() + lanes.shape.rows()).div_ceil(len), len),
             key: Vec::new(),
             value_bits: value.len(),
             number_before: word::resize(&before, bits_for(lanes.count() as u128 + 1)),
-            rows: bounds.into_iter().zip(rises).map(|(bound, rise)| [bound, rise].concat()).collect(),
-            is_odd: running_xor(c, self.keys.shape, begins),
+            rows,
             lanes,
             small,
             has_rows,
@@ -110,11 +182,9 @@ impl Timeline {
         interleaved.key = interleaved.appended(c, &of_table, &of_blocks);
         interleaved
     }
-}
 
-impl Interleaved {
-    /// In each row of the timeline, the fold of the `bits` of the table's rows that a scan meets before it.
-    pub fn fold_table(&self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
+    /// See [`Comparison::fold_table`].
+    fn fold_table(&self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let sorted = self.sort(c, bits, &[]);
         let keys = Segments::of_equal(c, self.both, &[sorted.is_odd]);
         let mut state = [vec![sorted.is_odd], keys.through(c, direction, op, &sorted.of_table)].concat();
@@ -129,34 +199,66 @@ impl Interleaved {
         }
         let returned = unsort(c, self.both, &sorted.origins, &returning);
         let state = self.in_rows(c, &returned, state.len());
-        let is_other = c.xor(state[0], self.is_odd);
+        let is_odd = running_xor(c, self.numbered.shape, self.numbered.first);
+        let is_other = c.xor(state[0], is_odd);
         let is_own = c.and(self.has_rows, !is_other);
         op.mask(c, is_own, &state[1..])
     }
 
-    /// In each row of the table's projection, the fold of the `bits` of the timeline's rows that a scan meets before it.
-    pub fn fold_timeline(&self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
-        let (shape, bits) = (self.keys.shape, op.mask(c, self.has_rows, bits));
-        // The state just before each row, and just after it.
-        let state = [vec![self.is_odd], self.keys.through(c, direction, op, &bits)].concat();
-        let (before, after) = direction.ordered(shifted(c, shape, &state, direction.step()), state);
-        let changes = word::xor(c, &before, &after);
-        let of_blocks = [self.lanes.of_word(c, &before).remove(0), self.lanes.of_word(c, &changes).concat()];
+    /// See [`Comparison::fold_timeline`]. A block takes along its rows' terms, and the fold that a scan brings to it.
+    fn fold_timeline(&self, c: &mut Circuit, direction: Direction, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        let term_bits = bits.iter().rposition(|&bit| bit != Wire::ZERO).map_or(1, |top| top + 1);
+        let terms = op.mask(c, self.has_rows, &bits[..if op == Op::Sum { term_bits } else { bits.len() }]);
+        let (term_bits, terms) = (terms.len(), self.lanes.of_word(c, &terms));
+        let begins = self.lanes.of(c, self.numbered.first);
+        let begins_next = c.shift_rows(self.lanes.shape, begins[0], -1);
+        let arriving = self.arriving(c, (direction, op), &begins, &terms, bits.len());
 
-        let sorted = self.sort(c, &[], &of_blocks.concat());
-        let (first, changes) = sorted.of_block.split_at(before.len());
-        let in_place = |bit: usize| {
-            let changes = changes[bit..].iter().step_by(first.len());
-            let passed: Vec<_> =
-                changes.zip(&sorted.are_beyond).map(|(&change, &is_beyond)| (!is_beyond, change)).collect();
-            let change = c.dot(&passed);
-            c.xor(first[bit], change)
+        let sorted = self.sort(c, &[], &[&[begins_next], &arriving[..], &terms.concat()].concat());
+        let (arriving, terms) = sorted.of_block[1..].split_at(bits.len());
+        let counted = |((term, rise), &is_beyond): ((&[Wire], &Vec<Wire>), &Wire)| {
+            let is_own = equal(c, &word::resize(rise, sorted.rise.len()), &sorted.rise);
+            let is_met = c.and(is_own, is_beyond.inverted_if(direction == Direction::Forward));
+            op.mask(c, is_met, term)
         };
-        let state: Vec<Wire> = (0..first.len()).map(in_place).collect();
-        let is_own = !c.xor(state[0], sorted.is_odd);
-        let folded = op.mask(c, is_own, &state[1..]);
+        let terms = terms.chunks(term_bits).zip(&sorted.rises).zip(&sorted.are_beyond).map(counted).collect();
+        let in_block = folded(c, op, terms, bits.len());
+        let rise_of_arriving = match direction {
+            Direction::Forward => word::resize(&[], sorted.rise.len()),
+            Direction::Backward => {
+                add(c, &sorted.rises[sorted.rises.len() - 1], &sorted.of_block[..1], sorted.rise.len())
+            }
+        };
+        let is_own = equal(c, &rise_of_arriving, &sorted.rise);
+        let folded = op.extend(c, direction, is_own, arriving, &in_block);
         let returned = unsort(c, self.both, &sorted.origins, &folded);
         returned.into_iter().map(|wire| c.rechunk(self.both, wire, self.small)).collect()
+    }
+
+    /// For each block, the fold of the number that a scan has met last before it, in so many bits.
+    fn arriving(
+        &self,
+        c: &mut Circuit,
+        (direction, op): (Direction, Op),
+        begins: &[Wire],
+        terms: &[Vec<Wire>],
+        width: usize,
+    ) -> Vec<Wire> {
+        // A scan leaves a block with the rows of its last number, or backward with those of its first.
+        let (mut leaving, mut is_whole) = (terms.to_vec(), Wire::ONE);
+        for step in 1..terms.len() {
+            let cut = direction.ordered(terms.len() - step, step).0;
+            let lane = direction.ordered(cut - 1, cut).0;
+            is_whole = c.and(is_whole, !begins[cut]);
+            leaving[lane] = op.mask(c, is_whole, &terms[lane]);
+        }
+        let begins_next = c.shift_rows(self.lanes.shape, begins[0], -1);
+        let goes_on = c.and(is_whole, !direction.ordered(begins[0], begins_next).0);
+        let element = [vec![!goes_on], folded(c, op, leaving, width)].concat();
+        let scanned = scan(c, self.lanes.shape, direction, &element, &|c, met, next| {
+            [vec![c.or(met[0], next[0])], op.extend(c, direction, !next[0], &met[1..], &next[1..])].concat()
+        });
+        scanned.before[1..].to_vec()
     }
 
     /// Sorts, and takes some wires of the table's rows and of the blocks along.
@@ -171,19 +273,17 @@ impl Interleaved {
         let block: Vec<Wire> = steps[1..].iter().map(|&step| running_xor(c, self.both, step)).collect();
         let ((value, number), (number_before, mut rest)) =
             (key.split_at(self.value_bits), block.split_at(self.number_before.len()));
-        let own = [value, &[Wire::ZERO], &subtract(c, number, number_before, number_before.len())].concat();
-        let is_beyond = |row: &Vec<Wire>| {
-            let is_earlier = less(c, rest.split_off(..row.len()).expect("each row was moved"), &own);
+        let rise = subtract(c, number, number_before, number_before.len());
+        let rows = Vec::from_iter(self.rows.iter().map(|row| rest.split_off(..row.len()).expect("it was moved")));
+        let rises = rises(c, &Vec::from_iter(rows.iter().map(|row| row[self.value_bits + 1])));
+        let own = [value, &[Wire::ZERO], &rise].concat();
+        let is_beyond = |(row, rise): (&&[Wire], &Vec<Wire>)| {
+            let is_earlier = less(c, &[&row[..=self.value_bits], rise].concat(), &own);
             c.and(!steps[0], !is_earlier)
         };
-        let are_beyond = self.rows.iter().map(is_beyond).collect();
-        Sorted {
-            is_odd: word::bit(number, 0),
-            of_table: payload,
-            of_block: rest.to_vec(),
-            are_beyond,
-            origins,
-        }
+        let are_beyond = rows.iter().zip(&rises).map(is_beyond).collect();
+        let (is_odd, of_block) = (word::bit(number, 0), rest.to_vec());
+        Sorted { is_odd, of_table: payload, of_block, rise, rises, are_beyond, origins }
     }
 
     /// The states of so many `bits` in all rows, from what has returned to each block: the state at its start, and for
@@ -218,19 +318,26 @@ fn first_rows(c: &mut Circuit, segments: Segments, flag: Wire) -> Wire {
     c.and(is_first, flag)
 }
 
-/// The number of rows with `flag` before each block, and for each lane how many more there are up to it.
-fn numbers_in_blocks(
-    c: &mut Circuit,
-    lanes: &Lanes,
-    flag: Wire,
-    width: usize,
-) -> (Vec<Wire>, Vec<Vec<Wire>>) {
-    let (mut rise, mut rises) = (Vec::new(), Vec::new());
-    for (count, flag) in (1..).zip(lanes.of(c, flag)) {
-        rise = add(c, &rise, &[flag], bits_for(count));
-        rises.push(rise.clone());
+/// For each lane, how many of the `flags` are set up to it.
+fn rises(c: &mut Circuit, flags: &[Wire]) -> Vec<Vec<Wire>> {
+    let mut rise = Vec::new();
+    let next = |(count, &flag): (u128, &Wire)| {
+        rise = add_rippled(c, &rise, &[flag], Wire::ZERO, bits_for(count));
+        rise.clone()
+    };
+    (1..).zip(flags).map(next).collect()
+}
+
+/// The fold of a power of two of `terms`, which are in the timeline's order, in so many bits. Sums widen as they grow.
+fn folded(c: &mut Circuit, op: Op, mut terms: Vec<Vec<Wire>>, width: usize) -> Vec<Wire> {
+    while terms.len() > 1 {
+        let wider = width.min(terms[0].len() + 1);
+        let pair = |[earlier, later]: &[Vec<Wire>; 2]| {
+            op.combine(c, &word::resize(earlier, wider), &word::resize(later, wider))
+        };
+        terms = terms.as_chunks().0.iter().map(pair).collect();
     }
-    (prefix_sum(c, lanes.shape, &rise, width).before, rises)
+    word::resize(&terms[0], width)
 }
 
 /// Each row's bits XOR those of the row before.
@@ -261,11 +368,12 @@ mod tests {
     struct Row {
         key: u32,
         date: u128,
+        class: u128,
         /// The value and the term, if the row is one of the small table's.
         source: Option<(u128, u128)>,
     }
 
-    fn random_rows(rng: &mut StdRng, count: usize, mean_len: u32) -> Vec<Row> {
+    fn random_rows(rng: &mut StdRng, count: usize, mean_len: u32, classes: u128) -> Vec<Row> {
         let (mut key, mut date) = (0, 0);
         let row = |_| {
             if rng.random_range(0..mean_len) == 0 {
@@ -273,7 +381,7 @@ mod tests {
             }
             date = (date + rng.random_range(0..3)).min(15);
             let source = rng.random_bool(0.3).then(|| (rng.random_range(0..16), rng.random_range(0..4)));
-            Row { key, date, source }
+            Row { key, date, class: rng.random_range(0..classes), source }
         };
         (0..count).map(row).collect()
     }
@@ -289,41 +397,44 @@ mod tests {
         for (len, mean_len) in [1, 4, 16].into_iter().flat_map(|len| [1, 3, 10, 200].map(|mean| (len, mean)))
         {
             let (shape, small) = (Shape::new(96 / len, len), Shape::new(4, 16));
-            let rows = random_rows(&mut rng, shape.rows(), mean_len);
-            for direction in [Direction::Forward, Direction::Backward] {
+            let directions = [Direction::Forward, Direction::Backward];
+            for (direction, bits) in directions.into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
+                let rows = random_rows(&mut rng, shape.rows(), mean_len, 1 << bits);
                 let mut bench = Bench::default();
                 let sources: Vec<&Row> = rows.iter().filter(|row| row.source.is_some()).collect();
-                let packed = |row: &&Row| row.source.map_or(0, |(value, term)| 1 | value << 1 | term << 5);
+                let packed = |row: &&Row| row.source.map_or(0, |(value, term)| 1 | value << 1 | term << 5 | row.class << 7);
                 let mut of_sources: Vec<u128> = sources.iter().map(packed).collect();
                 of_sources.resize(small.rows(), 0);
-                let of_sources = bench.number(small, 7, &of_sources);
-                let of_rows = rows.iter().map(|row| u128::from(row.source.is_some()) | row.date << 1);
-                let of_rows = bench.number(shape, 5, &Vec::from_iter(of_rows));
+                let of_sources = bench.number(small, 7 + bits, &of_sources);
+                let of_rows = rows.iter().map(|row| u128::from(row.source.is_some()) | row.date << 1 | row.class << 5);
+                let of_rows = bench.number(shape, 5 + bits, &Vec::from_iter(of_rows));
                 let table = SmallTable {
                     keys: keys(&mut bench, small, &Vec::from_iter(sources.iter().map(|row| row.key))),
                     is_row: of_sources[0],
                     is_row_of_timeline: of_rows[0],
+                    class: of_sources[7..].to_vec(),
+                    class_of_timeline: of_rows[5..].to_vec(),
                 };
                 let keys = keys(&mut bench, shape, &Vec::from_iter(rows.iter().map(|row| row.key)));
                 let timeline = Timeline {
                     keys,
                     days: keys,
-                    date: of_rows[1..].to_vec(),
+                    date: of_rows[1..5].to_vec(),
                     no_date: Wire::ZERO,
                     tables: Vec::new(),
                     undated: 0,
                     derived_columns: Vec::new(),
                 };
 
-                let [value, date] = [&of_sources[1..5], &of_rows[1..]].map(Number::unsigned);
+                let [value, bound] = [&of_sources[1..5], &of_rows[1..5]].map(Number::unsigned);
                 let c = &mut bench.circuit;
-                let both = timeline.interleaved(c, &table, &value, &date);
-                let sums = both.fold_table(c, direction, Op::Sum, &word::resize(&of_sources[5..], 8));
+                let both = Comparison { timeline: &timeline, table, value, bound };
+                let sums = both.fold_table(c, direction, Op::Sum, &word::resize(&of_sources[5..7], 8));
                 let counts = both.fold_timeline(c, direction.opposite(), Op::Sum, &word::constant(1, 8));
                 let found = bench.run(&[(shape, sums), (small, counts)]);
 
                 let term = |source: &Row, row: &Row| {
-                    let (value, term) = source.source.filter(|_| source.key == row.key)?;
+                    let (value, term) = source.source.filter(|_| (source.key, source.class) == (row.key, row.class))?;
                     ((value <= row.date) == (direction == Direction::Forward)).then_some(term)
                 };
                 let sums = rows.iter().map(|row| sources.iter().filter_map(|source| term(source, row)).sum());

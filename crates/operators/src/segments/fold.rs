@@ -54,7 +54,7 @@ impl Op {
     }
 
     /// [`Op::combine_along`] where `has_met` is set, and `next` elsewhere.
-    pub(super) fn extend(
+    pub(crate) fn extend(
         self,
         c: &mut Circuit,
         direction: Direction,

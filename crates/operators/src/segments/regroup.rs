@@ -59,7 +59,7 @@ pub(super) const MAX_FLAGGED_BITS: usize = 7;
 /// What must move with the rows, so that their segments can be told apart after a sort.
 pub enum Boundaries {
     /// Set in the first row of each segment that has the row's key.
-    Flag([Wire; 1]),
+    Flag(Segments, [Wire; 1]),
     /// See [`Segments::numbers`].
     Numbers(Segments, Vec<Wire>),
 }
@@ -68,7 +68,7 @@ impl Boundaries {
     /// The wires to add to the payload.
     pub fn wires(&self) -> &[Wire] {
         match self {
-            Boundaries::Flag(flag) => flag,
+            Boundaries::Flag(_, flag) => flag,
             Boundaries::Numbers(_, numbers) => numbers,
         }
     }
@@ -81,7 +81,7 @@ impl Segments {
         if key.len() > MAX_FLAGGED_BITS || self.first == Wire::ZERO {
             return Boundaries::Numbers(self, self.numbers(c));
         }
-        Boundaries::Flag([self.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())])
+        Boundaries::Flag(self, [self.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())])
     }
 
     /// A number that is the same throughout each segment, and greater in the next.
@@ -124,6 +124,15 @@ impl Regrouped {
     pub fn by_equality(c: &mut Circuit, shape: Shape, key: &[Wire], payload: &[Wire]) -> Regrouped {
         Regrouped::in_stored_order(c, key, payload, true)
             .unwrap_or_else(|| Regrouped::new(c, shape, key, payload))
+    }
+
+    /// As [`Regrouped::new`], but by a stored order if that is the very same.
+    pub fn ascending(c: &mut Circuit, shape: Shape, key: &[Wire], payload: &[Wire]) -> Regrouped {
+        let secret = Vec::from_iter(key.iter().copied().filter(|bit| bit.as_constant().is_none()));
+        match InOrder::find(c, key, true) {
+            Some((order, _)) if order.bits == secret => Regrouped::by_equality(c, shape, key, payload),
+            _ => Regrouped::new(c, shape, key, payload),
+        }
     }
 
     /// For each of the `values`, bits that are equal just where it is. The widest that has a stored order has that order's bits,
@@ -231,7 +240,12 @@ impl Regrouped {
     /// that is the whole key.
     pub fn segments(&self, c: &mut Circuit, boundaries: &Boundaries, key: &[Wire]) -> Segments {
         match (boundaries, &self.way) {
-            (Boundaries::Flag([flag]), _) => Segments::new(self.shape, self.wire(*flag)),
+            (Boundaries::Flag(segments, _), Way::Placed { stored: Some(stored), passes })
+                if stored.order.has_runs_within(*segments) =>
+            {
+                stored.runs(c, passes, Some(*segments))
+            }
+            (Boundaries::Flag(_, [flag]), _) => Segments::new(self.shape, self.wire(*flag)),
             (Boundaries::Numbers(segments, _), Way::Placed { stored: Some(stored), passes }) => {
                 stored.runs(c, passes, Some(*segments))
             }
@@ -244,7 +258,7 @@ impl Regrouped {
         value.with_wires(&self.wires_back(c, &value.wires()))
     }
 
-    pub(super) fn wires_back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
+    pub(crate) fn wires_back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         match &self.way {
             Way::Sorted(origins) => unsort(c, self.shape, origins, wires),
             Way::Placed { stored, passes } => {

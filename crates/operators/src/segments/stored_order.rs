@@ -1,6 +1,6 @@
 //! Finding a stored order that brings equal values together.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::{compare, word};
@@ -13,6 +13,8 @@ use super::regroup::MAX_FLAGGED_BITS;
 /// The way into a stored order and back, and the runs there.
 pub(super) struct InOrder {
     pub way: Way,
+    /// The bits that are used, the least significant first.
+    pub bits: Vec<Wire>,
     /// In the timeline, the low bits of each row's place in the order.
     pub low_ranks: Vec<Wire>,
     /// The rows that agree in the columns that are used.
@@ -40,7 +42,8 @@ impl InOrder {
         let keys = (depth == columns.len())
             .then(|| [*first_of_key, firsts[depth]].map(|it| Segments::new(shape, it)));
         let runs = Segments::new(shape, firsts[depth - 1]);
-        Some((InOrder { way: order.way(c)?, low_ranks: low_ranks.clone(), runs, keys }, lacking))
+        let bits = columns[..depth].iter().rev().flatten().copied().collect();
+        Some((InOrder { way: order.way(c)?, bits, low_ranks: low_ranks.clone(), runs, keys }, lacking))
     }
 
     /// The bits that it is `lacking`, in the order, and a number that they are below in every row.
@@ -53,11 +56,20 @@ impl InOrder {
         (word::mask(c, is_below, &code), count)
     }
 
+    /// Whether [`InOrder::runs_within`] these `segments` are stored.
+    pub fn has_runs_within(&self, segments: Segments) -> bool {
+        self.keys.is_some_and(|[keys, _]| keys.first == segments.first)
+    }
+
     /// The rows of each run that were in one of the timeline's `segments`. The order must be stable.
     pub fn runs_within(&self, c: &mut Circuit, segments: Segments) -> Segments {
         match self.keys {
             _ if segments.first == Wire::ZERO => self.runs,
             Some([keys, runs]) if keys.first == segments.first => runs,
+            Some([keys, runs]) if let Some(name) = c.notes::<Names>().0.get(&[keys.first, segments.first]).cloned() => {
+                let name = self.way.forward(c, &name);
+                runs.split_by(c, &name)
+            }
             _ => {
                 let numbers = segments.numbers(c);
                 let numbers = self.way.forward(c, &numbers);
@@ -67,7 +79,17 @@ impl InOrder {
     }
 }
 
+/// For the flags of some segments and of their parts, the bits that tell those parts apart.
+#[derive(Default)]
+struct Names(BTreeMap<[Wire; 2], Vec<Wire>>);
+
 impl Segments {
+    /// Says that the rows of each segment which have one `name` are those of one of the `parts`. Such a name, as a date
+    /// is, costs less to move than the part's number.
+    pub(crate) fn name_parts(self, c: &mut Circuit, parts: Wire, name: Vec<Wire>) {
+        c.notes::<Names>().0.insert([self.first, parts], name);
+    }
+
     /// Set in each `valid` row whose `key` a scan has not met before in the segment, if a stored order has all but a
     /// few bits of that key. Those few are told apart by scans, so the rows move only once.
     pub fn first_in_stored_order(

@@ -6,7 +6,7 @@ use trefoil_sql::{Aggregate, AggregateFunction, Bound, Frame, FrameUnit, Scalar,
 
 use super::values::{carried, count_to};
 use super::{Kinds, Op, Segments, aggregate, one_row};
-use crate::{Partial, Value};
+use crate::{Number, Partial, Value};
 
 /// Rows in the order of a window.
 #[derive(Clone, Copy, Debug)]
@@ -100,6 +100,17 @@ impl Partitions {
             }
             WindowFunction::LastValue(_, frame) => {
                 one_row(c, &values[0], valid, Op::nearest(direction), &reach(*frame))
+            }
+            // The row itself is one, so a flag tells whether there are two.
+            WindowFunction::Aggregate(call, frame) if cap == Some(2) && *call == Aggregate::count_rows() => {
+                let mut has_other = Wire::ZERO;
+                for (bound, way) in [(frame.start, direction), (frame.end, direction.opposite())] {
+                    if bound != Bound::Offset(0) || frame.unit != FrameUnit::Rows {
+                        let is_met = side(c, way, Op::Max, &[valid]).filter(|_| bound == Bound::Unbounded)?;
+                        has_other = c.or(has_other, is_met[0]);
+                    }
+                }
+                Some(Value::exact(Type::Integer, Number::unsigned(&[has_other]).offset(1)))
             }
             WindowFunction::Aggregate(call, frame) => self.aggregate(c, call, values, cap, &reach(*frame)),
             _ => None,

@@ -70,7 +70,8 @@ pub fn cases(
     rows.into_iter().filter_map(|row| cases_of(form, domains, scalars, filter, row)).min_by_key(Vec::len)
 }
 
-fn cases_of(
+/// The same for one `row`.
+pub fn cases_of(
     form: &mut Form,
     domains: &mut dyn Domains,
     scalars: &[Scalar],

@@ -6,12 +6,12 @@ use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word::bits_for;
 use trefoil_operators::dated::Interval;
 use trefoil_sql::{
-    AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction, simplify,
+    Aggregate, AggregateFunction, Arithmetic, Comparison, Function, Scalar, Type, WindowFunction, simplify,
 };
 
 use super::algebra::UNORDERED;
 use super::ceilings::with_ceilings;
-use super::form::{Definition, Fold, Form, Kind, Ordering, Row, Select, Window};
+use super::form::{Definition, Fold, Form, Kind, ONWARD, Ordering, Row, Select, Window};
 use super::linear::{Linear, difference, difference_in};
 use super::lookup::Lookup;
 use super::scalars::{all_in_turn, guarded, is_null, is_true, not_null, replaced, rises_with, zero};
@@ -126,6 +126,12 @@ pub fn capped(form: &mut Form, scalar: Scalar, cap: u128) -> Scalar {
         Scalar::Arithmetic(Arithmetic::Add | Arithmetic::Multiply, ..) if is_count(form, &scalar) => {
             return scalar.map_children(&mut |value| capped(form, value, cap));
         }
+        Scalar::Arithmetic(Arithmetic::Add, value, less)
+            if let (Type::Integer, Some(step @ ..0)) = (ty, less.as_number())
+                && -step < HIGHEST_CAP =>
+        {
+            return capped(form, *value, cap + step.unsigned_abs()).arithmetic(Arithmetic::Add, *less);
+        }
         _ => return scalar,
     };
     let definition = match definition {
@@ -152,6 +158,12 @@ pub fn capped(form: &mut Form, scalar: Scalar, cap: u128) -> Scalar {
         }
         Definition::OfAnyKey { row, from, value } => {
             Definition::OfAnyKey { row, from, value: capped(form, value, cap) }
+        }
+        // A row is in its own frame.
+        Definition::Window(Window { function: WindowFunction::Aggregate(call, ONWARD), .. })
+            if cap == 1 && call == Aggregate::count_rows() =>
+        {
+            return Scalar::integer(1);
         }
         Definition::Window(window) if window.cap.is_none() && counts(&window.function) => {
             Definition::Window(Window { cap: Some(cap), ..window })

@@ -7,14 +7,15 @@ use trefoil_circuits::scan::Direction;
 use trefoil_gates::Cost;
 use trefoil_operators::dated::{self, Interval, TagRange};
 use trefoil_schema::DerivedColumn;
-use trefoil_sql::{Scalar, Type};
+use trefoil_sql::{ColumnId, Comparison, Scalar, Type};
 
 use super::layers::FEW_CASES;
 use super::{Optimizer, across_keys, periods, sorted};
 use crate::timeline::logical::choices;
 use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
+use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::logical::lookup::Lookup;
-use crate::timeline::logical::scalars::{is_true, not_null};
+use crate::timeline::logical::scalars::{is_true, not_null, or_zero};
 use crate::timeline::physical::{BandScan, NodeId, Operator, Periods, Scan};
 use crate::timeline::rules::enumerate_values::Case;
 use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, latest_row, nest_join};
@@ -24,6 +25,9 @@ use crate::timeline::{Obstacle, Planned};
 const MIN_KINDS: usize = 6;
 /// Up to so many values, no rule tests for a match in fewer gates than a scan by kind.
 const FEW_KINDS: usize = 32;
+
+/// A count that is paid for in a projection may still have to move from there.
+const GATES_TO_MOVE_A_COUNT: u64 = 160;
 
 /// More cases than this cost more than a sort at one gate each, so they need not be counted.
 const MAX_SAMPLED_CASES: usize = 1 << 16;
@@ -126,6 +130,19 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
         Some(rewritten) => plan_rewritten(o, lookup.target, rewritten),
         None => sorted::unless_few_sources(o, lookup, |o| scan(o, lookup, None)),
     })
+}
+
+/// A `column` that tests for a match of the `target`, if the matches have been counted by a sort that is paid for.
+pub fn by_its_count(o: &mut Optimizer<'_, '_>, column: ColumnId, target: Row) -> Option<NodeId> {
+    let Definition::Fold(Fold { select, kind: Kind::Exists, .. }) = o.form.definition(column) else { return None };
+    (o.memo.emitted.reads_of_sorts > 0 && o.form.reads(&column.into(), target)).then_some(())?;
+    let count = o.form.define_fold(select.clone(), Kind::Total, Scalar::integer(1));
+    let &node = o.memo.best.get(&(count.as_column()?, target, AccessPath::Timeline))?.as_ref().ok()?;
+    let (cost, _) = o.memo.emitted.reads_a_sort(node).then(|| o.costed(|_| Ok(node)).ok())??;
+    // With the constant first, the test is not turned back into a search for one row.
+    let is_positive = Scalar::integer(0).compare(Comparison::Lt, or_zero(count));
+    let is_paid = cost.gates <= GATES_TO_MOVE_A_COUNT * o.form.range(Row::HEAD).max_rows as u64;
+    is_paid.then(|| o.value_at(target, &is_positive).ok())?
 }
 
 /// Whether a total that may stop early has been planned in full too, so that its sources are at hand.

@@ -141,6 +141,11 @@ impl Optimizer<'_, '_> {
         layer.keys.iter().flat_map(Scalar::columns).any(|id| *self.form.definition(id) == Definition::Key)
     }
 
+    /// Whether all the rows `row` are of a table that has a projection.
+    pub fn has_projection(&self, row: Row) -> bool {
+        !self.form.is_of_any_key(row) && self.memo.emitted.projections.keys().any(|&table| self.form.is_of(row, table))
+    }
+
     /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must
     /// have.
     pub fn projections_for(&self, layer: &Layer) -> Vec<AccessPath> {

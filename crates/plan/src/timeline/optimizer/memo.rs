@@ -53,6 +53,9 @@ pub struct Memo<'a> {
     steps: u64,
 }
 
+/// What a memo had chosen.
+pub struct Choices(BTreeMap<(ColumnId, Row, AccessPath), Planned<NodeId>>, Sorts);
+
 impl<'a> Memo<'a> {
     /// An empty memo for `rel`, on the tables of `table_group`, if they have a timeline.
     pub fn new(search: &mut Search<'a>, table_group: usize, rel: &Rel) -> Option<Memo<'a>> {
@@ -101,6 +104,16 @@ impl<'a> Memo<'a> {
     /// Takes back what has been paid since `checkpoint`.
     pub fn roll_back(&mut self, checkpoint: Checkpoint) {
         self.tally.roll_back(checkpoint);
+    }
+
+    /// Forgets the best node for each column, so that another plan can choose for itself.
+    pub fn forget_choices(&mut self) -> Choices {
+        Choices(std::mem::take(&mut self.best), std::mem::take(&mut self.sorts))
+    }
+
+    /// Goes back to what has been forgotten.
+    pub fn recall_choices(&mut self, Choices(best, sorts): Choices) {
+        (self.best, self.sorts) = (best, sorts);
     }
 
     /// The tables that are planned for.
@@ -166,7 +179,7 @@ impl<'a> Memo<'a> {
     }
 
     /// Whether the search has taken its share of the steps. The plan has yet to be emitted, and cut into tasks.
-    pub(super) fn is_short_of_steps(&self) -> bool {
+    pub fn is_short_of_steps(&self) -> bool {
         self.steps - trefoil_budget::left() > self.steps / 3
     }
 

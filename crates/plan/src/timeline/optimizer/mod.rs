@@ -8,6 +8,7 @@ mod domains;
 mod folds;
 mod layers;
 mod memo;
+mod pair_totals;
 mod periods;
 mod projections;
 mod ranges;
@@ -212,6 +213,9 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     /// The best node for a column at the rows `row`.
     fn column(&mut self, column: ColumnId, row: Row) -> Planned<NodeId> {
+        if let Some(node) = folds::by_its_count(self, column, row) {
+            return Ok(node);
+        }
         if let Some(best) = self.memo.best.get(&(column, row, self.path)) {
             return best.clone();
         }

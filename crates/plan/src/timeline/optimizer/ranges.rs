@@ -10,11 +10,13 @@ use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::logical::linear::Linear;
 use crate::timeline::logical::lookup::{Equality, Lookup, ValueRange, terms_of};
 use crate::timeline::logical::scalars::{guarded, rises_with};
-use crate::timeline::physical::{NodeId, Operator, RangeScan, SortedRows};
+use crate::timeline::physical::{NodeId, Operator, RangeScan, SmallSide, SortedRows};
 use crate::timeline::{Obstacle, Planned};
 
 /// A scan for each value of a band of up to this width costs less than a sort for each of its ends.
 const MAX_SCANNED_WIDTH: usize = 8;
+/// To bring the rows of more values together takes comparisons, which might as well be those of the range.
+const MAX_CLASSES: usize = 1 << 10;
 
 /// Such a lookup, and how its rows are to be sorted.
 pub struct Range<'l> {
@@ -23,15 +25,29 @@ pub struct Range<'l> {
     range: ValueRange,
     /// Forward to sort by the upper bound, and backward for the lower one.
     direction: Direction,
-    /// Set if only a projection is sorted.
-    projection: Option<SortedRows>,
+    /// Set if only a projection is sorted: its table, and the one of the lookup's two rows that is in it.
+    projection: Option<(usize, Role)>,
     /// See [`RangeScan::width`].
     width: Option<usize>,
 }
 
-/// The lookup, by a sort of all rows.
+#[derive(Clone, Copy)]
+enum Role {
+    Source,
+    Target,
+}
+
+/// The lookup, by a sort of all rows. Beside equalities, a projection may do.
 pub fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     let (equalities, others) = lookup.equalities(o.form);
+    if !equalities.is_empty()
+        && !o.form.is_of_any_key(lookup.source)
+        && sorted::shared_values(o, lookup, &equalities) <= MAX_CLASSES
+        && let Some(range) = Range::among_matches(o, lookup, equalities.clone(), others.clone())
+        && let Ok(node) = range.plan(o)
+    {
+        return Ok(node);
+    }
     let range = range_of(o.form, lookup, others).ok_or(Obstacle::ListsPairs)?;
     let width = narrow_width(lookup, &range);
     let direction =
@@ -85,28 +101,38 @@ fn nearest(direction: Direction) -> Kind {
 impl<'l> Range<'l> {
     /// The lookup, if the rows on one side have a projection, and those on the other are compared by their dates.
     pub fn in_projection(o: &mut Optimizer<'_, '_>, lookup: &'l Lookup) -> Option<Range<'l>> {
+        Range::among_matches(o, lookup, Vec::new(), lookup.residual.clone())
+    }
+
+    /// The same, where the residual predicates are these `equalities` and `others`.
+    fn among_matches(
+        o: &mut Optimizer<'_, '_>,
+        lookup: &'l Lookup,
+        equalities: Vec<Equality>,
+        others: Vec<Scalar>,
+    ) -> Option<Range<'l>> {
         let [of_sources, of_targets] = [lookup.source, lookup.target].map(|row| {
             let mut tables = o.memo.emitted.projections.keys().copied();
             tables.find(|&table| o.path == AccessPath::Timeline && o.form.is_of(row, table))
         });
         of_sources.or(of_targets)?;
-        let range = range_of(o.form, lookup, lookup.residual.clone())?;
+        let range = range_of(o.form, lookup, others)?;
         let follows_date = |sum: &Linear| {
             sum.as_shifted().is_some_and(|(term, _)| o.form.date_of(rises_with(term)).is_some())
         };
         let with_few_sources =
             |&direction: &Direction| match &direction.ordered(&range.lows, &range.highs).1[..] {
-                [bound] if follows_date(bound) => Some((direction, SortedRows::Sources(of_sources?))),
+                [bound] if follows_date(bound) => Some((direction, (of_sources?, Role::Source))),
                 _ => None,
             };
         let directions = directions(o.form, lookup, &range);
         let (direction, projection) = match directions.iter().find_map(with_few_sources) {
-            None if follows_date(&range.value) => (*directions.first()?, SortedRows::Targets(of_targets?)),
+            None if follows_date(&range.value) => (*directions.first()?, (of_targets?, Role::Target)),
             found => found?,
         };
         Some(Range {
             lookup,
-            equalities: Vec::new(),
+            equalities,
             range,
             direction,
             projection: Some(projection),
@@ -116,10 +142,7 @@ impl<'l> Range<'l> {
 
     /// What it sorts, and by what.
     pub fn key(&self) -> sorted::SortKey {
-        sorted::SortKey::Range(match self.projection {
-            Some(SortedRows::Sources(table) | SortedRows::Targets(table)) => AccessPath::Projection(table),
-            _ => AccessPath::Timeline,
-        })
+        sorted::SortKey::Range(self.projection.map_or(AccessPath::Timeline, |it| AccessPath::Projection(it.0)))
     }
 
     /// The lookup's value at its targets.
@@ -164,14 +187,18 @@ impl<'l> Range<'l> {
         let Range { lookup, ref range, direction, .. } = *self;
         let &Lookup { source, target, .. } = lookup;
         let equal: Vec<[Scalar; 2]> = self.equalities.iter().map(Equality::sides).collect();
-        let sorted = match &self.projection {
-            Some(projection) => projection.clone(),
-            None => SortedRows::All(sorted::matching(o, [source, target], &equal)?),
-        };
-        let (path, target_path) = match sorted {
-            SortedRows::All(_) => (o.path, o.path),
-            SortedRows::Sources(table) => (AccessPath::Projection(table), o.path),
-            SortedRows::Targets(table) => (o.path, AccessPath::Projection(table)),
+        let matching = sorted::matching(o, [source, target], &equal)?;
+        let (sorted, path, target_path) = match self.projection {
+            None => (SortedRows::All(matching), o.path, o.path),
+            Some((table, role)) => {
+                let (there, row) = (AccessPath::Projection(table), [source, target][role as usize]);
+                let shared = equal.iter().map(|sides| o.on(there).value_at(row, &sides[role as usize]));
+                let side = SmallSide { table, matching, shared: shared.collect::<Planned<_>>()? };
+                match role {
+                    Role::Source => (SortedRows::Sources(side), there, o.path),
+                    Role::Target => (SortedRows::Targets(side), o.path, there),
+                }
+            }
         };
         let preconditions = self.equalities.iter().filter_map(Equality::precondition).collect();
         let mut there = o.on(path);

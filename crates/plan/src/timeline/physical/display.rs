@@ -132,7 +132,9 @@ impl Printer<'_> {
         let (low, high) = scan.direction.ordered(limit, bound);
         let (sorted, matching) = match &scan.sorted {
             SortedRows::All(matching) => ("sort", self.matching(matching)),
-            SortedRows::Sources(_) | SortedRows::Targets(_) => ("sort the projection", String::new()),
+            SortedRows::Sources(side) | SortedRows::Targets(side) => {
+                ("sort the projection", self.matching(&side.matching))
+            }
         };
         format!(
             "{sorted} and scan {:?} {argument} of {sources} with {value} in {low}..{high}{matching}",
@@ -219,6 +221,15 @@ impl Printer<'_> {
                     totals: totals.clone(),
                 };
                 self.relation(&Relation::Append(cases.iter().map(alone).collect()))
+            }
+            Relation::PairTotals(plan) => {
+                let [first, second] = plan.sides.each_ref().map(|side| {
+                    let keys = Vec::from_iter(side.keys.iter().map(|&(_, node)| self.name(node)));
+                    format!("{} ({})", self.name(side.valid), keys.join(", "))
+                });
+                let products = plan.totals.iter().flat_map(|(_, products)| products);
+                let products = Vec::from_iter(products.map(|pair| pair.map(|node| self.name(node)).join(" * ")));
+                format!("{} of pairs of {first} and {second}{}", products.join(", "), self.matching(&plan.matching))
             }
             Relation::Percentiles { input, keys, .. } => {
                 format!("weighted percentiles by {} keys of {}", keys.len(), self.relation(input))

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use trefoil_circuits::scan::Direction;
-use trefoil_gates::{Circuit, Wire};
+use trefoil_gates::{Circuit, Image, Waist, Wire};
 use trefoil_operators::dated::{self, Interval, TagRange, Timeline};
 use trefoil_operators::segments::{Op, Segments};
 use trefoil_operators::{Faults, Table, Value};
@@ -49,6 +49,8 @@ pub struct Emitted {
     values: BTreeMap<(NodeId, Option<Choice>), Value>,
     /// The nodes that sort or read one that does.
     sorting: BTreeSet<NodeId>,
+    /// The wires that have come from a projection, none of them inverted, each with what it was there.
+    returned: BTreeMap<(AccessPath, Wire), Wire>,
     /// How often any of them has been read.
     pub reads_of_sorts: usize,
     /// For a wire that is set in the first row of each key with a flagged row: those keys, and the flag.
@@ -78,6 +80,7 @@ impl Emitted {
             choice: None,
             values,
             sorting: BTreeSet::new(),
+            returned: BTreeMap::new(),
             reads_of_sorts: 0,
             flagged_keys,
         })
@@ -351,24 +354,41 @@ impl Emitter<'_, '_> {
         }
     }
 
+    /// Only the waist of the value moves. What has come from the projection, or is copied there, need not.
     fn move_to_projection(&mut self, path: AccessPath, input: NodeId) -> Planned<Value> {
-        let value = self.value(input)?;
-        let is_secret = |wire: &Wire| wire.as_constant().is_none();
-        let secret: Vec<Wire> = value.wires().into_iter().filter(is_secret).collect();
-        let c = &mut self.lowering.circuit;
-        let mut moved = self.emitted.way_to(c, path).forward(c, &secret).into_iter();
-        Ok(value
-            .map_wires(|wire| if is_secret(&wire) { moved.next().expect("each was moved") } else { wire }))
+        let AccessPath::Projection(table) = path else { unreachable!("the timeline is no projection") };
+        let (value, tag) = (self.value(input)?, self.lowering.schema.table_layout(table).tag);
+        let is_row = self.plane(path, tag);
+        let planes = self.emitted.projections[&table].structure.planes.clone();
+        let columns = self.lowering.schema.table_groups[self.emitted.table_group].layout.batch_planes;
+        let copy = |plane| (self.plane(AccessPath::Timeline, plane), self.plane(path, plane));
+        let copies = BTreeMap::from_iter(planes.into_iter().filter(|&plane| plane < columns).map(copy));
+
+        let (c, wires) = (&mut self.lowering.circuit, value.wires());
+        let way = self.emitted.way_to(c, path);
+        let gates = way.gates_for(c, &wires);
+        let Waist { moved, mut images } = c.waist(&wires, gates, |_, wire| {
+            let origin = self.emitted.returned.get(&(path, wire)).map(|&origin| Image::Origin(origin));
+            origin.or_else(|| copies.get(&wire).map(|&copy| Image::Copy(copy)))
+        });
+        images.extend(moved.iter().copied().zip(way.forward(c, &moved)));
+        let made = wires.iter().zip(c.row_by_row(&wires, &images)).map(|(wire, made)| {
+            // Nothing is true of the projection's padding.
+            let made = made.expect("all follows from the waist");
+            if wire.as_constant().is_some() { *wire } else { c.and(is_row, made) }
+        });
+        Ok(value.with_wires(&Vec::from_iter(made)))
     }
 
     /// A value of a projection, in its rows of the timeline.
     pub(super) fn widened(&mut self, path: AccessPath, value: &Value) -> Value {
         let c = &mut self.lowering.circuit;
         let secret = Vec::from_iter(value.wires().into_iter().filter(|wire| wire.as_constant().is_none()));
-        let mut moved = self.emitted.way_to(c, path).back(c, &secret).into_iter();
-        value.map_wires(|wire| {
-            if wire.as_constant().is_some() { wire } else { moved.next().expect("each was moved") }
-        })
+        let moved = BTreeMap::from_iter(secret.iter().copied().zip(self.emitted.way_to(c, path).back(c, &secret)));
+        for (&there, &here) in &moved {
+            self.emitted.returned.insert((path, here.upright()), there.inverted_if(here.is_inverted()));
+        }
+        value.map_wires(|wire| moved.get(&wire).copied().unwrap_or(wire))
     }
 
     fn move_from_projection(&mut self, flag: NodeId, targets: Option<TagRange>) -> Planned<Value> {

@@ -8,6 +8,7 @@ mod cases;
 mod display;
 mod emit;
 mod in_order;
+mod pair_totals;
 mod pairs;
 mod relation;
 mod scan;
@@ -252,12 +253,21 @@ pub struct RangeScan {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SortedRows {
     All(Matching),
-    /// This table's projection, in which the sources and their values are, and one row of each block of the timeline.
-    /// The bound never falls with the date. See [`dated::Interleaved`].
-    Sources(usize),
+    /// A table's projection, in which the sources and their values are, and one row of each block of the timeline.
+    /// The bound never falls with the date. See [`dated::Comparison`].
+    Sources(SmallSide),
     /// Likewise where the targets are in the projection, with their bounds and limits, and the value never falls with the
     /// date. The result is moved back to the timeline.
-    Targets(usize),
+    Targets(SmallSide),
+}
+
+/// The side of a [`RangeScan`] that is in a projection.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SmallSide {
+    pub table: usize,
+    pub matching: Matching,
+    /// This side's half of the `matching`, in the projection.
+    pub shared: Vec<NodeId>,
 }
 
 /// A window function over rows that are in the order of their dates.
@@ -370,6 +380,7 @@ pub enum Relation {
         cases: Vec<(Relation, usize)>,
         totals: Totals,
     },
+    PairTotals(Box<PairTotals>),
     /// Percentiles of the input's columns, in which each row counts as often as its `weight` says.
     Percentiles {
         input: Box<Relation>,
@@ -390,6 +401,29 @@ pub enum Relation {
         input: Box<Relation>,
         columns: Vec<ColumnId>,
     },
+}
+
+/// The groups of all pairs of rows that match. The first side has the sources of the `matching`.
+#[derive(Clone, Debug)]
+pub struct PairTotals {
+    pub sides: [PairSide; 2],
+    pub matching: Matching,
+    /// Whether a NULL can match. If not, no valid row has one.
+    pub matches_nulls: bool,
+    /// Whether the rows must share their date too. Each valid row then has one.
+    pub is_on_one_day: bool,
+    /// Each is the sum of some products, of a number of each side in which NULL counts as zero. A flag is true if that sum
+    /// is not zero, and otherwise NULL.
+    pub totals: Vec<(ColumnId, Vec<[NodeId; 2]>)>,
+}
+
+/// The rows of the timeline that are on one side of the pairs, and what they say of the groups.
+#[derive(Clone, Debug)]
+pub struct PairSide {
+    pub valid: NodeId,
+    pub keys: Vec<(ColumnId, NodeId)>,
+    pub tags: TagRange,
+    pub max_rows: usize,
 }
 
 /// Rows of the timeline of which no key has two, so that they can move to the timeline of keys.

@@ -44,6 +44,7 @@ impl Emitter<'_, '_> {
                 self.aggregate(input, *max_rows, totals, LeastCounts::new())?
             }
             Relation::AggregateEach { cases, totals } => self.aggregate_each(cases, totals)?,
+            Relation::PairTotals(plan) => self.pair_totals(plan)?,
             Relation::Percentiles { input, keys, weight, calls } => {
                 let inputs = self.layers(input)?;
                 let step = self.lowering.begin("percentiles of weighted rows".to_owned(), Purpose::Group);

@@ -4,14 +4,15 @@
 //! the same values share their comparisons.
 
 use trefoil_circuits::scan::Direction;
+use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::Value;
-use trefoil_operators::dated::{self, SmallTable, Timeline};
+use trefoil_operators::dated::{self, Comparison, SmallTable, Timeline};
 use trefoil_operators::segments::{Boundaries, Op, Partitions, Reach, Regrouped, Segments, one_row};
 use trefoil_sql::WindowFunction;
 
 use super::tie_breakers::{first_or_second, is_first_or_not};
-use super::{Emitter, Matching, MatchingScan, RangeScan, SortedRows, WindowScan, in_order, scan};
+use super::{Emitter, Matching, MatchingScan, RangeScan, SmallSide, SortedRows, WindowScan, in_order, scan};
 use crate::explain::Purpose;
 use crate::timeline::logical::form::Kind;
 use crate::timeline::logical::layers::AccessPath;
@@ -167,23 +168,20 @@ pub fn range(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &RangeScan) 
                 Ok(range_folds(c, scan, sources, &values, &reach)?.map(|value| rows.back(c, &value)))
             })?
         }
-        SortedRows::Sources(table) | SortedRows::Targets(table) => {
-            let table = emitter.small_table(table);
+        SortedRows::Sources(ref side) | SortedRows::Targets(ref side) => {
+            let has_few_sources = matches!(scan.sorted, SortedRows::Sources(_));
+            let table = emitter.small_table(side, has_few_sources)?;
             emitter.sorting(Purpose::Join, Obstacle::WideRange, |emitter| {
-                let (c, [value, bound]) = (&mut emitter.lowering.circuit, &ends);
+                let (c, [value, bound]) = (&mut emitter.lowering.circuit, ends);
                 // A source whose value is the bound counts, so a scan must meet it first.
                 let is_backward = i32::from(scan.direction == Direction::Backward);
-                if let SortedRows::Sources(_) = scan.sorted {
-                    let both = timeline.interleaved(c, &table, &value.offset(is_backward), bound);
-                    range_folds(c, scan, sources, &values, &|c, op, bits| {
-                        Some(both.fold_table(c, scan.direction, op, bits))
-                    })
-                } else {
-                    let both = timeline.interleaved(c, &table, &bound.offset(1 - is_backward), value);
-                    range_folds(c, scan, sources, &values, &|c, op, bits| {
-                        Some(both.fold_timeline(c, scan.direction, op, bits))
-                    })
-                }
+                let (value, bound) = match has_few_sources {
+                    true => (value.offset(is_backward), bound),
+                    false => (bound.offset(1 - is_backward), value),
+                };
+                let both = Comparison { timeline: &timeline, table, value, bound };
+                let fold = if has_few_sources { Comparison::fold_table } else { Comparison::fold_timeline };
+                range_folds(c, scan, sources, &values, &|c, op, bits| Some(fold(&both, c, scan.direction, op, bits)))
             })?
         }
     };
@@ -196,7 +194,7 @@ pub fn range(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &RangeScan) 
             _ => result.or_null(c, is_beyond),
         }
     });
-    let SortedRows::Targets(table) = scan.sorted else { return Ok(result) };
+    let SortedRows::Targets(SmallSide { table, .. }) = scan.sorted else { return Ok(result) };
     Ok(emitter.widened(AccessPath::Projection(table), &result))
 }
 
@@ -247,13 +245,22 @@ impl Emitter<'_, '_> {
         Ok(matching)
     }
 
-    fn small_table(&mut self, table: usize) -> SmallTable {
-        let (path, tag) = (AccessPath::Projection(table), self.lowering.schema.table_layout(table).tag);
-        SmallTable {
-            keys: self.timeline(path).keys,
-            is_row: self.plane(path, tag),
-            is_row_of_timeline: self.plane(AccessPath::Timeline, tag),
+    fn small_table(&mut self, side: &SmallSide, are_sources: bool) -> Planned<SmallTable> {
+        let (path, tag) = (AccessPath::Projection(side.table), self.lowering.schema.table_layout(side.table).tag);
+        let is_row_of_timeline = self.plane(AccessPath::Timeline, tag);
+        let (mut class, mut class_of_timeline) = (Vec::new(), Vec::new());
+        for (&[source, target], &shared) in side.matching.equal.iter().zip(&side.shared) {
+            let values = self.values(&if are_sources { [shared, source, target] } else { [shared, target, source] })?;
+            let c = &mut self.lowering.circuit;
+            let values = Value::unify(c, &values);
+            let [shared, own, other] = [0, 1, 2].map(|at| values[at].equality_key(c));
+            // A row that is on both sides would need two places.
+            (side.matching.is_source.is_some() || own == other).then_some(()).ok_or(Obstacle::WideEquality)?;
+            class.extend(shared);
+            class_of_timeline.extend(word::mux(c, is_row_of_timeline, &own, &other));
         }
+        let (keys, is_row) = (self.timeline(path).keys, self.plane(path, tag));
+        Ok(SmallTable { keys, is_row, is_row_of_timeline, class, class_of_timeline })
     }
 }
 

@@ -13,6 +13,7 @@ mod one_match;
 mod output;
 mod partitions;
 mod split;
+mod weights;
 mod windows_over_pairs;
 
 use std::collections::BTreeMap;
@@ -32,6 +33,7 @@ use super::{Crossing, Obstacle, Planned, Scans};
 use crate::demand::Demand;
 use crate::key_numbers::is_token;
 use crate::search::{Part, Search, Wanted};
+use weights::Weights;
 
 /// More branches than this cost more than a sort.
 pub const MAX_BRANCHES: usize = 600;
@@ -94,6 +96,7 @@ pub struct Translator<'l, 'a> {
     groups_across_keys: bool,
     /// The folds that read a column of the one row of any key that can match.
     only_matches: ColumnSet,
+    weights: Weights,
 }
 
 impl<'l, 'a> Translator<'l, 'a> {
@@ -115,6 +118,7 @@ impl<'l, 'a> Translator<'l, 'a> {
             grouped_by: ColumnSet::new(),
             groups_across_keys: false,
             only_matches: ColumnSet::new(),
+            weights: Weights::Needed,
         })
     }
 
@@ -135,7 +139,7 @@ impl<'l, 'a> Translator<'l, 'a> {
 
     fn root(&mut self, rel: &Rel, wanted: &Wanted) -> Planned<Relation> {
         let start = self.memo.checkpoint();
-        let mut root = self.relation(rel, wanted)?;
+        let mut root = self.with_or_without_weights(rel, wanted)?;
         let may_share_any = self.memo.may_share_a_sort(&root);
         if may_share_any || self.memo.may_share_a_counting_sort() {
             self.memo.start_over_with_sorts(start, may_share_any);

@@ -124,7 +124,7 @@ impl Translator<'_, '_> {
         branches.len() > 1 && values.all(|value| is_null(&value) || self.form.is_ordered(&value))
     }
 
-    /// The groups, where all aggregates have parts. Each layer is then added up by itself.
+    /// The groups, where all aggregates have parts.
     fn totals_of_parts(&mut self, branches: &[Branch], parts: &Parts, totals: &Totals) -> Planned<Relation> {
         let keys = &totals.keys;
         let mut contributions = self.contributions(branches, keys, parts)?;
@@ -136,6 +136,24 @@ impl Translator<'_, '_> {
         {
             contributions.retain(|contribution| !contribution.is_plain);
         }
+        let mut tables = self.take_pair_totals(&mut contributions, totals, parts)?;
+        if tables.is_empty() {
+            return self.totals_of_layers(contributions, parts, totals);
+        }
+        if !contributions.is_empty() {
+            tables.push(self.totals_of_layers(contributions, parts, totals)?);
+        }
+        Ok(put_together(Relation::Append(tables), totals, &[]))
+    }
+
+    /// The same of some contributions. Each layer is added up by itself.
+    fn totals_of_layers(
+        &mut self,
+        contributions: Vec<Contribution>,
+        parts: &Parts,
+        totals: &Totals,
+    ) -> Planned<Relation> {
+        let keys = &totals.keys;
         let layers = self.layers_to_total(contributions, keys, parts)?;
         // A key may be in several layers, so their counts of keys cannot be put together.
         if layers.len() != 1 && !totals.key_counts.is_empty() {
@@ -175,7 +193,7 @@ impl Translator<'_, '_> {
     ) -> Planned<Vec<Layer>> {
         let (mut outer, mut inner, mut told) = (contributions.clone(), Vec::new(), Vec::new());
         for contribution in &mut outer {
-            let taken = totals::take_inner(&self.form, contribution, parts);
+            let taken = totals::take_inner(&mut self.form, contribution, parts);
             match contribution.select.rows.is_empty() && !taken.is_empty() {
                 true => told.extend(totals::told_by_key(&mut self.form, contribution, &taken, parts)),
                 false => told.extend_from_slice(&taken),

@@ -7,7 +7,7 @@ use trefoil_sql::{Comparison, Function, Scalar, Type, simplify};
 use super::{MAX_BRANCHES, Translator};
 use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::bands::bands;
-use crate::timeline::logical::cases::Case;
+use crate::timeline::logical::cases::{Case, cases_of};
 use crate::timeline::logical::choices::{Extremes, as_case};
 use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
@@ -18,6 +18,9 @@ use crate::timeline::{Obstacle, Planned};
 /// A lookup for each of so many values costs less than the sorts that count them all at once.
 const FEW_VALUES: usize = 24;
 
+/// Each takes a count through the sort of a small table. For more, the counts had better go the other way.
+const MAX_CASES_AT_SMALL_TABLE: usize = 12;
+
 /// Keys with fewer rows than this are counted by their number without a sort.
 const MANY_ROWS: usize = 256;
 
@@ -27,6 +30,9 @@ impl Translator<'_, '_> {
         let read = self.form.free_in(&contribution.keys);
         if !read.is_subset(&contribution.select.rows) {
             return Err(Obstacle::ListsPairs);
+        }
+        if let Some(pieces) = self.at_small_table(&contribution) {
+            return Ok(pieces);
         }
         if read.len() <= 1 && !read.iter().any(|&row| self.form.is_of_any_key(row)) {
             return Ok(vec![contribution]);
@@ -70,6 +76,25 @@ impl Translator<'_, '_> {
         };
         let finer = pieces.iter().map(split).collect::<Option<Vec<_>>>()?.concat();
         (pieces.len() < finer.len() && finer.len() <= MAX_BRANCHES).then_some(finer)
+    }
+
+    /// If a range ties a row of a small table to another: few pieces whose keys do not read that other, so that they can be
+    /// gathered in the small table.
+    fn at_small_table(&mut self, whole: &Contribution) -> Option<Vec<Contribution>> {
+        let Select { rows, filter } = &whole.select;
+        let (small, large): (Vec<Row>, Vec<Row>) = rows.iter().partition(|&&row| self.optimizer().has_projection(row));
+        let (&[small], &[large]) = (&small[..], &large[..]) else { return None };
+        let form = &self.form;
+        let is_range = |term: &Scalar| {
+            !matches!(term, Scalar::Compare(Comparison::Eq | Comparison::NotDistinct | Comparison::Ne, ..))
+                && form.free(term) == *rows
+        };
+        let is_plain = !form.is_pick(small) && !form.is_pick(large) && !form.is_of_any_key(large);
+        (is_plain && form.free_in(&whole.keys).contains(&large) && filter.iter().any(is_range)).then_some(())?;
+        let whole = Contribution { keys: with_equal_values(form, whole, large, |it| it == small), ..whole.clone() };
+        let cases = self.optimizer().with_context(|cx| cases_of(cx.form, cx.domains, &whole.keys, filter, large))?;
+        (cases.len() <= MAX_CASES_AT_SMALL_TABLE && self.weights.avoid())
+            .then(|| cases.iter().map(|case| in_case(&whole, case, &self.form)).collect())
     }
 
     /// Bands come first, unless one row's values are fewer and have no group in common, as some years beside an age do.
@@ -147,24 +172,8 @@ impl Translator<'_, '_> {
     fn by_equal_keys(&self, whole: &Contribution) -> Option<Vec<Contribution>> {
         let (form, read) = (&self.form, self.form.free_in(&whole.keys));
         let without = |&row: &Row| {
-            let mut keys = whole.keys.clone();
-            for term in whole.select.filter.iter().filter(|term| !term.can_fail()) {
-                let Scalar::Compare(Comparison::Eq, a, b) = term else { continue };
-                for (own, other) in [(a, b), (b, a)] {
-                    let is_other = |&other: &Row| {
-                        other != row
-                            && !form.is_of_any_key(other)
-                            && (read.contains(&other) || read.len() == 1)
-                    };
-                    if own.ty() == other.ty()
-                        && own.ty() != Type::Double
-                        && form.reads(own, row)
-                        && form.free(other).iter().all(is_other)
-                    {
-                        keys = keys.into_iter().map(|key| replaced(key, own, other)).collect();
-                    }
-                }
-            }
+            let is_other = |other| !form.is_of_any_key(other) && (read.contains(&other) || read.len() == 1);
+            let keys = with_equal_values(form, whole, row, is_other);
             (!form.free_in(&keys).contains(&row)).then(|| vec![Contribution { keys, ..whole.clone() }])
         };
         read.iter().rev().find_map(without)
@@ -217,6 +226,24 @@ impl Translator<'_, '_> {
         }
         Some(pieces)
     }
+}
+
+/// The keys, with values of other rows in place of those of `row` that are known to equal them.
+fn with_equal_values(form: &Form, whole: &Contribution, row: Row, is_other: impl Fn(Row) -> bool) -> Vec<Scalar> {
+    let mut keys = whole.keys.clone();
+    for term in whole.select.filter.iter().filter(|term| !term.can_fail()) {
+        let Scalar::Compare(Comparison::Eq, a, b) = term else { continue };
+        for (own, other) in [(a, b), (b, a)] {
+            if own.ty() == other.ty()
+                && own.ty() != Type::Double
+                && form.reads(own, row)
+                && form.free(other).into_iter().all(|other| other != row && is_other(other))
+            {
+                keys = keys.into_iter().map(|key| replaced(key, own, other)).collect();
+            }
+        }
+    }
+    keys
 }
 
 /// What is left of a contribution in one case.
