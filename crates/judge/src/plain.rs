@@ -80,7 +80,8 @@ impl Plain {
         // Nor in sets.
         let sets = [Sets::Never, Sets::Working, Sets::Stored, Sets::Never, Sets::Cheapest][rows % 5];
         let (prefers_pairs, avoids_weights) = (rows % 7 < 5, rows % 11 < 6);
-        let options = Options { sort, prefers_projections, prefers_pairs, avoids_weights, sets, ..Default::default() };
+        let options =
+            Options { sort, prefers_projections, prefers_pairs, avoids_weights, sets, ..Default::default() };
         Ok(Plain { schema: schema.clone(), timeline, options })
     }
 

@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use trefoil_judge::{Data, Oracle, Plain, SCHEMA, Verdict};
+use trefoil_judge::{Choices, Class, Data, Oracle, Plain, SCHEMA, Verdict, query};
 use trefoil_plan::{Disclosure, Options, Sets, Shuffles, compile};
 use trefoil_schema::{Schema, Sizes};
 
@@ -300,4 +300,97 @@ fn a_stored_order_takes_the_place_of_a_sort() {
         (gates > most).then_some((gates, sql))
     }));
     assert_eq!(dearer, []);
+}
+
+/// Each of these ways is forced, and has to be met.
+#[test]
+fn totals_without_weights_are_right() {
+    let (mut oracle, mut met) = (Oracle::open().unwrap(), [0; 4]);
+    let ways = [" of pairs of ", " whose ", "sort the projection", "sort the projection.. where "];
+    for seed in 0..8 {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+        let options = &mut oracle.plain.options;
+        (options.avoids_weights, options.prefers_sorts, options.prints_plans) = (true, seed % 2 == 0, true);
+        for number in 0..8 {
+            let sql =
+                query(&mut Choices::random(seed * 100 + number), Class::Shape("without weights", false));
+            let verdict = oracle.judge(&sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
+            let plans = compile(&oracle.schema, oracle.plain.sizes(), &sql, &oracle.plain.options)
+                .unwrap()
+                .physical_plans;
+            let has = |way: &str| {
+                plans
+                    .iter()
+                    .flat_map(|plan| plan.lines())
+                    .any(|line| way.split("..").all(|it| line.contains(it)))
+            };
+            met.iter_mut().zip(ways).for_each(|(count, way)| *count += usize::from(has(way)));
+        }
+    }
+    assert!(!met.contains(&0), "{met:?}");
+}
+
+/// A way without weights finds the patients of a cell at other rows.
+#[test]
+fn the_policy_masks_the_same_cells_without_weights() {
+    let (schema, mut shown) = (schema(), [0; 2]);
+    for seed in 0..6 {
+        let plain = Plain::new(&schema, &Data::hostile(&schema, seed, 2)).unwrap();
+        let disclosure = if seed % 3 == 2 {
+            Disclosure::self_service(2)
+        } else {
+            Disclosure::approved(2 + seed as u32 % 3)
+        };
+        let disclosure = Some(Disclosure { suppresses: true, ..disclosure });
+        let options =
+            Options { disclosure, prefers_sorts: seed % 2 == 0, sets: Sets::Never, ..Options::default() };
+        for sql in JOINS_WITH_WEIGHTS.map(|(_, sql)| sql) {
+            let [without, with] =
+                [Options { avoids_weights: true, ..options.clone() }, options.clone()].map(|options| {
+                    plain.run_with(sql, &options).map(|run| run.rows).map_err(|error| error.to_string())
+                });
+            assert_eq!(without, with, "on data {seed}:\n{sql}");
+            shown[usize::from(without.is_ok_and(|rows| rows.iter().flatten().any(Option::is_some)))] += 1;
+        }
+    }
+    assert!(!shown.contains(&0), "{shown:?}");
+}
+
+/// Each with the gates a row that it may take under a study.
+const JOINS_WITH_WEIGHTS: [(u64, &str); 6] = [
+    (
+        500,
+        "SELECT sex, enc_type, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) GROUP BY 1, 2 ORDER BY 1, 2",
+    ),
+    (
+        600,
+        "SELECT enc_type, COUNT(*) FROM encounters JOIN medications USING (hospital_id, encounter_id, patient_id) GROUP BY 1 ORDER BY 1",
+    ),
+    (
+        950,
+        "SELECT hospital_id, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) WHERE admit_date > death_date GROUP BY 1 ORDER BY 1",
+    ),
+    (
+        1200,
+        "SELECT sex, enc_type, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) WHERE EXTRACT(YEAR FROM admit_date) - birth_year >= 11 GROUP BY 1, 2 ORDER BY 1, 2",
+    ),
+    (
+        1200,
+        "SELECT dx_group, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) WHERE EXTRACT(YEAR FROM admit_date) - birth_year BETWEEN 2 AND 60 GROUP BY 1 ORDER BY 1",
+    ),
+    (
+        500,
+        "SELECT COUNT(*), SUM(n - 1) FROM (SELECT COUNT(*) AS n FROM encounters GROUP BY patient_id, hospital_id, admit_date, dx_group HAVING COUNT(*) > 1) t",
+    ),
+];
+
+#[test]
+fn joins_on_the_patient_and_the_hospital_keep_to_their_gates() {
+    let (schema, options) =
+        (schema(), Options { disclosure: Some(Disclosure::approved(11)), ..Options::default() });
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let gates = |sql| compile(&schema, &sizes, sql, &options).unwrap().graph.cost().gates / 75_000_000;
+    let counted = JOINS_WITH_WEIGHTS.map(|(most, sql)| (gates(sql), most));
+    assert!(counted.iter().all(|(gates, most)| gates <= most), "{counted:?}");
 }

@@ -71,10 +71,14 @@ impl Comparison<'_> {
         let (value, bound) = (&unified[0].bits, &unified[1].bits);
         let short = Side::new(c, table.keys, &table.class, &[payload[0], value, &[table.is_row]].concat());
         let flags = [table.is_row_of_timeline, timeline.no_date];
-        let long = Side::new(c, timeline.keys, &table.class_of_timeline, &[payload[1], bound, &flags].concat());
+        let long =
+            Side::new(c, timeline.keys, &table.class_of_timeline, &[payload[1], bound, &flags].concat());
         let small = (short.keys, short.wires(&[table.is_row])[0], &short.wires(value)[..]);
         let flags = long.wires(&flags);
-        (Interleaved::new(c, block, small, (long.keys, [flags[0], flags[1]], &long.wires(bound))), [short, long])
+        (
+            Interleaved::new(c, block, small, (long.keys, [flags[0], flags[1]], &long.wires(bound))),
+            [short, long],
+        )
     }
 }
 
@@ -162,7 +166,8 @@ impl Interleaved {
         let in_block = rises(c, &flags).pop().expect("a block has a row");
         let before = prefix_sum(c, lanes.shape, &in_block, width).before;
         let numbers = add(c, &before, &flags[..1], width);
-        let first_bound = Vec::from_iter(rows[0][..bound.len()].iter().map(|&bit| c.or(rows[0][bound.len()], bit)));
+        let first_bound =
+            Vec::from_iter(rows[0][..bound.len()].iter().map(|&bit| c.or(rows[0][bound.len()], bit)));
         // The very first block comes before all of the table, so that each row of that has a block before it.
         let is_later = !c.rows_below(lanes.shape, 1);
         let of_blocks = word::mask(c, is_later, &[first_bound, numbers].concat());
@@ -222,7 +227,7 @@ impl Interleaved {
             op.mask(c, is_met, term)
         };
         let terms = terms.chunks(term_bits).zip(&sorted.rises).zip(&sorted.are_beyond).map(counted).collect();
-        let in_block = folded(c, op, terms, bits.len());
+        let in_block = op.of_all(c, terms, bits.len());
         let rise_of_arriving = match direction {
             Direction::Forward => word::resize(&[], sorted.rise.len()),
             Direction::Backward => {
@@ -254,7 +259,7 @@ impl Interleaved {
         }
         let begins_next = c.shift_rows(self.lanes.shape, begins[0], -1);
         let goes_on = c.and(is_whole, !direction.ordered(begins[0], begins_next).0);
-        let element = [vec![!goes_on], folded(c, op, leaving, width)].concat();
+        let element = [vec![!goes_on], op.of_all(c, leaving, width)].concat();
         let scanned = scan(c, self.lanes.shape, direction, &element, &|c, met, next| {
             [vec![c.or(met[0], next[0])], op.extend(c, direction, !next[0], &met[1..], &next[1..])].concat()
         });
@@ -274,7 +279,8 @@ impl Interleaved {
         let ((value, number), (number_before, mut rest)) =
             (key.split_at(self.value_bits), block.split_at(self.number_before.len()));
         let rise = subtract(c, number, number_before, number_before.len());
-        let rows = Vec::from_iter(self.rows.iter().map(|row| rest.split_off(..row.len()).expect("it was moved")));
+        let rows =
+            Vec::from_iter(self.rows.iter().map(|row| rest.split_off(..row.len()).expect("it was moved")));
         let rises = rises(c, &Vec::from_iter(rows.iter().map(|row| row[self.value_bits + 1])));
         let own = [value, &[Wire::ZERO], &rise].concat();
         let is_beyond = |(row, rise): (&&[Wire], &Vec<Wire>)| {
@@ -326,18 +332,6 @@ fn rises(c: &mut Circuit, flags: &[Wire]) -> Vec<Vec<Wire>> {
         rise.clone()
     };
     (1..).zip(flags).map(next).collect()
-}
-
-/// The fold of a power of two of `terms`, which are in the timeline's order, in so many bits. Sums widen as they grow.
-fn folded(c: &mut Circuit, op: Op, mut terms: Vec<Vec<Wire>>, width: usize) -> Vec<Wire> {
-    while terms.len() > 1 {
-        let wider = width.min(terms[0].len() + 1);
-        let pair = |[earlier, later]: &[Vec<Wire>; 2]| {
-            op.combine(c, &word::resize(earlier, wider), &word::resize(later, wider))
-        };
-        terms = terms.as_chunks().0.iter().map(pair).collect();
-    }
-    word::resize(&terms[0], width)
 }
 
 /// Each row's bits XOR those of the row before.
@@ -402,11 +396,14 @@ mod tests {
                 let rows = random_rows(&mut rng, shape.rows(), mean_len, 1 << bits);
                 let mut bench = Bench::default();
                 let sources: Vec<&Row> = rows.iter().filter(|row| row.source.is_some()).collect();
-                let packed = |row: &&Row| row.source.map_or(0, |(value, term)| 1 | value << 1 | term << 5 | row.class << 7);
+                let packed = |row: &&Row| {
+                    row.source.map_or(0, |(value, term)| 1 | value << 1 | term << 5 | row.class << 7)
+                };
                 let mut of_sources: Vec<u128> = sources.iter().map(packed).collect();
                 of_sources.resize(small.rows(), 0);
                 let of_sources = bench.number(small, 7 + bits, &of_sources);
-                let of_rows = rows.iter().map(|row| u128::from(row.source.is_some()) | row.date << 1 | row.class << 5);
+                let of_rows =
+                    rows.iter().map(|row| u128::from(row.source.is_some()) | row.date << 1 | row.class << 5);
                 let of_rows = bench.number(shape, 5 + bits, &Vec::from_iter(of_rows));
                 let table = SmallTable {
                     keys: keys(&mut bench, small, &Vec::from_iter(sources.iter().map(|row| row.key))),
@@ -434,7 +431,8 @@ mod tests {
                 let found = bench.run(&[(shape, sums), (small, counts)]);
 
                 let term = |source: &Row, row: &Row| {
-                    let (value, term) = source.source.filter(|_| (source.key, source.class) == (row.key, row.class))?;
+                    let (value, term) =
+                        source.source.filter(|_| (source.key, source.class) == (row.key, row.class))?;
                     ((value <= row.date) == (direction == Direction::Forward)).then_some(term)
                 };
                 let sums = rows.iter().map(|row| sources.iter().filter_map(|source| term(source, row)).sum());

@@ -95,7 +95,7 @@ impl Links {
 }
 
 /// For each kind, the fold of the rows of earlier blocks in the segment that runs into a block.
-fn arriving(c: &mut Circuit, lanes: &Lanes, op: Op, leaving: &[Vec<Wire>]) -> Vec<Vec<Wire>> {
+pub(super) fn arriving(c: &mut Circuit, lanes: &Lanes, op: Op, leaving: &[Vec<Wire>]) -> Vec<Vec<Wire>> {
     let (is_cut, direction) = (!lanes.passes(c, 0, lanes.count()), lanes.direction);
     let elements = Vec::from_iter(leaving.iter().map(|fold| [&[is_cut], &fold[..]].concat()));
     let combine = |c: &mut Circuit, met: &[Wire], next: &[Wire]| {

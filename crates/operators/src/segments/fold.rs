@@ -42,6 +42,20 @@ impl Op {
         }
     }
 
+    /// The result for some neighbouring rows, in so many bits. A sum may have narrower `terms`, which widen as they are added.
+    pub(crate) fn of_all(self, c: &mut Circuit, mut terms: Vec<Vec<Wire>>, width: usize) -> Vec<Wire> {
+        while terms.len() > 1 {
+            let wider = width.min(terms[0].len() + 1);
+            let pair = |pair: &[Vec<Wire>]| {
+                let [earlier, later] =
+                    [0, 1].map(|at| word::resize(pair.get(at).map_or(&[], Vec::as_slice), wider));
+                self.combine(c, &earlier, &later)
+            };
+            terms = terms.chunks(2).map(pair).collect();
+        }
+        word::resize(terms.first().map_or(&[], Vec::as_slice), width)
+    }
+
     /// [`Op::combine`] for runs in the order in which a scan meets them.
     pub fn combine_along(
         self,

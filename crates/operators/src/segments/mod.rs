@@ -3,6 +3,7 @@
 //! A secret bit marks each segment's first row. Rows that do not count may lie anywhere.
 
 mod by_kind;
+mod by_range;
 mod decoded;
 mod fold;
 mod frames;
@@ -25,6 +26,7 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use by_kind::Kinds;
+pub use by_range::KindRanges;
 pub(crate) use decoded::Decoded;
 pub use fold::Op;
 pub use heads::Heads;

@@ -84,10 +84,14 @@ impl Pairs {
             meetings.push((self.segments.shape, numbers.map(Clone::clone)));
         }
         for side in (0..2).filter(|&side| self.can_lead[side]) {
-            let found = meeting_sums(c, self.segments, numbers[side], numbers[1 - side], self.sides[side].max_rows);
-            meetings.extend(found.into_iter().map(|(shape, [a, b])| (shape, if side == 0 { [a, b] } else { [b, a] })));
+            let found =
+                meeting_sums(c, self.segments, numbers[side], numbers[1 - side], self.sides[side].max_rows);
+            meetings.extend(
+                found.into_iter().map(|(shape, [a, b])| (shape, if side == 0 { [a, b] } else { [b, a] })),
+            );
         }
-        let twice = meetings.iter().fold(Sum::default(), |sum, (shape, sums)| plus_twice(c, sum, *shape, sums));
+        let twice =
+            meetings.iter().fold(Sum::default(), |sum, (shape, sums)| plus_twice(c, sum, *shape, sums));
         let most = [0, 1].map(|side| all_ones(numbers[side][0].len()) * self.sides[side].max_rows);
         let (twice, most) = (twice.finish(c), &most[0] * &most[1]);
         let twice = twice.within(c, 0, twice.high.clone().min(2 * &most)).binary(c);
@@ -110,14 +114,16 @@ fn meeting_sums(
     let mut leads = Vec::from_iter(later.iter().map(|number| word::mask(c, !is_cut, number)));
     for _ in 0..shape.len.min(MAX_BLOCK_ROWS).ilog2() {
         let (cuts, [tails_of, leads_of]) = (c.unzip(is_cut, 1), [&tails, &leads].map(|it| halves(c, it)));
-        (tails, leads) = (joined(c, &tails_of[1], cuts.1, &tails_of[0]), joined(c, &leads_of[0], cuts.0, &leads_of[1]));
+        (tails, leads) =
+            (joined(c, &tails_of[1], cuts.1, &tails_of[0]), joined(c, &leads_of[0], cuts.0, &leads_of[1]));
         (shape, is_cut) = (shape.with_len(shape.len / 2), c.or(cuts.0, cuts.1));
         let ([tails, _], [_, leads]) = (tails_of, leads_of);
         found.push((shape, [tails, leads]));
     }
     let width = (all_ones(earlier[0].len()) * max_rows).bits() as usize;
     let arriving = |tail: &Vec<Wire>| {
-        let so_far = Segments::new(shape, is_cut).through(c, Direction::Forward, Op::Sum, &word::resize(tail, width));
+        let so_far =
+            Segments::new(shape, is_cut).through(c, Direction::Forward, Op::Sum, &word::resize(tail, width));
         so_far.into_iter().map(|bit| c.shift_rows(shape, bit, 1)).collect()
     };
     found.push((shape, [tails.iter().map(arriving).collect(), leads]));
@@ -156,7 +162,8 @@ fn plus_twice(c: &mut Circuit, mut sum: Sum, shape: Shape, sides: &[ByGroup; 2])
         c.concat(shape.chunks, &Vec::from_iter(wires.into_iter().map(|wire| (wire, shape.len))))
     };
     let places = || (0..short_bits).flat_map(|place| pairs.iter().map(move |&pair| (place, pair)));
-    let flips = places().map(|(place, (group, _))| short[group][place]).chain(long.iter().map(|_| Wire::ZERO));
+    let flips =
+        places().map(|(place, (group, _))| short[group][place]).chain(long.iter().map(|_| Wire::ZERO));
     let flips = in_lanes(c, flips.collect());
     let flipped = Vec::from_iter((0..long_bits).map(|bit| {
         let groups = places().map(|(_, (_, group))| group).chain(0..long.len());

@@ -81,7 +81,10 @@ impl Segments {
         if key.len() > MAX_FLAGGED_BITS || self.first == Wire::ZERO {
             return Boundaries::Numbers(self, self.numbers(c));
         }
-        Boundaries::Flag(self, [self.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())])
+        Boundaries::Flag(
+            self,
+            [self.first_of_few_kinds(c, Direction::Forward, Wire::ONE, &key, 1 << key.len())],
+        )
     }
 
     /// A number that is the same throughout each segment, and greater in the next.

@@ -66,7 +66,9 @@ impl InOrder {
         match self.keys {
             _ if segments.first == Wire::ZERO => self.runs,
             Some([keys, runs]) if keys.first == segments.first => runs,
-            Some([keys, runs]) if let Some(name) = c.notes::<Names>().0.get(&[keys.first, segments.first]).cloned() => {
+            Some([keys, runs])
+                if let Some(name) = c.notes::<Names>().0.get(&[keys.first, segments.first]).cloned() =>
+            {
                 let name = self.way.forward(c, &name);
                 runs.split_by(c, &name)
             }

@@ -38,7 +38,8 @@ fn without_constant(term: &Scalar) -> Option<(Scalar, Scalar)> {
     let (guard, Scalar::Arithmetic(Arithmetic::Add, total, constant)) = unguarded_total(term.clone()) else {
         return None;
     };
-    let is_present = matches!(&*total, Scalar::Call(Function::Coalesce, values) if values[1..] == [Scalar::integer(0)]);
+    let is_present =
+        matches!(&*total, Scalar::Call(Function::Coalesce, values) if values[1..] == [Scalar::integer(0)]);
     (is_present && constant.ty() == Type::Integer && constant.as_number().is_some())
         .then(|| (guarded(guard.clone(), *total), guarded(guard, *constant)))
 }
@@ -82,7 +83,8 @@ fn in_all_rows(
 ) -> Option<(Select, Vec<Scalar>, Scalar, Vec<(Scalar, Window)>)> {
     let (groups, mut rows) = (form.first_of_groups(is_first)?, outer.select.clone());
     rows.filter.retain(|term| term != is_first);
-    (rows.rows.contains(&groups.row) && groups.filter.iter().all(|term| rows.filter.contains(term))).then_some(())?;
+    (rows.rows.contains(&groups.row) && groups.filter.iter().all(|term| rows.filter.contains(term)))
+        .then_some(())?;
     let over_group = |value: &Scalar| match form.definition_of(value)? {
         Definition::Window(window)
             if let WindowFunction::Aggregate(call, ONWARD) = &window.function

@@ -10,7 +10,7 @@ use trefoil_schema::DerivedColumn;
 use trefoil_sql::{ColumnId, Comparison, Scalar, Type};
 
 use super::layers::FEW_CASES;
-use super::{Optimizer, across_keys, periods, sorted};
+use super::{Optimizer, across_keys, few_values, periods, sorted};
 use crate::timeline::logical::choices;
 use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
 use crate::timeline::logical::layers::AccessPath;
@@ -134,7 +134,9 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
 
 /// A `column` that tests for a match of the `target`, if the matches have been counted by a sort that is paid for.
 pub fn by_its_count(o: &mut Optimizer<'_, '_>, column: ColumnId, target: Row) -> Option<NodeId> {
-    let Definition::Fold(Fold { select, kind: Kind::Exists, .. }) = o.form.definition(column) else { return None };
+    let Definition::Fold(Fold { select, kind: Kind::Exists, .. }) = o.form.definition(column) else {
+        return None;
+    };
     (o.memo.emitted.reads_of_sorts > 0 && o.form.reads(&column.into(), target)).then_some(())?;
     let count = o.form.define_fold(select.clone(), Kind::Total, Scalar::integer(1));
     let &node = o.memo.best.get(&(count.as_column()?, target, AccessPath::Timeline))?.as_ref().ok()?;
@@ -181,7 +183,7 @@ fn without_residual(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeI
         let ways = of_kind.map(Some).into_iter().chain((!are_few).then_some(None)).collect();
         o.cheapest(ways, |o, of_kind| of_kind.map_or_else(|| by_stages(o, others, lookup, &mut reasons), Ok))
     });
-    if let Some(node) = found.ok().or_else(|| by_kind(o, lookup)) {
+    if let Some(node) = found.ok().or_else(|| by_kind(o, lookup)).or_else(|| few_values::look_up(o, lookup)) {
         return Ok(node);
     }
     let fold = lookup.to_fold(o.form);

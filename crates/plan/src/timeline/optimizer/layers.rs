@@ -143,7 +143,8 @@ impl Optimizer<'_, '_> {
 
     /// Whether all the rows `row` are of a table that has a projection.
     pub fn has_projection(&self, row: Row) -> bool {
-        !self.form.is_of_any_key(row) && self.memo.emitted.projections.keys().any(|&table| self.form.is_of(row, table))
+        !self.form.is_of_any_key(row)
+            && self.memo.emitted.projections.keys().any(|&table| self.form.is_of(row, table))
     }
 
     /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must

@@ -5,6 +5,7 @@
 
 mod across_keys;
 mod domains;
+mod few_values;
 mod folds;
 mod layers;
 mod memo;

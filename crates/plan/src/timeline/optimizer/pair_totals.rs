@@ -42,9 +42,11 @@ impl Optimizer<'_, '_> {
         rows.sort_by_key(|&row| !form.is_of_any_key(row));
         let all = || select.filter.iter().chain(keys).chain(terms);
         let is_plain = form.free_in(all()).is_subset(&select.rows) && !all().any(Scalar::can_fail);
-        (is_plain && !form.is_of_any_key(rows[1]) && !rows.iter().any(|&row| form.is_pick(row))).then_some(())?;
+        (is_plain && !form.is_of_any_key(rows[1]) && !rows.iter().any(|&row| form.is_pick(row)))
+            .then_some(())?;
 
-        let (mut sides, mut between) = (rows.map(|row| Side { row, filter: Vec::new(), keys: Vec::new() }), Vec::new());
+        let (mut sides, mut between) =
+            (rows.map(|row| Side { row, filter: Vec::new(), keys: Vec::new() }), Vec::new());
         for term in form.conjuncts(select.filter.iter().cloned()) {
             side_of(form, rows, &term).map_or(&mut between, |side| &mut sides[side].filter).push(term);
         }
@@ -55,14 +57,18 @@ impl Optimizer<'_, '_> {
         let lookup = Lookup::new(form, &fold, rows[0], rows[1]);
         let ((equalities, others), is_on_one_day) = (lookup.equalities(form), lookup.days == Interval::TODAY);
         let is_linked = !form.is_of_any_key(rows[0]) || !equalities.is_empty() && !is_on_one_day;
-        let is_all = others.is_empty() && lookup.own.is_empty() && (is_on_one_day || lookup.days == Interval::ALL);
+        let is_all =
+            others.is_empty() && lookup.own.is_empty() && (is_on_one_day || lookup.days == Interval::ALL);
         (is_linked && is_all).then_some(())?;
         for (at, side) in sides.iter_mut().enumerate() {
-            let compared = equalities.iter().filter(|it| it.precondition().is_some()).map(|it| it.sides()[at].clone());
+            let compared =
+                equalities.iter().filter(|it| it.precondition().is_some()).map(|it| it.sides()[at].clone());
             side.filter.extend(compared.chain(form.date(side.row).filter(|_| is_on_one_day)).map(not_null));
         }
 
-        let terms = Vec::from_iter(parts.parts.iter().zip(terms).map(|(part, term)| products(form, rows, part, term)));
+        let terms = Vec::from_iter(
+            parts.parts.iter().zip(terms).map(|(part, term)| products(form, rows, part, term)),
+        );
         parts.parts.iter().zip(&terms).find(|(part, term)| part.kind == Kind::Total && term.is_some())?;
         let groups = self.with_context(|cx| {
             let mut keys = sides.iter().flat_map(|side| side.keys.iter().map(move |(_, key)| (side, key)));
@@ -117,7 +123,9 @@ fn side_of(form: &Form, rows: [Row; 2], scalar: &Scalar) -> Option<usize> {
 fn products(form: &Form, rows: [Row; 2], part: &Part, term: &Scalar) -> Option<Vec<[Scalar; 2]>> {
     let (guard, value) = match part.kind {
         _ if is_null(term) => return None,
-        Kind::Total if term.ty().scale().is_some() && term.ty() == part.id.ty() => unguarded_total(term.clone()),
+        Kind::Total if term.ty().scale().is_some() && term.ty() == part.id.ty() => {
+            unguarded_total(term.clone())
+        }
         Kind::Max if let (guard, Scalar::TRUE) = unguarded(term.clone()) => (guard, Scalar::integer(1)),
         _ => return None,
     };
@@ -130,14 +138,18 @@ fn products(form: &Form, rows: [Row; 2], part: &Part, term: &Scalar) -> Option<V
         Some(_) => return None,
         None => {
             let sum = Linear::of(&value).filter(|_| value.ty() == Type::Integer)?;
-            for (side, half) in <[Linear; 2]>::from(sum.split(|term| form.reads(term, rows[0]))).iter().enumerate() {
+            for (side, half) in
+                <[Linear; 2]>::from(sum.split(|term| form.reads(term, rows[0]))).iter().enumerate()
+            {
                 half.terms.keys().all(|term| side_of(form, rows, term) == Some(side)).then_some(())?;
                 guards[side].extend(half.is_present());
                 values[side] = Some(half.to_scalar());
             }
         }
     }
-    let factor = |side: usize, value: Option<Scalar>| guarded(guards[side].clone(), value.unwrap_or(Scalar::integer(1)));
+    let factor = |side: usize, value: Option<Scalar>| {
+        guarded(guards[side].clone(), value.unwrap_or(Scalar::integer(1)))
+    };
     let [first, second] = values;
     let products = [first.map(|it| [Some(it), None]), second.map(|it| [None, Some(it)])];
     Some(products.into_iter().flatten().map(|[a, b]| [factor(0, a), factor(1, b)]).collect())

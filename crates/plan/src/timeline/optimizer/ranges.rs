@@ -130,19 +130,14 @@ impl<'l> Range<'l> {
             None if follows_date(&range.value) => (*directions.first()?, (of_targets?, Role::Target)),
             found => found?,
         };
-        Some(Range {
-            lookup,
-            equalities,
-            range,
-            direction,
-            projection: Some(projection),
-            width: None,
-        })
+        Some(Range { lookup, equalities, range, direction, projection: Some(projection), width: None })
     }
 
     /// What it sorts, and by what.
     pub fn key(&self) -> sorted::SortKey {
-        sorted::SortKey::Range(self.projection.map_or(AccessPath::Timeline, |it| AccessPath::Projection(it.0)))
+        sorted::SortKey::Range(
+            self.projection.map_or(AccessPath::Timeline, |it| AccessPath::Projection(it.0)),
+        )
     }
 
     /// The lookup's value at its targets.

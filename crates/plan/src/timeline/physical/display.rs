@@ -97,6 +97,12 @@ impl Printer<'_> {
             Operator::Gap { rows, direction, bits, .. } => {
                 format!("gap to {} {direction:?} in {bits} bits", self.name(rows))
             }
+            Operator::ScanInRange(ref range) => {
+                let (scan, value) = (self.scan(&range.matches.scan), self.name(range.value));
+                let [low, high] =
+                    [range.low, range.high].map(|it| it.map(|it| self.name(it)).unwrap_or_default());
+                format!("{scan} whose {low}..{high} has {value}{}", self.matching(&range.matches.matching))
+            }
             Operator::RangeScan(ref scan) => self.range(scan),
             Operator::Band(ref band) => {
                 let [sources, value, low] = [band.sources, band.value, band.low].map(|node| self.name(node));
@@ -228,8 +234,13 @@ impl Printer<'_> {
                     format!("{} ({})", self.name(side.valid), keys.join(", "))
                 });
                 let products = plan.totals.iter().flat_map(|(_, products)| products);
-                let products = Vec::from_iter(products.map(|pair| pair.map(|node| self.name(node)).join(" * ")));
-                format!("{} of pairs of {first} and {second}{}", products.join(", "), self.matching(&plan.matching))
+                let products =
+                    Vec::from_iter(products.map(|pair| pair.map(|node| self.name(node)).join(" * ")));
+                format!(
+                    "{} of pairs of {first} and {second}{}",
+                    products.join(", "),
+                    self.matching(&plan.matching)
+                )
             }
             Relation::Percentiles { input, keys, .. } => {
                 format!("weighted percentiles by {} keys of {}", keys.len(), self.relation(input))

@@ -181,6 +181,7 @@ impl Emitter<'_, '_> {
             Operator::Window(ref window) => super::window::window(self, path, window)?,
             Operator::SortedScan(ref scan) => super::sorted::scan(self, path, scan)?,
             Operator::ScanByKind(ref scan) => super::scan::by_kind(self, path, scan)?,
+            Operator::ScanInRange(ref scan) => super::in_range::scan(self, path, scan)?,
             Operator::SortedWindow(ref window) => super::sorted::window(self, path, window)?,
             Operator::AcrossKeys(ref window) => super::across_keys::window(self, path, window)?,
             Operator::Gap { rows, direction, bits, is_nullable } => {
@@ -384,7 +385,8 @@ impl Emitter<'_, '_> {
     pub(super) fn widened(&mut self, path: AccessPath, value: &Value) -> Value {
         let c = &mut self.lowering.circuit;
         let secret = Vec::from_iter(value.wires().into_iter().filter(|wire| wire.as_constant().is_none()));
-        let moved = BTreeMap::from_iter(secret.iter().copied().zip(self.emitted.way_to(c, path).back(c, &secret)));
+        let moved =
+            BTreeMap::from_iter(secret.iter().copied().zip(self.emitted.way_to(c, path).back(c, &secret)));
         for (&there, &here) in &moved {
             self.emitted.returned.insert((path, here.upright()), there.inverted_if(here.is_inverted()));
         }

@@ -8,6 +8,7 @@ mod cases;
 mod display;
 mod emit;
 mod in_order;
+mod in_range;
 mod pair_totals;
 mod pairs;
 mod relation;
@@ -95,6 +96,7 @@ pub enum Operator {
     SortedScan(Box<MatchingScan>),
     /// The same without a sort, for values that are few.
     ScanByKind(Box<MatchingScan>),
+    ScanInRange(Box<ScanInRange>),
     /// A window function for which the rows are sorted by its classes and tie-breakers, however many values those have.
     SortedWindow(Box<WindowScan>),
     AcrossKeys(Box<WindowAcrossKeys>),
@@ -129,6 +131,7 @@ impl Operator {
     pub fn sorts(&self) -> bool {
         match self {
             Operator::Band(band) => band.matching.is_some(),
+            Operator::ScanInRange(scan) => !scan.matches.matching.equal.is_empty(),
             _ => matches!(
                 self,
                 Operator::SortedWindow(_)
@@ -228,6 +231,16 @@ pub struct MatchingScan {
     /// Whether the rows move only into a stored order, if a fold by kind can tell the other values apart there.
     pub moves_once: bool,
     pub scan: Scan,
+}
+
+/// A total over those matches whose bounds hold the target's `value`, which has few possibilities. No source has a NULL bound,
+/// and all lie on one side of the targets.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ScanInRange {
+    pub matches: MatchingScan,
+    pub value: NodeId,
+    pub low: Option<NodeId>,
+    pub high: Option<NodeId>,
 }
 
 /// For each row, a fold over those `sources` of its key whose `value` is at most the row's `bound`, or at least if the

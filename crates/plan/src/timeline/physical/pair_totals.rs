@@ -22,19 +22,23 @@ impl Emitter<'_, '_> {
             groupings.push(Grouping::new(&mut self.lowering.circuit, &keys).ok_or(Obstacle::ManyGroups)?);
             valid.push(self.flag(side.valid)?);
         }
-        let mut totals = vec![vec![[0, 1].map(|side| Factor { present: valid[side], number: Number::constant(1) })]];
+        let mut totals =
+            vec![vec![[0, 1].map(|side| Factor { present: valid[side], number: Number::constant(1) })]];
         for (_, products) in &plan.totals {
             let factors = |&[a, b]: &[NodeId; 2]| Ok([self.factor(valid[0], a)?, self.factor(valid[1], b)?]);
             totals.push(products.iter().map(factors).collect::<Planned<_>>()?);
         }
-        let (shape, factors) = (Shape::single(groupings[0].size() * groupings[1].size()), totals.iter().flatten().flatten());
+        let (shape, factors) =
+            (Shape::single(groupings[0].size() * groupings[1].size()), totals.iter().flatten().flatten());
         if shape.len * factors.map(|it| it.number.bits.len()).sum::<usize>() > MAX_SUMMED_BITS {
             return Err(Obstacle::ManyGroups);
         }
 
         let matching = self.matching(&plan.matching, plan.matches_nulls)?;
         // A row that is on both sides would need two places.
-        (matching.is_source.is_some() || matching.source == matching.target).then_some(()).ok_or(Obstacle::WideEquality)?;
+        (matching.is_source.is_some() || matching.source == matching.target)
+            .then_some(())
+            .ok_or(Obstacle::WideEquality)?;
         let (whole, [a, b]) = (self.timeline(AccessPath::Timeline), [0, 1].map(|side| plan.sides[side].tags));
         let step = self.lowering.begin("total over all pairs".to_owned(), Purpose::Join);
         let obstacle = if matching.is_across_keys { Obstacle::JoinOffKey } else { Obstacle::WideEquality };
@@ -50,16 +54,24 @@ impl Emitter<'_, '_> {
             let factors = totals.iter_mut().flatten().flatten();
             let wires = factors.flat_map(|it| it.number.bits.iter_mut().chain([&mut it.present]));
             let wires = Vec::from_iter(wires.chain(sides.iter_mut().flat_map(|side| &mut side.code)));
-            let (timeline, rows) = whole.by_matches(c, &matching, &Vec::from_iter(wires.iter().map(|wire| **wire)));
+            let (timeline, rows) =
+                whole.by_matches(c, &matching, &Vec::from_iter(wires.iter().map(|wire| **wire)));
             wires.into_iter().for_each(|wire| *wire = rows.wire(c, *wire));
             segments = if plan.is_on_one_day { timeline.days } else { timeline.keys };
         }
         // The first row of a key may be of either side.
-        let can_follow = |own, other| matching.is_across_keys || !a.is_apart_from(b) || !whole.precedes(own, other);
-        let pairs = Pairs { segments, sides, can_lead: [can_follow(b, a), can_follow(a, b)], are_apart: a.is_apart_from(b) };
+        let can_follow =
+            |own, other| matching.is_across_keys || !a.is_apart_from(b) || !whole.precedes(own, other);
+        let pairs = Pairs {
+            segments,
+            sides,
+            can_lead: [can_follow(b, a), can_follow(a, b)],
+            are_apart: a.is_apart_from(b),
+        };
         let totals = Vec::from_iter(totals.iter().map(|products| pairs.total(c, products)));
 
-        let mut table = Table { shape, valid: !totals[0].is_below(c, &1.into()), columns: Default::default() };
+        let mut table =
+            Table { shape, valid: !totals[0].is_below(c, &1.into()), columns: Default::default() };
         for (&(id, _), total) in plan.totals.iter().zip(&totals[1..]) {
             let value = match id.ty() {
                 Type::Boolean => Value::boolean(Wire::ONE).with_null(total.is_below(c, &1.into())),

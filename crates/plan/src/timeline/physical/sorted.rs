@@ -181,7 +181,9 @@ pub fn range(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &RangeScan) 
                 };
                 let both = Comparison { timeline: &timeline, table, value, bound };
                 let fold = if has_few_sources { Comparison::fold_table } else { Comparison::fold_timeline };
-                range_folds(c, scan, sources, &values, &|c, op, bits| Some(fold(&both, c, scan.direction, op, bits)))
+                range_folds(c, scan, sources, &values, &|c, op, bits| {
+                    Some(fold(&both, c, scan.direction, op, bits))
+                })
             })?
         }
     };
@@ -246,16 +248,20 @@ impl Emitter<'_, '_> {
     }
 
     fn small_table(&mut self, side: &SmallSide, are_sources: bool) -> Planned<SmallTable> {
-        let (path, tag) = (AccessPath::Projection(side.table), self.lowering.schema.table_layout(side.table).tag);
+        let (path, tag) =
+            (AccessPath::Projection(side.table), self.lowering.schema.table_layout(side.table).tag);
         let is_row_of_timeline = self.plane(AccessPath::Timeline, tag);
         let (mut class, mut class_of_timeline) = (Vec::new(), Vec::new());
         for (&[source, target], &shared) in side.matching.equal.iter().zip(&side.shared) {
-            let values = self.values(&if are_sources { [shared, source, target] } else { [shared, target, source] })?;
+            let values =
+                self.values(&if are_sources { [shared, source, target] } else { [shared, target, source] })?;
             let c = &mut self.lowering.circuit;
             let values = Value::unify(c, &values);
             let [shared, own, other] = [0, 1, 2].map(|at| values[at].equality_key(c));
             // A row that is on both sides would need two places.
-            (side.matching.is_source.is_some() || own == other).then_some(()).ok_or(Obstacle::WideEquality)?;
+            (side.matching.is_source.is_some() || own == other)
+                .then_some(())
+                .ok_or(Obstacle::WideEquality)?;
             class.extend(shared);
             class_of_timeline.extend(word::mux(c, is_row_of_timeline, &own, &other));
         }

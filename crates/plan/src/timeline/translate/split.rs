@@ -82,7 +82,8 @@ impl Translator<'_, '_> {
     /// gathered in the small table.
     fn at_small_table(&mut self, whole: &Contribution) -> Option<Vec<Contribution>> {
         let Select { rows, filter } = &whole.select;
-        let (small, large): (Vec<Row>, Vec<Row>) = rows.iter().partition(|&&row| self.optimizer().has_projection(row));
+        let (small, large): (Vec<Row>, Vec<Row>) =
+            rows.iter().partition(|&&row| self.optimizer().has_projection(row));
         let (&[small], &[large]) = (&small[..], &large[..]) else { return None };
         let form = &self.form;
         let is_range = |term: &Scalar| {
@@ -90,9 +91,12 @@ impl Translator<'_, '_> {
                 && form.free(term) == *rows
         };
         let is_plain = !form.is_pick(small) && !form.is_pick(large) && !form.is_of_any_key(large);
-        (is_plain && form.free_in(&whole.keys).contains(&large) && filter.iter().any(is_range)).then_some(())?;
-        let whole = Contribution { keys: with_equal_values(form, whole, large, |it| it == small), ..whole.clone() };
-        let cases = self.optimizer().with_context(|cx| cases_of(cx.form, cx.domains, &whole.keys, filter, large))?;
+        (is_plain && form.free_in(&whole.keys).contains(&large) && filter.iter().any(is_range))
+            .then_some(())?;
+        let whole =
+            Contribution { keys: with_equal_values(form, whole, large, |it| it == small), ..whole.clone() };
+        let cases =
+            self.optimizer().with_context(|cx| cases_of(cx.form, cx.domains, &whole.keys, filter, large))?;
         (cases.len() <= MAX_CASES_AT_SMALL_TABLE && self.weights.avoid())
             .then(|| cases.iter().map(|case| in_case(&whole, case, &self.form)).collect())
     }
@@ -229,7 +233,12 @@ impl Translator<'_, '_> {
 }
 
 /// The keys, with values of other rows in place of those of `row` that are known to equal them.
-fn with_equal_values(form: &Form, whole: &Contribution, row: Row, is_other: impl Fn(Row) -> bool) -> Vec<Scalar> {
+fn with_equal_values(
+    form: &Form,
+    whole: &Contribution,
+    row: Row,
+    is_other: impl Fn(Row) -> bool,
+) -> Vec<Scalar> {
     let mut keys = whole.keys.clone();
     for term in whole.select.filter.iter().filter(|term| !term.can_fail()) {
         let Scalar::Compare(Comparison::Eq, a, b) = term else { continue };

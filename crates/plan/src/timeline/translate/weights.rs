@@ -54,7 +54,11 @@ impl Translator<'_, '_> {
         let without = without.and_then(|plan| Ok((self.optimizer().cost_of(&plan)?.0, plan)));
         let costs = self.search.lowering.circuit.costs;
         let best = match (with, without) {
-            (Ok((of_with, _)), Ok((cost, plan))) if is_forced || costs.cheapest(&[of_with, cost]) == Some(1) => plan,
+            (Ok((of_with, _)), Ok((cost, plan)))
+                if is_forced || costs.cheapest(&[of_with, cost]) == Some(1) =>
+            {
+                plan
+            }
             (Err(_), Ok((_, plan))) => plan,
             (with, _) => {
                 self.weights = Weights::Avoidable;
@@ -75,7 +79,8 @@ impl Translator<'_, '_> {
     ) -> Planned<Vec<Relation>> {
         let mut tables = Vec::new();
         for mut whole in std::mem::take(contributions) {
-            let Some(pairs) = self.optimizer().separated(&whole, parts).filter(|_| self.weights.avoid()) else {
+            let Some(pairs) = self.optimizer().separated(&whole, parts).filter(|_| self.weights.avoid())
+            else {
                 contributions.push(whole);
                 continue;
             };
