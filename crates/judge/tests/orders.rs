@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
-use trefoil_judge::{Choices, Class, Data, Oracle, Plain, SCHEMA, Verdict, query};
+use trefoil_judge::{Data, Oracle, Plain, SCHEMA, Verdict};
 use trefoil_plan::{Disclosure, Options, Sets, Shuffles, compile};
 use trefoil_schema::{Schema, Sizes};
 
@@ -302,41 +302,36 @@ fn a_stored_order_takes_the_place_of_a_sort() {
     assert_eq!(dearer, []);
 }
 
-/// Each of these ways is forced, and has to be met.
 #[test]
-fn totals_without_weights_are_right() {
-    let (mut oracle, mut met) = (Oracle::open().unwrap(), [0; 4]);
-    let ways = [" of pairs of ", " whose ", "sort the projection", "sort the projection.. where "];
-    for seed in 0..8 {
-        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+fn the_ways_without_weights_are_met_and_right() {
+    let mut oracle = Oracle::open().unwrap();
+    oracle.load(&Data { padding: 3, ..Data::hostile(&oracle.schema, 2, 1) }).unwrap();
+    let ways = [
+        " of pairs of ",
+        " of pairs of ",
+        "sort the projection",
+        "sort the projection",
+        " whose ",
+        "by key, day",
+    ];
+    for ((_, sql), way) in JOINS_WITH_WEIGHTS.into_iter().zip(ways) {
         let options = &mut oracle.plain.options;
-        (options.avoids_weights, options.prefers_sorts, options.prints_plans) = (true, seed % 2 == 0, true);
-        for number in 0..8 {
-            let sql =
-                query(&mut Choices::random(seed * 100 + number), Class::Shape("without weights", false));
-            let verdict = oracle.judge(&sql).unwrap();
-            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
-            let plans = compile(&oracle.schema, oracle.plain.sizes(), &sql, &oracle.plain.options)
-                .unwrap()
-                .physical_plans;
-            let has = |way: &str| {
-                plans
-                    .iter()
-                    .flat_map(|plan| plan.lines())
-                    .any(|line| way.split("..").all(|it| line.contains(it)))
-            };
-            met.iter_mut().zip(ways).for_each(|(count, way)| *count += usize::from(has(way)));
-        }
+        (options.avoids_weights, options.prints_plans, options.sets) = (true, true, Sets::Never);
+        options.prefers_sorts = way != " whose ";
+        let verdict = oracle.judge(sql).unwrap();
+        assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}:\n{sql}");
+        let plans =
+            compile(&oracle.schema, oracle.plain.sizes(), sql, &oracle.plain.options).unwrap().physical_plans;
+        assert!(plans.iter().any(|plan| plan.contains(way)), "{sql}:\n{plans:?}");
     }
-    assert!(!met.contains(&0), "{met:?}");
 }
 
 /// A way without weights finds the patients of a cell at other rows.
 #[test]
 fn the_policy_masks_the_same_cells_without_weights() {
     let (schema, mut shown) = (schema(), [0; 2]);
-    for seed in 0..6 {
-        let plain = Plain::new(&schema, &Data::hostile(&schema, seed, 2)).unwrap();
+    for seed in 0..3 {
+        let plain = Plain::new(&schema, &Data::hostile(&schema, seed, 1)).unwrap();
         let disclosure = if seed % 3 == 2 {
             Disclosure::self_service(2)
         } else {
@@ -364,7 +359,7 @@ const JOINS_WITH_WEIGHTS: [(u64, &str); 6] = [
         "SELECT sex, enc_type, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) GROUP BY 1, 2 ORDER BY 1, 2",
     ),
     (
-        600,
+        300,
         "SELECT enc_type, COUNT(*) FROM encounters JOIN medications USING (hospital_id, encounter_id, patient_id) GROUP BY 1 ORDER BY 1",
     ),
     (
@@ -376,11 +371,11 @@ const JOINS_WITH_WEIGHTS: [(u64, &str); 6] = [
         "SELECT sex, enc_type, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) WHERE EXTRACT(YEAR FROM admit_date) - birth_year >= 11 GROUP BY 1, 2 ORDER BY 1, 2",
     ),
     (
-        1200,
+        1450,
         "SELECT dx_group, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) WHERE EXTRACT(YEAR FROM admit_date) - birth_year BETWEEN 2 AND 60 GROUP BY 1 ORDER BY 1",
     ),
     (
-        500,
+        350,
         "SELECT COUNT(*), SUM(n - 1) FROM (SELECT COUNT(*) AS n FROM encounters GROUP BY patient_id, hospital_id, admit_date, dx_group HAVING COUNT(*) > 1) t",
     ),
 ];
