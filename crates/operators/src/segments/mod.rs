@@ -40,6 +40,10 @@ pub use windows::Partitions;
 /// Up to this width, the greatest number is found by an OR for each value, in a third of the rounds.
 const MAX_UNARY_BITS: usize = 3;
 
+/// For each bit of a sum over a whole segment.
+const GATES_SAVED_BY_SPREADING: usize = 2;
+const ROUNDS_TO_SPREAD: u64 = 50;
+
 /// A table's rows, cut into runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Segments {
@@ -149,6 +153,11 @@ impl Segments {
     /// The fold of the whole segment, in each of its rows.
     pub fn whole(self, c: &mut Circuit, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let so_far = self.through(c, Direction::Forward, op, bits);
+        // To spread the last row's fold takes fewer gates than a second fold does, but has to wait for the first.
+        let saved = (GATES_SAVED_BY_SPREADING * bits.len() * self.shape.rows()) as u64;
+        if op == Op::Sum && saved > c.costs.weigh(0, ROUNDS_TO_SPREAD) {
+            return self.spread(c, Direction::Backward, &so_far);
+        }
         let to_come = self.so_far(c, Direction::Backward, op, bits).before;
         op.combine(c, &so_far, &to_come)
     }

@@ -64,7 +64,7 @@ impl Pairs {
                 let Factor { present, number } = &factors[side];
                 let parts = [(vec![Wire::ONE], number.low.clone()), (number.bits.clone(), 1.into())];
                 let parts = parts.into_iter().filter(|(bits, weight)| !bits.is_empty() && !weight.is_zero());
-                Vec::from_iter(parts.map(|(bits, weight)| (self.by_group(c, side, *present, &bits), weight)))
+                Vec::from_iter(parts.map(|(bits, weight)| ((*present, bits), weight)))
             });
             for ((a, of_a), (b, of_b)) in first.iter().flat_map(|a| second.iter().map(move |b| (a, b))) {
                 total = total.plus(&self.of_unsigned(c, [a, b]), of_a * of_b);
@@ -73,45 +73,47 @@ impl Pairs {
         total.finish(c)
     }
 
-    fn by_group(&self, c: &mut Circuit, side: usize, present: Wire, bits: &[Wire]) -> ByGroup {
-        let flags = word::one_hot(c, present, &self.sides[side].code, self.sides[side].groups);
+    /// The `bits` in the rows of each group of one side that have a `flag`.
+    fn by_group(&self, c: &mut Circuit, side: usize, flag: Wire, bits: &[Wire]) -> ByGroup {
+        let flags = word::one_hot(c, flag, &self.sides[side].code, self.sides[side].groups);
         flags.into_iter().map(|flag| word::mask(c, flag, bits)).collect()
     }
 
-    fn of_unsigned(&self, c: &mut Circuit, numbers: [&ByGroup; 2]) -> Number {
-        let mut meetings = Vec::new();
-        if !self.are_apart {
-            meetings.push((self.segments.shape, numbers.map(Clone::clone)));
-        }
+    /// The total of one product of unsigned numbers, each with the flag of its rows.
+    fn of_unsigned(&self, c: &mut Circuit, numbers: [&(Wire, Vec<Wire>); 2]) -> Number {
+        let (all, mut meetings) =
+            ([0, 1].map(|side| self.by_group(c, side, numbers[side].0, &numbers[side].1)), Vec::new());
         for side in (0..2).filter(|&side| self.can_lead[side]) {
-            let found =
-                meeting_sums(c, self.segments, numbers[side], numbers[1 - side], self.sides[side].max_rows);
+            let (present, bits) = numbers[1 - side];
+            let goes_on = c.and(*present, !self.segments.first);
+            let later = self.by_group(c, 1 - side, goes_on, bits);
+            let found = meeting_sums(c, self.segments, [all[side].clone(), later], self.sides[side].max_rows);
             meetings.extend(
                 found.into_iter().map(|(shape, [a, b])| (shape, if side == 0 { [a, b] } else { [b, a] })),
             );
         }
+        meetings.extend((!self.are_apart).then_some((self.segments.shape, all)));
         let twice =
             meetings.iter().fold(Sum::default(), |sum, (shape, sums)| plus_twice(c, sum, *shape, sums));
-        let most = [0, 1].map(|side| all_ones(numbers[side][0].len()) * self.sides[side].max_rows);
+        let most = [0, 1].map(|side| all_ones(numbers[side].1.len()) * self.sides[side].max_rows);
         let (twice, most) = (twice.finish(c), &most[0] * &most[1]);
         let twice = twice.within(c, 0, twice.high.clone().min(2 * &most)).binary(c);
         Number::new(twice.get(1..).unwrap_or_default(), 0, most)
     }
 }
 
-/// For each level of the tree and then for the blocks: its shape, and the sums of the `earlier` and the `later` rows that
-/// meet in each node.
+/// For each level of the tree and then for the blocks: its shape, and the sums of the earlier and the later rows that meet
+/// in each node.
+///
+/// A node has `tails`, which are the sums of its last segment, and `leads`, which are those of the segment that runs into it.
 fn meeting_sums(
     c: &mut Circuit,
     segments: Segments,
-    earlier: &ByGroup,
-    later: &ByGroup,
+    [mut tails, mut leads]: [ByGroup; 2],
     max_rows: usize,
 ) -> Vec<(Shape, [ByGroup; 2])> {
     let (mut shape, mut is_cut, mut found) = (segments.shape, segments.first, Vec::new());
-    // Of each node: the sum of its last segment, and that of the segment which runs into it.
-    let mut tails = earlier.clone();
-    let mut leads = Vec::from_iter(later.iter().map(|number| word::mask(c, !is_cut, number)));
+    let width = (all_ones(tails[0].len()) * max_rows).bits() as usize;
     for _ in 0..shape.len.min(MAX_BLOCK_ROWS).ilog2() {
         let (cuts, [tails_of, leads_of]) = (c.unzip(is_cut, 1), [&tails, &leads].map(|it| halves(c, it)));
         (tails, leads) =
@@ -120,7 +122,6 @@ fn meeting_sums(
         let ([tails, _], [_, leads]) = (tails_of, leads_of);
         found.push((shape, [tails, leads]));
     }
-    let width = (all_ones(earlier[0].len()) * max_rows).bits() as usize;
     let arriving = |tail: &Vec<Wire>| {
         let so_far =
             Segments::new(shape, is_cut).through(c, Direction::Forward, Op::Sum, &word::resize(tail, width));

@@ -26,7 +26,7 @@ impl Form {
     pub fn conjuncts(&self, conditions: impl IntoIterator<Item = Scalar>) -> Vec<Scalar> {
         let mut terms = Vec::new();
         conditions.into_iter().for_each(|condition| self.add_conjuncts(condition, &mut terms));
-        if terms.contains(&Scalar::FALSE) { vec![Scalar::FALSE] } else { terms }
+        if terms.contains(&Scalar::FALSE) || compares_a_null(&terms) { vec![Scalar::FALSE] } else { terms }
     }
 
     fn add_conjuncts(&self, condition: Scalar, terms: &mut Vec<Scalar>) {
@@ -614,4 +614,17 @@ fn as_range(tested: &Scalar, list: &[Constant]) -> Option<[Scalar; 2]> {
     let bound = |(how, end)| tested.clone().compare(how, Scalar::integer(end));
     (tested.ty() == Type::Integer && high.abs_diff(low) < list.len() as u128)
         .then(|| [(Comparison::Ge, low), (Comparison::Le, high)].map(bound))
+}
+
+/// Whether one of the `terms` says that a value is NULL, and another needs it not to be. None of them can fail.
+fn compares_a_null(terms: &[Scalar]) -> bool {
+    let needs = |term: &Scalar, value: &Scalar| match term {
+        Scalar::Compare(how, a, b) => {
+            *how != Comparison::NotDistinct && [a, b].iter().any(|it| ***it == *value)
+        }
+        _ => *term == not_null(value.clone()),
+    };
+    let is_denied =
+        |term: &Scalar| matches!(term, Scalar::IsNull(value) if terms.iter().any(|it| needs(it, value)));
+    terms.iter().any(is_denied) && !terms.iter().any(Scalar::can_fail)
 }
