@@ -112,7 +112,7 @@ mod tests {
         fn sums_equal_those_of_the_listed_pairs(
             (chunks, len) in (1..4_usize, prop::sample::select(vec![1, 4, 64])),
             (count, mean_len) in (1..40_u128, prop::sample::select(vec![1, 5, 255])),
-            (is_forward, has_end): (bool, bool),
+            (is_forward, has_end) in any::<(bool, bool)>(),
             rows in prop::collection::vec((0..255_u8, [0..999_u128, 0..999, 0..999, 0..4]), 192),
         ) {
             let (shape, mut bench) = (Shape::new(chunks, len), Bench::default());

@@ -199,8 +199,9 @@ impl Optimizer<'_, '_> {
         self.weigh(Cost { moves: Moves::default(), ..of_rows }) + of_totals
     }
 
-    /// Whether the `merged` layer has a sort that none of the `layers` has.
-    pub fn sorts_only_if_merged(
+    /// Whether to take the `merged` layer for the `layers`. Within one layer a term knows less of its rows, and may then have to
+    /// sort. And what is cheap in a projection can be dear on the timeline.
+    pub fn is_better_merged(
         &mut self,
         merged: &Layer,
         layers: &[Layer],
@@ -210,7 +211,16 @@ impl Optimizer<'_, '_> {
         let mut sorts = |layer: &Layer| {
             self.tentatively(|o| o.layer(layer, columns, parts).map(|rows| o.memo.has_a_sort(&rows)))
         };
-        matches!(sorts(merged), Ok(true)) && layers.iter().all(|layer| matches!(sorts(layer), Ok(false)))
+        if matches!(sorts(merged), Ok(true)) && layers.iter().all(|layer| matches!(sorts(layer), Ok(false))) {
+            return false;
+        }
+        let mut cost = |layers: &[Layer]| {
+            self.tentatively(|o| {
+                layers.iter().map(|it| o.charge_layer(it, columns, parts)).sum::<Planned<u64>>()
+            })
+        };
+        layers.iter().all(|layer| layer.path == merged.path)
+            || !matches!([cost(layers), cost(std::slice::from_ref(merged))], [Ok(apart), Ok(one)] if apart < one)
     }
 
     /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.

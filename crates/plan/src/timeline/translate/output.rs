@@ -233,15 +233,7 @@ impl Translator<'_, '_> {
             };
             match layers::merge(&mut self.form, layers.clone(), parts).filter(stays) {
                 Some(layer) if layers.len() == 1 => vec![layer],
-                // What is cheap in a projection can be dear on the timeline.
-                Some(layer) if layers.iter().any(|it| it.path != layer.path) => {
-                    let apart = self.merged_by_row(layers, parts);
-                    self.optimizer()
-                        .cheapest_set(vec![vec![layer], apart.clone()], keys, parts)
-                        .unwrap_or(apart)
-                }
-                // Within one layer a term knows less of its rows, and may then have to sort.
-                Some(layer) if !self.optimizer().sorts_only_if_merged(&layer, &layers, keys, parts) => {
+                Some(layer) if self.optimizer().is_better_merged(&layer, &layers, keys, parts) => {
                     vec![layer]
                 }
                 _ => self.merged_by_row(layers, parts),
