@@ -10,7 +10,7 @@ use trefoil_schema::DerivedColumn;
 use trefoil_sql::{ColumnId, Comparison, Scalar, Type};
 
 use super::layers::FEW_CASES;
-use super::{Optimizer, across_keys, few_values, periods, sorted};
+use super::{Optimizer, across_keys, few_values, periods, projections, sorted};
 use crate::timeline::logical::choices;
 use crate::timeline::logical::form::{Band, Definition, Fold, Kind, Row, Select};
 use crate::timeline::logical::layers::AccessPath;
@@ -18,6 +18,7 @@ use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::{is_true, not_null, or_zero};
 use crate::timeline::physical::{BandScan, NodeId, Operator, Periods, Scan};
 use crate::timeline::rules::enumerate_values::Case;
+use crate::timeline::rules::first_from_a_day::Range;
 use crate::timeline::rules::{self, NotApplicable, Rule, enumerate_values, latest_row, nest_join};
 use crate::timeline::{Obstacle, Planned};
 
@@ -28,6 +29,9 @@ const FEW_KINDS: usize = 32;
 
 /// A count that is paid for in a projection may still have to move from there.
 const GATES_TO_MOVE_A_COUNT: u64 = 160;
+
+/// From so many days on, a table of days costs less than stepping through them.
+const LEAST_FAR_DAYS: i128 = 6;
 
 /// More cases than this cost more than a sort at one gate each, so they need not be counted.
 const MAX_SAMPLED_CASES: usize = 1 << 16;
@@ -111,6 +115,9 @@ fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
     if let Some(periods) = periods::of(o, lookup) {
         return scan(o, lookup, Some(periods));
     }
+    if let Some(node) = first_from(o, lookup) {
+        return Ok(node);
+    }
     if !lookup.is_plain(o.form) {
         if let Ok(node) = by_stages(o, rules::BEFORE_A_SORT, lookup, &mut Vec::new()) {
             return Ok(node);
@@ -139,12 +146,30 @@ pub fn by_its_count(o: &mut Optimizer<'_, '_>, column: ColumnId, target: Row) ->
     };
     (o.memo.emitted.reads_of_sorts > 0 && o.form.reads(&column.into(), target)).then_some(())?;
     let count = o.form.define_fold(select.clone(), Kind::Total, Scalar::integer(1));
-    let &node = o.memo.best.get(&(count.as_column()?, target, AccessPath::Timeline))?.as_ref().ok()?;
+    let path = if projections::is_foreign(o, column) { AccessPath::Timeline } else { o.path };
+    let &node = o.memo.best.get(&(count.as_column()?, target, path))?.as_ref().ok()?;
     let (cost, _) = o.memo.emitted.reads_a_sort(node).then(|| o.costed(|_| Ok(node)).ok())??;
     // With the constant first, the test is not turned back into a search for one row.
     let is_positive = Scalar::integer(0).compare(Comparison::Lt, or_zero(count));
     let is_paid = cost.gates <= GATES_TO_MOVE_A_COUNT * o.form.range(Row::HEAD).max_rows as u64;
     is_paid.then(|| o.value_at(target, &is_positive).ok())?
+}
+
+/// The date of the first source from some day on, if that varies with the target or is too far off to step to.
+fn first_from(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Option<NodeId> {
+    let (theirs, own) = lookup.dates(o.form).filter(|_| lookup.kind == Kind::First)?;
+    let days = match (&lookup.residual[..], lookup.days) {
+        ([], Interval { low: Some(days @ LEAST_FAR_DAYS..), high: None }) if lookup.argument == theirs => {
+            Scalar::integer(days)
+        }
+        ([_], Interval::ALL) => {
+            Range::of(o.form, lookup).filter(|range| range.ends.is_empty())?.start.to_scalar()
+        }
+        _ => return None,
+    };
+    let sources = o.filter(lookup.source, &[&lookup.own[..], &[not_null(theirs)]].concat()).ok()?;
+    let [date, days] = [own, days].map(|value| o.value_at(lookup.target, &value).ok());
+    o.add(Operator::FirstFrom { sources, date: date?, days: days? }).ok()
 }
 
 /// Whether a total that may stop early has been planned in full too, so that its sources are at hand.
