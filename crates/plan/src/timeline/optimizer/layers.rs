@@ -141,6 +141,12 @@ impl Optimizer<'_, '_> {
         layer.keys.iter().flat_map(Scalar::columns).any(|id| *self.form.definition(id) == Definition::Key)
     }
 
+    /// Whether all the rows `row` are of a table that has a projection.
+    pub fn has_projection(&self, row: Row) -> bool {
+        !self.form.is_of_any_key(row)
+            && self.memo.emitted.projections.keys().any(|&table| self.form.is_of(row, table))
+    }
+
     /// The projections and sets that hold all the rows of a layer. At the first row of a key, those whose table the key must
     /// have.
     pub fn projections_for(&self, layer: &Layer) -> Vec<AccessPath> {
@@ -194,8 +200,9 @@ impl Optimizer<'_, '_> {
         self.weigh(Cost { moves: Moves::default(), ..of_rows }) + of_totals
     }
 
-    /// Whether the `merged` layer has a sort that none of the `layers` has.
-    pub fn sorts_only_if_merged(
+    /// Whether to take the `merged` layer for the `layers`. Within one layer a term knows less of its rows, and may then have to
+    /// sort. And what is cheap in a projection can be dear on the timeline.
+    pub fn is_better_merged(
         &mut self,
         merged: &Layer,
         layers: &[Layer],
@@ -205,7 +212,16 @@ impl Optimizer<'_, '_> {
         let mut sorts = |layer: &Layer| {
             self.tentatively(|o| o.layer(layer, columns, parts).map(|rows| o.memo.has_a_sort(&rows)))
         };
-        matches!(sorts(merged), Ok(true)) && layers.iter().all(|layer| matches!(sorts(layer), Ok(false)))
+        if matches!(sorts(merged), Ok(true)) && layers.iter().all(|layer| matches!(sorts(layer), Ok(false))) {
+            return false;
+        }
+        let mut cost = |layers: &[Layer]| {
+            self.tentatively(|o| {
+                layers.iter().map(|it| o.charge_layer(it, columns, parts)).sum::<Planned<u64>>()
+            })
+        };
+        layers.iter().all(|layer| layer.path == merged.path)
+            || !matches!([cost(layers), cost(std::slice::from_ref(merged))], [Ok(apart), Ok(one)] if apart < one)
     }
 
     /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.

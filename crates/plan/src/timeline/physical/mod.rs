@@ -8,6 +8,8 @@ mod cases;
 mod display;
 mod emit;
 mod in_order;
+mod in_range;
+mod pair_totals;
 mod pairs;
 mod relation;
 mod scan;
@@ -95,6 +97,7 @@ pub enum Operator {
     SortedScan(Box<MatchingScan>),
     /// The same without a sort, for values that are few.
     ScanByKind(Box<MatchingScan>),
+    ScanInRange(Box<ScanInRange>),
     /// A window function for which the rows are sorted by its classes and tie-breakers, however many values those have.
     SortedWindow(Box<WindowScan>),
     AcrossKeys(Box<WindowAcrossKeys>),
@@ -135,6 +138,7 @@ impl Operator {
     pub fn sorts(&self) -> bool {
         match self {
             Operator::Band(band) => band.matching.is_some(),
+            Operator::ScanInRange(scan) => !scan.matches.matching.equal.is_empty(),
             _ => matches!(
                 self,
                 Operator::SortedWindow(_)
@@ -236,6 +240,16 @@ pub struct MatchingScan {
     pub scan: Scan,
 }
 
+/// A total over those matches whose bounds hold the target's `value`, which has few possibilities. No source has a NULL bound,
+/// and all lie on one side of the targets.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ScanInRange {
+    pub matches: MatchingScan,
+    pub value: NodeId,
+    pub low: Option<NodeId>,
+    pub high: Option<NodeId>,
+}
+
 /// For each row, a fold over those `sources` of its key whose `value` is at most the row's `bound`, or at least if the
 /// scan goes backward. The rows are sorted by those two.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -259,12 +273,21 @@ pub struct RangeScan {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SortedRows {
     All(Matching),
-    /// This table's projection, in which the sources and their values are, and one row of each block of the timeline.
-    /// The bound never falls with the date. See [`dated::Interleaved`].
-    Sources(usize),
+    /// A table's projection, in which the sources and their values are, and one row of each block of the timeline.
+    /// The bound never falls with the date. See [`dated::Comparison`].
+    Sources(SmallSide),
     /// Likewise where the targets are in the projection, with their bounds and limits, and the value never falls with the
     /// date. The result is moved back to the timeline.
-    Targets(usize),
+    Targets(SmallSide),
+}
+
+/// The side of a [`RangeScan`] that is in a projection.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SmallSide {
+    pub table: usize,
+    pub matching: Matching,
+    /// This side's half of the `matching`, in the projection.
+    pub shared: Vec<NodeId>,
 }
 
 /// A window function over rows that are in the order of their dates.
@@ -377,6 +400,7 @@ pub enum Relation {
         cases: Vec<(Relation, usize)>,
         totals: Totals,
     },
+    PairTotals(Box<PairTotals>),
     /// Percentiles of the input's columns, in which each row counts as often as its `weight` says.
     Percentiles {
         input: Box<Relation>,
@@ -397,6 +421,29 @@ pub enum Relation {
         input: Box<Relation>,
         columns: Vec<ColumnId>,
     },
+}
+
+/// The groups of all pairs of rows that match. The first side has the sources of the `matching`.
+#[derive(Clone, Debug)]
+pub struct PairTotals {
+    pub sides: [PairSide; 2],
+    pub matching: Matching,
+    /// Whether a NULL can match. If not, no valid row has one.
+    pub matches_nulls: bool,
+    /// Whether the rows must share their date too. Each valid row then has one.
+    pub is_on_one_day: bool,
+    /// Each is the sum of some products, of a number of each side in which NULL counts as zero. A flag is true if that sum
+    /// is not zero, and otherwise NULL.
+    pub totals: Vec<(ColumnId, Vec<[NodeId; 2]>)>,
+}
+
+/// The rows of the timeline that are on one side of the pairs, and what they say of the groups.
+#[derive(Clone, Debug)]
+pub struct PairSide {
+    pub valid: NodeId,
+    pub keys: Vec<(ColumnId, NodeId)>,
+    pub tags: TagRange,
+    pub max_rows: usize,
 }
 
 /// Rows of the timeline of which no key has two, so that they can move to the timeline of keys.
