@@ -98,6 +98,11 @@ mod shape {
     }
 
     #[test]
+    fn shares_of_groups() {
+        check("shares of groups");
+    }
+
+    #[test]
     fn stays_among_other_rows() {
         check("stays among other rows");
     }

@@ -174,8 +174,9 @@ fn a_query_on_a_set_fails_if_its_bound_is_false() {
     let count = |kinds| format!("SELECT COUNT(*) AS n FROM encounters WHERE enc_type IN ({kinds})");
     let beside_all =
         format!("SELECT n, m FROM ({}) a, (SELECT COUNT(*) AS m FROM encounters) b", count("'IP'"));
+    let with_fills = count("'IP'") + " AND patient_id IN (SELECT patient_id FROM medications)";
     // The emergency visits fit their own set, which is cut from one that has lost a row.
-    for sql in [count("'IP'"), count("'ED'"), count("'ED', 'IP'"), beside_all] {
+    for sql in [count("'IP'"), count("'ED'"), count("'ED', 'IP'"), beside_all, with_fills] {
         for sets in [Sets::Stored, Sets::Working] {
             for disclosure in [None, Some(Disclosure { suppresses: true, ..Disclosure::approved(1) })] {
                 let options = Options { sets, disclosure, ..honest.options.clone() };

@@ -2,6 +2,8 @@
 //!
 //! To tell hundreds of groups apart within each patient costs several times as much as to count their rows. If neither the order
 //! nor a filter reads such a count, the page is picked first. Its keys are still secret, and every row is compared with each of them.
+//!
+//! Where the groups are many, a quotient waits for the page too.
 
 use std::collections::BTreeMap;
 
@@ -11,9 +13,13 @@ use trefoil_operators::segments::Segments;
 use trefoil_operators::{Grouping, KeyCount, Number, Page, Table, Value, first_rows};
 use trefoil_policy::Guarded;
 use trefoil_schema::Schema;
-use trefoil_sql::{AggregateFunction, ColumnId, ColumnSet, Comparison, Constant, Rel, Scalar, SortKey, Type};
+use trefoil_sql::{
+    AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Constant, Function, Rel, Scalar, SortKey,
+    Type,
+};
 
 use crate::far_counts::FarCounts;
+use crate::general::adds_one_row;
 use crate::lower::Lowering;
 use crate::search::{Search, Wanted};
 
@@ -25,6 +31,8 @@ const ROUNDS_TO_COUNT: u64 = 60;
 /// To add up more planes, the rows are clustered by their groups anyway. A count then takes about so many gates.
 const MAX_PLANES_SIDE_BY_SIDE: usize = 8;
 const GATES_IN_CLUSTERS: usize = 180;
+/// With fewer groups, their quotients cost less than the rounds of picking a page twice.
+const LEAST_GROUPS_TO_DIVIDE: usize = 1 << 18;
 
 /// The rows of a page, without the columns that can wait until it has been picked.
 pub struct Postponed {
@@ -35,7 +43,7 @@ pub struct Postponed {
     counts: ColumnSet,
     /// Those of them that the `rows` lack.
     far: Option<FarCounts>,
-    /// Each may read those before it. None can fail.
+    /// Each may read those before it. One that can fail reads only the `rows`.
     columns: Vec<(ColumnId, Scalar)>,
 }
 
@@ -56,7 +64,7 @@ pub struct LateCount {
 }
 
 impl Postponed {
-    /// `None` unless the `rows` are groups with a count of distinct values that has no say in which are on the `page`.
+    /// `None` unless the `rows` are groups with a count of distinct values, or a quotient, that has no say in which are on the `page`.
     pub fn of(
         query: &Guarded,
         rows: &Rel,
@@ -68,16 +76,18 @@ impl Postponed {
         let ordering = ColumnSet::from_iter(page.keys.iter().map(|key| key.column));
         // A mask can change a row's place.
         ordering.iter().all(|key| !query.small_cells.contains_key(key)).then_some(())?;
-        let postponed = Postponed::below(rows, ordering.clone(), schema)?;
+        let postponed = Postponed::below(rows, ordering.clone(), false, schema)?;
         // Groups that tie are picked by their keys, so those must be no secret from the researcher.
         let is_known = |key: &ColumnId| {
             shown.contains(key) && !query.small_cells.contains_key(key) || ordering.contains(key)
         };
-        (!postponed.counts.is_empty() && postponed.keys.iter().all(is_known)).then_some(postponed)
+        (!(postponed.counts.is_empty() && postponed.columns.is_empty())
+            && postponed.keys.iter().all(is_known))
+        .then_some(postponed)
     }
 
-    /// The `urgent` columns are needed in all rows.
-    fn below(rel: &Rel, mut urgent: ColumnSet, schema: &Schema) -> Option<Postponed> {
+    /// The `urgent` columns are needed in all rows. If the rows are `filtered` later, their errors cannot wait.
+    fn below(rel: &Rel, urgent: ColumnSet, filtered: bool, schema: &Schema) -> Option<Postponed> {
         match rel {
             Rel::Aggregate { keys, aggregates, .. } if !keys.is_empty() => {
                 let counts = aggregates.iter().filter(|(id, call)| {
@@ -88,20 +98,29 @@ impl Postponed {
                 Some(Postponed { rows, keys: keys.clone(), counts, far, columns: Vec::new() })
             }
             Rel::Filter { input, predicate } => {
-                let below = Postponed::below(input, &urgent | &predicate.columns(), schema)?;
+                let below = Postponed::below(input, &urgent | &predicate.columns(), true, schema)?;
                 Some(Postponed { rows: below.rows.filter(predicate.clone()), ..below })
             }
             Rel::Project { input, columns } => {
                 let is_urgent = |(id, value): &&(ColumnId, Scalar)| urgent.contains(id) || value.can_fail();
-                urgent = columns.iter().filter(is_urgent).flat_map(|(_, value)| value.columns()).collect();
-                let mut below = Postponed::below(input, urgent, schema)?;
+                let read = columns.iter().filter(is_urgent).flat_map(|(_, value)| value.columns()).collect();
+                let mut below = Postponed::below(input, read, filtered, schema)?;
                 let waiting =
                     below.counts.iter().copied().chain(below.columns.iter().map(|(id, _)| *id)).collect();
                 let made = columns.iter().filter(|(id, value)| value.as_column() != Some(*id)).cloned();
-                let (now, later): (Vec<_>, Vec<_>) =
-                    made.partition(|(_, value)| value.columns().is_disjoint(&waiting));
+                let (now, later): (Vec<_>, Vec<_>) = made.partition(|(id, value)| {
+                    let waits = divides(value) && !urgent.contains(id) && !(filtered && value.can_fail());
+                    !waits && value.columns().is_disjoint(&waiting)
+                });
                 below.columns.extend(later);
                 Some(Postponed { rows: below.rows.extend(now), ..below })
+            }
+            Rel::Join { kind, left, right, on } if adds_one_row(rel) => {
+                let below = Postponed::below(left, urgent, filtered, schema)?;
+                Some(Postponed {
+                    rows: below.rows.join(kind.clone(), (**right).clone(), on.clone()),
+                    ..below
+                })
             }
             _ => None,
         }
@@ -115,7 +134,16 @@ impl Postponed {
         let mut table =
             search.rows(&self.rows, Wanted { columns, late_counts: self.counts.clone(), ..wanted });
         let (c, left) = (&mut search.lowering.circuit, std::mem::take(&mut search.lowering.late_counts.left));
-        if !left.is_empty() || self.far.is_some() {
+        let are_many =
+            table.shape.rows() >= LEAST_GROUPS_TO_DIVIDE || search.lowering.options.prefers_projections;
+        if !left.is_empty()
+            || self.far.is_some()
+            || are_many && self.columns.iter().any(|(_, value)| divides(value))
+        {
+            // A group that is off the page still raises its errors. Only the gates that find those are kept.
+            for (_, value) in self.columns.iter().filter(|(_, value)| value.can_fail()) {
+                table.evaluate(c, &mut search.lowering.faults, value);
+            }
             let ascending = |&column| SortKey { column, descending: false, nulls_first: false };
             let by_keys = ColumnSet::from_iter(self.keys.iter().copied());
             let keys = Vec::from_iter(page.keys.iter().copied().chain(by_keys.iter().map(ascending)));
@@ -133,6 +161,14 @@ impl Postponed {
         }
         (table, page)
     }
+}
+
+/// Whether a value has a quotient or a mean in it.
+fn divides(value: &Scalar) -> bool {
+    matches!(
+        value,
+        Scalar::Arithmetic(Arithmetic::Divide, ..) | Scalar::Call(Function::Numeric(_) | Function::Mean, _)
+    ) || value.children().into_iter().any(divides)
 }
 
 impl Lowering<'_> {

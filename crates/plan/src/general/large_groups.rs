@@ -12,7 +12,7 @@ use trefoil_schema::Schema;
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Function, Rel, Scalar, Type};
 
 use super::General;
-use super::max_rows::least_counts;
+use super::max_rows::{adds_one_row, least_counts};
 
 /// For some counts, a number below which a group makes no difference to the query.
 pub type LeastCounts = BTreeMap<ColumnId, usize>;
@@ -47,6 +47,7 @@ fn without_errors(rel: &Rel, mut least: LeastCounts, schema: &Schema) -> Option<
     let input = match rel {
         Rel::Aggregate { .. } => return Some(least),
         Rel::Filter { input, .. } | Rel::Project { input, .. } if !least.is_empty() => input,
+        Rel::Join { left, .. } if adds_one_row(rel) && !least.is_empty() => left,
         _ => return None,
     };
     for value in rel.scalars().into_iter().filter(|value| value.can_fail()) {
@@ -63,6 +64,9 @@ fn without_errors(rel: &Rel, mut least: LeastCounts, schema: &Schema) -> Option<
 fn source_of(rel: &Rel, column: ColumnId) -> Option<ColumnId> {
     match rel {
         Rel::Filter { input, .. } => source_of(input, column),
+        Rel::Join { left, .. } if adds_one_row(rel) && left.columns().contains(&column) => {
+            source_of(left, column)
+        }
         Rel::Project { input, columns } => {
             source_of(input, columns.iter().find(|(id, _)| *id == column)?.1.as_column()?)
         }

@@ -83,6 +83,7 @@ fn filtered(mut rel: &Rel) -> Vec<(&Rel, Vec<Scalar>)> {
                 terms = terms.into_iter().map(|term| term.substitute(&value)).collect();
             }
             Rel::Window { .. } => nodes.push((rel, terms.clone())),
+            _ if adds_one_row(rel) => {}
             Rel::Aggregate { keys, .. } if !keys.is_empty() && !terms.is_empty() => {
                 nodes.push((rel, terms));
                 return nodes;
@@ -91,6 +92,11 @@ fn filtered(mut rel: &Rel) -> Vec<(&Rel, Vec<Scalar>)> {
         }
         rel = rel.inputs()[0];
     }
+}
+
+/// Whether `rel` only puts the same values beside each row of its first input, as a total of all rows does.
+pub fn adds_one_row(rel: &Rel) -> bool {
+    matches!(rel, Rel::Join { kind: JoinKind::Left, right, on, .. } if *on == Scalar::TRUE && right.matches_once(on))
 }
 
 /// For each count of the groups below the filters at the top of `rel`, the least that passes those.

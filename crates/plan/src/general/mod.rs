@@ -38,7 +38,7 @@ pub use bounds::SortOptions;
 use condition::Term;
 pub(crate) use keys::Orders;
 pub(crate) use large_groups::{LeastCounts, filtered_out, off_the_page};
-pub(crate) use max_rows::Bounds;
+pub(crate) use max_rows::{Bounds, adds_one_row};
 pub(crate) use per_key::{Input, OneRow, Placed};
 
 /// Builds the circuits of operators that sort.

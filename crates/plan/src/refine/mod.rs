@@ -5,6 +5,7 @@ mod count_of_distinct;
 mod group_has_a_row;
 mod tested_aggregates;
 mod tiles;
+mod totals_of_groups;
 
 use trefoil_policy::Guarded;
 use trefoil_schema::Schema;
@@ -20,6 +21,11 @@ pub fn refine(mut query: Guarded, fields: &[Field], schema: &Schema, ids: &mut C
     query.rel = with_tests(query.rel.take(), &wanted);
     for (rel, flag) in &mut query.withholding {
         *rel = with_tests(rel.take(), &ColumnSet::from([*flag]));
+    }
+    let beside =
+        query.rel.clone().rewrite(&mut |node| totals_of_groups::apply(&node, schema, ids).unwrap_or(node));
+    if beside != query.rel {
+        query.rel = normalize(beside, &wanted, schema, ids);
     }
     let mut apply = |rel: Rel, identity: &mut dyn FnMut(Rel) -> Rel| {
         let simpler = rel.clone().rewrite(identity);

@@ -14,7 +14,7 @@ use super::{Method, Part, Search, Wanted};
 use crate::adjustments;
 use crate::demand::counts_rows_of;
 use crate::explain::{Purpose, Step, describe};
-use crate::general::{General, filtered_out};
+use crate::general::{General, adds_one_row, filtered_out};
 use crate::lower::Lowering;
 use crate::rewrite::{self, is_block};
 use crate::timeline::{self, Crossing, Obstacle, Planned};
@@ -233,6 +233,7 @@ impl Goal {
         };
         let wanted = match rel {
             Rel::Filter { .. } | Rel::Project { .. } => Wanted { columns, ..self.wanted.clone() },
+            _ if place == 0 && adds_one_row(rel) => Wanted { columns, ..self.wanted.clone() },
             _ => Wanted::columns(columns),
         };
         let wanted = Wanted {

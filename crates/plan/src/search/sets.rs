@@ -63,6 +63,11 @@ impl<'a> Search<'a> {
         matches!(rel, Rel::Aggregate { .. }) && !may_differ()
     }
 
+    /// The rows of a timeline that are read by the subtree whose basis is being chosen. None, if sets are turned off.
+    pub fn rows_read(&self, table_group: usize) -> Set {
+        self.deciding.get(&table_group).cloned().unwrap_or_default()
+    }
+
     /// The cheapest of the parts that `plan` finds on each basis that has all the rows which the `trees` read.
     pub(super) fn on_fewest_rows<'r>(
         &mut self,

@@ -25,7 +25,7 @@ const GATES_TO_SORT: u64 = 25_000;
 const GATES_TO_COMPACT: usize = 12;
 /// Pairs must save so many gates a row, since a plain count of keys has a way of its own.
 const LEAST_GAIN_BY_PAIRS: u64 = 2;
-/// The cost of a layer that tests would rather have in a projection.
+/// The cost of a layer that tests would rather have in a projection or a set.
 const SHUNNED: u64 = 1 << 50;
 
 /// The moment before one of many alike cases was planned.
@@ -212,7 +212,11 @@ impl Optimizer<'_, '_> {
     fn charge_layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
         let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
         let (of_rows, of_totals) = self.charge_rows(&rows, columns)?;
-        let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
+        let is_shunned = match layer.path {
+            AccessPath::Set(_) => false,
+            _ if self.insists_on_sets() && !self.sets_with(layer.row, &layer.filter).is_empty() => true,
+            path => path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections,
+        };
         Ok(self.weigh_roughly(of_rows, if is_shunned { SHUNNED } else { of_totals }))
     }
 

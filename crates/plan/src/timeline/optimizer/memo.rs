@@ -13,7 +13,6 @@ use trefoil_sql::{ColumnId, ColumnIds, DatePart, Function, Rel, Scalar};
 
 use super::sorted::Sorts;
 use crate::lower::Lowering;
-use crate::reads::reads;
 use crate::search::{Loan, Search};
 use crate::timeline::logical::form::{Row, Storage};
 use crate::timeline::logical::layers::AccessPath;
@@ -62,7 +61,7 @@ impl<'a> Memo<'a> {
         let (mut scratch, tally, loan) = search.lend_scratch();
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
-        let read = reads([rel], scratch.schema).remove(&table_group).unwrap_or_default().set;
+        let read = search.rows_read(table_group);
         let partial_sets =
             (0..emitted.sets.len()).filter(|&set| !emitted.sets[set].rows.set.covers(&read)).collect();
         let (best, table_rows, sampled_cases, nodes) = Default::default();

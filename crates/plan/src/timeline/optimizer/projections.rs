@@ -184,8 +184,10 @@ pub fn here_or_exported(o: &mut Optimizer<'_, '_>, column: ColumnId, row: Row) -
     let may_gain = |table| may_gain || is_of_keys && o.memo.emitted.whole().leads_its_keys(table);
     let tables = o.memo.emitted.projections.keys().copied();
     let tables = tables.filter(|&table| may_gain(table) && is_native(o, column, table));
-    let paths = [o.path].into_iter().chain(tables.map(AccessPath::Projection));
-    o.cheapest(paths.chain(o.beside_sets(column)).collect(), |o, path| match path {
+    let mut paths = Vec::from_iter([o.path].into_iter().chain(tables.map(AccessPath::Projection)));
+    let beside = o.beside_sets(column);
+    paths.retain(|&path| path != AccessPath::Timeline || beside.is_empty() || !o.insists_on_sets());
+    o.cheapest([paths, beside].concat(), |o, path| match path {
         _ if path == o.path => o.native_column(column, row),
         AccessPath::Timeline => import(o, row, |timeline, row| timeline.native_column(column, row)),
         _ => {

@@ -6,6 +6,7 @@
 use trefoil_sql::{ColumnId, Scalar};
 
 use super::Optimizer;
+use crate::Sets;
 use crate::timeline::logical::form::{Definition, Row, Window};
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::logical::scalars::rises_with;
@@ -13,10 +14,16 @@ use crate::timeline::logical::scalars::rises_with;
 impl Optimizer<'_, '_> {
     /// The stored sets that have all the rows `row` that pass `filter`. A table that has a projection costs less there.
     pub(super) fn sets_with(&self, row: Row, filter: &[Scalar]) -> Vec<AccessPath> {
-        let is_projected = |table| self.memo.emitted.projections.contains_key(&table);
+        let is_projected =
+            |table| self.memo.emitted.projections.contains_key(&table) && !self.insists_on_sets();
         let sets =
             self.memo.partial_sets.iter().filter(|_| !self.form.table_of(row).is_none_or(is_projected));
         sets.filter(|&&set| self.is_within(set, row, filter)).map(|&set| AccessPath::Set(set)).collect()
+    }
+
+    /// Whether a stored set is taken even where that costs more, as it does at the sizes of tests.
+    pub(super) fn insists_on_sets(&self) -> bool {
+        self.memo.scratch.options.sets == Sets::Stored
     }
 
     /// The other access paths on which a window may cost less: a set if it sorts or breaks ties, and the timeline if that has
