@@ -247,10 +247,9 @@ impl<'a> Reader<'a> {
     ) -> Result<Vec<(Input, bool)>, Failure> {
         let (batches, taken_out) = {
             let history = self.ledger.log.history();
-            (
-                Vec::from_iter(history.live_batches().filter(|it| wanted(it)).cloned()),
-                history.taken_out_by(change),
-            )
+            // A night wants few of all the years' batches, so that is asked first.
+            let live = history.batches().map(|(it, _)| it).filter(|it| wanted(it) && history.is_live(&it.name));
+            (Vec::from_iter(live.cloned()), history.taken_out_by(change))
         };
         let stay = Vec::from_iter(batches.iter().map(|it| !taken_out.contains(&it.name)));
         Ok(self.logged(batches).await?.into_iter().zip(stay).collect())
