@@ -83,6 +83,26 @@ mod shape {
     }
 
     #[test]
+    fn tested_aggregates() {
+        check("tested aggregates");
+    }
+
+    #[test]
+    fn least_keys_of_groups() {
+        check("least keys of groups");
+    }
+
+    #[test]
+    fn first_from_a_day() {
+        check("first from a day");
+    }
+
+    #[test]
+    fn stays_among_other_rows() {
+        check("stays among other rows");
+    }
+
+    #[test]
     fn three_tied_rows() {
         check("three tied rows");
     }
