@@ -259,7 +259,8 @@ impl<'a> Reader<'a> {
         let (batches, taken_out) = {
             let history = self.ledger.log.history();
             // A night wants few of all the years' batches, so that is asked first.
-            let live = history.batches().map(|(it, _)| it).filter(|it| wanted(it) && history.is_live(&it.name));
+            let live =
+                history.batches().map(|(it, _)| it).filter(|it| wanted(it) && history.is_live(&it.name));
             (Vec::from_iter(live.cloned()), history.taken_out_by(change))
         };
         let stay = Vec::from_iter(batches.iter().map(|it| !taken_out.contains(&it.name)));

@@ -400,11 +400,20 @@ impl Story {
         [1, 2].into_iter().for_each(|person| self.withdraw_patient(person, " --wait"));
         [" --accept-loss", ""].into_iter().for_each(|options| self.back_up_together(options));
         eventually(|| (&folders(self) & &before).len() <= lists);
-        eventually(|| {
-            (0..3).all(|party| {
-                self.objects_in_store(party) == self.scene.objects_in(&format!("backup-{party}"))
-            })
-        });
+        let are_equal = |story: &Self| {
+            (0..3).all(|it| story.objects_in_store(it) == story.scene.objects_in(&format!("backup-{it}")))
+        };
+        // Superseded batches are discarded once the backups have their refresh, by an entry that those may still lack.
+        let is_backed_up = || {
+            let status = Ended::of(&mut self.scene.network.client("status --json", "researcher")).stdout;
+            let newest = serde_json::from_str::<serde_json::Value>(&status).unwrap()[0]["snapshot"].as_u64();
+            newest.is_none_or(|newest| self.printed[0].trim_end().ends_with(&format!(" {newest}.")))
+        };
+        eventually(|| are_equal(self) || !is_backed_up());
+        if !is_backed_up() {
+            self.back_up_together("");
+        }
+        eventually(|| are_equal(self));
     }
 }
 
