@@ -58,6 +58,16 @@ mod shape {
     }
 
     #[test]
+    fn without_weights() {
+        check("without weights");
+    }
+
+    #[test]
+    fn repeated_rows() {
+        check("repeated rows");
+    }
+
+    #[test]
     fn choices_between_rows() {
         check("choices between rows");
     }
@@ -95,6 +105,11 @@ mod shape {
     #[test]
     fn first_from_a_day() {
         check("first from a day");
+    }
+
+    #[test]
+    fn shares_of_groups() {
+        check("shares of groups");
     }
 
     #[test]
