@@ -68,6 +68,7 @@ Nothing was timed at full size.
 - The study expected an order to cost 750 gates. With today's moves it takes about 900, and 7 for each bit. So an order of five bits is still counted anew.
 - A plane that was compared with the row before was handed on twice, once shifted. That had never shown, since such planes were stored ones.
 - To derive records among all rows, and not in the projection, seemed to cost only 650 gates. Their scans took 14 GB of checkpoints.
+- A failed secret check first ended its task as a crash does, which is tried again. A reviewer found that, and it now raises the alarm.
 - The first test of equal traffic failed, because the uploader pads a table to the bound on its keys. The two networks then had other public sizes.
 
 ## What is left
@@ -75,5 +76,4 @@ Nothing was timed at full size.
 - Clustered indexes are a quarter of the night. Each opens its ranks twice, which is about 190 gates in all.
 - A night of more rows than a chunk has is not spliced. That is about 1.8 billion rows at this rate of growth.
 - A night of deletions alone, and a table whose key has no order, still sort to find their rows.
-- A failed check stops the merge as a crashed task does. It is in the workers' logs, and raises no alarm of its own.
 - To give the largest table another first index still adds 60 GB of checkpoints.

@@ -1,5 +1,7 @@
 //! Why an attempt fails.
 
+use trefoil_gates::rows::Unlisted;
+
 use crate::Party;
 
 /// Why an attempt failed at this party.
@@ -48,6 +50,18 @@ pub enum Tampering {
     /// The two holders of this share gave different copies of it.
     #[error("the two copies of share {0} differ")]
     SharesDiffer(usize),
+    /// All that they follow from was verified, so no party can have caused it.
+    #[error("a merge's rows are out of order, which is a bug in trefoil; `trefoil remerge` makes the timelines anew")]
+    NoPermutation,
+}
+
+impl From<Unlisted> for Error {
+    fn from(why: Unlisted) -> Error {
+        match why {
+            Unlisted::Overflow => Error::Overflow,
+            Unlisted::NoPermutation => Tampering::NoPermutation.into(),
+        }
+    }
 }
 
 impl From<trefoil_gates::rows::Overflow> for Error {

@@ -6,7 +6,7 @@ use trefoil_bits::{Plane, bits_for};
 use trefoil_gates::rows::{Across, MoveLayout, SEEDS_BITS, StoredMove};
 use trefoil_gates::{Circuit, Graph, Origin, Shape};
 use trefoil_mpc::testing::{Envelope, Outcome, World};
-use trefoil_mpc::{Error, Handshake, Party, Shared, Tape, cost, reconstruct, split};
+use trefoil_mpc::{Error, Handshake, Party, Shared, Tampering, Tape, cost, reconstruct, split};
 
 use crate::shuffle::{is_tampering, others, recording, secret};
 
@@ -272,4 +272,12 @@ fn a_move_that_has_been_shared_anew_fails_and_moves_no_row() {
         attempt(&World::default(), &case.query(), |dataset, plane| case.read(&stored, dataset, plane, 0));
     assert!(outcomes.iter().all(Result::is_err));
     assert!(outcomes.iter().any(|outcome| matches!(outcome, Err(Error::ResharedMove))));
+}
+
+#[test]
+fn places_that_are_no_permutation_raise_the_alarm_at_both_holders_of_the_lists() {
+    let case = Case { factor: 2, ..one_task(0) };
+    let outcomes = attempt(&World::default(), &case.merge(), |_, bit| case.places(bit, 0));
+    let is_alarmed = |it: &Outcome| matches!(it, Err(Error::Tampering(Tampering::NoPermutation)));
+    assert_eq!(outcomes.each_ref().map(is_alarmed), [true, false, true]);
 }

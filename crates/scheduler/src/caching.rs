@@ -79,12 +79,15 @@ impl CacheRoom {
 ///
 /// That saves little if the stores are folders, and the room is better used to work in. A read from S3 is slow, so
 /// there it gets most of the room, unless it could hold only a small part of the job's checkpoints.
+/// Beside folders, a merge whose outputs all fit gets that room too, since it then writes only its [cuts](crate::cuts).
 fn cache_bytes(job: &Job, fleet: &Fleet) -> u64 {
     let spare = fleet.long_jobs_bytes().saturating_sub(job.size.peak_working_bytes);
     if !job.checkpoints_all() || job.size.peak_output_bytes > fleet.memory_bytes() {
         0
     } else if fleet.has_remote_store() {
         spare.max(fleet.memory_bytes() / 12 * 5)
+    } else if job.summary().is_merge && !job.has_outgrown_memory && job.size.peak_output_bytes <= fleet.outputs_bytes(true) {
+        spare.max(fleet.outputs_bytes(true))
     } else {
         spare
     }

@@ -37,6 +37,15 @@ pub enum PairRule {
     Places(Listing),
 }
 
+/// Why a pair has no lists for the places that it has opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unlisted {
+    /// See [`Overflow`].
+    Overflow,
+    /// They would lose rows in every use of the move. A splice makes such places if its secret check fails.
+    NoPermutation,
+}
+
 impl PairRule {
     pub(super) fn result_len(self) -> usize {
         match self {
@@ -48,7 +57,7 @@ impl PairRule {
     }
 
     /// The plane, at a holder of the share whose seed of the job is `seed`.
-    pub fn apply(self, seed: Option<&Seed>, chunk: usize, controls: &[&Plane]) -> Result<Plane, Overflow> {
+    pub fn apply(self, seed: Option<&Seed>, chunk: usize, controls: &[&Plane]) -> Result<Plane, Unlisted> {
         let numbers = || advance(&Plane::zeros(PLACE_BITS * controls[0].len()), controls, 1);
         match self {
             PairRule::Seed { name } => {
@@ -56,8 +65,8 @@ impl PairRule {
                 Ok(Plane::from_bytes(SEED_BITS, &hash.as_bytes()[..SEED_BITS / 8]).expect("the length fits"))
             }
             PairRule::Chunks(listing) => Ok(listing.list_of_chunks(places(&numbers()))),
-            PairRule::Slots(listing) => listing.slots(places(&numbers())),
-            PairRule::Places(listing) => Ok(listing.list_of_places(chunk, places(controls[0]))),
+            PairRule::Slots(listing) => listing.slots(places(&numbers())).map_err(|Overflow| Unlisted::Overflow),
+            PairRule::Places(listing) => listing.list_of_places(chunk, places(controls[0])),
         }
     }
 }
@@ -106,17 +115,18 @@ impl Listing {
         Ok(list(&slots))
     }
 
-    /// Any other numbers than a permutation would lose rows in every query of the snapshot, so they stop the merge.
-    fn list_of_places(self, chunk: usize, slots: &[u32]) -> Plane {
+    fn list_of_places(self, chunk: usize, slots: &[u32]) -> Result<Plane, Unlisted> {
         let slots = || slots.chunks(1 + self.slot);
         let arrived = Vec::from_iter(slots().flat_map(|slot| &slot[1..=slot[0] as usize]).copied());
         let rows = self.from.rows().saturating_sub(chunk % self.to.chunks * self.to.len).min(self.to.len);
         let mut is_free = vec![true; rows];
         let take = |&place: &u32| is_free.get_mut(place as usize).is_some_and(std::mem::take);
-        assert!(arrived.len() == rows && arrived.iter().all(take), "the opened places are no permutation");
+        if arrived.len() != rows || !arrived.iter().all(take) {
+            return Err(Unlisted::NoPermutation);
+        }
         let counts = list(&Vec::from_iter(slots().map(|slot| slot[0])));
         let places = packed(arrived.into_iter(), self.place_bits(), self.places_len() - self.counts_len());
-        Plane::concat(&[&counts, &places])
+        Ok(Plane::concat(&[&counts, &places]))
     }
 
     /// For each row, its place in the slots, by a list of chunks.

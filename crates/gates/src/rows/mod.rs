@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_bits::Plane;
 
-pub use self::lists::PairRule;
+pub use self::lists::{PairRule, Unlisted};
 use self::pass::Source;
 pub use self::pass::{Draw, Pass, Seed};
 pub use self::steer::{PLACE_BITS, Steer, list, places};
@@ -86,7 +86,11 @@ impl RowOp {
                 };
                 trefoil_bits::scatter(planes, &destinations, pass.result_len())
             }
-            RowOp::ByPair { share, rule } => vec![rule.apply(seeds.get(*share), chunk, controls)?],
+            RowOp::ByPair { share, rule } => match rule.apply(seeds.get(*share), chunk, controls) {
+                Ok(plane) => vec![plane],
+                Err(Unlisted::Overflow) => return Err(Overflow),
+                Err(Unlisted::NoPermutation) => panic!("the opened places are no permutation"),
+            },
             RowOp::Open | RowOp::Reveal { .. } => planes.iter().copied().cloned().collect(),
             RowOp::Pick { offset } => trefoil_bits::gather(planes, places(controls[0]), *offset),
             // It is the commonest rule, and this way saves a copy of the list.

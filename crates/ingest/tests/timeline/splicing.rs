@@ -1,6 +1,7 @@
 //! Long histories of spliced nights. After each, the timeline and every structure must be just what a full sort gives.
 
 use std::collections::HashSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -140,15 +141,27 @@ fn a_history_of_tidewater_equals_a_full_sort() {
     check_history(&[TIDEWATER.into(), TIDEWATER.replace("'TH')),", "'TH', 'ZZ')),")], 10, 2);
 }
 
+/// A fault of the program has left padding among the rows, or has made rows of the padding up to one beyond the bound.
 #[test]
-#[should_panic(expected = "the opened places are no permutation")]
-fn a_timeline_with_padding_among_its_rows_stops_the_night() {
+fn a_timeline_that_is_out_of_order_stops_the_night() {
     let schema = Schema::parse(CROWDED, HOSPITALS).unwrap();
-    let mut history = loaded(&schema, 0);
-    for plane in &mut history.snapshot.table_groups[0] {
-        *plane = Plane::from_fn(plane.len(), |row| row != 700 && plane.get(row));
+    let (layout, rows) = (&schema.table_groups[0].layout, loaded(&schema, 0).snapshot.sizes.table_groups[0].rows);
+    let tag = layout.tables[1].tag;
+    let faults: [&dyn Fn(usize, &Plane, usize) -> bool; 2] = [
+        &|_, plane, row| row != 700 && plane.get(row),
+        &|number, plane, row| if (1700..=rows).contains(&row) { number == tag } else { plane.get(row) },
+    ];
+    for fault in faults {
+        let night = || {
+            let mut history = loaded(&schema, 0);
+            for (number, plane) in history.snapshot.table_groups[0].iter_mut().enumerate() {
+                *plane = Plane::from_fn(plane.len(), |row| fault(number, plane, row));
+            }
+            history.merge(&schema, &[1], [1, 0, 0], false)
+        };
+        let panic = catch_unwind(AssertUnwindSafe(night)).expect_err("it stops");
+        assert_eq!(panic.downcast_ref(), Some(&"the opened places are no permutation"));
     }
-    history.merge(&schema, &[1], [1, 0, 0], false);
 }
 
 /// The merge of a batch with so many rows of each table into 75 million.

@@ -295,7 +295,7 @@ fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
 #[test]
 fn a_merge_writes_few_stages_to_a_folder_unless_they_outgrow_the_memory() {
     let written = |each_mib: u64| {
-        let (summary, mut world) = (exchanges(32, 16, cost(400, 20, each_mib)), World::new([2; PARTIES]));
+        let (summary, mut world) = (exchanges(32, 16, cost(400, 300, each_mib)), World::new([2; PARTIES]));
         let job = world.submit(&summary, Class::Background);
         world.finish(job);
         assert!(world.peak_bytes <= CAPACITY.memory_bytes && world.peak_stored_bytes <= 3 * 16 * each_mib * MIB);
