@@ -155,6 +155,24 @@ fn one_row_too_many_fails_every_query_and_tells_no_more() {
     }
 }
 
+/// See journal/first-hour.md.
+#[test]
+fn a_window_with_two_ends_around_a_saved_cohort_s_day_costs_about_as_much_as_one_end() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![6_000, 60_000, 9_000]);
+    let gates = |window: &str| {
+        let text = format!(
+            "WITH t AS TABLE WITH (max_rows = 2048) (SELECT patient_id, t0 FROM ({COHORT}) c ORDER BY weight, 1 LIMIT 2000)
+             SELECT COUNT(DISTINCT patient_id) FROM t JOIN encounters USING (patient_id) WHERE admit_date {window}"
+        );
+        let plan = compile(&schema, &sizes, &text, &Options::default()).unwrap();
+        assert!(plan.sorts().count() > 0, "the table's shares are not read");
+        plan.graph.cost().gates
+    };
+    let [one, two] = ["> t0", "BETWEEN t0 + 1 AND t0 + 365"].map(gates);
+    assert!(two < one + one / 4, "{two} gates against {one}");
+}
+
 #[test]
 fn a_query_costs_by_the_table_s_room_and_not_by_the_snapshot() {
     let schema = Schema::parse(SCHEMA, 18).unwrap();

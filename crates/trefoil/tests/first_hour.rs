@@ -68,7 +68,7 @@ fn the_guide_founds_a_network_with_its_steward_in_fifteen_commands() {
 }
 
 #[test]
-fn a_drafter_signs_only_with_both_other_entries_confirmed() {
+fn a_drafter_signs_with_both_other_entries_confirmed_and_the_next_party_by_typing_yes() {
     let site = crate::support::site::Site::new();
     let [_, first, second] = &site.fingerprints;
     let draft =
@@ -77,6 +77,19 @@ fn a_drafter_signs_only_with_both_other_entries_confirmed() {
     assert!(!site.folder.path().join("network").exists());
     site.expect(&format!("{draft} --confirm {first} --confirm {second}"), 0, "party 0 has signed");
     site.expect(&format!("{draft} --confirm {first} --replaces network"), 2, "cannot be used with");
+
+    // The next operator is asked at a terminal, and only there.
+    let review = site.command(&site.review("keys-1", "network"));
+    for (answer, has_terminal, code) in [("yes", false, 2), ("y", true, 2), ("yes", true, 0)] {
+        let terminal =
+            "python3 -c 'import os, pty, sys; sys.exit(os.waitstatus_to_exitcode(pty.spawn(sys.argv[1:])))'";
+        let script = format!(r#"echo {answer} | {} "$@""#, if has_terminal { terminal } else { "" });
+        let mut bash = Command::new("bash");
+        bash.args(["-c", &script, "bash"]).arg(review.get_program()).args(review.get_args());
+        assert_eq!(Ended::of(bash.current_dir(&site.folder)).code, Some(code), "{script}");
+        let signed = if code == 0 { "party 1 has signed" } else { "party 1 has NOT signed" };
+        site.expect("network verify network", 2, signed);
+    }
 }
 
 #[test]

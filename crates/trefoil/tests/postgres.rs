@@ -16,6 +16,8 @@ impl Proxy {
     pub fn start(network: &Network) -> Proxy {
         let mut command = network.client("proxy", "researcher");
         command.args(["--port", "0"]).env("TREFOIL_PROXY_PASSWORD", PASSWORD).stderr(Stdio::piped());
+        // As outside cargo.
+        command.env_remove("RUST_MIN_STACK");
         let mut process = command.spawn().unwrap();
         let greeting = BufReader::new(process.stderr.take().unwrap()).lines().next().unwrap().unwrap();
         Proxy { process, port: greeting.rsplit(':').next().unwrap().to_owned() }

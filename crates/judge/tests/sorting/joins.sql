@@ -57,3 +57,10 @@ JOIN (SELECT CAST(patient_id AS DECIMAL(30, 0)) + 1 AS next FROM medications) m 
 SELECT p.patient_id, COUNT(DISTINCT e.dx_code), COUNT(*) FROM patients p
 JOIN encounters e ON e.patient_id = p.patient_id AND p.death_date BETWEEN e.admit_date AND e.admit_date + e.length_of_stay
 JOIN medications m ON m.patient_id = p.patient_id AND m.days_supply <> p.zip3 % 31 GROUP BY 1;
+-- A band around a row that is unique on the keys.
+SELECT c.*, EXISTS (SELECT 1 FROM encounters e WHERE e.patient_id = c.patient_id AND e.admit_date BETWEEN c.t0 + 1 AND c.t0 + 365)
+FROM (SELECT patient_id, MIN(start_date) FILTER (WHERE drug_id < 21) AS t0 FROM medications GROUP BY 1) c;
+SELECT c.* FROM (SELECT days_supply, MIN(start_date) AS t0 FROM medications GROUP BY 1) c
+WHERE NOT EXISTS (SELECT 1 FROM encounters e WHERE e.length_of_stay = c.days_supply AND e.admit_date > c.t0 - 30 AND e.admit_date <= c.t0);
+SELECT c.* FROM (SELECT hospital_id, MIN(zip3) AS low, MAX(zip3) AS high FROM patients GROUP BY 1) c
+WHERE EXISTS (SELECT 1 FROM encounters e WHERE e.hospital_id = c.hospital_id AND e.dx_group + 225 BETWEEN c.low AND c.high);

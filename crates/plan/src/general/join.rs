@@ -46,17 +46,21 @@ impl General<'_> {
         }
         let (by_right, by_left) =
             (Condition::new(&terms, &right.columns()), Condition::new(&terms, &left.columns()));
-        if matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_))
+        let is_test = matches!(kind, JoinKind::Semi | JoinKind::Anti | JoinKind::Mark(_));
+        if is_test
             && !right.is_unique_on(&by_right.keys)
             && let Some(exists) = self.has_match_among_few(&left, &right, &Scalar::all(terms.clone()))
         {
             return self.by_existence(kind, left.table, exists);
         }
+        // A summary of a band takes a merge for each end. One merge can carry a unique left row to all its candidates.
         let (pairs, residual) = if right.is_unique_on(&by_right.keys) {
             (self.look_up(right, left, &by_right.keys), by_right.residual())
         } else if *kind == JoinKind::Inner && left.is_unique_on(&by_left.keys) {
             (self.look_up(left, right, &by_left.keys), by_left.residual())
-        } else if let Some(table) = self.summarised_join(kind, &left, &right, by_right.clone()) {
+        } else if !(is_test && by_right.bounds.len() > 1 && left.is_unique_on(&by_left.keys))
+            && let Some(table) = self.summarised_join(kind, &left, &right, by_right.clone())
+        {
             return table;
         } else if left.is_unique_on(&by_left.keys) {
             (self.fan_out(left, right, &by_left.keys), by_left.residual())

@@ -388,7 +388,8 @@ mod tests {
         let [near, far] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
         let [from, to] = [&near, &far].map(|listener| listener.local_addr().unwrap());
         let sender = Mesh::start(&world.node(0, Role::Worker), near, from, 2).unwrap();
-        let listener = reader::accept(world.node(1, Role::Worker), far, guests.clone(), Arc::downgrade(&inboxes), 1);
+        let listener =
+            reader::accept(world.node(1, Role::Worker), far, guests.clone(), Arc::downgrade(&inboxes), 1);
         let nobody = Address { run: 0, socket: ([127, 0, 0, 1], 1).into() };
         let addresses = [sender.address(), Address { run: 0, socket: to }, nobody];
         let inbox = inboxes.open([1; 16], addresses, 1 << 30);

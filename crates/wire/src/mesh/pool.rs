@@ -186,9 +186,12 @@ impl Connection {
         let handshake = async {
             let socket = tokio::net::TcpStream::connect(address).await?;
             endpoint::configure((&socket).into())?;
-            TlsConnector::from(endpoint.dialling[peer.party].clone()).connect(tls::server_name(&peer), socket).await
+            TlsConnector::from(endpoint.dialling[peer.party].clone())
+                .connect(tls::server_name(&peer), socket)
+                .await
         };
-        let (socket, mut tls) = tokio::time::timeout(stretched(HANDSHAKE_TIMEOUT), handshake).await??.into_inner();
+        let (socket, mut tls) =
+            tokio::time::timeout(stretched(HANDSHAKE_TIMEOUT), handshake).await??.into_inner();
         let socket = socket.into_std()?;
         socket.set_nonblocking(false)?;
         socket.set_write_timeout(Some(stretched(WRITE_TIMEOUT)))?;

@@ -56,7 +56,8 @@ impl Door {
         let connection_limits = ConnectionLimits::default();
         loop {
             let accepted = listener.accept().await;
-            let with_handle = |(socket, from)| Ok((socket2::SockRef::from(&socket).try_clone()?, socket, from));
+            let with_handle =
+                |(socket, from)| Ok((socket2::SockRef::from(&socket).try_clone()?, socket, from));
             let Ok((handle, socket, from)) = accepted.and_then(with_handle) else {
                 // Most likely there are no file descriptors left.
                 tokio::time::sleep(Duration::from_millis(10)).await;
@@ -79,7 +80,8 @@ impl Door {
 
     /// Hands a connection to a reader's thread, once it has shown whose it is.
     async fn admit(&self, socket: TcpStream) -> Result<(), WireError> {
-        let greeted = tokio::time::timeout(stretched(HANDSHAKE_TIMEOUT), Reader::greet(&self.endpoint, socket));
+        let greeted =
+            tokio::time::timeout(stretched(HANDSHAKE_TIMEOUT), Reader::greet(&self.endpoint, socket));
         let (reader, greeting) = greeted.await??;
         let Some(allowance) = self.guests.admit(&reader.peer, self.endpoint.party()) else {
             tracing::debug!(peer = %reader.peer, "too many gate connections");
@@ -90,7 +92,8 @@ impl Door {
         let band = READER_NICENESS.iter().rposition(|&niceness| niceness <= greeting.niceness).unwrap_or(0);
         self.readers[band].spawn(async move || {
             if let Ok(socket) = TcpStream::from_std(socket) {
-                let reader = Reader { records, socket, periods: periods(RECHECK_PERIOD), endpoint, peer, peer_key };
+                let reader =
+                    Reader { records, socket, periods: periods(RECHECK_PERIOD), endpoint, peer, peer_key };
                 reader.run(&greeting, &allowance, &inboxes).await;
             }
         });
@@ -149,7 +152,8 @@ impl Reader {
     }
 
     async fn message(&mut self, allowance: &Allowance) -> Result<(Header, Bytes), WireError> {
-        let header = Header::parse(self.read(Header::BYTES).await?.try_into().expect("that many bytes were read"))?;
+        let header =
+            Header::parse(self.read(Header::BYTES).await?.try_into().expect("that many bytes were read"))?;
         let len = header.len as usize;
         if len < LONG_BYTES {
             return Ok((header, self.read(len).await?.into()));
@@ -206,7 +210,8 @@ mod tests {
 
     #[tokio::test]
     async fn only_a_message_that_stands_still_gives_its_room_up() {
-        let (world, listener) = (World::new(vec![]), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (world, listener) =
+            (World::new(vec![]), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
         let (sender, socket) = (world.node(0, Role::Worker), listener.local_addr().unwrap());
         let sending = thread::spawn(move || {
             let name = tls::server_name(&Peer { party: 1, role: Role::Worker });

@@ -31,7 +31,8 @@ impl Threads {
                 vital::run(|| {
                     lower_priority(niceness.into());
                     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-                    LocalSet::new().block_on(&runtime.expect("a new worker has file descriptors left"), serve);
+                    LocalSet::new()
+                        .block_on(&runtime.expect("a new worker has file descriptors left"), serve);
                 });
             })?;
             Ok(queue)
