@@ -76,7 +76,7 @@ pub(super) struct Job {
     staying: Vec<Input>,
     /// It is read only for its salts, which give the seeds of shuffles.
     seeds: Option<Dataset>,
-    /// If there are any, `old` is a part with all the rows, and the job only finishes these table groups.
+    /// If there are any, `old` is a part with the new timelines, and the job only builds these structures.
     unfinished: Vec<usize>,
 }
 
@@ -113,8 +113,13 @@ impl Sources {
         self.stamp = None;
         if self.lists.is_empty() {
             let rows = |batch: &Input| batch.manifest.rows();
-            trefoil_ingest::next_part(&mut self.last.batches, BATCHES_IN_LAST_JOB, rows)
-                .map(|batches| Job { batches, ..Job::default() })
+            match trefoil_ingest::next_part(&mut self.last.batches, BATCHES_IN_LAST_JOB, rows) {
+                Some(batches) => Some(Job { batches, ..Job::default() }),
+                None if trefoil_ingest::is_better_sorted(self.last.batches.iter().map(rows)) => {
+                    self.part_for_seeds(target)
+                }
+                None => None,
+            }
         } else {
             Some(self.part_for_seeds(target).unwrap_or_else(|| self.corrected_part()))
         }
@@ -180,6 +185,7 @@ impl Job {
             lists: self.lists.iter().map(Input::stamped).collect(),
             leaving: self.leaving.iter().map(Input::stamped).collect(),
             staying: self.staying.iter().map(Input::source).collect(),
+            has_part: self.datasets().iter().any(Dataset::has_secret_salts),
         };
         let (old, batches) = (self.old.as_ref(), Vec::from_iter(self.batches.iter().map(Input::source)));
         trefoil_ingest::corrected_graph(
@@ -190,9 +196,14 @@ impl Job {
         )
     }
 
-    /// All datasets of the old snapshot. The merge reads none of its structures, but may leave them as they are.
+    /// All datasets of the old snapshot. The merge may leave its structures as they are.
     pub(super) fn old_datasets(&self) -> Vec<Dataset> {
         self.old.iter().flat_map(|old| old.manifest.datasets.clone()).collect()
+    }
+
+    /// The datasets of the old snapshot's structures. A merge that keeps any up numbers these last.
+    pub(super) fn old_structures(&self) -> Vec<Dataset> {
+        self.old.iter().flat_map(|old| &old.manifest.datasets[old.rows().len()..]).cloned().collect()
     }
 
     /// In the order in which the merge numbers them.
