@@ -86,6 +86,8 @@ export function createRunner(app, { cards, conduct, mark = () => {}, placeholder
     go.disabled = !running;
     cost.classList.add("stale");
     dimIfStale();
+    // It ends an estimate that is under way.
+    estimate();
   }
 
   /** Sets what Run would run. If that is nothing, `problem` may say why. */
@@ -96,7 +98,6 @@ export function createRunner(app, { cards, conduct, mark = () => {}, placeholder
     go.disabled = !order && !running;
     if (!order) [cost, plan, fault].forEach((element) => show(element));
     if (problem) complain(problem);
-    estimate();
   }
 
   function setRunning(controller) {
