@@ -51,7 +51,9 @@ pub enum Tampering {
     #[error("the two copies of share {0} differ")]
     SharesDiffer(usize),
     /// All that they follow from was verified, so no party can have caused it.
-    #[error("a merge's rows are out of order, which is a bug in trefoil; `trefoil remerge` makes the timelines anew")]
+    #[error(
+        "a merge's rows are out of order, which is a bug in trefoil; `trefoil remerge` makes the timelines anew"
+    )]
     NoPermutation,
 }
 

@@ -86,7 +86,10 @@ fn cache_bytes(job: &Job, fleet: &Fleet) -> u64 {
         0
     } else if fleet.has_remote_store() {
         spare.max(fleet.memory_bytes() / 12 * 5)
-    } else if job.summary().is_merge && !job.has_outgrown_memory && job.size.peak_output_bytes <= fleet.outputs_bytes(true) {
+    } else if job.summary().is_merge
+        && !job.has_outgrown_memory
+        && job.size.peak_output_bytes <= fleet.outputs_bytes(true)
+    {
         spare.max(fleet.outputs_bytes(true))
     } else {
         spare

@@ -65,7 +65,9 @@ impl PairRule {
                 Ok(Plane::from_bytes(SEED_BITS, &hash.as_bytes()[..SEED_BITS / 8]).expect("the length fits"))
             }
             PairRule::Chunks(listing) => Ok(listing.list_of_chunks(places(&numbers()))),
-            PairRule::Slots(listing) => listing.slots(places(&numbers())).map_err(|Overflow| Unlisted::Overflow),
+            PairRule::Slots(listing) => {
+                listing.slots(places(&numbers())).map_err(|Overflow| Unlisted::Overflow)
+            }
             PairRule::Places(listing) => listing.list_of_places(chunk, places(controls[0])),
         }
     }

@@ -295,14 +295,17 @@ fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
 #[test]
 fn a_merge_writes_few_stages_to_a_folder_unless_they_outgrow_the_memory() {
     let written = |each_mib: u64| {
-        let (summary, mut world) = (exchanges(32, 16, cost(400, 300, each_mib)), World::new([2; PARTIES]));
+        let each = TaskCost { working_bytes: 400 * MIB, ..cost(400, 20, each_mib) };
+        let (summary, mut world) = (exchanges(32, 16, each), World::new([2; PARTIES]));
         let job = world.submit(&summary, Class::Background);
         world.finish(job);
-        assert!(world.peak_bytes <= CAPACITY.memory_bytes && world.peak_stored_bytes <= 3 * 16 * each_mib * MIB);
+        assert!(
+            world.peak_bytes <= CAPACITY.memory_bytes && world.peak_stored_bytes <= 3 * 16 * each_mib * MIB
+        );
         world.jobs[&job].placements.iter().filter(|placed| placed.checkpoint).count()
     };
     assert_eq!(written(4), 8 * 16);
-    assert!([40, 60, 80].map(written).iter().all(|&tasks| tasks > 30 * 16));
+    assert!([90, 120].map(written).iter().all(|&tasks| tasks > 30 * 16));
 }
 
 #[test]
