@@ -2,11 +2,12 @@
 //!
 //! A task's outputs are freed together, once the last task that reads any of them has settled. So one flag that is
 //! needed at the end of a job would keep a hundred planes. A stage that only copies the flag lets those go.
+//! A task that makes a result is kept until the job ends, with all its outputs, so such a result is copied too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::program::{Slot, Step};
-use crate::{Graph, Input, Origin, Program, Stage};
+use crate::{Graph, Input, Origin, Program, Stage, Task};
 
 /// A copy must free at least so many times its own size, and for at least so many stages.
 const LEAST_RATIO: usize = 2;
@@ -15,6 +16,7 @@ const LEAST_STAGES: usize = 2;
 impl Graph {
     /// The same computation, with such a copy wherever it frees `least_bits` or more. It has more tasks, and no more gates.
     pub fn with_lasting_outputs_apart(mut self, least_bits: usize) -> Graph {
+        (0..self.outputs.len()).for_each(|group| self.copy_if_read(group, least_bits));
         let mut number = 0;
         while number < self.stages.len() {
             let last_readers = self.last_readers(number);
@@ -25,6 +27,23 @@ impl Graph {
             number += 1;
         }
         self
+    }
+
+    /// Has a copy make the group of results with this number, if later tasks read `least_bits` or more of its stage.
+    fn copy_if_read(&mut self, group: usize, least_bits: usize) {
+        let (number, indices) = (self.outputs[group].stage, self.outputs[group].indices.clone());
+        let mut read = BTreeSet::new();
+        for reader in BTreeSet::from_iter(self.last_readers(number)).into_iter().filter(|&it| it > number) {
+            let tasks = (0..self.stages[reader].chunks).map(|chunk| Task { stage: reader, chunk });
+            read.extend(tasks.flat_map(|task| self.dependencies(task)).filter(|task| task.stage == number));
+        }
+        // Others often wait for a stage by reading its last task alone.
+        let bits: usize = self.stages[number].program.output_lens().iter().sum();
+        if read.len() > 1 && read.len() * bits >= least_bits {
+            self.copy_for_readers_after(usize::MAX, number, &indices);
+            (self.outputs[group].stage, self.outputs[group].indices) =
+                (number + 1, (0..indices.len()).collect());
+        }
     }
 
     /// For each output of the stage with this `number`, the last stage that reads it, or else its own.
@@ -91,6 +110,26 @@ mod tests {
 
     use crate::plain::evaluate;
     use crate::{Circuit, Shape, Wire};
+
+    #[test]
+    fn a_result_that_later_stages_read_is_made_by_a_stage_that_none_reads() {
+        let (mut c, shape) = (Circuit::new(), Shape::new(3, 64));
+        let stored = [0, 1, 2].map(|plane| c.stored(0, plane, shape));
+        let [first, other] = [1, 2].map(|plane| c.and(stored[0], stored[plane]));
+        let [first_later, other_later] = [first, other].map(|wire| c.cut(wire));
+        let second = c.or(first_later, other_later);
+        let graph = c.finish(&[(shape, vec![first, first]), (shape, vec![second])]);
+
+        let apart = graph.clone().with_lasting_outputs_apart(1);
+        let is_read = |graph: &crate::Graph| {
+            let stage = graph.outputs[0].stage;
+            graph.last_readers(stage).into_iter().any(|reader| reader > stage)
+        };
+        assert_eq!([&graph, &apart].map(is_read), [true, false]);
+        let read =
+            |_, plane: usize, chunk: usize| Plane::from_fn(64, |row| (row + chunk).is_multiple_of(plane + 2));
+        assert_eq!(evaluate(&apart, read), evaluate(&graph, read));
+    }
 
     #[test]
     fn a_flag_for_the_last_stage_keeps_no_other_plane() {

@@ -200,9 +200,17 @@ fn print_costs(name: &str, rows: usize, has_stages: bool, compile: &dyn Fn() -> 
     let mut stored = 0;
     for graph in &jobs {
         let summary = GraphSummary { is_merge: true, ..GraphSummary::of(graph, &Class::Background) };
+        // A task that stores keeps its checkpoint until the job ends.
+        let (last_readers, mut kept) = (summary.last_readers(), 0);
         let disk = |(stage, waiting): (usize, u64)| {
+            for ended in (0..stage).filter(|&it| last_readers[it] + 1 == stage) {
+                let tasks = summary.stages[ended].tasks.clone();
+                let read =
+                    tasks.filter(|&it| summary.is_final(it) && summary.tasks[it].first_reader.is_some());
+                kept += read.count() as u64 * summary.stages[ended].cost.output_bytes;
+            }
             stored += stored_bytes(graph, stage);
-            stored + 3 * waiting
+            stored + 3 * (waiting + kept)
         };
         let disk = Vec::from_iter(summary.waiting_bytes().into_iter().enumerate().map(disk));
         println!(
