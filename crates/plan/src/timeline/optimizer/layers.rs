@@ -21,6 +21,8 @@ use crate::timeline::{Obstacle, Planned};
 pub const FEW_CASES: usize = 4;
 /// About what it costs to sort a large table by the key and one more column, in gates a row.
 const GATES_TO_SORT: u64 = 25_000;
+/// The most that it takes where the sort is within keys, and its result is moved back.
+const GATES_TO_SORT_BY_A_VALUE: u64 = 8_000;
 /// About the gates a row that it takes to bring one bit of the valid rows to the front of a large table.
 const GATES_TO_COMPACT: usize = 12;
 /// Pairs must save so many gates a row, since a plain count of keys has a way of its own.
@@ -200,12 +202,12 @@ impl Optimizer<'_, '_> {
         self.weigh(Cost { moves: Moves::default(), ..of_rows }) + of_totals
     }
 
-    /// Whether to take the `merged` layer for the `layers`. Within one layer a term knows less of its rows, and may then have to
+    /// Whether to take the `merged` layer for the `layers`, which are otherwise merged `by_row`. Within one layer a term knows less of its rows, and may then have to
     /// sort. And what is cheap in a projection can be dear on the timeline.
     pub fn is_better_merged(
         &mut self,
         merged: &Layer,
-        layers: &[Layer],
+        [layers, by_row]: [&[Layer]; 2],
         columns: &[ColumnId],
         parts: &Parts,
     ) -> bool {
@@ -221,7 +223,7 @@ impl Optimizer<'_, '_> {
             })
         };
         layers.iter().all(|layer| layer.path == merged.path)
-            || !matches!([cost(layers), cost(std::slice::from_ref(merged))], [Ok(apart), Ok(one)] if apart < one)
+            || !matches!([cost(by_row), cost(std::slice::from_ref(merged))], [Ok(apart), Ok(one)] if apart < one)
     }
 
     /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.
@@ -273,6 +275,11 @@ impl Optimizer<'_, '_> {
         let c = self.memo.circuit();
         let gates = c.cost_since(sample.mark, wires).products * sample.cases as u64 / rows;
         let operations = sample.operations + (c.size() - sample.operations) * sample.cases;
+        let has_rival = self.memo.stop_at < usize::MAX;
+        if has_rival && (gates > GATES_TO_SORT_BY_A_VALUE || operations > self.memo.stop_at) {
+            self.memo.has_given_way = true;
+            return Err(Obstacle::TooExpensive);
+        }
         if gates > GATES_TO_SORT || operations > self.memo.emitted.max_operations {
             return Err(Obstacle::TooExpensive);
         }

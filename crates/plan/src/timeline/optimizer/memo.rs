@@ -50,6 +50,8 @@ pub struct Memo<'a> {
     loan: Loan,
     /// The size of the circuit at which the present alternative is given up for another.
     pub(super) stop_at: usize,
+    /// Whether it has been given up early, by what a sample of its cases has shown.
+    pub(super) has_given_way: bool,
     /// Whether the cost of many cases has been guessed from the new gates of one.
     pub(super) has_sampled: bool,
     /// What was left of the budget when the search began.
@@ -84,6 +86,7 @@ impl<'a> Memo<'a> {
             nodes,
             loan,
             stop_at: usize::MAX,
+            has_given_way: false,
             has_sampled: false,
             steps: trefoil_budget::left(),
         })

@@ -98,8 +98,10 @@ impl Optimizer<'_, '_> {
     ) -> (Planned<T>, bool) {
         let (outer, known) = (self.memo.stop_at, self.memo.best.clone());
         self.memo.stop_at = outer.min(self.memo.circuit().size() + operations);
+        let had_given_way = std::mem::take(&mut self.memo.has_given_way);
         let done = work(self);
-        let is_over = self.memo.circuit().size() > std::mem::replace(&mut self.memo.stop_at, outer);
+        let is_over = (self.memo.circuit().size() > std::mem::replace(&mut self.memo.stop_at, outer))
+            | std::mem::replace(&mut self.memo.has_given_way, had_given_way);
         if is_over {
             // What has found no plan here may find one when it is not stopped.
             self.memo.best.retain(|column, best| best.is_ok() || known.contains_key(column));

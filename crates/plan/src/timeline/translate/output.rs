@@ -231,13 +231,14 @@ impl Translator<'_, '_> {
             let stays = |merged: &Layer| {
                 layers.iter().any(|layer| [merged.path, AccessPath::Timeline].contains(&layer.path))
             };
-            match layers::merge(&mut self.form, layers.clone(), parts).filter(stays) {
-                Some(layer) if layers.len() == 1 => vec![layer],
-                Some(layer) if self.optimizer().is_better_merged(&layer, &layers, keys, parts) => {
-                    vec![layer]
-                }
-                _ => self.merged_by_row(layers, parts),
+            let merged = layers::merge(&mut self.form, layers.clone(), parts).filter(stays);
+            if layers.len() == 1 {
+                return layers;
             }
+            let by_row = self.merged_by_row(layers.clone(), parts);
+            let is_better =
+                |merged: &Layer| self.optimizer().is_better_merged(merged, [&layers, &by_row], keys, parts);
+            merged.filter(is_better).map_or(by_row, |merged| vec![merged])
         };
         Ok(apart(layers, |layer| &layer.keys).into_iter().flat_map(merge).collect())
     }

@@ -6,6 +6,7 @@
 //! - Rows that only share some values are [added up in a tree](trefoil_operators::segments::Pairs).
 //! - Rows that a range ties to a small table are gathered there, with a case for each of their own groups.
 
+use trefoil_gates::Cost;
 use trefoil_sql::{Rel, Scalar};
 
 use super::Translator;
@@ -46,12 +47,12 @@ impl Translator<'_, '_> {
         }
         self.memo.roll_back(start);
         // Totals take a sort that has been built for free, so each plan is costed before the next is made.
-        let with = with.and_then(|plan| Ok((self.optimizer().cost_of(&plan)?.0, plan)));
+        let with = with.and_then(|plan| self.costed(plan));
         let known = self.memo.forget_choices();
         self.weights = Weights::Avoided;
         let without = self.relation(rel, wanted);
         self.memo.roll_back(start);
-        let without = without.and_then(|plan| Ok((self.optimizer().cost_of(&plan)?.0, plan)));
+        let without = without.and_then(|plan| self.costed(plan));
         let costs = self.search.lowering.circuit.costs;
         let best = match (with, without) {
             (Ok((of_with, _)), Ok((cost, plan)))
@@ -68,6 +69,12 @@ impl Translator<'_, '_> {
         };
         self.memo.pay_for(&best)?;
         Ok(best)
+    }
+
+    /// The formulas of the groups are the same in both plans, and take long to build.
+    fn costed(&mut self, plan: Relation) -> Planned<(Cost, Relation)> {
+        let totals = if let Relation::Finish { input, .. } = &plan { input } else { &plan };
+        Ok((self.optimizer().cost_of(totals)?.0, plan))
     }
 
     /// Takes out of the `contributions` the terms that a tree adds up, and gives the groups of those.
