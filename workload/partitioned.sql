@@ -52,6 +52,7 @@ CREATE INDEX encounters_by_code     ON encounters  (dx_code);
 CREATE INDEX encounters_by_provider ON encounters  (provider_id);
 CREATE INDEX encounters_by_hospital ON encounters  (hospital_id);
 CREATE INDEX encounters_by_group    ON encounters  (dx_group);
+CREATE INDEX encounters_by_site_id  ON encounters  (hospital_id, encounter_id);
 
 -- A hospital names the rows that it corrects by these columns. Several rows may have one key.
 COMMENT ON TABLE patients    IS 'trefoil: key (patient_id)';
