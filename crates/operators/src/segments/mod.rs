@@ -23,6 +23,7 @@ use trefoil_circuits::compare::less_than_constant;
 use trefoil_circuits::scan::{self, Direction, Scanned};
 use trefoil_circuits::segment_count::count_segments;
 use trefoil_circuits::word;
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use by_kind::Kinds;
@@ -154,8 +155,9 @@ impl Segments {
     pub fn whole(self, c: &mut Circuit, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let so_far = self.through(c, Direction::Forward, op, bits);
         // To spread the last row's fold takes fewer gates than a second fold does, but has to wait for the first.
+        // Where shuffles are forced it is too, so that small tests meet it.
         let saved = (GATES_SAVED_BY_SPREADING * bits.len() * self.shape.rows()) as u64;
-        if op == Op::Sum && saved > c.costs.weigh(0, ROUNDS_TO_SPREAD) {
+        if op == Op::Sum && (saved > c.costs.weigh(0, ROUNDS_TO_SPREAD) || c.shuffles == Shuffles::Always) {
             return self.spread(c, Direction::Backward, &so_far);
         }
         let to_come = self.so_far(c, Direction::Backward, op, bits).before;
