@@ -202,8 +202,8 @@ impl Optimizer<'_, '_> {
         self.weigh(Cost { moves: Moves::default(), ..of_rows }) + of_totals
     }
 
-    /// Whether to take the `merged` layer for the `layers`, which are otherwise merged `by_row`. Within one layer a term knows less of its rows, and may then have to
-    /// sort. And what is cheap in a projection can be dear on the timeline.
+    /// Whether to take the `merged` layer for the `layers`, which are otherwise merged `by_row`. Within one layer a term knows
+    /// less of its rows, and may then have to sort. And what is cheap in a projection can be dear on the timeline.
     pub fn is_better_merged(
         &mut self,
         merged: &Layer,

@@ -3,7 +3,7 @@
 use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, Rel, Scalar};
 
 use super::output::{put_together, totals_of};
-use super::{Branch, Translator};
+use super::{Branch, Translator, Weights};
 use crate::demand::{Demand, count_rows};
 use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::form::Definition;
@@ -47,6 +47,7 @@ impl Translator<'_, '_> {
             if !self.may_cross_keys() {
                 return Err(Obstacle::PercentileOfPairs);
             }
+            self.weights = Weights::Unavoidable;
             let calls: Calls = rest.extract_if(.., |(_, call)| is_percentile(call)).collect();
             lots.push((self.percentiles_of_pairs(branches, keys, &calls)?, calls));
         }

@@ -24,6 +24,8 @@ pub(super) enum Weights {
     /// They are used, though some need not be.
     Avoidable,
     Avoided,
+    /// A percentile takes them in any case, and the totals beside it share them.
+    Unavoidable,
 }
 
 impl Weights {
@@ -42,7 +44,7 @@ impl Translator<'_, '_> {
         let start = self.memo.checkpoint();
         let with = self.relation(rel, wanted);
         let is_forced = self.search.lowering.options.avoids_weights;
-        if self.weights == Weights::Needed || self.memo.is_short_of_steps() && !is_forced {
+        if self.weights != Weights::Avoidable || self.memo.is_short_of_steps() && !is_forced {
             return with;
         }
         self.memo.roll_back(start);
