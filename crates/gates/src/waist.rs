@@ -86,6 +86,11 @@ impl Circuit {
         Waist { moved: moved.map(|(wire, _)| wire).collect(), ..waist }
     }
 
+    /// The wire of shape `from` that `wire` was [spread](Circuit::spread) from, if the circuit knows of one.
+    pub fn before_spread(&self, wire: Wire, from: Shape) -> Option<Wire> {
+        self.repeated(wire).map(|(once, _)| once).filter(|&once| self.shape(once) == Some(from))
+    }
+
     /// If the circuit knows `wire` to have the same bit in all its rows: that bit in every row of `to`.
     pub fn in_other_rows(&mut self, wire: Wire, to: Shape) -> Option<Wire> {
         let (once, _) =

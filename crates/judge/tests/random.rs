@@ -98,6 +98,16 @@ mod shape {
     }
 
     #[test]
+    fn summed_quotients() {
+        check("summed quotients");
+    }
+
+    #[test]
+    fn totals_of_groups() {
+        check("totals of groups");
+    }
+
+    #[test]
     fn shares_of_groups() {
         check("shares of groups");
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use trefoil_circuits::expand::expand;
 use trefoil_circuits::sort::compact;
-use trefoil_gates::{Circuit, Route, Shape, Wire};
+use trefoil_gates::{Circuit, Image, Route, Shape, Waist, Wire};
 
 use crate::Table;
 
@@ -55,6 +55,26 @@ impl Table {
             c.parity(own, run)
         });
         Table { valid: c.parity(self.valid, run), ..shorter }
+    }
+
+    /// The rows that are `among` some, of which no aligned `run` has two, in a table with a row for each run. The gates that
+    /// work row by row are made again there, so the table's own need not be kept.
+    pub fn remade_for_each_run(&self, c: &mut Circuit, among: Wire, run: usize) -> Table {
+        let mut table = self.clone();
+        table.columns.values_mut().for_each(|value| *value = value.without_derived_columns());
+        let (wires, shape) = (table.wires(), self.shape.with_len(self.shape.len / run));
+        let Waist { moved, mut images } =
+            c.waist(&wires, 2, |c, wire| c.before_spread(wire, shape).map(Image::Copy));
+        for wire in moved {
+            let own = c.and(among, wire);
+            images.insert(wire, c.parity(own, run));
+        }
+        let made =
+            c.row_by_row(&wires, &images).into_iter().map(|wire| wire.expect("all follows from the waist"));
+        let made = BTreeMap::from_iter(wires.iter().copied().zip(made));
+        let shorter = table.map_wires(shape, |wire| made[&wire]);
+        let has_row = c.parity(among, run);
+        Table { valid: c.and(shorter.valid, has_row), ..shorter }
     }
 
     /// The same rows in the same places, cut into other chunks that hold them all.

@@ -59,11 +59,14 @@ pub struct Input {
     pub table: Table,
     /// The same where it was made in the timeline, if `table` has since been shortened, as by pairs.
     pub unshortened: Option<Table>,
+    /// The rows that `unshortened` lacks, in a short table of their own. Their keys may be large, and so have wider numbers.
+    /// They are appended after a move, so the operator must not need the rows' order.
+    pub large_keys: Option<Table>,
 }
 
 impl From<Table> for Input {
     fn from(table: Table) -> Input {
-        Input { table, unshortened: None }
+        Input { table, unshortened: None, large_keys: None }
     }
 }
 
@@ -270,7 +273,7 @@ impl General<'_> {
     /// Each input on the timeline of keys, if it can go there and that `is_shorter`. Otherwise it stays where it is.
     fn moved(&mut self, inputs: &[Input], is_shorter: fn(&Self, Shape, Shape) -> bool) -> Vec<Placed> {
         let mut together = BTreeMap::<_, Vec<(usize, Table)>>::new();
-        for (place, Input { table, unshortened }) in inputs.iter().enumerate() {
+        for (place, Input { table, unshortened, .. }) in inputs.iter().enumerate() {
             let mut source = unshortened.as_ref().unwrap_or(table).clone();
             if let Some((marks, way)) = self.marks(&source)
                 && (self.options.prefers_keys || is_shorter(self, table.shape, way.shape))
@@ -298,6 +301,9 @@ impl General<'_> {
                 let mut moved = table.map_wires(trip.way.shape, |wire| made[&wire]);
                 moved.valid = self.c.and(moved.valid, trip.has_row);
                 self.orders.note(&moved, &self.orders.of(&table));
+                if let Some(large_keys) = &inputs[place].large_keys {
+                    moved = self.append(&[moved, large_keys.clone()]);
+                }
                 placed[place] = Placed { table: moved, trip: Some(trip.clone()) };
             }
         }

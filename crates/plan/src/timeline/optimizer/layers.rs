@@ -1,7 +1,5 @@
 //! The rows that leave the timeline: where to gather them, and whether many cases of them beat a sort.
 
-use std::collections::BTreeMap;
-
 use trefoil_gates::{Circuit, Cost, Mark, Moves, Wire};
 use trefoil_operators::dated::TagRange;
 use trefoil_operators::{Grouping, Table, Value};
@@ -14,7 +12,7 @@ use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::layers::{AccessPath, Layer};
 use crate::timeline::logical::pairs;
 use crate::timeline::logical::parts::Parts;
-use crate::timeline::physical::{NodeId, PerKey, Relation};
+use crate::timeline::physical::{NodeId, PerKey, Relation, RowNodes, Width};
 use crate::timeline::{Obstacle, Planned};
 
 /// So many cases are always worth it.
@@ -60,9 +58,14 @@ impl Optimizer<'_, '_> {
         let min_distance =
             if layer.path == AccessPath::Timeline { self.form.range(layer.row).min_distance } else { 1 };
         let per_key = self.on(layer.path).one_row_per_key(layer.row, &layer.filter).map(|which| {
-            let (nodes, known) = (&mut self.memo.nodes, &mut BTreeMap::new());
-            let columns = columns.iter().map(|&(id, node)| (id, nodes.row_by_row(node, known))).collect();
-            PerKey { which, valid: nodes.row_by_row(valid, known), columns }
+            let rows = RowNodes { valid, columns: columns.clone() };
+            let [rows, narrow, full] = [Width::AsNeeded, Width::Narrow, Width::Full]
+                .map(|width| self.memo.nodes.row_by_row(&rows, width));
+            PerKey {
+                which,
+                by_width: (which == OneRow::First && narrow != rows).then_some([narrow, full]),
+                rows,
+            }
         });
         let rows = |marks| Relation::Rows {
             columns: columns.clone(),

@@ -29,7 +29,7 @@ use super::logical::form::{Definition, Form, Row};
 use super::logical::layers::AccessPath;
 use super::logical::scalars::{assuming, replaced, size, without_repeats};
 use super::logical::strength::{reduce, reduce_filter, with_known_caps};
-use super::physical::{Expression, Node, NodeId, Operator};
+use super::physical::{Expression, Node, NodeId, Operator, Width};
 use super::rules::{Context, pick_each, skip_peers};
 use super::{Obstacle, Planned};
 pub use layers::FEW_CASES;
@@ -203,6 +203,7 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         };
         Ok(Expression {
             least_rows,
+            width: Width::AsNeeded,
             rows: if scalar.can_fail() || least_rows > 1 { rows.valid } else { None },
             scalar,
             inputs,

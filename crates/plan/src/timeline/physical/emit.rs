@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use trefoil_circuits::scan::Direction;
-use trefoil_gates::{Circuit, Wire};
+use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_operators::dated::{self, Interval, TagRange, Timeline};
 use trefoil_operators::segments::{Op, Segments};
 use trefoil_operators::{Faults, Table, Value};
@@ -15,7 +15,7 @@ use trefoil_structures::{Stored, Way};
 
 use super::pairs::Choice;
 use super::sets::StoredSet;
-use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs, SMALL_KEY_ROWS};
+use super::{Cut, Expression, Node, NodeId, Nodes, Operator, Plan, Runs, SMALL_KEY_ROWS, Width};
 use crate::explain::Purpose;
 use crate::lower::Lowering;
 use crate::timeline::logical::layers::AccessPath;
@@ -228,13 +228,19 @@ impl Emitter<'_, '_> {
         if expression.in_small_keys.is_empty() {
             return Ok(evaluate(&rows, c, faults, &expression.scalar));
         }
+        if expression.width == Width::Narrow {
+            return Ok(evaluate(
+                &rows.narrowed_to(c, &expression.in_small_keys),
+                c,
+                faults,
+                &expression.scalar,
+            ));
+        }
         let (heads, rows_in_one) = match self.emitted.choice {
             Some(choice) => (choice.of(c, heads), 2),
             None => (heads, 1),
         };
-        let block = 1 << (SMALL_KEY_ROWS / rows_in_one).ilog2().min(rows.shape.len.trailing_zeros());
-        let blocks = Segments::new(rows.shape, c.each_chunk(rows.shape, |place| place % block == 0));
-        let is_last = blocks.first_with(c, Direction::Backward, heads);
+        let (is_last, block) = last_in_blocks(c, rows.shape, heads, SMALL_KEY_ROWS / rows_in_one);
         let [small, last] = [c.xor(heads, is_last), is_last]
             .map(|flag| Table { valid: c.and(rows.valid, flag), ..rows.clone() });
         let run = block.min(1 << (expression.least_rows / rows_in_one).max(1).ilog2());
@@ -243,7 +249,7 @@ impl Emitter<'_, '_> {
         let [narrow, wide] = [small, last].map(|rows| evaluate(&rows, c, faults, &expression.scalar));
         let [narrow, wide] =
             [(narrow, run), (wide, block)].map(|(value, rows)| value.map_wires(|wire| c.spread(wire, rows)));
-        Ok(Value::choose(c, is_last, &wide, &narrow))
+        Ok(if expression.width == Width::Full { wide } else { Value::choose(c, is_last, &wide, &narrow) })
     }
 
     /// The rows at which an expression counts, with the columns that it reads.
@@ -399,4 +405,11 @@ impl Emitter<'_, '_> {
         }
         Ok(Value::boolean(flag))
     }
+}
+
+/// The last of the `heads` in each block of at most so many rows, and the length of a block. Any other head's key ends in its block.
+pub(super) fn last_in_blocks(c: &mut Circuit, shape: Shape, heads: Wire, most_rows: usize) -> (Wire, usize) {
+    let block = 1 << most_rows.ilog2().min(shape.len.trailing_zeros());
+    let blocks = Segments::new(shape, c.each_chunk(shape, |place| place % block == 0));
+    (blocks.first_with(c, Direction::Backward, heads), block)
 }

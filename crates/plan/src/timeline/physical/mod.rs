@@ -159,6 +159,19 @@ pub struct Expression {
     pub in_small_keys: Bounds,
     /// Beside such bounds, the fewest rows of a key that counts.
     pub least_rows: usize,
+    /// Beside such bounds, which keys count.
+    pub width: Width,
+}
+
+/// The keys in whose first rows a formula has to be right, and so how wide its numbers are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Width {
+    /// All keys, each at the width that it needs.
+    AsNeeded,
+    /// Only the small keys.
+    Narrow,
+    /// Only the last key that begins in each block, which may be large.
+    Full,
 }
 
 /// For each row, a fold of `argument` over those `sources` of its key that lie in a window.
@@ -403,7 +416,15 @@ pub enum Relation {
 #[derive(Clone, Debug)]
 pub struct PerKey {
     pub which: OneRow,
-    /// Their flag and their columns, by nodes that work on each row alone. Only such gates can move with the rows.
+    /// They are made by nodes that work on each row alone. Only such gates can move with the rows.
+    pub rows: RowNodes,
+    /// The same at the [narrow and the full width](Width), if those differ.
+    pub by_width: Option<[RowNodes; 2]>,
+}
+
+/// The flag and the columns of some rows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowNodes {
     pub valid: NodeId,
     pub columns: Vec<(ColumnId, NodeId)>,
 }
@@ -420,14 +441,11 @@ impl Relation {
         }
     }
 
-    /// If its rows can move to the timeline of keys: those rows, neither taken by pairs nor otherwise shortened.
-    pub fn unshortened(&self) -> Option<Relation> {
+    /// Its rows as they lie in the timeline, if no key has two.
+    pub fn per_key(&self) -> Option<&PerKey> {
         match self {
-            Relation::Rows { per_key: Some(rows), .. } => {
-                let (valid, columns, per_key) = (rows.valid, rows.columns.clone(), Some(rows.clone()));
-                Some(Relation::Rows { valid, columns, min_distance: 1, marks: None, per_key })
-            }
-            Relation::FoldPairs { input, .. } => input.unshortened(),
+            Relation::Rows { per_key, .. } => per_key.as_ref(),
+            Relation::FoldPairs { input, .. } => input.per_key(),
             _ => None,
         }
     }
@@ -460,8 +478,14 @@ impl Nodes {
         })
     }
 
-    /// A node with the same value, whose formulas take no advantage of [`Expression::least_rows`].
-    pub fn row_by_row(&mut self, id: NodeId, known: &mut BTreeMap<NodeId, NodeId>) -> NodeId {
+    /// The same `rows`, by formulas of this `width` that take no advantage of [`Expression::least_rows`].
+    pub fn row_by_row(&mut self, rows: &RowNodes, width: Width) -> RowNodes {
+        let known = &mut BTreeMap::new();
+        let columns = rows.columns.iter().map(|&(id, node)| (id, self.twin(node, width, known))).collect();
+        RowNodes { columns, valid: self.twin(rows.valid, width, known) }
+    }
+
+    fn twin(&mut self, id: NodeId, width: Width, known: &mut BTreeMap<NodeId, NodeId>) -> NodeId {
         if let Some(&twin) = known.get(&id) {
             return twin;
         }
@@ -469,13 +493,14 @@ impl Nodes {
         let inputs: Vec<&mut NodeId> = match &mut node.operator {
             Operator::Compute(expression) | Operator::Filter(expression) => {
                 expression.least_rows = 1;
+                expression.width = if expression.in_small_keys.is_empty() { Width::AsNeeded } else { width };
                 expression.inputs.values_mut().chain(&mut expression.rows).collect()
             }
             Operator::NotNegative(input) | Operator::Step { input, .. } => vec![input],
             Operator::NullUnless { value, present } => vec![value, present],
             _ => Vec::new(),
         };
-        inputs.into_iter().for_each(|input| *input = self.row_by_row(*input, known));
+        inputs.into_iter().for_each(|input| *input = self.twin(*input, width, known));
         *known.entry(id).or_insert(self.add(node))
     }
 }

@@ -5,11 +5,13 @@ use trefoil_operators::segments::Segments;
 use trefoil_operators::{KeyCounts, Number, Table, Value, weighted_percentiles};
 use trefoil_sql::{ColumnId, Constant, Scalar, Type};
 
+use super::emit::last_in_blocks;
 use super::pairs::{Choice, fold_pairs};
 use super::scan::is_one;
-use super::{Emitter, NodeId, PerKey, Relation, Totals, cases};
+use super::{Emitter, NodeId, PerKey, Relation, SMALL_KEY_ROWS, Totals, cases};
 use crate::explain::Purpose;
 use crate::general::{General, Input, LeastCounts, Placed, is_expensive};
+use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::logical::scalars::or_zero;
 use crate::timeline::{Obstacle, Planned};
 
@@ -83,11 +85,25 @@ impl Emitter<'_, '_> {
 
     fn layer(&mut self, relation: &Relation) -> Planned<Input> {
         let table = self.relation(relation)?;
-        // Those are the same formulas of the same rows, so they could only raise the same faults again.
+        let Some(per_key) = relation.per_key() else { return Ok(table.into()) };
+        // Those are the same formulas of the same rows, whose faults have been raised.
         let faults = std::mem::take(&mut self.lowering.faults);
-        let unshortened = relation.unshortened().map(|rows| self.relation(&rows)).transpose();
+        let tables = self.to_move(per_key);
         self.lowering.faults = faults;
-        Ok(Input { table, unshortened: unshortened? })
+        let (rows, large_keys) = tables?;
+        self.lowering.general().note_one_row_per_key(self.emitted.table_group, rows.valid, per_key.which);
+        Ok(Input { table, unshortened: Some(rows), large_keys })
+    }
+
+    /// The rows that would move to the timeline of keys, and the [rest](Input::large_keys).
+    fn to_move(&mut self, PerKey { rows, by_width, .. }: &PerKey) -> Planned<(Table, Option<Table>)> {
+        let Some([narrow, full]) = by_width else { return Ok((self.rows(rows.valid, &rows.columns)?, None)) };
+        let (small, large) =
+            (self.rows(narrow.valid, &narrow.columns)?, self.rows(full.valid, &full.columns)?);
+        let (heads, c) = (self.timeline(AccessPath::Timeline).keys.first, &mut self.lowering.circuit);
+        let (is_last, block) = last_in_blocks(c, small.shape, heads, SMALL_KEY_ROWS);
+        let small = Table { valid: c.and(small.valid, !is_last), ..small };
+        Ok((small, Some(large.remade_for_each_run(c, is_last, block))))
     }
 
     fn rows(&mut self, valid: NodeId, columns: &[(ColumnId, NodeId)]) -> Planned<Table> {

@@ -7,7 +7,7 @@ use trefoil_gates::{Circuit, Wire};
 use trefoil_operators::dated::{Band, Interval, TagRange, Timeline};
 use trefoil_operators::segments::{self, Kinds, Op, Segments};
 use trefoil_operators::{Grouping, Number, Partial, Value};
-use trefoil_sql::Type;
+use trefoil_sql::{AggregateFunction, Type};
 
 use super::{BandScan, Emitter, Matching, MatchingScan, NodeId, OtherPeriod, Periods, Scan};
 use crate::timeline::logical::algebra::function_of;
@@ -186,6 +186,10 @@ pub fn fold(
     }
     let partial = Partial::of_rows(c, function_of(kind), argument, Wire::ONE)?;
     let value = segments::aggregate(c, &partial, sources, max_rows, reach)?.finish(c);
+    // Such a count may be what rows are grouped by, and each value that it lacks saves a group.
+    let is_short_count =
+        function_of(kind) == AggregateFunction::Sum && max_rows <= MAX_KINDS && is_one(c, argument);
+    let value = if is_short_count { value.narrowed_to(c, 0, max_rows as i128) } else { value };
     // The sum of nothing comes out as zero, so nobody need find out whether there was anything.
     Some(if matches!(kind, Kind::Min | Kind::Max) { value } else { value.with_null(Wire::ZERO) })
 }

@@ -42,6 +42,7 @@ mod subtract_ended;
 mod subtract_equal;
 #[cfg(test)]
 mod testing;
+mod total_of_groups;
 mod value_in_band;
 mod walk;
 
@@ -141,7 +142,7 @@ const TWO_BOUNDS: &[&dyn Rule] = &[
 
 /// The rules that replace the scan of a plain lookup, wherever they apply.
 pub const INSTEAD_OF_A_SCAN: &[&dyn Rule] =
-    &[&count_by_maxima::CountByMaxima, &nearest_in_window::NearestInWindow];
+    &[&total_of_groups::TotalOfGroups, &count_by_maxima::CountByMaxima, &nearest_in_window::NearestInWindow];
 
 /// The rules that compete with that scan.
 pub const BESIDE_A_SCAN: &[&dyn Rule] = &[

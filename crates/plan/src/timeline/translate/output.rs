@@ -211,7 +211,10 @@ impl Translator<'_, '_> {
         let merge = |layers: Vec<Layer>| {
             // What was chosen in a projection would have to be found again on the timeline.
             let stays = |merged: &Layer| {
+                let leaves_a_set =
+                    |layer: &Layer| matches!(layer.path, AccessPath::Set(_)) && layer.path != merged.path;
                 layers.iter().any(|layer| [merged.path, AccessPath::Timeline].contains(&layer.path))
+                    && !layers.iter().any(leaves_a_set)
             };
             match layers::merge(&mut self.form, layers.clone(), parts).filter(stays) {
                 Some(layer) if layers.len() == 1 => vec![layer],
