@@ -27,7 +27,6 @@ No one cause is large. The dearest totals are by year or quarter with an open en
 | | `code_list_counts`, in self-service | 1,803 | 339 |
 | The same, and a quotient waits for the page (`late_counts.rs`). | the top 20 codes with their shares | 3,000 | 221 |
 | The stored set serves a subtree that has to stay on its reader's rows. | `readmission_to_another_hospital`, in self-service | 4,024 | 1,497 |
-CHANGES
 
 A group that is off the page still raises its errors. Its quotient is evaluated twice, and only the gates that find the error stay alive on the long side.
 
@@ -45,7 +44,6 @@ We had guessed that a filter on the date was lost on the way to the 204 groups o
 
 ## Self-service
 
-SELF
 
 Over half of the excess came from three cliffs, of which two are gone. The third is the count of patients on each side of a percentile, which sorts if the rows come from an outer join.
 The rest is five to eight counts of those left out, at about 5 gates each, and 27 for the test of whether a charge is zero. The policy was not changed.

@@ -115,7 +115,7 @@ impl Optimizer<'_, '_> {
     /// The one of two relations that costs less to make, and to add up by `keys`.
     fn unless_by_pairs(&mut self, all: Relation, by_pairs: Relation, keys: &[ColumnId]) -> Planned<Relation> {
         let [of_all, of_pairs] =
-            [&all, &by_pairs].map(|rows| self.tentatively(|o| o.charge_rows(rows, keys)));
+            [&all, &by_pairs].map(|rows| self.tentatively(|o| o.charge_rows(rows, keys, false)));
         let [of_all, of_pairs] =
             [of_all?, of_pairs?].map(|(of_rows, of_totals)| self.weigh_roughly(of_rows, of_totals));
         let least_gain = LEAST_GAIN_BY_PAIRS * self.form.range(Row::HEAD).max_rows as u64;
@@ -230,20 +230,22 @@ impl Optimizer<'_, '_> {
     /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.
     fn charge_layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
         let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
-        let (of_rows, of_totals) = self.charge_rows(&rows, columns)?;
+        // A set has no index, so it must beat the timeline's. The estimate is too rough to be held against a projection.
+        let has_set = !self.sets_with(layer.row, &layer.filter).is_empty();
+        let (of_rows, of_totals) = self.charge_rows(&rows, columns, has_set)?;
         let is_shunned = match layer.path {
             AccessPath::Set(_) => false,
-            _ if self.insists_on_sets() && !self.sets_with(layer.row, &layer.filter).is_empty() => true,
+            _ if has_set && self.insists_on_sets() => true,
             path => path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections,
         };
         Ok(self.weigh_roughly(of_rows, if is_shunned { SHUNNED } else { of_totals }))
     }
 
     /// Counts some rows among what is needed. Returns what they add to the cost, and what their totals by `keys` would.
-    fn charge_rows(&mut self, rows: &Relation, keys: &[ColumnId]) -> Planned<(Cost, u64)> {
+    fn charge_rows(&mut self, rows: &Relation, keys: &[ColumnId], by_index: bool) -> Planned<(Cost, u64)> {
         let table = self.memo.table(rows)?;
         let cost = self.memo.tally.charge(&self.memo.scratch.circuit, &needed_wires(&table));
-        Ok((cost, gates_to_total(&mut self.memo.scratch.circuit, &table, keys)))
+        Ok((cost, gates_to_total(&mut self.memo.scratch.circuit, &table, keys, by_index)))
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.
@@ -296,8 +298,8 @@ fn needed_wires(table: &Table) -> Vec<Wire> {
         .collect()
 }
 
-/// About what it takes to sum a table's other columns by its `keys`. Counting that would take too long.
-fn gates_to_total(c: &mut Circuit, table: &Table, keys: &[ColumnId]) -> u64 {
+/// About what it takes to sum a table's other columns by its `keys`, perhaps `by_index`. Counting that would take too long.
+fn gates_to_total(c: &mut Circuit, table: &Table, keys: &[ColumnId], by_index: bool) -> u64 {
     let planes =
         |value: &Value| value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).count();
     let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
@@ -307,7 +309,7 @@ fn gates_to_total(c: &mut Circuit, table: &Table, keys: &[ColumnId]) -> u64 {
         Some(groups) => {
             let wires =
                 Vec::from_iter(terms.iter().flat_map(|(_, value)| value.wires()).chain([table.valid]));
-            let in_index = Grouping::gates_to_total_in_index(c, &keys, &wires);
+            let in_index = by_index.then(|| Grouping::gates_to_total_in_index(c, &keys, &wires)).flatten();
             in_index.into_iter().fold(Grouping::gates_to_total(c, table.shape, groups, summed), usize::min)
         }
         // The sort is as long on any access path, since the rows are first brought together.

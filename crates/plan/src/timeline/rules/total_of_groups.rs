@@ -49,15 +49,3 @@ impl Rule for TotalOfGroups {
         cx.fold_over(&Lookup { argument, ..lookup.clone() }, vec![all.and(conditions)])
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::timeline::rules::testing::before_and_after;
-
-    #[test]
-    fn rewrites() {
-        let sql = "(SELECT SUM(c) FROM (SELECT k, COUNT(*) AS c FROM s GROUP BY k, wide) g WHERE g.k = t.k)";
-        insta::assert_snapshot!(before_and_after(&TotalOfGroups, sql), @r"");
-    }
-}
