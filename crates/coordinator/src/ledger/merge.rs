@@ -253,7 +253,7 @@ impl Commit {
         if changes_no_row {
             let (schema, manifest) =
                 (self.ledger.schema_of(&parent.manifest).await?, parent.manifest.clone());
-            let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
+            let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: manifest.into() };
             return Ok(Arc::new(Draft {
                 snapshot,
                 schema,
@@ -300,9 +300,10 @@ impl Commit {
             self.ledger.record_part(&order, earlier, made.clone()).await?;
         }
         let Part { manifest, mut written, own, .. } = made;
-        let mut snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest };
+        let mut snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: manifest.into() };
         if let (Some(of), false) = (revised, is_part) {
-            let manifest = std::mem::replace(&mut snapshot.manifest, parent.manifest.clone());
+            let manifest = std::mem::replace(&mut snapshot.manifest, parent.manifest.clone().into());
+            let manifest = Arc::unwrap_or_clone(manifest);
             snapshot.change.revision = Some(Revision { of, manifest });
             written.iter_mut().for_each(|place| *place += parent.manifest.datasets.len());
         }
@@ -317,9 +318,11 @@ impl Commit {
         job: Job,
         target: Arc<RecordedSchema>,
     ) -> Result<Part, Failure> {
-        let (datasets, old, schema) = (job.datasets(), job.old_datasets(), target.id);
-        self.prepare_job(order, &datasets).await?;
+        let (mut datasets, structures) = (job.datasets(), job.old_structures());
+        let (old, schema) = (job.old_datasets(), target.id);
         let merge = blocking(move || job.merge_into(&target)).await?;
+        datasets.extend(structures.into_iter().filter(|_| merge.reads_structures));
+        self.prepare_job(order, &datasets).await?;
         let timelines = timelines_after(&merge, &old, order.folder());
         let is_written = |&number: &usize| matches!(merge.origins[number], Origin::Output(_));
         let written: Vec<usize> = (0..timelines.len()).filter(is_written).collect();
@@ -477,6 +480,12 @@ impl Commit {
         };
         if format >= Change::NUMBERED_FORMAT && snapshot.change != Change::default() {
             snapshot.change.format = format;
+            snapshot.change.keeps_manifest = self
+                .ledger
+                .log
+                .history()
+                .snapshot(order.parent.number)
+                .is_some_and(|it| it.manifest == snapshot.manifest);
         }
         if !self.ledger.intake.not_passed(order.pending_changes.clone()).is_empty() {
             return Err(unavailable("a hospital has abandoned what that merge was for"));
@@ -573,7 +582,7 @@ mod tests {
             Definition { ddl: "CREATE TABLE t (a INT)".into(), hospitals: 1, capacities: Vec::new() };
         let schema = Arc::new(RecordedSchema::new(SchemaVersion::first(definition).unwrap()));
         for party in 0..3 {
-            let snapshot = Snapshot { manifest: Manifest::empty(&schema), ..Snapshot::default() };
+            let snapshot = Snapshot { manifest: Manifest::empty(&schema).into(), ..Snapshot::default() };
             let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
             let draft = Draft {
                 snapshot,
