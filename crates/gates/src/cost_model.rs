@@ -3,8 +3,8 @@
 use crate::{Cost, Moves};
 
 /// To take a row through one pass of a shuffle, and to prove that, is as much work as so many products. It was measured
-/// on narrow rows: 12 ns a row, and 0.43 ns for half of a gate. See `journal/shorter-sorts.md`.
-pub const PRODUCTS_PER_MOVED_ROW: u64 = 28;
+/// on narrow rows: 9.5 ns a row, and 0.43 ns for half of a gate. See `journal/a-bit-at-full-size.md`.
+pub const PRODUCTS_PER_MOVED_ROW: u64 = 22;
 
 /// A party of the default size has memory for tasks that move so many bits at once: 3 bytes for each, and 6 GB beside the
 /// outputs that wait.

@@ -1,7 +1,8 @@
 //! A settled attempt in the party's scratch space, where it outlives its worker and its coordinator.
 //!
-//! It is two files: the outputs, and then a record that holds their hashes. Neither waits for the disk. One that
-//! is missing or damaged is noticed by its reader, and made again. The hashes never leave the party.
+//! It is two files: the outputs, and then a record that holds their checksums. Neither waits for the disk. One that
+//! is missing or damaged is noticed by its reader, and made again. The checksums never leave the party.
+//! They are against accidents alone: whoever can alter the outputs can alter the record too.
 //!
 //! A share that is a key stream is not among the outputs. The record names it.
 
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
+use crc_fast::crc64_nvme;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use trefoil_bits::{Plane, Stream};
@@ -63,7 +65,7 @@ pub struct Record {
     pub placement: Placement,
     pub settlement: Settlement,
     /// Of each of the outputs' [`Stripes`].
-    hashes: Vec<[u8; 32]>,
+    checksums: Vec<u64>,
     /// The key and the number of each share that is a key stream. Output `i` has the shares `2 i` and `2 i + 1`.
     streams: BTreeMap<usize, ([u8; 16], u64)>,
 }
@@ -115,9 +117,9 @@ pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> R
     let parts = layout(outputs.iter().map(Shared::len), &streams).write(&shares);
     let (placement, job) = (run.attempt.placement.clone(), run.attempt.job.to_string());
     let (name, scratch) = (placement.name, run.worker.scratch.clone());
-    let hashes = parts.iter().map(|part| blake3::hash(part).into()).collect();
+    let checksums = parts.iter().map(|part| crc64_nvme(part)).collect();
     let record =
-        trefoil_store::encode(&Record { placement, settlement: settlement.clone(), hashes, streams });
+        trefoil_store::encode(&Record { placement, settlement: settlement.clone(), checksums, streams });
     let record = vec![Bytes::copy_from_slice(blake3::hash(&record).as_bytes()), record.into()];
     run.wait(run.spawn(async move {
         scratch.put(&job, &file(name, ""), parts).await.map_err(Fault::store)?;
@@ -142,7 +144,7 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
         run.spawn(async move { worker.checkpoints.get(job, name, choose).await }).await?;
 
     let check = |(stripe, bytes): (usize, Bytes)| {
-        record.hashes.get(stripe).is_some_and(|hash| blake3::hash(&bytes) == *hash).then_some((stripe, bytes))
+        (record.checksums.get(stripe) == Some(&crc64_nvme(&bytes))).then_some((stripe, bytes))
     };
     let stripes = wanted.into_iter().zip(parts).map(check).collect::<Option<_>>();
     let stripes = stripes.ok_or_else(|| Fault::InputLost(name, "the checkpoint is damaged".into()))?;

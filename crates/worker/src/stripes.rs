@@ -10,12 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use trefoil_bits::Plane;
+use trefoil_bits::{Assembly, Plane};
 
 use crate::cuts::Cut;
 use crate::inputs::Span;
 
-/// Large enough to be worth a read and a hash of its own.
+/// Large enough to be worth a read and a checksum of its own.
 const STRIPE_BYTES: usize = 64 << 10;
 /// A stripe has at least this much of each share, since smaller pieces are slow to copy.
 const LEAST_PIECE_BYTES: usize = 128;
@@ -35,7 +35,9 @@ pub struct Stripes {
 impl Stripes {
     /// For outputs of so many bits.
     pub fn new(lens: &[usize]) -> Self {
-        let piece_bytes = (STRIPE_BYTES / lens.len().max(1)).next_power_of_two().max(LEAST_PIECE_BYTES);
+        let piece_bytes = (STRIPE_BYTES / lens.iter().filter(|&&len| len > 0).count().max(1))
+            .next_power_of_two()
+            .max(LEAST_PIECE_BYTES);
         let share_bytes = Vec::from_iter(lens.iter().map(|len| len.div_ceil(8)));
         // For each stripe, how many outputs end in it, and the bytes that they have there.
         let mut ending = vec![(0, 0); share_bytes.iter().max().unwrap_or(&0).div_ceil(piece_bytes)];
@@ -83,7 +85,7 @@ impl Stripes {
             .iter()
             .enumerate()
             .for_each(|(number, span)| readers[span.plane].push((number, self.stripes_of(span))));
-        let room = |span: &Span| Vec::with_capacity(self.stripes_of(span).len() * self.piece_bytes);
+        let room = |span: &Span| Assembly::new(self.stripes_of(span).len() * self.piece_bytes);
         let mut shares = Vec::from_iter(spans.iter().map(room));
         // Each with what is left of it after the outputs so far.
         let mut stripes = Vec::from_iter(stripes.iter().map(|(&stripe, bytes)| (stripe, &bytes[..])));
@@ -94,13 +96,14 @@ impl Stripes {
                     let size = self.piece(output, *stripe).len();
                     let piece = rest.split_off(..size).expect("the stripe is whole");
                     for (number, _) in readers[output].iter().filter(|(_, wanted)| wanted.contains(stripe)) {
-                        shares[*number].extend_from_slice(piece);
+                        shares[*number].push(piece);
                     }
                 }
             }
         }
-        let cut = |(span, bytes): (&Span, Vec<u8>)| {
-            let whole = Plane::from_bytes(8 * bytes.len(), &bytes).expect("any bytes are a plane");
+        let cut = |(span, bytes): (&Span, Assembly)| {
+            let bytes = bytes.finish();
+            let whole = Plane::adopt(8 * bytes.len(), bytes).expect("any bytes are a plane");
             let start = span.start % (8 * self.piece_bytes);
             Cut::new(whole, start..start + span.len)
         };

@@ -156,10 +156,13 @@ impl Plane {
         Plane::from_bytes(len, &bytes)
     }
 
-    /// A new plane, with the `stream` that it is the start of. A short one is not worth a name.
+    /// A new plane, with the `stream` that it is the start of.
     pub(crate) fn named(self, stream: Stream) -> Plane {
-        let Memory::Apart(lines) = self.memory else { return self };
-        Plane { memory: Memory::Drawn(Arc::new((Arc::unwrap_or_clone(lines), stream))), ..self }
+        let lines = match self.memory {
+            Memory::Apart(lines) => Arc::unwrap_or_clone(lines),
+            short => short.to_vec(),
+        };
+        Plane { memory: Memory::Drawn(Arc::new((lines, stream))), ..self }
     }
 
     /// Lets `fill(first, lines)` write each page in turn: zeroed lines, of which the first is line
