@@ -9,8 +9,8 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use crate::Line;
 
@@ -21,6 +21,8 @@ const UNIT_BYTES: usize = LONG_BYTES + 5 * size_of::<Line>();
 /// One word says which of so many units are taken.
 const WORD_UNITS: usize = 64;
 const WORD_BYTES: usize = WORD_UNITS * UNIT_BYTES;
+/// A search passes over so many words at once, if they are known to have no room.
+const GROUP_WORDS: usize = 64;
 /// Memory goes back in whole huge pages. One that was split would be faulted in again 4 KiB at a time.
 const PAGE_BYTES: usize = 2 << 20;
 /// So many go back before it is asked whether that is enough.
@@ -36,6 +38,8 @@ struct Units {
     /// The address of the first.
     start: usize,
     taken: Box<[AtomicU64]>,
+    /// For each group, the most units that may yet be found there. It only steers the search.
+    most_free: Box<[AtomicUsize]>,
     was_used: AtomicBool,
 }
 
@@ -63,7 +67,8 @@ impl<A> Region<A> {
             libc::prctl(libc::PR_SET_THP_DISABLE, 0usize, 0usize, 0usize, 0usize);
             libc::madvise(start, len, libc::MADV_HUGEPAGE);
         }
-        let units = Units { start: start.expose_provenance(), taken, was_used: false.into() };
+        let most_free = taken.chunks(GROUP_WORDS).map(|_| usize::MAX.into()).collect();
+        let units = Units { start: start.expose_provenance(), taken, most_free, was_used: false.into() };
         self.units.set(units).map_err(|_| io::ErrorKind::AlreadyExists.into())
     }
 
@@ -106,28 +111,31 @@ impl Units {
         if !self.was_used.load(Relaxed) {
             self.was_used.store(true, Relaxed);
         }
-        let first =
-            if count < WORD_UNITS { self.take_within_word(count) } else { self.take_across_words(count) }?;
-        Some(self.start + first * UNIT_BYTES)
+        let in_group = |(group, most_free): (usize, &AtomicUsize)| {
+            let mut words = group * GROUP_WORDS..self.taken.len().min((group + 1) * GROUP_WORDS);
+            words.clone().find_map(|word| self.take_at(word, count)).or_else(|| {
+                // What is freed from now on raises it again, and what was freed before is found here.
+                most_free.fetch_min(count - 1, SeqCst);
+                words.find_map(|word| self.take_at(word, count)).inspect(|_| most_free.store(usize::MAX, SeqCst))
+            })
+        };
+        let mut groups = self.most_free.iter().enumerate().filter(|(_, most_free)| most_free.load(Relaxed) >= count);
+        groups.find_map(in_group).map(|first| self.start + first * UNIT_BYTES)
     }
 
-    fn take_within_word(&self, count: usize) -> Option<usize> {
-        let with_run = |taken: u64| first_run(!taken, count).map(|first| taken | bits(first..first + count));
-        self.taken.iter().enumerate().find_map(|(number, word)| {
-            let before = word.fetch_update(Acquire, Relaxed, with_run).ok()?;
-            Some(number * WORD_UNITS + first_run(!before, count)?)
-        })
-    }
-
-    fn take_across_words(&self, count: usize) -> Option<usize> {
-        let wanted = count.div_ceil(WORD_UNITS);
-        let are_free = |words: &[AtomicU64]| words.iter().all(|word| word.load(Relaxed) == 0);
-        self.taken.windows(wanted).enumerate().filter(|(_, words)| are_free(words)).find_map(|(number, _)| {
-            let (words, first) = (self.take_words(number, wanted), number * WORD_UNITS);
-            let is_enough = words.len() == wanted;
-            self.free(first + if is_enough { count } else { 0 }..words.end * WORD_UNITS);
-            is_enough.then_some(first)
-        })
+    /// The first of so many units that begin in the word with this number, if they are free.
+    fn take_at(&self, number: usize, count: usize) -> Option<usize> {
+        let (first, wanted) = (number * WORD_UNITS, count.div_ceil(WORD_UNITS));
+        if count < WORD_UNITS {
+            let with_run = |taken: u64| first_run(!taken, count).map(|first| taken | bits(first..first + count));
+            let before = self.taken[number].fetch_update(SeqCst, SeqCst, with_run).ok()?;
+            return Some(first + first_run(!before, count)?);
+        }
+        self.taken[number..].get(..wanted)?.iter().all(|word| word.load(SeqCst) == 0).then_some(())?;
+        let words = self.take_words(number, wanted);
+        let is_enough = words.len() == wanted;
+        self.free(first + if is_enough { count } else { 0 }..words.end * WORD_UNITS);
+        is_enough.then_some(first)
     }
 
     /// Takes whole words from number `first` on, while they are free.
@@ -153,7 +161,11 @@ impl Units {
         while !units.is_empty() {
             let (word, first) = (units.start / WORD_UNITS, units.start % WORD_UNITS);
             let count = units.len().min(WORD_UNITS - first);
-            self.taken[word].fetch_and(!bits(first..first + count), Release);
+            self.taken[word].fetch_and(!bits(first..first + count), SeqCst);
+            let most_free = &self.most_free[word / GROUP_WORDS];
+            if most_free.load(SeqCst) < usize::MAX {
+                most_free.store(usize::MAX, SeqCst);
+            }
             units.start += count;
         }
     }
@@ -254,6 +266,16 @@ mod tests {
         region.units.get().unwrap().free(20..24);
         assert_eq!(take(), Some(20));
         assert!(region.was_used() && !region.was_used());
+    }
+
+    #[test]
+    fn a_group_that_was_full_is_searched_again_once_it_has_a_gap() {
+        let region = region(3 * GROUP_WORDS);
+        let (units, all) = (region.units.get().unwrap(), 3 * GROUP_WORDS * WORD_UNITS);
+        let take = |count| units.take(count).map(|address| (address - units.start) / UNIT_BYTES);
+        assert!((0..all).step_by(4).all(|first| take(4) == Some(first)) && take(1).is_none());
+        [all - 8..all, 4..8, 5056..5184].into_iter().for_each(|gap| units.free(gap));
+        assert_eq!([100, 30, 8, 4, 21].map(take), [Some(5056), None, Some(5156), Some(4), None]);
     }
 
     #[test]
