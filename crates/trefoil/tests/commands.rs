@@ -37,6 +37,18 @@ fn a_query_joins_hospitals_and_costs_what_explain_says() {
 }
 
 #[test]
+fn each_node_of_a_local_network_has_a_session_of_its_own() {
+    let network = Network::stopped();
+    Ended::of(network.dev("up").args(["--workers", "1"]).env_remove("TREFOIL_OWN_SESSION")).succeeds();
+    let nodes = json(&Ended::of(network.dev("ps").arg("--json")).succeeds());
+    let leads_its_session = |node: &&Value| {
+        let pid = rustix::process::Pid::from_raw(node["pid"].as_i64().unwrap() as i32);
+        rustix::process::getsid(pid).ok() == pid
+    };
+    assert_eq!(nodes.as_array().unwrap().iter().filter(leads_its_session).count(), 6);
+}
+
+#[test]
 fn a_reader_that_has_left_is_no_error() {
     let (network, (reader, writer)) = (Network::loaded(&[]), std::io::pipe().unwrap());
     drop(reader);

@@ -11,6 +11,20 @@ use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 
+/// With 1, a node leaves the session that started it. With 0, nodes are started in the caller's.
+///
+/// Linux shares busy processors among sessions first, as it does among services. Within one session, a worker's many
+/// threads would leave a planner, a client or the user's editor a quarter of a core.
+const OWN_SESSION: &str = "TREFOIL_OWN_SESSION";
+
+/// Gives this node a session of its own, if [`Process::start`] has asked for that.
+pub fn leave_session() {
+    if std::env::var_os(OWN_SESSION).is_some_and(|value| value == "1") {
+        // After a switch of releases it has one already.
+        _ = rustix::process::setsid();
+    }
+}
+
 /// The files that track one process.
 #[derive(Clone, Debug)]
 pub struct Process {
@@ -45,9 +59,15 @@ impl Process {
             Err(TryLockError::Error(error)) => return Err(error),
         }
         let log = OpenOptions::new().create(true).append(true).open(&self.log_file)?;
-        // The child inherits the lock as its standard input. Its own group keeps Ctrl-C from it.
-        let mut child =
-            command.stdin(lock.try_clone()?).stdout(log.try_clone()?).stderr(log).process_group(0).spawn()?;
+        // A session or a group of its own keeps Ctrl-C from it.
+        let is_node = command.get_args().next().is_some_and(|verb| verb == "node");
+        if is_node && std::env::var_os(OWN_SESSION).is_none_or(|value| value == "1") {
+            command.env(OWN_SESSION, "1");
+        } else {
+            command.process_group(0);
+        }
+        // The child inherits the lock as its standard input.
+        let mut child = command.stdin(lock.try_clone()?).stdout(log.try_clone()?).stderr(log).spawn()?;
         writeln!(lock, "{}", child.id())?;
         std::thread::spawn(move || child.wait());
         Ok(true)

@@ -62,6 +62,7 @@ enum LogFormat {
 }
 
 pub async fn run(arguments: Arguments) -> Result<(), Failure> {
+    crate::dev::process::leave_session();
     take_program_s_name();
     let mut stop = signal(SignalKind::terminate()).or_unavailable("listening for SIGTERM")?;
     start_log(arguments.log_format);
