@@ -301,3 +301,91 @@ fn a_stored_order_takes_the_place_of_a_sort() {
     }));
     assert_eq!(dearer, []);
 }
+
+#[test]
+fn the_ways_without_weights_are_met_and_right() {
+    let mut oracle = Oracle::open().unwrap();
+    oracle.load(&Data { padding: 3, ..Data::hostile(&oracle.schema, 2, 1) }).unwrap();
+    let ways = [
+        " of pairs of ",
+        " of pairs of ",
+        "sort the projection",
+        "sort the projection",
+        " whose ",
+        "by key, day",
+    ];
+    for ((_, sql), way) in JOINS_WITH_WEIGHTS.into_iter().zip(ways) {
+        let options = &mut oracle.plain.options;
+        (options.avoids_weights, options.prints_plans, options.sets) = (true, true, Sets::Never);
+        options.prefers_sorts = way != " whose ";
+        let verdict = oracle.judge(sql).unwrap();
+        assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}:\n{sql}");
+        let plans =
+            compile(&oracle.schema, oracle.plain.sizes(), sql, &oracle.plain.options).unwrap().physical_plans;
+        assert!(plans.iter().any(|plan| plan.contains(way)), "{sql}:\n{plans:?}");
+    }
+}
+
+/// A way without weights finds the patients of a cell at other rows.
+#[test]
+fn the_policy_masks_the_same_cells_without_weights() {
+    let (schema, mut shown) = (schema(), [0; 2]);
+    for seed in 0..3 {
+        let plain = Plain::new(&schema, &Data::hostile(&schema, seed, 1)).unwrap();
+        let disclosure = if seed % 3 == 2 {
+            Disclosure::self_service(2)
+        } else {
+            Disclosure::approved(2 + seed as u32 % 3)
+        };
+        let disclosure = Some(Disclosure { suppresses: true, ..disclosure });
+        let options =
+            Options { disclosure, prefers_sorts: seed % 2 == 0, sets: Sets::Never, ..Options::default() };
+        for sql in JOINS_WITH_WEIGHTS.map(|(_, sql)| sql) {
+            let [without, with] =
+                [Options { avoids_weights: true, ..options.clone() }, options.clone()].map(|options| {
+                    plain.run_with(sql, &options).map(|run| run.rows).map_err(|error| error.to_string())
+                });
+            assert_eq!(without, with, "on data {seed}:\n{sql}");
+            shown[usize::from(without.is_ok_and(|rows| rows.iter().flatten().any(Option::is_some)))] += 1;
+        }
+    }
+    assert!(!shown.contains(&0), "{shown:?}");
+}
+
+/// Each with the gates a row that it may take under a study.
+const JOINS_WITH_WEIGHTS: [(u64, &str); 6] = [
+    (
+        500,
+        "SELECT sex, enc_type, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) GROUP BY 1, 2 ORDER BY 1, 2",
+    ),
+    (
+        300,
+        "SELECT enc_type, COUNT(*) FROM encounters JOIN medications USING (hospital_id, encounter_id, patient_id) GROUP BY 1 ORDER BY 1",
+    ),
+    (
+        950,
+        "SELECT hospital_id, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) WHERE admit_date > death_date GROUP BY 1 ORDER BY 1",
+    ),
+    (
+        1200,
+        "SELECT sex, enc_type, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) WHERE EXTRACT(YEAR FROM admit_date) - birth_year >= 11 GROUP BY 1, 2 ORDER BY 1, 2",
+    ),
+    (
+        1450,
+        "SELECT dx_group, COUNT(*) FROM encounters JOIN patients USING (patient_id, hospital_id) WHERE EXTRACT(YEAR FROM admit_date) - birth_year BETWEEN 2 AND 60 GROUP BY 1 ORDER BY 1",
+    ),
+    (
+        350,
+        "SELECT COUNT(*), SUM(n - 1) FROM (SELECT COUNT(*) AS n FROM encounters GROUP BY patient_id, hospital_id, admit_date, dx_group HAVING COUNT(*) > 1) t",
+    ),
+];
+
+#[test]
+fn joins_on_the_patient_and_the_hospital_keep_to_their_gates() {
+    let (schema, options) =
+        (schema(), Options { disclosure: Some(Disclosure::approved(11)), ..Options::default() });
+    let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
+    let gates = |sql| compile(&schema, &sizes, sql, &options).unwrap().graph.cost().gates / 75_000_000;
+    let counted = JOINS_WITH_WEIGHTS.map(|(most, sql)| (gates(sql), most));
+    assert!(counted.iter().all(|(gates, most)| gates <= most), "{counted:?}");
+}

@@ -5,9 +5,11 @@
 
 mod across_keys;
 mod domains;
+mod few_values;
 mod folds;
 mod layers;
 mod memo;
+mod pair_totals;
 mod periods;
 mod projections;
 mod ranges;
@@ -213,6 +215,9 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     /// The best node for a column at the rows `row`.
     fn column(&mut self, column: ColumnId, row: Row) -> Planned<NodeId> {
+        if let Some(node) = folds::by_its_count(self, column, row) {
+            return Ok(node);
+        }
         if let Some(best) = self.memo.best.get(&(column, row, self.path)) {
             return best.clone();
         }

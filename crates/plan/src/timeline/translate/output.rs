@@ -127,7 +127,7 @@ impl Translator<'_, '_> {
         branches.len() > 1 && values.all(|value| is_null(&value) || self.form.is_ordered(&value))
     }
 
-    /// The groups, where all aggregates have parts. Each layer is then added up by itself.
+    /// The groups, where all aggregates have parts.
     fn totals_of_parts(&mut self, branches: &[Branch], parts: &Parts, totals: &Totals) -> Planned<Relation> {
         let keys = &totals.keys;
         let mut contributions = self.contributions(branches, keys, parts)?;
@@ -139,6 +139,24 @@ impl Translator<'_, '_> {
         {
             contributions.retain(|contribution| !contribution.is_plain);
         }
+        let mut tables = self.take_pair_totals(&mut contributions, totals, parts)?;
+        if tables.is_empty() {
+            return self.totals_of_layers(contributions, parts, totals);
+        }
+        if !contributions.is_empty() {
+            tables.push(self.totals_of_layers(contributions, parts, totals)?);
+        }
+        Ok(put_together(Relation::Append(tables), totals, &[]))
+    }
+
+    /// The same of some contributions. Each layer is added up by itself.
+    fn totals_of_layers(
+        &mut self,
+        contributions: Vec<Contribution>,
+        parts: &Parts,
+        totals: &Totals,
+    ) -> Planned<Relation> {
+        let keys = &totals.keys;
         let layers = self.layers_to_total(contributions, keys, parts)?;
         // A key may be in several layers, so their counts of keys cannot be put together.
         if layers.len() != 1 && !totals.key_counts.is_empty() {
@@ -178,7 +196,7 @@ impl Translator<'_, '_> {
     ) -> Planned<Vec<Layer>> {
         let (mut outer, mut inner, mut told) = (contributions.clone(), Vec::new(), Vec::new());
         for contribution in &mut outer {
-            let taken = totals::take_inner(&self.form, contribution, parts);
+            let taken = totals::take_inner(&mut self.form, contribution, parts);
             match contribution.select.rows.is_empty() && !taken.is_empty() {
                 true => told.extend(totals::told_by_key(&mut self.form, contribution, &taken, parts)),
                 false => told.extend_from_slice(&taken),
@@ -215,8 +233,7 @@ impl Translator<'_, '_> {
             };
             match layers::merge(&mut self.form, layers.clone(), parts).filter(stays) {
                 Some(layer) if layers.len() == 1 => vec![layer],
-                // Within one layer a term knows less of its rows, and may then have to sort.
-                Some(layer) if !self.optimizer().sorts_only_if_merged(&layer, &layers, keys, parts) => {
+                Some(layer) if self.optimizer().is_better_merged(&layer, &layers, keys, parts) => {
                     vec![layer]
                 }
                 _ => self.merged_by_row(layers, parts),
