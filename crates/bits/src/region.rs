@@ -116,10 +116,13 @@ impl Units {
             words.clone().find_map(|word| self.take_at(word, count)).or_else(|| {
                 // What is freed from now on raises it again, and what was freed before is found here.
                 most_free.fetch_min(count - 1, SeqCst);
-                words.find_map(|word| self.take_at(word, count)).inspect(|_| most_free.store(usize::MAX, SeqCst))
+                words
+                    .find_map(|word| self.take_at(word, count))
+                    .inspect(|_| most_free.store(usize::MAX, SeqCst))
             })
         };
-        let mut groups = self.most_free.iter().enumerate().filter(|(_, most_free)| most_free.load(Relaxed) >= count);
+        let mut groups =
+            self.most_free.iter().enumerate().filter(|(_, most_free)| most_free.load(Relaxed) >= count);
         groups.find_map(in_group).map(|first| self.start + first * UNIT_BYTES)
     }
 
@@ -127,7 +130,8 @@ impl Units {
     fn take_at(&self, number: usize, count: usize) -> Option<usize> {
         let (first, wanted) = (number * WORD_UNITS, count.div_ceil(WORD_UNITS));
         if count < WORD_UNITS {
-            let with_run = |taken: u64| first_run(!taken, count).map(|first| taken | bits(first..first + count));
+            let with_run =
+                |taken: u64| first_run(!taken, count).map(|first| taken | bits(first..first + count));
             let before = self.taken[number].fetch_update(SeqCst, SeqCst, with_run).ok()?;
             return Some(first + first_run(!before, count)?);
         }

@@ -20,9 +20,10 @@ use trefoil_wire::{PARTIES, Party, mesh};
 /// Jobs of this rank and beyond are equals.
 const LAST_RANK: usize = 31;
 /// So many threads may compute, or be ready to, for each core. A task goes on only if it has its turn at all three parties,
-/// and turns change hands with some delay, so with fewer the cores are often idle while threads wait. A job that stands
-/// back has one: idle cores are then the price of not slowing a short job.
-const TURNS_PER_CORE: usize = 5;
+/// and turns change hands with some delay, so with one the cores are often idle while threads wait. With more than two, an
+/// urgent thread shares its core with many others. A job that stands back has one: idle cores are then the price of not
+/// slowing a short job.
+const TURNS_PER_CORE: usize = 2;
 /// A thread goes on after this long whatever else runs, so that its peers never take it for lost.
 const MAX_WAIT: Duration = Duration::from_secs(3);
 /// A waiting job looks again after a quarter of the time that it has waited, within these bounds.
