@@ -3,12 +3,14 @@
 //! A secret bit marks each segment's first row. Rows that do not count may lie anywhere.
 
 mod by_kind;
+mod by_range;
 mod decoded;
 mod fold;
 mod frames;
 mod heads;
 mod kinds;
 mod lanes;
+mod pair_totals;
 mod pairs;
 mod regroup;
 mod stored_order;
@@ -24,10 +26,12 @@ use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 pub use by_kind::Kinds;
+pub use by_range::KindRanges;
 pub(crate) use decoded::Decoded;
 pub use fold::Op;
 pub use heads::Heads;
 pub(crate) use lanes::Lanes;
+pub use pair_totals::{Factor, PairedRows, Pairs};
 pub use pairs::Listed;
 pub use regroup::{Boundaries, Gathered, Regrouped};
 pub use values::{Reach, aggregate, one_row, total_to};
@@ -35,6 +39,10 @@ pub use windows::Partitions;
 
 /// Up to this width, the greatest number is found by an OR for each value, in a third of the rounds.
 const MAX_UNARY_BITS: usize = 3;
+
+/// For each bit of a sum over a whole segment.
+const GATES_SAVED_BY_SPREADING: usize = 2;
+const ROUNDS_TO_SPREAD: u64 = 50;
 
 /// A table's rows, cut into runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,6 +153,11 @@ impl Segments {
     /// The fold of the whole segment, in each of its rows.
     pub fn whole(self, c: &mut Circuit, op: Op, bits: &[Wire]) -> Vec<Wire> {
         let so_far = self.through(c, Direction::Forward, op, bits);
+        // To spread the last row's fold takes fewer gates than a second fold does, but has to wait for the first.
+        let saved = (GATES_SAVED_BY_SPREADING * bits.len() * self.shape.rows()) as u64;
+        if op == Op::Sum && saved > c.costs.weigh(0, ROUNDS_TO_SPREAD) {
+            return self.spread(c, Direction::Backward, &so_far);
+        }
         let to_come = self.so_far(c, Direction::Backward, op, bits).before;
         op.combine(c, &so_far, &to_come)
     }

@@ -25,7 +25,7 @@ const GATES_TO_SORT: u64 = 25_000;
 const GATES_TO_COMPACT: usize = 12;
 /// Pairs must save so many gates a row, since a plain count of keys has a way of its own.
 const LEAST_GAIN_BY_PAIRS: u64 = 2;
-/// The cost of a layer that tests would rather have in a projection.
+/// The cost of a layer that tests would rather have in a projection or a set.
 const SHUNNED: u64 = 1 << 50;
 
 /// The moment before one of many alike cases was planned.
@@ -141,6 +141,12 @@ impl Optimizer<'_, '_> {
         layer.keys.iter().flat_map(Scalar::columns).any(|id| *self.form.definition(id) == Definition::Key)
     }
 
+    /// Whether all the rows `row` are of a table that has a projection.
+    pub fn has_projection(&self, row: Row) -> bool {
+        !self.form.is_of_any_key(row)
+            && self.memo.emitted.projections.keys().any(|&table| self.form.is_of(row, table))
+    }
+
     /// The projections and sets that hold all the rows of a layer. At the first row of a key, those whose table the key must
     /// have.
     pub fn projections_for(&self, layer: &Layer) -> Vec<AccessPath> {
@@ -194,8 +200,9 @@ impl Optimizer<'_, '_> {
         self.weigh(Cost { moves: Moves::default(), ..of_rows }) + of_totals
     }
 
-    /// Whether the `merged` layer has a sort that none of the `layers` has.
-    pub fn sorts_only_if_merged(
+    /// Whether to take the `merged` layer for the `layers`. Within one layer a term knows less of its rows, and may then have to
+    /// sort. And what is cheap in a projection can be dear on the timeline.
+    pub fn is_better_merged(
         &mut self,
         merged: &Layer,
         layers: &[Layer],
@@ -205,14 +212,27 @@ impl Optimizer<'_, '_> {
         let mut sorts = |layer: &Layer| {
             self.tentatively(|o| o.layer(layer, columns, parts).map(|rows| o.memo.has_a_sort(&rows)))
         };
-        matches!(sorts(merged), Ok(true)) && layers.iter().all(|layer| matches!(sorts(layer), Ok(false)))
+        if matches!(sorts(merged), Ok(true)) && layers.iter().all(|layer| matches!(sorts(layer), Ok(false))) {
+            return false;
+        }
+        let mut cost = |layers: &[Layer]| {
+            self.tentatively(|o| {
+                layers.iter().map(|it| o.charge_layer(it, columns, parts)).sum::<Planned<u64>>()
+            })
+        };
+        layers.iter().all(|layer| layer.path == merged.path)
+            || !matches!([cost(layers), cost(std::slice::from_ref(merged))], [Ok(apart), Ok(one)] if apart < one)
     }
 
     /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.
     fn charge_layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
         let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
         let (of_rows, of_totals) = self.charge_rows(&rows, columns)?;
-        let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
+        let is_shunned = match layer.path {
+            AccessPath::Set(_) => false,
+            _ if self.insists_on_sets() && !self.sets_with(layer.row, &layer.filter).is_empty() => true,
+            path => path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections,
+        };
         Ok(self.weigh_roughly(of_rows, if is_shunned { SHUNNED } else { of_totals }))
     }
 
