@@ -65,6 +65,13 @@ fn the_guide_founds_a_network_with_its_steward_in_fifteen_commands() {
     ))
     .succeeds();
     assert_eq!(site.shell(most).succeeds(), "n\n50\n");
+
+    // What the operator has set stays. The new address is another spelling of the old one.
+    let edits =
+        r"s/^memory_mib = .*/memory_mib = 777/; s/^listen = .127.0.0.1/listen = \x22[::ffff:127.0.0.1]/";
+    let again = format!("sed -i '{edits}' party-2/*.toml; {start} --keys keys-2.toml --network network.toml");
+    let settings = site.shell(&format!("{again}; grep -h '^listen\\|^memory_mib' party-2/*.toml")).succeeds();
+    assert!(settings.contains("= 777") && settings.contains("::ffff:"), "{settings}");
 }
 
 #[test]

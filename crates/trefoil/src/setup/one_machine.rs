@@ -150,7 +150,7 @@ impl Folder {
         }
     }
 
-    /// Writes both nodes' settings. Those that exist keep what the operator has set in them.
+    /// Writes both nodes' settings. Those that exist keep their folders, ports and limits, unless the party has moved.
     fn configure(
         &self,
         info: &PartyInfo,
@@ -208,9 +208,12 @@ impl Folder {
                 "{host} is not among the party's --workers; give its address with --host"
             )));
         }
-        let (name, catalog) = match old_coordinator.map(|it| it.duty) {
-            Some(Duty::Coordinator(old)) => (old.name, old.catalog),
-            _ => ("a".to_owned(), within("catalog")),
+        let (name, catalog, listen) = match old_coordinator {
+            Some(Config { duty: Duty::Coordinator(old), network, .. }) => {
+                let has_moved = !network.parties.iter().any(|it| it.coordinators.first() == Some(public));
+                (old.name, old.catalog, if has_moved { listen } else { old.listen })
+            }
+            _ => ("a".to_owned(), within("catalog"), listen),
         };
         let (node, queries_per_day, vocabularies, registrar) = (node(COORDINATOR), None, None, None);
         party::coordinator(party::Coordinator {
