@@ -61,7 +61,7 @@ fn of_key(form: &Form, outer: &Contribution, term: &Scalar) -> Option<(Select, S
 fn of_group(form: &mut Form, outer: &Contribution, term: &Scalar) -> Option<(Select, Vec<Scalar>, Scalar)> {
     let mut found = outer.select.filter.iter().filter(|term| form.first_of_groups(term).is_some());
     let (select, keys, term, counts) = found.find_map(|is_first| in_all_rows(form, outer, is_first, term))?;
-    let in_any_row = |(count, window): (Scalar, Window)| {
+    let in_any_row = |(count, window): GroupCount| {
         let WindowFunction::Aggregate(call, _) = window.function else { unreachable!("it is a count") };
         let whole = Window { function: WindowFunction::Aggregate(call, Frame::WHOLE), ..window };
         (count.as_column(), form.define(Definition::Window(whole), count.ty()))
@@ -73,6 +73,9 @@ fn of_group(form: &mut Form, outer: &Contribution, term: &Scalar) -> Option<(Sel
     Some((Select { filter, ..select }, keys, term))
 }
 
+/// A group's count, and the window that defines it.
+type GroupCount = (Scalar, Window);
+
 /// The rows of all the groups of which one `is_first`, their keys and their term. Those still read the groups' counts,
 /// which are given too.
 fn in_all_rows(
@@ -80,7 +83,7 @@ fn in_all_rows(
     outer: &Contribution,
     is_first: &Scalar,
     term: &Scalar,
-) -> Option<(Select, Vec<Scalar>, Scalar, Vec<(Scalar, Window)>)> {
+) -> Option<(Select, Vec<Scalar>, Scalar, Vec<GroupCount>)> {
     let (groups, mut rows) = (form.first_of_groups(is_first)?, outer.select.clone());
     rows.filter.retain(|term| term != is_first);
     (rows.rows.contains(&groups.row) && groups.filter.iter().all(|term| rows.filter.contains(term)))
