@@ -298,7 +298,9 @@ fn a_merge_writes_few_stages_to_a_folder_unless_they_outgrow_the_memory() {
         let (summary, mut world) = (exchanges(32, 16, cost(400, 20, each_mib)), World::new([2; PARTIES]));
         let job = world.submit(&summary, Class::Background);
         world.finish(job);
-        assert!(world.peak_bytes <= CAPACITY.memory_bytes && world.peak_stored_bytes <= 3 * 16 * each_mib * MIB);
+        assert!(
+            world.peak_bytes <= CAPACITY.memory_bytes && world.peak_stored_bytes <= 3 * 16 * each_mib * MIB
+        );
         world.jobs[&job].placements.iter().filter(|placed| placed.checkpoint).count()
     };
     assert_eq!(written(4), 8 * 16);

@@ -23,6 +23,8 @@ const GATES_TO_SORT: u64 = 25_000;
 const GATES_TO_COMPACT: usize = 12;
 /// Pairs must save so many gates a row, since a plain count of keys has a way of its own.
 const LEAST_GAIN_BY_PAIRS: u64 = 2;
+/// A set must save so many, since a later layer may need the same work on the timeline.
+const LEAST_GAIN_IN_A_SET: u64 = 40;
 /// The cost of a layer that tests would rather have in a projection or a set.
 const SHUNNED: u64 = 1 << 50;
 
@@ -238,7 +240,9 @@ impl Optimizer<'_, '_> {
             _ if has_set && self.insists_on_sets() => true,
             path => path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections,
         };
-        Ok(self.weigh_roughly(of_rows, if is_shunned { SHUNNED } else { of_totals }))
+        let is_in_set = matches!(layer.path, AccessPath::Set(_));
+        let margin = u64::from(is_in_set) * LEAST_GAIN_IN_A_SET * self.form.range(Row::HEAD).max_rows as u64;
+        Ok(self.weigh_roughly(of_rows, if is_shunned { SHUNNED } else { of_totals + margin }))
     }
 
     /// Counts some rows among what is needed. Returns what they add to the cost, and what their totals by `keys` would.
