@@ -133,7 +133,7 @@ mod tests {
 
     #[test]
     fn a_span_is_read_from_its_own_stripes_alone() {
-        let lens: Vec<usize> = [0, 1, 1024, 5003, 9000, 40_000].into_iter().cycle().take(600).collect();
+        let lens: Vec<usize> = [0, 1, 1024, 5003, 9000, 40_000].into_iter().cycle().take(720).collect();
         let output =
             |(number, &len): (usize, &usize)| Plane::from_fn(len, |bit| (bit * bit / 3 + number) % 7 < 3);
         let outputs: Vec<Plane> = lens.iter().enumerate().map(output).collect();
