@@ -1,4 +1,4 @@
-//! The disclosure policy: what an answer may say. docs/policy.md has the rules.
+//! The disclosure policy: what an answer may say. docs/policy.md has the rules, and crates/policy/README.md their rarer cases.
 //!
 //! Nothing here sees data. [`Disclosure::guard`] takes a query in normal form, and does two things:
 //!
