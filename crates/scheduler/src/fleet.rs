@@ -19,7 +19,8 @@ const WORKING_BYTES_PER_CORE: u64 = 224 << 20;
 /// The bounds of [`long_share`].
 const MIN_LONG_SHARE: f64 = 0.6;
 const MAX_LONG_SHARE: f64 = 0.9;
-/// The lane's shares of the memory, for the outputs that wait and for the tasks that run.
+/// The lane's shares of the memory, for the outputs that wait and for the tasks that run. Its tasks have more if
+/// that would leave the cores idle.
 const LANE_OUTPUTS_SHARE: f64 = 0.4;
 const LANE_WORKING_SHARE: f64 = 0.15;
 /// The share of a worker's memory and threads up to which attempts are placed before their inputs exist.
@@ -43,10 +44,14 @@ const MAX_HOMES: usize = 1 << 20;
 /// A worker's cache has at most so many of one table's odd chunks. More would share the work out more evenly.
 const MAX_ODD_CHUNKS: usize = 3;
 
+/// The share of the memory with which tasks keep the cores busy.
+fn working_share(cores: u64, memory_bytes: u64) -> f64 {
+    WORKING_BYTES_PER_CORE.saturating_mul(cores) as f64 / memory_bytes.max(1) as f64
+}
+
 /// The share of the memory that long jobs may take, outputs included. The rest lets short ones fill the cores at once.
 fn long_share(cores: u64, memory_bytes: u64) -> f64 {
-    let for_short_jobs = WORKING_BYTES_PER_CORE.saturating_mul(cores) as f64 / memory_bytes.max(1) as f64;
-    (1.0 - for_short_jobs).clamp(MIN_LONG_SHARE, MAX_LONG_SHARE)
+    (1.0 - working_share(cores, memory_bytes)).clamp(MIN_LONG_SHARE, MAX_LONG_SHARE)
 }
 
 /// The part of that memory which their outputs may take. The rest keeps their own tasks going, if at half speed.
@@ -203,7 +208,9 @@ impl Worker {
                 };
                 let own_share = match (is_early, claim.is_in_lane && !claim.may_borrow) {
                     (true, _) => LONG_EARLY_SHARE,
-                    (false, true) => LANE_WORKING_SHARE,
+                    (false, true) => {
+                        LANE_WORKING_SHARE.max(working_share(capacity.cores.into(), capacity.memory_bytes))
+                    }
                     (false, false) => 1.0,
                 };
                 // Half of the rest stays free for short jobs that are yet to come.

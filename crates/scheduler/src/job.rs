@@ -44,7 +44,8 @@ const MAX_BACKOFF: [Duration; 2] = [Duration::from_secs(120), Duration::from_sec
 const EARLY_TRIES: u32 = 3;
 const HEDGING_TRIES: u32 = 8;
 /// Once a task of a merge has had so many attempts, faults may come faster than [cuts](crate::cuts), and all is written.
-const TRIES_BETWEEN_CUTS: u32 = 4;
+/// One fault can cost a task four, since those that were placed early fail with their inputs.
+const TRIES_BETWEEN_CUTS: u32 = 8;
 /// Only so many attempts at a task may borrow memory. Each may be ended for that, and a task's tries are few.
 const BORROWING_TRIES: u32 = 2;
 /// A review follows every link between two tasks, and a large merge has millions. So a long job rests this long for

@@ -17,7 +17,8 @@ use trefoil_wire::PARTIES;
 
 use crate::Scheduler;
 
-const STEP: Duration = Duration::from_millis(10);
+/// The usual [`Hardware::step`].
+pub const STEP: Duration = Duration::from_millis(10);
 const FLIGHT: Duration = Duration::from_millis(5);
 /// To write a byte of a checkpoint and to read it again is as much work as so many products. It was measured.
 const CHECKPOINT_WORK_PER_BYTE: u64 = 7;
@@ -30,6 +31,8 @@ pub struct Hardware {
     pub store: StoreRoom,
     /// What a unit of planned work really takes.
     pub work_ns: f64,
+    /// From one pass of the scheduler to the next. Nothing happens in between.
+    pub step: Duration,
 }
 
 #[derive(Default)]
@@ -120,12 +123,12 @@ pub fn run(hardware: Hardware, arrivals: &[(Duration, Arc<GraphSummary>, Class)]
                 outcome.waits[number] = network.now - arrivals[number].0;
             }
         }
-        busy_cores += network.work(&ids, hardware.each.cores.into());
+        busy_cores += network.work(&ids, hardware);
         network.measure(&mut outcome);
-        network.now += STEP;
+        network.now += hardware.step;
     }
     let cores = (hardware.workers * u64::from(hardware.each.cores)) as f64;
-    Outcome { busy_share: busy_cores / cores / network.now.div_duration_f64(STEP), ..outcome }
+    Outcome { busy_share: busy_cores / cores / network.now.div_duration_f64(hardware.step), ..outcome }
 }
 
 impl Network {
@@ -189,8 +192,8 @@ impl Network {
     }
 
     /// Returns the number of cores that were used.
-    fn work(&mut self, ids: &[JobId], cores: f64) -> f64 {
-        let (speeds, used) = self.speeds(ids, cores);
+    fn work(&mut self, ids: &[JobId], hardware: Hardware) -> f64 {
+        let (speeds, used) = self.speeds(ids, hardware.each.cores.into());
         let going = self.attempts.iter().filter(|(_, attempt)| attempt.progress < Progress::Settled);
         for key @ (job, name) in Vec::from_iter(going.map(|(&key, _)| key)) {
             let Attempt { placement, progress, inputs_seen, .. } = &self.attempts[&key];
@@ -209,7 +212,7 @@ impl Network {
             let has_inputs = seen == attempt.placement.inputs.len();
             attempt.inputs_seen = seen;
             if attempt.progress > Progress::Placed {
-                attempt.left = attempt.left.saturating_sub(STEP.mul_f64(speed));
+                attempt.left = attempt.left.saturating_sub(hardware.step.mul_f64(speed));
             }
             (attempt.progress, attempt.inputs_seen, attempt.left) = match attempt.progress {
                 Progress::Placed if has_inputs => (Progress::Running, 0, attempt.left),

@@ -12,6 +12,7 @@ const PARTY: Hardware = Hardware {
     each: Capacity { cores: 5, memory_bytes: 13 * GB, link_mbit: None },
     store: StoreRoom { bytes: 8 * GB, is_remote: false },
     work_ns: 0.7,
+    step: fluid::STEP,
 };
 
 type Arrival = (Duration, Arc<GraphSummary>, Class);

@@ -50,11 +50,28 @@ fn a_large_exchange_is_not_placed_before_its_inputs_exist() {
 fn many_queries_keep_all_workers_busy_however_many_chunks_are_odd() {
     let each = Capacity { cores: 2, memory_bytes: 4096 * MIB, link_mbit: None };
     for (workers, chunks) in [(64, 72), (64, 97), (8, 9)] {
-        let party = Hardware { workers, each, store: StoreRoom::default(), work_ns: 1.0 };
+        let party = Hardware { workers, each, store: StoreRoom::default(), work_ns: 1.0, step: fluid::STEP };
         let query = (Duration::ZERO, scan(chunks, 500), researcher("ada"));
         let busy_share = fluid::run(party, &vec![query; 150 * workers as usize / chunks]).busy_share;
         assert!(busy_share > 0.85, "{chunks} chunks keep {workers} workers {busy_share} busy");
     }
+}
+
+/// See journal/bugs/K1524.
+#[test]
+fn the_lane_keeps_the_cores_busy_beside_cheap_queries_where_memory_is_short() {
+    let each = Capacity { cores: 8, memory_bytes: 3600 * MIB, link_mbit: None };
+    let party = Hardware { workers: 4, each, store: StoreRoom::default(), work_ns: 1.0, step: fluid::STEP };
+    let mut sort = GraphSummary::default();
+    sort.add_stage(TaskCost { working_bytes: 300 * MIB, ..cost(4000, 100, 0) }, vec![vec![]; 240]);
+    sort.set_outputs([0].into_iter());
+    let cheap = (0..20).map(|place| (Duration::from_secs(5 * place), scan(16, 50), researcher("bo")));
+    let arrivals =
+        Vec::from_iter([(Duration::ZERO, Arc::new(sort), researcher("ada"))].into_iter().chain(cheap));
+    let waits = fluid::run(party, &arrivals).waits;
+    // With all 32 cores it would take 30 s, and with one task on each worker 270.
+    assert!(waits[0] < Duration::from_secs(70), "{waits:?}");
+    assert!(waits[1..].iter().all(|&wait| wait < Duration::from_secs(2)), "{waits:?}");
 }
 
 #[test]

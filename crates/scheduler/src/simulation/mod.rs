@@ -1,5 +1,6 @@
 //! The real scheduler among simulated workers. A failure replays from the seed in its message.
 
+mod billion;
 mod fluid;
 mod hour;
 mod isolation;
