@@ -58,6 +58,16 @@ mod shape {
     }
 
     #[test]
+    fn without_weights() {
+        check("without weights");
+    }
+
+    #[test]
+    fn repeated_rows() {
+        check("repeated rows");
+    }
+
+    #[test]
     fn choices_between_rows() {
         check("choices between rows");
     }
@@ -90,6 +100,21 @@ mod shape {
     #[test]
     fn least_keys_of_groups() {
         check("least keys of groups");
+    }
+
+    #[test]
+    fn first_from_a_day() {
+        check("first from a day");
+    }
+
+    #[test]
+    fn shares_of_groups() {
+        check("shares of groups");
+    }
+
+    #[test]
+    fn stays_among_other_rows() {
+        check("stays among other rows");
     }
 
     #[test]

@@ -5,8 +5,8 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trefoil_gates::plain::evaluate;
 use trefoil_ingest::{
-    Batch, BatchBuilder, Corrections, KeyCheck, Source, Stamp, batch_sizes, check_graph, corrected_graph,
-    erasure_graph, padded, rows_in,
+    Batch, BatchBuilder, Corrections, KeyCheck, Merge, Source, Stamp, batch_sizes, check_graph,
+    corrected_graph, erasure_graph, padded, rows_in,
 };
 use trefoil_schema::{Datum, Domain, Schema, WITHDRAWN_PATIENTS};
 
@@ -24,16 +24,16 @@ const KEYED: &str = "
     CREATE INDEX ON a (k, at); CREATE INDEX ON b (k); CREATE INDEX ON c (k, at);
     COMMENT ON TABLE b IS 'trefoil: key (n)';";
 
-struct Sent {
-    schema: Schema,
-    stamp: Stamp,
+pub struct Sent {
+    pub schema: Schema,
+    pub stamp: Stamp,
     /// Those of its lists too.
-    tables: Tables,
-    batch: Batch,
+    pub tables: Tables,
+    pub batch: Batch,
 }
 
 impl Sent {
-    fn stamped(&self) -> (Source<'_>, Stamp) {
+    pub fn stamped(&self) -> (Source<'_>, Stamp) {
         (Source { schema: &self.schema, sizes: &self.batch.sizes }, self.stamp)
     }
 
@@ -56,7 +56,7 @@ impl Sent {
     }
 }
 
-/// Half of its entries are the keys of earlier rows, of any hospital.
+/// Patients withdraw with every other batch.
 fn send(
     rng: &mut StdRng,
     schema: &Schema,
@@ -64,13 +64,23 @@ fn send(
     hospital: u32,
     [rows, entries]: [usize; 2],
 ) -> Sent {
+    send_lists(rng, schema, earlier, hospital, [rows, entries, earlier.len() % 2])
+}
+
+/// Half of its entries are the keys of earlier rows, of any hospital.
+pub fn send_lists(
+    rng: &mut StdRng,
+    schema: &Schema,
+    earlier: &[Sent],
+    hospital: u32,
+    [rows, entries, patients]: [usize; 3],
+) -> Sent {
     let (with_lists, lists) = (schema.with_lists(), schema.lists());
     let (mut builder, mut tables) = (BatchBuilder::new(&with_lists, hospital), Tables::new());
     for (number, table) in with_lists.tables.iter().enumerate() {
         let list = number.checked_sub(schema.tables.len()).map(|list| &lists[list].targets[0]);
         tables.push(Vec::new());
-        // Patients withdraw with every other batch.
-        let entries = if table.name == WITHDRAWN_PATIENTS { earlier.len() % 2 } else { entries };
+        let entries = if table.name == WITHDRAWN_PATIENTS { patients } else { entries };
         for _ in 0..if list.is_some() { entries } else { rows } {
             let mut row =
                 Vec::from_iter(table.columns.iter().map(|column| random_value(rng, column, hospital)));
@@ -92,7 +102,7 @@ fn send(
     Sent { schema: schema.clone(), stamp, tables, batch: builder.finish().unwrap() }
 }
 
-fn in_the_clear(schema: &Schema, batches: &[&Sent]) -> Tables {
+pub fn in_the_clear(schema: &Schema, batches: &[&Sent]) -> Tables {
     let table = |table: usize| {
         let rows = batches.iter().flat_map(|sent| sent.tables[table].iter().map(|row| (sent.stamp, row)));
         let is_named = |&(stamp, row): &(Stamp, &Vec<Datum>)| {
@@ -110,13 +120,17 @@ fn merge(snapshot: &mut Snapshot, schema: &Schema, batches: &[&Sent], lists: &[&
         stamps: batches.iter().map(|sent| Some(sent.stamp)).collect(),
         lists: lists.iter().map(|sent| sent.stamped()).collect(),
         leaving: leaving.iter().map(|sent| sent.stamped()).collect(),
-        staying: Vec::new(),
+        ..Corrections::default()
     };
     let (old, sources) = (
         Source { schema: &snapshot.schema, sizes: &snapshot.sizes },
         Vec::from_iter(batches.iter().map(|sent| sent.stamped().0)),
     );
     let merge = corrected_graph(schema, Some(old), &sources, &corrections);
+    run(snapshot, schema, merge, batches, lists);
+}
+
+pub fn run(snapshot: &mut Snapshot, schema: &Schema, merge: Merge, batches: &[&Sent], lists: &[&Sent]) {
     let rows = batches.iter().flat_map(|sent| &sent.batch.planes[..sent.schema.table_groups.len()]);
     let raw = Vec::from_iter(rows.chain(lists.iter().flat_map(|sent| &sent.batch.planes)));
     snapshot.run(schema, merge, &raw);
@@ -227,6 +241,14 @@ fn a_list_of_patients_reaches_a_later_table_of_any_domain_and_names_nobody_else_
 fn a_timeline_of_many_chunks_is_corrected_by_shuffles() {
     let ddl = "CREATE TABLE t (person BIGINT NOT NULL, hospital_id INT, id INT PRIMARY KEY); CREATE INDEX ON t (person);";
     check_history(&[ddl.into()], 2, [40_000, 3]);
+}
+
+/// The second night is sorted anew, and the withdrawal merges only the keys.
+#[test]
+fn a_million_rows_move_once_when_some_go() {
+    let ddl = "CREATE TABLE t (person SMALLINT NOT NULL, hospital_id INT, id SMALLINT NOT NULL);
+               CREATE INDEX ON t (person); COMMENT ON TABLE t IS 'trefoil: key (id)';";
+    check_history(&[ddl.into()], 2, [133_000, 1]);
 }
 
 #[test]

@@ -4,7 +4,9 @@
 //! and *target* rows receive the folds. What is known of where each sort sits saves scans.
 
 mod band;
+mod buckets;
 mod gaps;
+mod next_source;
 mod recent;
 mod reordered;
 mod shifted;
@@ -22,7 +24,7 @@ use crate::segments::{Kinds, Op, Segments};
 pub use band::{Band, Bounds};
 pub use recent::MAX_STEPS;
 pub use reordered::{Matching, Reordered};
-pub use small_table::{Interleaved, SmallTable};
+pub use small_table::{Comparison, SmallTable};
 
 /// The tables in whose rows something can lie, by their ranks in the timeline, counted from 1.
 /// Rank 0 is the first row of a key, whatever its table.
@@ -39,6 +41,11 @@ impl TagRange {
     /// The rows of either.
     pub fn or(self, other: TagRange) -> TagRange {
         TagRange { first: self.first.min(other.first), last: self.last.max(other.last) }
+    }
+
+    /// Whether the first row of a key is among them, whatever its table.
+    pub fn has_heads(self) -> bool {
+        self.first == 0
     }
 
     /// Whether no row is in both.
@@ -175,6 +182,7 @@ impl Timeline {
             derived_columns,
         };
         digits.iter().for_each(|(bits, steps)| c.know_thermometer(bits, steps));
+        keys.name_parts(c, timeline.days.first, [&timeline.date[..], &[timeline.no_date]].concat());
         Some(timeline)
     }
 

@@ -25,7 +25,7 @@ const GATES_TO_SORT: u64 = 25_000;
 const GATES_TO_COMPACT: usize = 12;
 /// Pairs must save so many gates a row, since a plain count of keys has a way of its own.
 const LEAST_GAIN_BY_PAIRS: u64 = 2;
-/// The cost of a layer that tests would rather have in a projection.
+/// The cost of a layer that tests would rather have in a projection or a set.
 const SHUNNED: u64 = 1 << 50;
 
 /// The moment before one of many alike cases was planned.
@@ -141,7 +141,13 @@ impl Optimizer<'_, '_> {
         layer.keys.iter().flat_map(Scalar::columns).any(|id| *self.form.definition(id) == Definition::Key)
     }
 
-    /// The projections that hold all the rows of a layer. At the first row of a key, those whose table the key must
+    /// Whether all the rows `row` are of a table that has a projection.
+    pub fn has_projection(&self, row: Row) -> bool {
+        !self.form.is_of_any_key(row)
+            && self.memo.emitted.projections.keys().any(|&table| self.form.is_of(row, table))
+    }
+
+    /// The projections and sets that hold all the rows of a layer. At the first row of a key, those whose table the key must
     /// have.
     pub fn projections_for(&self, layer: &Layer) -> Vec<AccessPath> {
         if self.keeps_key(layer) {
@@ -152,7 +158,8 @@ impl Optimizer<'_, '_> {
             row => self.form.is_of(row, table),
         };
         let tables = self.memo.emitted.projections.keys().copied();
-        tables.filter(holds_all).map(AccessPath::Projection).collect()
+        let projections = Vec::from_iter(tables.filter(holds_all).map(AccessPath::Projection));
+        [projections, self.sets_with(layer.row, &layer.filter)].concat()
     }
 
     /// Of several layers with the same totals, the one that costs least to compute and to add up.
@@ -193,8 +200,9 @@ impl Optimizer<'_, '_> {
         self.weigh(Cost { moves: Moves::default(), ..of_rows }) + of_totals
     }
 
-    /// Whether the `merged` layer has a sort that none of the `layers` has.
-    pub fn sorts_only_if_merged(
+    /// Whether to take the `merged` layer for the `layers`. Within one layer a term knows less of its rows, and may then have to
+    /// sort. And what is cheap in a projection can be dear on the timeline.
+    pub fn is_better_merged(
         &mut self,
         merged: &Layer,
         layers: &[Layer],
@@ -204,14 +212,27 @@ impl Optimizer<'_, '_> {
         let mut sorts = |layer: &Layer| {
             self.tentatively(|o| o.layer(layer, columns, parts).map(|rows| o.memo.has_a_sort(&rows)))
         };
-        matches!(sorts(merged), Ok(true)) && layers.iter().all(|layer| matches!(sorts(layer), Ok(false)))
+        if matches!(sorts(merged), Ok(true)) && layers.iter().all(|layer| matches!(sorts(layer), Ok(false))) {
+            return false;
+        }
+        let mut cost = |layers: &[Layer]| {
+            self.tentatively(|o| {
+                layers.iter().map(|it| o.charge_layer(it, columns, parts)).sum::<Planned<u64>>()
+            })
+        };
+        layers.iter().all(|layer| layer.path == merged.path)
+            || !matches!([cost(layers), cost(std::slice::from_ref(merged))], [Ok(apart), Ok(one)] if apart < one)
     }
 
     /// Counts a layer among what is needed, and returns what it adds to the cost, with its totals.
     fn charge_layer(&mut self, layer: &Layer, columns: &[ColumnId], parts: &Parts) -> Planned<u64> {
         let rows = self.tentatively(|o| o.layer(layer, columns, parts))?;
         let (of_rows, of_totals) = self.charge_rows(&rows, columns)?;
-        let is_shunned = layer.path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections;
+        let is_shunned = match layer.path {
+            AccessPath::Set(_) => false,
+            _ if self.insists_on_sets() && !self.sets_with(layer.row, &layer.filter).is_empty() => true,
+            path => path == AccessPath::Timeline && self.memo.scratch.options.prefers_projections,
+        };
         Ok(self.weigh_roughly(of_rows, if is_shunned { SHUNNED } else { of_totals }))
     }
 
@@ -219,7 +240,7 @@ impl Optimizer<'_, '_> {
     fn charge_rows(&mut self, rows: &Relation, keys: &[ColumnId]) -> Planned<(Cost, u64)> {
         let table = self.memo.table(rows)?;
         let cost = self.memo.tally.charge(&self.memo.scratch.circuit, &needed_wires(&table));
-        Ok((cost, gates_to_total(&self.memo.scratch.circuit, &table, keys)))
+        Ok((cost, gates_to_total(&mut self.memo.scratch.circuit, &table, keys)))
     }
 
     /// Counts a relation's gates, so that a sample that follows is not charged for what it has in common with it.
@@ -273,14 +294,19 @@ fn needed_wires(table: &Table) -> Vec<Wire> {
 }
 
 /// About what it takes to sum a table's other columns by its `keys`. Counting that would take too long.
-fn gates_to_total(c: &Circuit, table: &Table, keys: &[ColumnId]) -> u64 {
+fn gates_to_total(c: &mut Circuit, table: &Table, keys: &[ColumnId]) -> u64 {
     let planes =
         |value: &Value| value.wires().into_iter().filter(|wire| wire.as_constant().is_none()).count();
     let (keys, terms): (Vec<_>, Vec<_>) = table.columns.iter().partition(|(id, _)| keys.contains(id));
     let keys: Vec<Value> = keys.into_iter().map(|(_, value)| value.clone()).collect();
-    let summed = terms.into_iter().map(|(_, value)| planes(value)).sum();
+    let summed = terms.iter().map(|(_, value)| planes(value)).sum();
     let per_row = match Grouping::size_of(&keys) {
-        Some(groups) => Grouping::gates_to_total(c, table.shape, groups, summed),
+        Some(groups) => {
+            let wires =
+                Vec::from_iter(terms.iter().flat_map(|(_, value)| value.wires()).chain([table.valid]));
+            let in_index = Grouping::gates_to_total_in_index(c, &keys, &wires);
+            in_index.into_iter().fold(Grouping::gates_to_total(c, table.shape, groups, summed), usize::min)
+        }
         // The sort is as long on any access path, since the rows are first brought together.
         None => GATES_TO_COMPACT * (summed + keys.iter().map(planes).sum::<usize>()),
     };

@@ -43,6 +43,8 @@ pub struct Memo<'a> {
     pub(super) sorts: Sorts,
     /// Whether dates bring their months along. That takes no gate unless they are read, but it takes time to plan.
     pub(super) reads_months: bool,
+    /// The stored sets that lack some row that is read. The search runs all of a relation on any other, if that pays.
+    pub(super) partial_sets: Vec<usize>,
     pub(super) nodes: Nodes,
     loan: Loan,
     /// The size of the circuit at which the present alternative is given up for another.
@@ -53,12 +55,18 @@ pub struct Memo<'a> {
     steps: u64,
 }
 
+/// What a memo had chosen.
+pub struct Choices(BTreeMap<(ColumnId, Row, AccessPath), Planned<NodeId>>, Sorts);
+
 impl<'a> Memo<'a> {
     /// An empty memo for `rel`, on the tables of `table_group`, if they have a timeline.
     pub fn new(search: &mut Search<'a>, table_group: usize, rel: &Rel) -> Option<Memo<'a>> {
         let (mut scratch, tally, loan) = search.lend_scratch();
         let mut emitted = Emitted::new(&mut scratch, table_group)?;
         emitted.max_operations = scratch.circuit.size() + MAX_OPERATIONS;
+        let read = search.rows_read(table_group);
+        let partial_sets =
+            (0..emitted.sets.len()).filter(|&set| !emitted.sets[set].rows.set.covers(&read)).collect();
         let (best, table_rows, sampled_cases, nodes) = Default::default();
         Some(Memo {
             best,
@@ -71,6 +79,7 @@ impl<'a> Memo<'a> {
             emitted,
             sorts: Sorts::default(),
             reads_months: reads_months(rel),
+            partial_sets,
             nodes,
             loan,
             stop_at: usize::MAX,
@@ -101,6 +110,16 @@ impl<'a> Memo<'a> {
     /// Takes back what has been paid since `checkpoint`.
     pub fn roll_back(&mut self, checkpoint: Checkpoint) {
         self.tally.roll_back(checkpoint);
+    }
+
+    /// Forgets the best node for each column, so that another plan can choose for itself.
+    pub fn forget_choices(&mut self) -> Choices {
+        Choices(std::mem::take(&mut self.best), std::mem::take(&mut self.sorts))
+    }
+
+    /// Goes back to what has been forgotten.
+    pub fn recall_choices(&mut self, Choices(best, sorts): Choices) {
+        (self.best, self.sorts) = (best, sorts);
     }
 
     /// The tables that are planned for.
@@ -166,7 +185,7 @@ impl<'a> Memo<'a> {
     }
 
     /// Whether the search has taken its share of the steps. The plan has yet to be emitted, and cut into tasks.
-    pub(super) fn is_short_of_steps(&self) -> bool {
+    pub fn is_short_of_steps(&self) -> bool {
         self.steps - trefoil_budget::left() > self.steps / 3
     }
 

@@ -5,12 +5,15 @@
 
 mod across_keys;
 mod domains;
+mod few_values;
 mod folds;
 mod layers;
 mod memo;
+mod pair_totals;
 mod periods;
 mod projections;
 mod ranges;
+mod sets;
 mod small_keys;
 mod sorted;
 mod windows;
@@ -212,6 +215,9 @@ impl<'o, 'a> Optimizer<'o, 'a> {
 
     /// The best node for a column at the rows `row`.
     fn column(&mut self, column: ColumnId, row: Row) -> Planned<NodeId> {
+        if let Some(node) = folds::by_its_count(self, column, row) {
+            return Ok(node);
+        }
         if let Some(best) = self.memo.best.get(&(column, row, self.path)) {
             return best.clone();
         }
@@ -236,7 +242,8 @@ impl<'o, 'a> Optimizer<'o, 'a> {
         let input = self.implement(&definition, column.ty(), row)?;
         let Some(mut description) = self.names().step(&definition) else { return Ok(input) };
         if self.path != AccessPath::Timeline {
-            description += ", in the projection";
+            description +=
+                if let AccessPath::Set(_) = self.path { ", in the set" } else { ", in the projection" };
         }
         self.add(Operator::Step { description, input })
     }
