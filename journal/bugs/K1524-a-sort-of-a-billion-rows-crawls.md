@@ -1,4 +1,4 @@
-# K1524. A sort of a billion rows takes many minutes (open)
+# K1524. A sort of a billion rows takes many minutes (open in part)
 
 **How it shows.** On 100 workers of 5,500 MiB a party, a query that sends 470 GB had not ended after 365 s. At the links' rate, with its checkpoints and fetches, it needs about 140 s.
 Two queries of 47 and 95 GB that came after it had not ended either. Cheap queries passed it in 3 to 25 s. The one machine that we looked at sent a tenth to a half of what it can for most of that time.
@@ -9,3 +9,6 @@ So they run in many waves, each of thousands of rounds, while the links idle. A 
 **What to try.** Several times the memory; or smaller tasks with fewer rounds where they must run in waves. Since that run, long queries go by least work left, which should free the two smaller ones.
 Tasks now have 10/12 of a worker's memory, or 8/12 beside S3, and not 7/12 ([the lane](../the-lane.md)). That was not run at this size.
 A sort now weighs its flights by its waves, and takes a third to a half as many where it has several ([counted](../shorter-sorts.md)). That has not been run at a billion rows, where the buckets still lay out several times their rows.
+
+**One cause is fixed.** Beside other queries, a sort's tasks had 15% of the memory however few cores that kept busy. They now have at least 224 MB a core, which nearly halves the worst wait [in the simulation](../many-workers.md#the-lane-where-memory-is-short-k1524).
+The test is `the_lane_keeps_the_cores_busy_beside_cheap_queries_where_memory_is_short`. No machines have run it at a billion rows.

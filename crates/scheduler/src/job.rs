@@ -43,9 +43,9 @@ const MAX_BACKOFF: [Duration; 2] = [Duration::from_secs(120), Duration::from_sec
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
 const EARLY_TRIES: u32 = 3;
 const HEDGING_TRIES: u32 = 8;
-/// Once a task of a merge has had so many attempts, faults may come faster than [cuts](crate::cuts), and all is written.
-/// One fault can cost a task four, since those that were placed early fail with their inputs.
-const TRIES_BETWEEN_CUTS: u32 = 8;
+/// Once a task of a merge has settled so often, faults may come faster than [cuts](crate::cuts), and all is written.
+/// Its tries would be no guide: one that is placed early is tried again whenever an input is late.
+const SETTLEMENTS_BETWEEN_CUTS: u32 = 4;
 /// Only so many attempts at a task may borrow memory. Each may be ended for that, and a task's tries are few.
 const BORROWING_TRIES: u32 = 2;
 /// A review follows every link between two tasks, and a large merge has millions. So a long job rests this long for
@@ -166,6 +166,7 @@ struct Input {
 #[derive(Clone, Default)]
 struct TaskState {
     tries: u32,
+    settlements: u32,
     failures: u32,
     not_before: Time,
     /// How many of its attempts have been late.
@@ -264,6 +265,7 @@ pub struct Job {
     is_written: Vec<bool>,
     /// Of any one task.
     max_tries: u32,
+    max_settlements: u32,
 }
 
 impl Job {
@@ -314,7 +316,7 @@ impl Job {
 
     /// Whether the outputs of `task` are better made again after a fault than written to S3.
     pub fn is_between_cuts(&self, task: TaskIndex) -> bool {
-        !self.is_written[self.summary.tasks[task].stage] && self.max_tries < TRIES_BETWEEN_CUTS
+        !self.is_written[self.summary.tasks[task].stage] && self.max_settlements < SETTLEMENTS_BETWEEN_CUTS
     }
 
     pub fn has_checkpoints(&self) -> bool {
@@ -428,6 +430,10 @@ impl Job {
         // The time that a cold cache took tells nothing of the workers' speed.
         if !had_inputs && attempt.has_reached(Progress::Running) {
             attempt.ready_since = attempt.ready_since.and(Some(Moment { real: now, ..self.clock }));
+        }
+        if let Some(state) = self.tasks.get_mut(name.task).filter(|_| attempt.is_settled()) {
+            state.settlements += 1;
+            self.max_settlements = self.max_settlements.max(state.settlements);
         }
         let took = now - attempt.ready_since.filter(|_| attempt.is_settled())?.real;
         let stage = &mut self.stages[self.summary.tasks[name.task].stage];

@@ -294,6 +294,21 @@ fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
 }
 
 #[test]
+fn a_slow_worker_and_then_a_lost_one_leave_a_merge_with_its_cuts() {
+    let mut world = world_with_s3(4);
+    let job = world.submit(&exchanges(32, 16, cost(800, 20, 8)), Class::Background);
+    for place in 0..2 {
+        world.machines[1].values_mut().nth(place).unwrap().handicap = 30;
+        world.run_for(Duration::from_secs(8));
+        world.kill_worker(1, worker(&world, 1, place));
+        world.start_worker(1);
+    }
+    world.finish(job);
+    let written = world.jobs[&job].placements.iter().filter(|placed| placed.checkpoint);
+    assert_eq!(BTreeSet::from_iter(written.map(|placed| placed.name.task / 16)).len(), 8);
+}
+
+#[test]
 fn a_merge_ends_though_faults_come_faster_than_its_cuts() {
     let mut world = world_with_s3(2);
     let job = world.submit(&exchanges(32, 16, cost(400, 20, 8)), Class::Background);
