@@ -43,10 +43,8 @@ fn plans() -> [Vec<Arc<GraphSummary>>; 2] {
         let weight = text.lines().find_map(|line| line.strip_prefix("-- weight:")?.trim().parse().ok());
         let graph = plan(&schema, &sizes, &text, &Default::default(), Default::default()).unwrap().graph;
         let summary = GraphSummary::of(&graph, &researcher("ada"));
-        vec![
-            Arc::new(GraphSummary { plan_bytes: graph.memory_bytes(), table_rows, ..summary });
-            weight.unwrap_or(1)
-        ]
+        let summary = Arc::new(GraphSummary { plan_bytes: graph.memory_bytes(), table_rows, ..summary });
+        std::iter::repeat_n(summary, weight.unwrap_or(1))
     };
     let source = |sizes| Source { schema: &schema, sizes };
     let merge =

@@ -46,15 +46,23 @@ fn a_large_exchange_is_not_placed_before_its_inputs_exist() {
     }
 }
 
-#[test]
-fn many_queries_keep_all_workers_busy_however_many_chunks_are_odd() {
+fn assert_busy(workers: u64, chunks: usize) {
     let each = Capacity { cores: 2, memory_bytes: 4096 * MIB, link_mbit: None };
-    for (workers, chunks) in [(64, 72), (64, 97), (8, 9)] {
-        let party = Hardware { workers, each, store: StoreRoom::default(), work_ns: 1.0, step: fluid::STEP };
-        let query = (Duration::ZERO, scan(chunks, 500), researcher("ada"));
-        let busy_share = fluid::run(party, &vec![query; 150 * workers as usize / chunks]).busy_share;
-        assert!(busy_share > 0.85, "{chunks} chunks keep {workers} workers {busy_share} busy");
-    }
+    let party = Hardware { workers, each, store: StoreRoom::default(), work_ns: 1.0, step: fluid::STEP };
+    let query = (Duration::ZERO, scan(chunks, 500), researcher("ada"));
+    let busy_share = fluid::run(party, &vec![query; 150 * workers as usize / chunks]).busy_share;
+    assert!(busy_share > 0.85, "{chunks} chunks keep {workers} workers {busy_share} busy");
+}
+
+#[test]
+fn many_queries_keep_all_workers_busy_if_a_few_chunks_are_odd() {
+    assert_busy(64, 72);
+    assert_busy(8, 9);
+}
+
+#[test]
+fn many_queries_keep_all_workers_busy_if_over_half_have_an_odd_chunk() {
+    assert_busy(64, 97);
 }
 
 /// See journal/bugs/K1524.
