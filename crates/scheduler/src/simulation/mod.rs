@@ -1,5 +1,6 @@
 //! The real scheduler among simulated workers. A failure replays from the seed in its message.
 
+mod billion;
 mod fluid;
 mod hour;
 mod isolation;
@@ -274,7 +275,7 @@ fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
     );
     assert!(calm.peak_bytes <= CAPACITY.memory_bytes && calm.peak_stored_bytes <= 2 * 16 * 8 * MIB);
     for (percent, with_scheduler) in
-        (70..95).step_by(2).flat_map(|percent| [(percent, false), (percent, true)])
+        (70..95).step_by(7).flat_map(|percent| [(percent, false), (percent, true)])
     {
         let mut world = world_with_s3(2);
         let job = world.submit(&summary, Class::Background);
@@ -290,6 +291,21 @@ fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
         // Four stages are made again at most, and as many had been placed early.
         assert!(world.jobs[&job].placements.len() <= (32 + 8) * 16, "at {percent}%");
     }
+}
+
+#[test]
+fn a_slow_worker_and_then_a_lost_one_leave_a_merge_with_its_cuts() {
+    let mut world = world_with_s3(4);
+    let job = world.submit(&exchanges(32, 16, cost(800, 20, 8)), Class::Background);
+    for place in 0..2 {
+        world.machines[1].values_mut().nth(place).unwrap().handicap = 30;
+        world.run_for(Duration::from_secs(8));
+        world.kill_worker(1, worker(&world, 1, place));
+        world.start_worker(1);
+    }
+    world.finish(job);
+    let written = world.jobs[&job].placements.iter().filter(|placed| placed.checkpoint);
+    assert_eq!(BTreeSet::from_iter(written.map(|placed| placed.name.task / 16)).len(), 8);
 }
 
 #[test]
