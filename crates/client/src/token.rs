@@ -1,4 +1,4 @@
-//! Linkage tokens: the numbers by which all hospitals name one patient. See `docs/hospitals.md`.
+//! Linkage tokens: the numbers by which all hospitals name one patient. `crates/client/README.md` has their format.
 
 use std::collections::BTreeSet;
 use std::num::NonZero;

@@ -46,7 +46,7 @@ fn body(choices: &mut Choices, columns: &[usize], end: &str) -> Vec<u8> {
     bytes
 }
 
-/// The file without the forms beyond `COPY` that arise here and docs/hospitals.md allows: blank lines, marks for
+/// The file without the forms beyond `COPY` that arise here and the crate's README allows: blank lines, marks for
 /// NULL, and an integer as `7.0` or `.7e1`.
 fn as_documented(body: &str, columns: &[usize], end: &str) -> String {
     let (mut is_quoted, mut lines) = (false, Vec::new());

@@ -1,4 +1,5 @@
-//! The rules of docs/policy.md a second time, on the rows that PostgreSQL gives. Generated queries must have just these masks.
+//! The rules of docs/policy.md and crates/policy/README.md a second time, on the rows that PostgreSQL gives.
+//! Generated queries must have just these masks.
 
 use std::collections::{BTreeMap, BTreeSet};
 

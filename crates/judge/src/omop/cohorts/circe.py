@@ -1,6 +1,6 @@
 """Reads cohort definitions, one to a line, and prints Circe's script for each in PostgreSQL's SQL, as a JSON string.
 
-Where the script leaves it open which of a day's events is kept, it is given the order that docs/omop.md states.
+Where the script leaves it open which of a day's events is kept, it is given the order in crates/atlas/README.md.
 """
 
 import json
