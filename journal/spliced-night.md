@@ -57,17 +57,28 @@ GB that a merge adds at all three parties, beside 25.7 at rest. The new snapshot
 | a first load | 40.0 | 28.9 | 24.4 |
 
 The second column leaves out the stage that stores the timeline, whose inputs go as its outputs come. The third needs 4.5 to 8.3 GB of a party's memory, and came from a copy of the scheduler's rule in `merge_costs`, which was not kept.
-The one measured night had 11 GB more checkpoints at its end than the count. We take that for deletions that waited for the disk, and have not shown it.
+The first column lacks [the checkpoints that stayed until a job's end](bugs/X4560-stored-stages-keep-their-checkpoints.md), which were 11 GB in the measured night.
+The sixth order, by the hospital and the encounter, came later. With it a night has 11,598 gates, one of updates 14,160 and a first load 25,967, and each snapshot has 0.7 GB more.
 
 ## Timed
 
-Nothing was timed at full size.
+Nothing was timed at full size. These are single runs at 2.1 million rows, which have no clustered indexes, in the profile `quick`, with 5 ms each way.
+The three parties shared four cores with other programs, so the figures are the nodes' processor seconds.
+
+| | first load | night | `--update` of encounters |
+| --- | --- | --- | --- |
+| before | 417 | 259 | 340 |
+| the splice, with a sort to find an update's rows | 421 | 126 | 211 |
+| with those rows found in their order, and a sorted load | 325 | 126 | 180 |
+| with the sixth order and a third of the memory | 414 | 127 | 160 |
 
 ## Wrong guesses
 
 - The study expected an order to cost 750 gates. With today's moves it takes about 900, and 7 for each bit. So an order of five bits is still counted anew.
 - A plane that was compared with the row before was handed on twice, once shifted. That had never shown, since such planes were stored ones.
 - To derive records among all rows, and not in the projection, seemed to cost only 650 gates. Their scans took 14 GB of checkpoints.
+- We first took the 11 GB that the count lacked for slow deletions. A list of a real job's files showed their cause.
+- The cuts first had no room on folders, where a cache got only what the largest stage left over.
 - A failed secret check first ended its task as a crash does, which is tried again. A reviewer found that, and it now raises the alarm.
 - The first test of equal traffic failed, because the uploader pads a table to the bound on its keys. The two networks then had other public sizes.
 
