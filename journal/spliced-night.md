@@ -71,6 +71,9 @@ The three parties shared four cores with other programs, so the figures are the 
 | the splice, with a sort to find an update's rows | 421 | 126 | 211 |
 | with those rows found in their order, and a sorted load | 325 | 126 | 180 |
 | with the sixth order and a third of the memory | 414 | 127 | 160 |
+| that order, with cuts and with stored results apart | 292 | 121 | not timed |
+
+In the last run the disk's peak was 927 MiB in the load and 1,023 in the night, where it had been 1,857 and 2,276. Its update lost a worker, reached 1,270 MiB, and left the right counts.
 
 ## Wrong guesses
 
