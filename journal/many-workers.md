@@ -31,6 +31,8 @@ A worker now has half as many readers as cores in each of three bands, one threa
 | 9 on 8 | 56% | 97% |
 | 9 on 64 | | 84% |
 
+On real processes with narrow links, each of 8 workers answered 0.81 times as many queries of 9 chunks as each of 3. It was 0.57 (measured, one run).
+
 Tables with fewer chunks than workers begin at different workers. Longer ones do not, since a stage of 73 chunks mostly reads the same chunk of one of 72.
 The simulation found a panic in the first version, and with it that a worker which had been left out for a dead link no longer counted its chunks.
 
@@ -47,6 +49,9 @@ These are simulated: real plans for 100 million rows, 10 workers of 8 cores and 
 | 9,500 | 15% | 60% | 315 | 10 | 161 |
 
 The median was 0.65 s in all. We took the second row, which changes nothing above 1.5 GB a core. The third leaves short queries 90 MB a core, and the model knows too little of memory to risk that.
+
+`simulation/billion.rs` runs the same at full size: a billion rows, and 100 such workers of 9,500 MiB. With the change, the p95 is 20 s, the worst 299 s and the night 302 s, and the workers are a third busy (simulated, before the night was spliced).
+It takes eight minutes with a pass of the scheduler every 50 ms. With one every 10 ms it had not ended after a quarter of an hour, and most of that was the scheduler's own time.
 
 ## Workers check the timeline
 
