@@ -41,6 +41,8 @@ Each column adds to the one before it.
 
 - Extremes were first made tests wherever they could be. Where the groups have the patient, the timeline's own rules do better, and two queries became dearer. Those extremes are now left alone.
 - The stored set first drew totals away from the clustered indexes, since the estimate of a total knew nothing of those.
+- That estimate then kept other totals from their projections, at up to four times the cost. It now counts only against a set.
+- One layer of rows took the set for a small gain, and the next did the same work on the timeline. A set must now save 40 gates a row.
 - The judge at first never took the stored set: its small tables all have projections. A count of the plans showed that. `Sets::Stored` now insists on the set.
 - A layer that had chosen the set was merged with the policy's counts, and so went back to the timeline.
 
@@ -48,5 +50,6 @@ Each column adds to the one before it.
 
 - The number of visits in a band after a discharge takes two sorts, and 7,700 gates. Their charges take 6,300.
 - `r.encounter_id <> i.encounter_id` beside `MIN` costs 3,500, and beside two bands it can run out of operations and list the pairs.
+- `readmission_after_friday_discharge` rose from 170 to 209. Its one band takes the first row, since the `MIN` that it came from counts as another reader.
 - A band that ends a calendar month after a discharge takes a sort, and 3,800 gates.
 - Groups by `encounter_id` alone still take a sort of the stays, which is 680 of the 1,776 above.

@@ -27,6 +27,12 @@ No one cause is large. The dearest totals are by year or quarter with an open en
 | | `code_list_counts`, in self-service | 1,803 | 339 |
 | The same, and a quotient waits for the page (`late_counts.rs`). | the top 20 codes with their shares | 3,000 | 221 |
 | The stored set serves a subtree that has to stay on its reader's rows. | `readmission_to_another_hospital`, in self-service | 4,024 | 1,497 |
+| A short count has its exact bound, so there are 19 groups by it and not 32. | `care_fragmentation_and_charges` | 896 | 683 |
+| A patient's sum of the groups' counts is a count of rows (`rules/total_of_groups.rs`). | `continuity_of_care` | 2,485 | 1,803 |
+| Small patients are divided at a narrow width on the timeline of keys. The last of each block of 64 rows has a table of its own. | the same | 1,803 | 1,158 |
+| | a mean of each patient's share of visits | 1,165 | 794 |
+
+To build the wide quotient on the timeline and then shorten it gave 993 for 1,158, but in 3,019 rounds for 1,482. Long tables get deep circuits. We kept the fewer rounds.
 
 A group that is off the page still raises its errors. Its quotient is evaluated twice, and only the gates that find the error stay alive on the long side.
 
@@ -44,6 +50,14 @@ We had guessed that a filter on the date was lost on the way to the 204 groups o
 
 ## Self-service
 
+**The goal of 1.3 is missed.** These are weighted means over the queries that both modes answer. The policy was not changed.
 
-Over half of the excess came from three cliffs, of which two are gone. The third is the count of patients on each side of a percentile, which sorts if the rows come from an outer join.
-The rest is five to eight counts of those left out, at about 5 gates each, and 27 for the test of whether a charge is zero. The policy was not changed.
+| set | self-service | a study | ratio |
+| --- | --- | --- | --- |
+| `held-out-4` | 120 | 65 | 1.85 |
+| `held-out-5` | 200 | 112 | 1.79 |
+| `held-out-6` | 346 | 220 | 1.57 |
+| `held-out-7` | 261 | 195 | 1.34 |
+
+Two cliffs are left. The top codes under a `LIMIT` fell only from about 1,790 to 1,390, since self-service has one more window over all their groups. The count of patients on each side of a percentile sorts, if the rows come from an outer join.
+The rest is five to eight counts of those left out, at about 5 gates each, and some 30 for the test of whether a charge is zero.

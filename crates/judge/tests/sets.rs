@@ -174,9 +174,8 @@ fn a_query_on_a_set_fails_if_its_bound_is_false() {
     let count = |kinds| format!("SELECT COUNT(*) AS n FROM encounters WHERE enc_type IN ({kinds})");
     let beside_all =
         format!("SELECT n, m FROM ({}) a, (SELECT COUNT(*) AS m FROM encounters) b", count("'IP'"));
-    let with_fills = count("'IP'") + " AND patient_id IN (SELECT patient_id FROM medications)";
     // The emergency visits fit their own set, which is cut from one that has lost a row.
-    for sql in [count("'IP'"), count("'ED'"), count("'ED', 'IP'"), beside_all, with_fills] {
+    for sql in [count("'IP'"), count("'ED'"), count("'ED', 'IP'"), beside_all] {
         for sets in [Sets::Stored, Sets::Working] {
             for disclosure in [None, Some(Disclosure { suppresses: true, ..Disclosure::approved(1) })] {
                 let options = Options { sets, disclosure, ..honest.options.clone() };
@@ -186,6 +185,15 @@ fn a_query_on_a_set_fails_if_its_bound_is_false() {
             }
         }
     }
+
+    // A query that reads other rows too counts its stays in the stored set.
+    let with_fills = count("'IP'") + " AND patient_id IN (SELECT patient_id FROM medications)";
+    let [stored, working] = [Sets::Stored, Sets::Working].map(|sets| {
+        let run = false_bound.run_with(&with_fills, &Options { sets, ..honest.options.clone() });
+        run.map(|run| run.rows).map_err(|error| error.to_string())
+    });
+    assert!(stored.is_err_and(|error| error.starts_with("a stored bound")));
+    assert_eq!(working, Ok(honest.run(&with_fills).unwrap().rows));
 
     // An extract's cohort is found on the whole timeline. A table that was cut short passes its flag on to the extract.
     let (stays, options) = ("SELECT patient_id FROM encounters WHERE enc_type = 'IP'", &honest.options);

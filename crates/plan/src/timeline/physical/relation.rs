@@ -89,7 +89,7 @@ impl Emitter<'_, '_> {
         let Some(per_key) = relation.per_key() else { return Ok(table.into()) };
         // Those are the same formulas of the same rows, whose faults have been raised.
         let faults = std::mem::take(&mut self.lowering.faults);
-        let tables = self.to_move(per_key);
+        let tables = self.rows_to_move(per_key);
         self.lowering.faults = faults;
         let (rows, large_keys) = tables?;
         self.lowering.general().note_one_row_per_key(self.emitted.table_group, rows.valid, per_key.which);
@@ -97,7 +97,7 @@ impl Emitter<'_, '_> {
     }
 
     /// The rows that would move to the timeline of keys, and the [rest](Input::large_keys).
-    fn to_move(&mut self, PerKey { rows, by_width, .. }: &PerKey) -> Planned<(Table, Option<Table>)> {
+    fn rows_to_move(&mut self, PerKey { rows, by_width, .. }: &PerKey) -> Planned<(Table, Option<Table>)> {
         let Some([narrow, full]) = by_width else { return Ok((self.rows(rows.valid, &rows.columns)?, None)) };
         let (small, large) =
             (self.rows(narrow.valid, &narrow.columns)?, self.rows(full.valid, &full.columns)?);
