@@ -357,7 +357,7 @@ fn a_side_of_a_join_raises_no_error_if_the_other_is_empty() {
 #[test]
 fn the_judge_tells_errors_apart() {
     let mut oracle = with_one_zero();
-    let verdict = oracle.judge("SELECT LPAD('a', 2), 1 / length_of_stay FROM encounters").unwrap();
+    let verdict = oracle.judge("SELECT MD5('a'), 1 / length_of_stay FROM encounters").unwrap();
     assert!(matches!(&verdict, Verdict::Refused(why) if why.ends_with("division by zero")), "{verdict:?}");
     assert!(matches!(oracle.judge("SELECT nothing FROM encounters").unwrap(), Verdict::Rejected(_)));
 }
