@@ -148,10 +148,10 @@ fn a_timeline_that_is_out_of_order_stops_the_night() {
     let (layout, rows) =
         (&schema.table_groups[0].layout, loaded(&schema, 0).snapshot.sizes.table_groups[0].rows);
     let tag = layout.tables[1].tag;
-    let faults: [&dyn Fn(usize, &Plane, usize) -> bool; 2] =
-        [&|_, plane, row| row != 700 && plane.get(row), &|number, plane, row| {
-            if (1700..=rows).contains(&row) { number == tag } else { plane.get(row) }
-        }];
+    type Fault<'a> = &'a dyn Fn(usize, &Plane, usize) -> bool;
+    let faults: [Fault<'_>; 2] = [&|_, plane, row| row != 700 && plane.get(row), &|number, plane, row| {
+        if (1700..=rows).contains(&row) { number == tag } else { plane.get(row) }
+    }];
     for fault in faults {
         let night = || {
             let mut history = loaded(&schema, 0);
