@@ -21,10 +21,12 @@ const SORTING_JOIN: &str =
     "SELECT a.code, COUNT(*) FROM visits a JOIN drugs b ON a.amount = b.amount GROUP BY 1 ORDER BY 1";
 /// Longer than every timeout but that of a job with checkpoints.
 const OUTAGE: Duration = Duration::from_secs(150);
+/// How long the guarantees say that an upload waits for a party.
+const PATIENCE: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum Scenario {
-    /// While a party is away, short calls fail promptly, and a detached query waits
+    /// While a party is away, short calls fail promptly, and a detached query and an upload wait
     ShortCallsInOutage,
     /// A long query waits for a party that is away, and goes on from its checkpoints
     LongQueryInOutage,
@@ -91,12 +93,21 @@ fn short_calls_in_outage(folder: &Path) -> Result<()> {
     let ticket = session.run("researcher", &["query", "--detach", &sort])?.succeeds()?.stdout;
     kill_party(session, 2);
     session.query(COUNT)?.is_unavailable(20, "party 2")?;
-    session.upload(1, 2, 16)?.is_unavailable(20, "")?;
+    session.upload_with(&["--patience-s=0"], 1, 2, 16)?.is_unavailable(20, "")?;
+    let waiting = thread::spawn(move || session.upload(1, 2, 16));
     sleep(OUTAGE);
     session.cluster.repair();
+    let waited = waiting.join().expect("a panic ends the run")?.succeeds()?;
+    ensure!(waited.taken < OUTAGE + Duration::from_secs(30), "it has not gone on at once: {waited:?}");
     let fetched = session.run("researcher", &["fetch", "--format=csv", ticket.trim()])?.succeeds()?;
     ensure!(fetched.stdout == right, "the detached query gave {fetched:?}");
-    session.upload(1, 2, 16)?.succeeds().map(drop)
+
+    kill_party(session, 1);
+    let given_up = session.upload(1, 3, 16)?;
+    ensure!(given_up.taken >= PATIENCE, "it has given up too soon: {given_up:?}");
+    given_up.is_unavailable(PATIENCE.as_secs() + 20, "party 1")?;
+    session.cluster.repair();
+    session.upload(1, 3, 16)?.succeeds().map(drop)
 }
 
 /// How a query ended, and its statistics.

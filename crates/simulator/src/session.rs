@@ -79,16 +79,30 @@ impl Session {
 
     /// Uploads a batch that is named by `number`, and whose rows follow from it.
     pub fn upload(&self, hospital: u32, number: u64, rows: usize) -> Result<Ended> {
+        self.upload_with(&[], hospital, number, rows)
+    }
+
+    pub fn upload_with(&self, options: &[&str], hospital: u32, number: u64, rows: usize) -> Result<Ended> {
         let folder = tempfile::tempdir()?;
         let arguments = upload_arguments(folder.path(), hospital, number, rows)?;
-        self.run(&format!("hospital-{hospital}"), &arguments.iter().map(String::as_str).collect::<Vec<_>>())
+        let arguments = Vec::from_iter(arguments.iter().map(String::as_str).chain(options.iter().copied()));
+        self.run(&format!("hospital-{hospital}"), &arguments)
     }
 
     /// The report of an audit that finds nothing wrong, and agrees with the audits before it.
     pub fn audit(&self) -> Result<Value> {
-        let audited = self.run("auditor", &["audit", "--json", "--heads=heads.toml"])?;
-        ensure!(audited.code == 0, "the audit has failed: {}", audited.stderr.trim_end().replace('\n', " "));
-        Ok(serde_json::from_str(&audited.stdout)?)
+        let audit = |option| {
+            let audited = self.run("auditor", &["audit", option, "--heads=heads.toml"])?;
+            ensure!(
+                audited.code == 0,
+                "the audit has failed: {}",
+                audited.stderr.trim_end().replace('\n', " ")
+            );
+            Ok(audited.stdout)
+        };
+        // This one goes on from the last agreed point, and the whole audit then checks what it has noted.
+        audit("--since=2999-01-01")?;
+        Ok(serde_json::from_str(&audit("--json")?)?)
     }
 
     /// Asks for the status until it is as wanted, for at most `limit_s`.

@@ -656,6 +656,8 @@ mod tests {
             let signed = entry(&history, change, Manifest::clone(&manifest).into());
             let bytes = encode(&signed);
             assert!(bytes.len() < 400, "{} bytes", bytes.len());
+            let Snapshot { parent, time_s, change, .. } = &*signed.snapshot;
+            assert!(decode::<Snapshot>(&encode(&(parent, time_s, change, &manifest))).is_none());
             let read: Entry = decode(&bytes).unwrap();
             assert_eq!((&read, read.snapshot.position()), (&signed, signed.snapshot.position()));
             history.push(read);

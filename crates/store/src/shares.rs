@@ -14,6 +14,8 @@ use crate::{Commitment, Dataset, Digest, Folder, Object, ObjectId, Salt, StoreEr
 
 /// More folders than one merge ever takes in.
 const MAX_SINGLE_LISTINGS: usize = 200;
+/// Long listings that run side by side. With more, a small server answers so late that each request is sent twice.
+const STRETCHES: usize = 8;
 /// About as many batches as one page of a listing has the objects of.
 const FOLDERS_PER_PAGE: usize = 100;
 /// Of listings and small reads, whose time is all latency.
@@ -134,7 +136,7 @@ impl Shares {
         Ok(files.iter().filter_map(|file| Digest::parse(file.filename()?)).collect())
     }
 
-    /// The names of the objects in these folders, and perhaps in others. Years of uploads are listed in many stretches at once.
+    /// The names of the objects in these folders, and perhaps in others. Years of uploads are listed in several stretches at once.
     pub async fn list_all(
         &self,
         mut folders: BTreeSet<Folder>,
@@ -144,7 +146,7 @@ impl Shares {
         let mut raw = Vec::from_iter(folders.extract_if(.., |it| is_sweep && it.is_raw()).map(name));
         raw.sort();
         let mut listings = Vec::new();
-        for stretch in raw.chunks(raw.len().div_ceil(REQUESTS_AT_ONCE).max(FOLDERS_PER_PAGE)) {
+        for stretch in raw.chunks(raw.len().div_ceil(STRETCHES).max(FOLDERS_PER_PAGE)) {
             listings.push(self.0.files_in_each(Folder::UPLOADS, stretch).boxed());
         }
         for folder in folders {

@@ -3,7 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trefoil_schema::numbered;
 use trefoil_schema::numbered::{each, optional};
 
@@ -196,6 +197,7 @@ impl Change {
 
 /// An entry of the log: all that a query needs to know about the data that it reads.
 #[derive(Clone, Debug, Default, Eq, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Snapshot {
     /// The entry before.
     pub parent: Position,
@@ -212,6 +214,16 @@ impl Serialize for Snapshot {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let (parent, time_s, change, manifest) = self.as_signed();
         (parent, time_s, change, manifest.unwrap_or(&Manifest::default())).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Snapshot {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let snapshot = Self::deserialize(deserializer)?;
+        if snapshot.change.keeps_manifest && *snapshot.manifest != Manifest::default() {
+            return Err(Error::custom("it has a manifest that no signature covers"));
+        }
+        Ok(snapshot)
     }
 }
 

@@ -9,8 +9,13 @@ use crate::support::{Ended, HEADER, Network};
 fn waiting_upload(network: &Network, hospital: u32) -> Child {
     let file =
         network.write(&format!("{hospital}.csv"), &format!("{HEADER}{hospital},{hospital},2020-01-01,,1\n"));
-    let mut upload = network.client("upload --batch night --patience-s 900", &format!("hospital-{hospital}"));
-    let mut upload = upload.arg(format!("visits={}", file.display())).stderr(Stdio::piped()).spawn().unwrap();
+    let mut upload = network.client("upload --batch night", &format!("hospital-{hospital}"));
+    let mut upload = upload
+        .env_remove("TREFOIL_PATIENCE_S")
+        .arg(format!("visits={}", file.display()))
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
     let mut said = BufReader::new(upload.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
     assert!(said.any(|line| line.starts_with("Waiting for up to 900 s, since party")), "it has not waited");
     upload
