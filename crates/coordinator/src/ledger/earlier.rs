@@ -1,5 +1,6 @@
 //! What a party tells a hospital of its earlier batches, so that the hospital can know a stale export.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -20,6 +21,9 @@ struct Earlier<'a> {
     logged: Vec<(&'a Batch, Fate)>,
     /// Those that may yet go in, the latest first.
     waiting: Vec<&'a Batch>,
+    /// Each takes a pass over the hospital's years, and one answer needs them many times.
+    compared: OnceCell<Vec<&'a Batch>>,
+    last_refresh: OnceCell<Option<(&'a Batch, Fate)>>,
 }
 
 impl<'a> Earlier<'a> {
@@ -27,7 +31,8 @@ impl<'a> Earlier<'a> {
         let mut logged = Vec::from_iter(history.batches_of(hospital));
         logged.sort_by_key(|(_, fate)| std::cmp::Reverse(fate.added));
         let waiting = offered.iter().filter(|&it| !PendingChange::Add(it.clone()).is_settled_in(history));
-        Self { history, logged, waiting: waiting.map(Arc::as_ref).collect() }
+        let (compared, last_refresh) = Default::default();
+        Self { history, logged, waiting: waiting.map(Arc::as_ref).collect(), compared, last_refresh }
     }
 
     fn live(&self) -> impl Iterator<Item = &'a Batch> {
@@ -40,12 +45,17 @@ impl<'a> Earlier<'a> {
     }
 
     fn lists(&self) -> impl Iterator<Item = &'a Batch> {
-        self.live().filter(|batch| batch.kind == BatchKind::Patients)
+        let lists = self.logged.iter().map(|&(batch, _)| batch).filter(|it| it.kind == BatchKind::Patients);
+        lists.filter(|batch| self.history.is_live(&batch.name))
+    }
+
+    fn compared(&self) -> impl Iterator<Item = &'a Batch> {
+        self.compared.get_or_init(|| self.find_compared().collect()).iter().copied()
     }
 
     /// A batch that was withdrawn with nothing in its place may come again, unless it would so get past a list.
     /// The rows of a superseded batch are taken to be in the last refresh, for as long as that or its replacement is in.
-    fn compared(&self) -> impl Iterator<Item = &'a Batch> {
+    fn find_compared(&self) -> impl Iterator<Item = &'a Batch> {
         let mut live = BTreeSet::from_iter(self.live().map(|batch| self.turn(batch)));
         let is_refreshed = self.last_refresh().is_some_and(|(it, _)| live.contains(&self.turn(it)));
         // A list of patients has to match a superseded batch for as long as that is stored.
@@ -69,7 +79,8 @@ impl<'a> Earlier<'a> {
 
     fn last_refresh(&self) -> Option<(&'a Batch, Fate)> {
         let mut rows = self.logged.iter().filter(|(it, _)| it.kind != BatchKind::Patients);
-        rows.find(|(it, _)| self.history.refresh_of(&it.name).is_some()).copied()
+        let is_refresh = |(it, _): &&(&Batch, Fate)| self.history.refresh_of(&it.name).is_some();
+        *self.last_refresh.get_or_init(|| rows.find(is_refresh).copied())
     }
 
     fn outdated_lists(&self) -> Vec<String> {
@@ -87,7 +98,7 @@ impl<'a> Earlier<'a> {
     fn by_effect(&self, own: Option<&String>) -> Vec<Batch> {
         let waiting = self.waiting.iter().copied().filter(|it| Some(&it.name.name) != own);
         let mut batches = Vec::from_iter(waiting.chain(self.live()));
-        batches.sort_by_key(|it| std::cmp::Reverse(self.turn(it)));
+        batches.sort_by_cached_key(|it| std::cmp::Reverse(self.turn(it)));
         batches.into_iter().take(COMPARED_BATCHES).cloned().collect()
     }
 }
