@@ -38,6 +38,8 @@ Coordinators do not compare digests of days, as the study proposed: the three lo
 
 ## Measured
 
+`audit-memory` exits 0, with 0.8 KB a query where the study had 23 to 30. That is one MiB between 45 and 46, and so near its limit of 1 KB.
+
 `bench/years` gave a network on etcd and SeaweedFS 1,095 nights of 100 batches, with real objects, and 100,000 queries over three years. That is a 44th of the target's audit log, which did not fit the scratch space.
 Three parties, twelve servers and all clients shared three cores, on a machine with a load of 80 to 290. These are single runs. "Before" is a release build, and "after" the profile `quick`.
 
