@@ -12,6 +12,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [circuits-as-data](circuits-as-data.md): why a job is one circuit, which a compiler cuts into tasks.
 - [baseline](baseline.md): the first version that worked, and what later ones are measured against.
 - [full-size](full-size.md): time, memory and disk at 75 million rows.
+- [where-the-time-goes](where-the-time-goes.md): a load, a night and the hour at full size, beside the hardware's limit.
+- [first-hour](first-hour.md): charges, messages, strata and founding, for a new user.
 - [manual](manual.md): one page for each reader's job, and where the rest went.
 - [reading-the-manual](reading-the-manual.md): where a newcomer stuck in a study, a correction and a restore.
 - [earlier-benchmarks](earlier-benchmarks.md): the figures of earlier builds, with their plots.
@@ -26,6 +28,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [sweeps](sweeps.md): free steps fused tile by tile, which gained little; and room in memory, which gained more.
 - [tapes](tapes.md): every address fixed before the run, in place of the sweeps; and why it gained far less than its prototype.
 - [processor-time](processor-time.md): a bit's cost against its limit; a cheaper proof, one region of huge pages, and a shuffle that was quadratic.
+- [a-bit-at-full-size](a-bit-at-full-size.md): a bit's cost in the hour's queries, and a move's proof by a sumcheck.
 - [joined-rounds](joined-rounds.md): two rounds of gates in one flight, for a third fewer flights.
 
 ## Circuits and operators
@@ -64,6 +67,9 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 
 ## SQL and planning
 
+- [weights](weights.md): joins on the patient and another column, and what duplicates cost them.
+- [ranges-from-a-discharge](ranges-from-a-discharge.md): the first row after a computed day, without a sort.
+- [totals-and-quotients](totals-and-quotients.md): shares of groups, and each patient's quotients.
 - [needless-duplicates](needless-duplicates.md): choices between rows, and joins that list no pairs.
 - [one-search](one-search.md): one search over a query's parts, in place of five nested retries.
 - [lost-values](lost-values.md): one rule for the patients whose values do not reach a cell.
@@ -90,6 +96,9 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 
 ## Uploads and storage
 
+- [spliced-night](spliced-night.md): a night's rows go in, and the old ones are not sorted again.
+- [whole-nights](whole-nights.md): uploads that wait for a party, and one entry for all rewrites.
+- [three-years](three-years.md): what grew with all of history, and what still does.
 - [refresh](refresh.md): one full export in the place of all a hospital's batches.
 - [after-a-restore](after-a-restore.md): a hospital sends its present state, and replays nothing.
 - [batch-check](batch-check.md): what a hospital sends, and what the parties check.
@@ -119,6 +128,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [long-jobs](long-jobs.md): checkpoints by time, long stages in pieces, and waiting for an absent party.
 - [scale](scale.md): 300 workers and a billion rows, and the five things that broke.
 - [billion-rows](billion-rows.md): the same again with partitions, the policy and a night.
+- [ten-workers](ten-workers.md): 99 million rows on separate machines with etcd and S3, and what a billion will need.
+- [many-workers](many-workers.md): threads, odd chunks, routes as runs, and checks by workers.
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.
 - [operating](operating.md): telling which party is slow, and stopping a node.
@@ -162,5 +173,6 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [claims-on-snapshots](claims-on-snapshots.md): leases of their own for saved tables, and tickets that save their snapshots.
 - [transactions](transactions.md): changes that stay in memory until the commit, and tables that stay readable.
 - [invitations](invitations.md): a registrar, and invitations that are on no disk.
+- [review-of-the-splice-and-proofs](review-of-the-splice-and-proofs.md): what a model tried against the splice, the move's proof and the census of folders.
 - [review-of-upgrades](review-of-upgrades.md): what a model tried against the switch of releases, also with restores.
 - [review-of-backup](review-of-backup.md): what a model tried against backups and invitations.

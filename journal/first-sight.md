@@ -219,3 +219,16 @@ So the caps carry over to a new author, and all the rest gives this one 6%. The 
 
 This set too was counted before anybody read it, with the planner of f97a855a. Under a study its weighted mean is 808 gates a row, its p95 1,867 and its worst 49,741. The weight over 3,000 is 3%.
 Most of its cliffs join `encounters` to `patients` on both the patient and the hospital, as those of `held-out-6` do. The planner was then tuned on both sets.
+
+## `held-out-8`
+
+This set was counted at 5595c367 before anybody read it, and no rule has been written for it. Gates a row under a study, each with its own commit's schema:
+
+| | weighted mean | weighted p95 | worst | weight over 3,000 |
+| --- | --- | --- | --- | --- |
+| f97a855a | 527 | 2,295 | 8,666 | 5% |
+| 5595c367 | **355** | **1,290** | 5,002 | 2% |
+
+The two sets that the planner was tuned on fell further: `held-out-6` to 275 and 1,123, and `held-out-7` to 243 and 980.
+**One model wrote all these sets, from the same request, and it repeats itself.** Several queries of this set have a near twin in `held-out-6` or `held-out-7`, and the same cost. Most of the gain is in those, so a really new author would gain less.
+Two queries that total visits by a column of `patients` are 145 of the 355.

@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-406 are fixed, 23 are open in part, and 11 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+411 are fixed, 23 are open in part, and 13 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -573,3 +573,10 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | S4443 | open | NULLs pad a count whose condition implies a value |
 | B4460 | fixed | `REPAIR TABLES` said nothing of the tables that stayed unreadable |
 | B4461 | fixed | `REFRESH EXTRACT` answered with the tag `REFRESH TABLE` |
+| X4560 | fixed | A stage that stored and was read kept its checkpoints until the job ended |
+| L4580 | fixed | A backup's inventory outgrew etcd, and backups then erased nothing |
+| X4581 | fixed | After years of batches, `withdraw --wait` always failed |
+| X4600 | fixed | Closing idle gate connections broke the peer's attempts |
+| T4660 | fixed | Four planted bugs had lost their places |
+| X4661 | open | After three years of batches, a night has not been shown to end |
+| K4662 | open | A lost worker can cost a long job much of its work |
