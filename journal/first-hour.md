@@ -75,3 +75,9 @@ They first took the `FIRST_VALUE` of an ordered window. The policy counts that a
 A test for a match in a band took one merge for each end of the band, even where the left side was unique on the keys. One merge can carry that row to all its candidates.
 With 64,896 stored rows, the admissions of a matched cohort of 2,048 rows fell from 27.2 MB to 10.5 MB (counted). No query of `held-out-5`, `held-out-6` or `held-out-7` changed.
 To compute the unmatched cohort again takes 7.5 MB, which is still less than to merge its shares. So a cheap cohort is still computed again.
+
+## A newcomer's trial
+
+A model that had read only the manual founded a network of three hospitals with 19 commands, and asked 30 questions of its own in self-service, on 100,000 encounters.
+25 were answered at the first try, and 3 by following the message. The other two asked for a minimum and for a count of 8 patients. 28,529 of the day's 65,536 bits were left, and every value equalled its own calculation.
+It found that an example of the manual divided the charges of all visits by the days of the stays alone, which is corrected. The advice to add a `LIMIT` is also given where that saves nothing.
