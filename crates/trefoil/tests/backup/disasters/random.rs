@@ -212,10 +212,27 @@ impl Story {
         (!is_alone).then(|| ended.succeeds().split_once(',').unwrap().0.to_owned())
     }
 
-    /// At an hour in which nothing else happens.
-    fn back_up_together(&mut self, options: &str) {
+    /// At an hour in which nothing else happens. Returns the number of the snapshot that all three backups have.
+    fn back_up_together(&mut self, options: &str) -> u64 {
         let mut rounds = (0..10).map(|_| [0, 1, 2].map(|party| self.back_up(party, options)));
-        assert!(rounds.any(|taken| taken.iter().all(|it| it.is_some() && *it == taken[0])));
+        let [taken, ..] =
+            rounds.find(|taken| taken.iter().all(|it| it.is_some() && *it == taken[0])).unwrap();
+        taken.unwrap().rsplit(' ').next().unwrap().parse().unwrap()
+    }
+
+    /// A backup keeps a sharing until both others have seen it end. So the second round drops all that had ended by the
+    /// first, whose snapshot this returns.
+    fn back_up_twice(&mut self, options: &str) -> u64 {
+        let first = self.back_up_together(options);
+        self.back_up_together("");
+        first
+    }
+
+    fn newest_snapshot(&self) -> u64 {
+        first_of(|| {
+            let status = Ended::of(&mut self.scene.network.client("status --json", "researcher")).stdout;
+            serde_json::from_str::<serde_json::Value>(&status).unwrap()[0]["snapshot"].as_u64()
+        })
     }
 
     fn check(&self) {
@@ -398,22 +415,17 @@ impl Story {
             [1, 2].map(|hospital| self.live_batches(hospital)).concat().into_iter().filter(is_list).count();
         let before = folders(self);
         [1, 2].into_iter().for_each(|person| self.withdraw_patient(person, " --wait"));
-        [" --accept-loss", ""].into_iter().for_each(|options| self.back_up_together(options));
+        let backed_up = self.back_up_twice(" --accept-loss");
         eventually(|| (&folders(self) & &before).len() <= lists);
         let are_equal = |story: &Self| {
             (0..3).all(|it| story.objects_in_store(it) == story.scene.objects_in(&format!("backup-{it}")))
         };
-        // Superseded batches are discarded once the backups have their refresh, by an entry that those may still lack.
-        let is_backed_up = || {
-            let status = Ended::of(&mut self.scene.network.client("status --json", "researcher")).stdout;
-            let newest = serde_json::from_str::<serde_json::Value>(&status).unwrap()[0]["snapshot"].as_u64();
-            newest.is_none_or(|newest| self.printed[0].trim_end().ends_with(&format!(" {newest}.")))
-        };
-        eventually(|| are_equal(self) || !is_backed_up());
-        if !is_backed_up() {
-            self.back_up_together("");
+        // Those backups let the parties discard superseded batches, by an entry that the next two rounds have to follow.
+        eventually(|| are_equal(self) || self.newest_snapshot() > backed_up);
+        if self.newest_snapshot() > backed_up {
+            self.back_up_twice("");
+            eventually(|| are_equal(self));
         }
-        eventually(|| are_equal(self));
     }
 }
 
