@@ -228,6 +228,8 @@ This set was counted at 5595c367 before anybody read it, and no rule has been wr
 | --- | --- | --- | --- | --- |
 | f97a855a | 527 | 2,295 | 8,666 | 5% |
 | 5595c367 | **355** | **1,290** | 5,002 | 2% |
+| the same without caps | 505 | 2,267 | 8,215 | |
+| the same in self-service, which refuses 5 queries | 370 | 1,473 | 5,260 | |
 
 The two sets that the planner was tuned on fell further: `held-out-6` to 275 and 1,123, and `held-out-7` to 243 and 980.
 **One model wrote all these sets, from the same request, and it repeats itself.** Several queries of this set have a near twin in `held-out-6` or `held-out-7`, and the same cost. Most of the gain is in those, so a really new author would gain less.

@@ -1,64 +1,68 @@
 # Status
 
-This round has four stages, and two are over. The first had the known losses and wrong answers, one stored structure and one search.
-The second had memory and the lane, caps, the patients' timeline, stored moves and extracts.
+This round has four stages, and three are over. The first had the known losses and wrong answers, and the second memory, caps, stored moves and extracts.
+The third had the hour's slowest plans, the spliced night, scale, and a new user's first hour.
 
-**The goal of the hour is missed by far.** On a new set its median was 3.4 s, and its p95 243 s in one run and over 300 s in another ([the-hour-with-caps](the-hour-with-caps.md)).
-That set costs a mean of 503 gates a row, where it cost 803. The sets that we had seen cost 196, where they cost 326.
+**The goal of the hour is still missed.** On the unseen `held-out-8` its median was 3.2 s and its p95 79 s, and all 100 answers were right. A night took 195 s, and the first load 498.
+That is one run of 5595c367, with no old commit beside it. [Where the time goes](where-the-time-goes.md) has it, and the same table for f97a855a on another set.
+The unseen set costs a mean of 355 gates a row and a p95 of 1,290, where it cost 527 and 2,295 ([counted](first-sight.md#held-out-8)).
 
 ## Done
 
 | | where |
 | --- | --- |
-| `upload --refresh`, and numbered fields in the log (stored format 4) | [refresh](refresh.md) |
-| After a restore a hospital refreshes or confirms. The replay is deleted | [after-a-restore](after-a-restore.md) |
-| The token key's check value, TLS to PostgreSQL, soft deletion, spreadsheets' guards | [token-keys](token-keys.md) |
-| Dropped tables, time zones, types and sources of saved tables | [saved-tables-in-time](saved-tables-in-time.md) |
-| One rule for values that a few patients lose; OMOP's keys | [lost-values](lost-values.md) |
+| `upload --refresh`, restores without a replay, token keys, saved tables and lost values | [refresh](refresh.md), [after-a-restore](after-a-restore.md), [token-keys](token-keys.md), [saved-tables-in-time](saved-tables-in-time.md), [lost-values](lost-values.md) |
 | One kind of stored structure, and one search over a query's parts | [one-structure](one-structure.md), [one-search](one-search.md) |
-| Reserved ports, stretched deadlines, and archives of 2fc72f49 | [test-time](test-time.md) |
-| Tasks push the cache out, queries wait for room, and expensive ones have a lane | [the-lane](the-lane.md) |
-| Caps, and a proved bound on the patients | [caps](caps.md) |
-| A timeline of patients | [timeline-of-keys](timeline-of-keys.md) |
-| Stored moves, joined passes, and orders by the hospital and the diagnosis group | [stored-moves](stored-moves.md) |
-| Cheaper moves, and sorts of half the flights | [shorter-sorts](shorter-sorts.md) |
-| Fewer joins that list their pairs | [needless-duplicates](needless-duplicates.md) |
-| Extracts, `REPAIR TABLES`, `FIT` in the proxy, `CREATE OR REPLACE` | [extracts](extracts.md) |
+| Memory by promise, and a lane for expensive queries | [the-lane](the-lane.md) |
+| Caps, the timeline of patients, stored moves and extracts | [caps](caps.md), [timeline-of-keys](timeline-of-keys.md), [stored-moves](stored-moves.md), [extracts](extracts.md) |
+| Cheaper joins on the patient and the hospital, ranges from a discharge, and totals | [weights](weights.md), [ranges-from-a-discharge](ranges-from-a-discharge.md), [totals-and-quotients](totals-and-quotients.md) |
+| A cheaper proof of moves, and 9% off a bit | [a-bit-at-full-size](a-bit-at-full-size.md) |
+| The spliced night, also for updates | [spliced-night](spliced-night.md) |
+| Nights in one merge under faults, one entry for all rewrites, and an audit in little memory | [whole-nights](whole-nights.md), [three-years](three-years.md) |
+| Threads by cores, odd chunks, plans in linear space, and 99 million rows on separate machines | [many-workers](many-workers.md), [ten-workers](ten-workers.md) |
+| Founding in fifteen commands, charges, messages, the console, and a shorter manual | [first-hour](first-hour.md) |
 
-A real network of 2fc72f49 with 500,000 encounters was upgraded, finalized, given caps, and took a night from each release's uploader. All 60 queries of `held-out-6` answered as that release does, at each step and with either client.
-The judge ran 1,000 new seeds of each class, and as many under the policy, with no wrong answer. Seeds 7700714 and 7700927 of `failing` raise a division by zero that PostgreSQL does not, and were not traced. They look like W14.
+A model that had written none of it compared 464 answers with DuckDB, on up to a million encounters, through spliced nights, withdrawals, a refresh, kills, a lost store and a restore. All were right.
+It did not try etcd, S3, standbys or an upgrade from 0.3.0. [Another reviewed the new arguments](review-of-the-splice-and-proofs.md) on paper, but not the planner's new rules or the last changes to large merges.
 
 Stored format 4 is this round's one new format. Later changes add numbered fields to it.
+
+## What stands in the way of the hour
+
+- **Duplicates in `patients`.** A join of visits to that table must be exact however many rows a patient has there, so it costs 900 to 5,000 gates a row. Two such queries were 41% of the hour's bits.
+  [We know no public bound](weights.md#what-was-set-aside-on-paper) that the design allows.
+- **A bit costs 1.56 ns, against a limit of 0.45,** and no one part has over a sixth of it. The hour is 407 s of the whole machine, and arrives within 360.
+- **The p95 alone is 17 s**, so no order of the queries gives 10.
+- Planning takes 4.3 s at the hour's p95, and joins with weights are planned twice. For 46 s the machine was under half busy while two queries waited for the lane, which was not traced.
 
 ## Left
 
 **Losses and wrong answers.** [The list](bugs/README.md) has each open one. Most concern the programs or data of earlier releases. S4185 and S4443 are leaks in self-service.
+An aggregate inside a window's `FILTER` is answered, where PostgreSQL rejects it.
 
-**The hour.** The new set asks for about twice the processor time that six minutes have, so cheaper plans come next. Over half of its mean is four joins by a range that does not follow the indexed date. `held-out-6` has now been counted and timed, so the next count needs another set.
-- A sort still moves its other columns with its keys, and a bit of a large sort takes 2.2 to 3.3 ns.
-- Joins on the patient and the hospital, fills joined to visits, and windows from a discharge are as expensive as before.
-- Self-service costs 1.8 times a study's mean, against a goal of 1.3.
-- About 150 of the workload's queries plan for over a second in the profile `quick`, where about 90 did. Sorts are no nodes of the search, and joins, windows and counts still exist twice.
-- A query whose outputs exceed the store's room has no checkpoints, so a lost worker can cost it all its work.
+**The hour** has not been run with `accept peak`, beside a night, with three seeds, or in turn with 2fc72f49. The other ways in were not timed. `held-out-8` has been counted and timed, but not tuned on.
+Self-service costs 1.3 to 1.9 times a study's mean on the sets that we have seen. Sorts are no nodes of the search, and joins, windows and counts still exist twice. Counting the visits after a discharge costs 7,700 gates.
 
-**Caps.** Data that repeats one row makes a cap bind, so its padded sizes differ from those of ordinary data of as many rows. A comparison of traffic must use equal padded sizes, or a schema without caps.
-Small nights count in full towards the bound on patients, which so grows from 8% to 25% of the rows in a year (paper). Bounds that only size a counter or a sort have no overflow flag.
+**The night** of updates was not timed at full size. It has 1.22 times a plain night's gates, or 1.38 if all tables have updates. Small nights wear the bound on patients down from 8% to 25% in a year (paper).
+Data that repeats one row makes a cap bind, so a comparison of traffic must use equal padded sizes.
 
-**Extracts.** A cheap saved table is computed again when it is joined to the network's tables, and a join to a matched cohort costs 4.8 times the plain query. A ranked cohort's extract takes 2,900 gates a row. Their waits were not timed.
+**Scale.** The billion rows have not run. [They need](ten-workers.md#what-a-billion-rows-will-need) about 1,290 cores for 44 minutes. The splice and the last rule for checkpoints have not run on separate machines.
+Repairs still pass through coordinators. Twenty billion rows cannot run, and `transfer_flows` cannot be planned at that size. A takeover, `status` and backups still grow with all of history, and a night after three years has not been shown to end (X4661).
 
-**The night** is not spliced, and the new structures have made it longer. An entry of the log should name its parent's manifest where that is unchanged.
+**Extracts.** A cheap saved table is computed again when it is joined to the network's tables. Their waits were not timed.
+
+**The first hour.** `docs/` has 189 KB, or 142 without the two pages of proofs. A histogram is charged for its whole domain, and self-service masks a step of five of the six ATLAS presets on small data.
+A result with `HAVING` that has too many rows blames a small cell first. After a restore, `dev up` waits without naming `reopen`. A query on an erased snapshot starts its revision, and uploads wait behind that.
 
 **Checks.**
-- Five runs of `.ci/run` in a row have not been made, and some tests take over two minutes beside the others.
-- The whole-network tests of cheating and traffic are too small to have structures. Stored moves are tested on shares and on workers, and the timeline of keys has no such test of its own. **The long test of cheating fails** after over 750 trials, with right rows of a snapshot that it did not expect (T2701). Trace that first.
-- The outside check has extracts, but has not met them beside withdrawals of patients, and has no structures at its size.
+- Five runs of `.ci/run` in a row have not been made. A run takes over 12 minutes, and some twenty tests take over two beside the others.
+- The long tests of cheating and traffic have not run in full on this engine (T2701). The new tests of the splice and of whole nights have not had 20 runs under load.
+- Every test of the program sets `TREFOIL_PATIENCE_S=0`, so only the simulator meets an upload's default wait.
+- No test takes a network from a failed splice through `remerge`. The timeline of keys has no test of cheating of its own.
+- The outside check has not met extracts beside withdrawals of patients, and has no structures or splices at its size.
 - Four promises may have lost their tests with the replay: a patient column's change of type across a restore, `log compare` on receipts from both sides of a loss, a list that is lost across `finalize`, and lost shares beside lost changes.
 - The repeat of an interrupted refresh or upload is known only by its resume token (L4261, W4265).
 - `Failure` has no typed causes. The proxy, `sandbox/src/planning.rs` and `wire/src/error.rs` still branch on words.
 - The archive of 2fc72f49 has no index, since that needs four million rows.
-- The anchor `ANSWERED` in `crates/chaos/mutants` matches nothing, so the mutant that leaks cannot be planted.
-- The floor on shown cells in `policy/generated.rs`'s tests of digits is now met with the help of added queries. The tests of cheating no longer meet a send that fails after a rejection.
+- Three tests are weaker than they were: the floor on shown cells in `policy/generated.rs`, the failed send in the tests of cheating, and the one sort at a time in the scheduler's `isolation.rs`.
 - `client/src/retention/claims.rs` still tends leases of earlier clients.
-- In the profile `quick`, the proxy overflows its stack unless `RUST_MIN_STACK` is set, as cargo does here. A release build does not.
-
-**Not begun.** The spliced night, scale, and the first hour.

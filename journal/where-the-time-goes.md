@@ -133,3 +133,101 @@ The disk stalls all of them together: from 52 to 71 s of the night the machine w
 - An earlier profile left a third of the cores idle, and we expected to find waiting. That holds only for small queries alone.
 - We suspected the client's start for the gap between the harness's waits and the client's. It is the harness's fork.
 - We expected page faults to matter. They are under 1% of the hour, though a fifth of a few queries alone.
+
+## After the splice and the cheaper joins
+
+The engine of 5595c367 ran the unseen queries of `workload/held-out-8` on 60 million encounters (seed 8301), with the same settings and the same kind of machine: 32 virtual cores of Zen 3 (EPYC, family 25, model 1).
+**This is one run, on other queries than the first table, with no old commit beside it.** So the two tables do not say what any change gained in the hour. It lacks the fix of [X4560](bugs/X4560-stored-stages-keep-their-checkpoints.md), which should lower the load's scratch.
+All 100 queries of the hour were answered, and DuckDB agreed with every answer. It also agreed with the 48 queries that ran alone. That step's limit of 330 s cut off the next one, `follow_up_after_discharge`.
+
+| | the first load | a night | the hour |
+| --- | --- | --- | --- |
+| **took** | **498 s** | **195 s** | **p95 79 s**, median 3.2 s, none unanswered |
+| **the limit** | 93 s | 40 s | p95 7.5 s, median 0.65 s |
+| sent by all three parties, Gbit | 6,600 | 2,841 | 8,333 in 494 s |
+| ns of a core for a bit (the limit is 0.45) | 2.01 | 1.77 | 1.56 |
+| its jobs, s | checks until 25; 30 to 161; 162 to 496 | checks until 2; 6 to 144; 144 to 195 | |
+| half, 90% and the last of the requests had ended, s | 498, 498, 498 | 195, 195, 195 | 216, 336, 494 |
+| each worker had sent half, and 90%, of its bits, s | 261; 452 to 453 | 103 to 106; 181 to 182 | 254 to 256; 441 |
+| up to the 90%: computing | 70% | 69% | 75% |
+| sending (TCP and TLS) | 10% | 10% | 11% |
+| working on files (the kernel, hashes and layout) | 4% | 2% | 1% |
+| waiting for the disk | 4% | 3% | 0% |
+| idle otherwise | 12% | 16% | 13% |
+| written to the disk, GB | 97 | 21 | 8 |
+| the disk's peak, GB | **55.7** | 50.5 | 34.4 |
+| of which timelines, scratch and uploads | 13.7, 36.7, 5.2 | 40.9, 4.3, 5.2 | 21.2, 7.9, 5.2 |
+| the machine's most memory, with the harness's, GB | 86 | 57 | 104 |
+
+As before, the busy time is divided by the profile of each whole run. Workers were suspected 4 times in the load, 4 times in the night and twice in the hour.
+
+**The hour's busy time.** It was 13,028 core-seconds.
+
+| | percent | ps a bit |
+| --- | --- | --- |
+| moves of rows | 12.6 | 197 |
+| other kernels on planes | **16.2** | 253 |
+| the proof's first round | 11.3 | 177 |
+| its second round | **12.8** | 200 |
+| its folds, and the rest of it | 2.6 | 41 |
+| gates and masks | 4.8 | 75 |
+| following the tape | 3.0 | 47 |
+| `memmove` and `memset` | 5.2 | 81 |
+| TLS | 3.7 | 58 |
+| hashes, and the layout of checkpoints | 0.4 | 6 |
+| allocating | 3.2 | 50 |
+| the rest of the workers | 3.6 | 56 |
+| the kernel: TCP | 9.1 | 142 |
+| the kernel: files | 0.7 | 11 |
+| the kernel: futexes and scheduling | 4.2 | 66 |
+| the kernel: page faults | 1.4 | 22 |
+| the kernel: the rest | 2.2 | 34 |
+| coordinators, planners, clients and the harness | 3.0 | 47 |
+
+The largest symbols are `grid::extend` for the first round (8.0%), `lines::xor` (5.5), `grid::extend` for the second round (5.4), `SecondRound::add_rows` (5.0) and `memmove` (4.0). Moves are the largest class of the load (20.7%) and of the night (27.5%).
+
+**A query's phases,** in seconds at the client.
+
+| | median | p90 | p95 | slowest | sum | alone: median, p95 |
+| --- | --- | --- | --- | --- | --- | --- |
+| the client's start | 0.02 | 0.03 | 0.03 | 0.04 | 2 | 0.01, 0.01 |
+| admission and planning | 0.22 | 1.5 | 4.3 | 6.3 | 70 | 0.21, 1.3 |
+| waiting for the workers | 0 | 0 | 0 | 8.9 | 9 | 0 |
+| waiting for room | 0 | 0.11 | 1.3 | 54 | 67 | 0 |
+| waiting for the lane | 0 | 0 | 0 | 157 | 285 | 0 |
+| running | 2.9 | 30 | **52** | 349 | 1,262 | 2.3, 17 |
+| delivery | 0.01 | 0.02 | 0.02 | 2.1 | 3 | 0 |
+| **the whole wait** | 3.2 | 32 | 79 | 354 | | 2.4, 17 |
+| as the harness saw it | 3.9 | 33 | 79 | 355 | | 2.7, 18 |
+
+The harness's fork took 0.54 s at the median of the hour. The column alone lacks several of the slowest queries.
+
+**The dozen slowest requests.**
+
+| | arrived at, s | wait, s | of which planning | the workers and room | the lane | Gbit | flights | alone, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `telehealth_share_by_race` | 43 | 354 | 5.4 | 0 | 0 | 1,163 | 509 | 58 |
+| `follow_up_after_discharge` | 288 | 206 | 4.9 | 0 | 157 | 640 | 1,467 | |
+| `telehealth_share_by_race` | 264 | 185 | 5.2 | 0 | 128 | 1,163 | 491 | 58 |
+| `dbplyr_charges_by_sex_and_setting` | 199 | 122 | 1.2 | 63 | 0 | 532 | 260 | 32 |
+| `weekend_admission_outcomes` | 173 | 85 | 6.3 | 0 | 0 | 304 | 1,430 | |
+| `dq_encounters_after_death` | 197 | 79 | 1.0 | 1.2 | 0 | 205 | 1,031 | 17 |
+| `dbplyr_charges_by_sex_and_setting` | 59 | 65 | 1.9 | 1.5 | 0 | 532 | 260 | 32 |
+| `providers_with_recruitable_panels` | 138 | 50 | 0.7 | 0 | 0 | 237 | 479 | |
+| `observed_to_expected_stay` | 167 | 44 | 5.2 | 0 | 0 | 137 | 695 | |
+| `dq_prescription_encounter_linkage` | 50 | 42 | 3.3 | 1.6 | 0 | 216 | 355 | 15 |
+| `top_drugs_for_diagnosis` | 45 | 32 | 4.2 | 0 | 0 | 211 | 610 | 14 |
+| `sas_code_frequency_table` | 148 | 32 | 0.4 | 0 | 0 | 135 | 898 | |
+
+**They were last because they had more work, and shared a full machine.** These twelve sent two thirds of the hour's bits, and the five largest sent 48%. From 43 to 337 s the machine was 84 to 98% busy.
+The first `telehealth_share_by_race` took six times as long as alone, and ended at 397 s. The next two of the table waited for the lane behind it, and then ran one after the other.
+No worker was slower: the six were within 2% in processor time and in bits.
+
+**What now stands in the way.**
+
+- **The hour still has more work than fits.** Its 13,028 core-seconds are 407 s of this machine, and they arrive within 360 s.
+- **The large queries are too slow even alone.** The p95 alone is 17 s. At the limit of 0.45 ns a bit, the largest would still take 16 s, so it needs a plan with fewer bits.
+- **A bit is 3.5 times its limit, in many parts.** Planes and moves are 29%, the proof 27%, and TCP, TLS, copies and wake-ups 22%.
+- **Cores stand idle while queries wait for the lane.** That was so for 1,309 of the hour's 2,723 idle core-seconds. From 337 to 383 s the machine was only 33 to 43% busy, with two queries waiting. The report does not say why the running one used so little. This cost the three slowest requests, and not the p95.
+- **Planning takes up to 6.3 s under load,** and 4.3 s at the p95.
+- **The disk holds up little now,** but the load's scratch sets its peak of 55.7 GB.

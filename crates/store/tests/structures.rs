@@ -52,6 +52,6 @@ fn only_a_record_of_format_4_gives_a_merge_structures() {
         let earliest_form = encode(&(&sizes.table_groups, &sizes.table_rows, [0_u8; 3]));
         assert_eq!(encode(&sizes) == earliest_form, format < STRUCTURES_FORMAT);
         let datasets = sizes.structures.iter().flat_map(|it| it.datasets(&sizes)).map(|(number, _)| number);
-        assert!(datasets.eq(1..if format < STRUCTURES_FORMAT { 1 } else { 23 }));
+        assert!(datasets.eq(1..if format < STRUCTURES_FORMAT { 1 } else { 25 }));
     }
 }

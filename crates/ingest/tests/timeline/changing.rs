@@ -132,6 +132,6 @@ fn a_change_that_moves_no_bit_rewrites_nothing() {
     let mut origins = Vec::from_iter((0..sizes.extents().count()).map(Origin::Unchanged));
     origins.insert(1, Origin::Empty);
     assert_eq!(merge.origins, origins);
-    assert_eq!((merge.sizes.structures.len(), sizes.structures.len()), (10, 10));
+    assert_eq!((merge.sizes.structures.len(), sizes.structures.len()), (11, 11));
     assert!(merge.sizes.structures.iter().zip(&sizes.structures).all(|(new, old)| new.is_like(old)));
 }

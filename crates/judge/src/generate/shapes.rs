@@ -33,3 +33,13 @@ impl Generator<'_> {
         self.select("", &columns.map(|(name, kind)| Value::new(name.to_owned(), kind)), &from)
     }
 }
+
+#[test]
+fn the_grammar_defines_no_name_twice() {
+    let mut names = std::collections::BTreeSet::new();
+    for name in
+        GRAMMAR.lines().filter(|line| !line.starts_with([' ', '#'])).filter_map(|it| it.strip_suffix(':'))
+    {
+        assert!(names.insert(name), "{name}");
+    }
+}
