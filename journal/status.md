@@ -25,6 +25,8 @@ The unseen set costs a mean of 355 gates a row and a p95 of 1,290, where it cost
 A model that had written none of it compared 464 answers with DuckDB, on up to a million encounters, through spliced nights, withdrawals, a refresh, kills, a lost store and a restore. All were right.
 It did not try etcd, S3, standbys or an upgrade from 0.3.0. [Another reviewed the new arguments](review-of-the-splice-and-proofs.md) on paper, but not the planner's new rules or the last changes to large merges.
 
+A real network of 2fc72f49 with 200,000 encounters was switched to engine 39, finalized, and took a night from each release's uploader. All 60 queries of `held-out-6` answered as that release does, after the switch and after the nights.
+
 Stored format 4 is this round's one new format. Later changes add numbered fields to it.
 
 ## What stands in the way of the hour
@@ -55,8 +57,8 @@ Repairs still pass through coordinators. Twenty billion rows cannot run, and `tr
 A result with `HAVING` that has too many rows blames a small cell first. After a restore, `dev up` waits without naming `reopen`. A query on an erased snapshot starts its revision, and uploads wait behind that.
 
 **Checks.**
-- Five runs of `.ci/run` in a row have not been made. A run takes over 12 minutes, and some twenty tests take over two beside the others.
-- The long tests of cheating and traffic have not run in full on this engine (T2701). The new tests of the splice and of whole nights have not had 20 runs under load.
+- Five runs of `.ci/run` in a row have not been made. A warm run takes 11 minutes, and some twenty tests take over two beside the others.
+- The long test of cheating was stopped after 1,250 trials without a failure (T2701), and those of traffic have not run on this engine. The 43 new or changed tests of nodes, clients and stores have had four runs under load, and not 20.
 - Every test of the program sets `TREFOIL_PATIENCE_S=0`, so only the simulator meets an upload's default wait.
 - No test takes a network from a failed splice through `remerge`. The timeline of keys has no test of cheating of its own.
 - The outside check has not met extracts beside withdrawals of patients, and has no structures or splices at its size.

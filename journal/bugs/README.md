@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-412 are fixed, 23 are open in part, and 15 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+413 are fixed, 23 are open in part, and 15 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -583,3 +583,4 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B4663 | fixed | A test backed up only once after a discard |
 | X4664 | open | A rewrite that is tried again leaves the first try's objects |
 | B4665 | open | An extract's shares were once said to be lost at a party that had lost no disk |
+| B4666 | fixed | An audit could name an omission before the forgery that explains it |

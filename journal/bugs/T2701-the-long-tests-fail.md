@@ -17,6 +17,6 @@ The plain evaluator fails if opened places are no permutation, and `Circuit::fin
 A later run had no wrong answer in over 750 trials, and then failed between two: party 0 did not answer an honest wait for an erasure in time. The machine had eight times more work than cores, but that is not shown to be the cause.
 Further runs passed, with 15 trials of erasures and 154 of lost results and tickets.
 At engine 37 it failed after over 750 trials, in `Arena::check`. The rows were right, but the answer was of snapshot 6 where the test knew only of 5.
-That entry discards the batches that a refresh has superseded, and the test did not wait for it. It does now: `a_query_after_a_refresh_reads_the_snapshot_that_the_arena_knows` failed before. The two long tests of traffic passed.
+That entry discards the batches that a refresh has superseded, and the test did not wait for it. It does now: `a_query_after_a_refresh_reads_the_snapshot_that_the_arena_knows` failed before. At engine 39 it was stopped after 1,250 trials, with no failure. At engine 37 the two long tests of traffic passed.
 
 Nothing reads the logs of the judge's network, or of nodes that a test starts by itself.

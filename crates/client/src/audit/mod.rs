@@ -43,6 +43,9 @@ pub struct Report {
     pub gaps: Vec<String>,
     /// What an auditor should know, though no query is missing for it: a log that was restored, or cannot be read.
     pub notes: Vec<String>,
+    /// So many of the findings are forgeries. They come first, since each also makes its true query seem left out.
+    #[serde(skip)]
+    forgeries: usize,
     /// What the findings are about.
     #[serde(skip)]
     faults: BTreeSet<Digest>,
@@ -399,7 +402,12 @@ impl Report {
             let is_forged = |output| !signed.contains(&output) && (!signed.is_empty() || it.has_proof);
             if !it.is_genuine || it.output.as_ref().is_some_and(is_forged) {
                 let text = format!("party {party}'s query of time {time_s} lacks the researcher's signature");
+                let place = self.findings.len();
                 self.add(text, &[Fault::Forged(*party, it.identity, it.output.clone())], None);
+                if place < self.findings.len() {
+                    self.findings.swap(self.forgeries, place);
+                    self.forgeries += 1;
+                }
             }
         }
     }
