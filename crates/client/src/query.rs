@@ -16,6 +16,7 @@ use trefoil_protocol::job::{Delivery, Outcome};
 use trefoil_protocol::query::{Ask, Confirmation, MAX_OUTAGE, Reading, Refusal, Request, odd_one_out};
 pub use trefoil_protocol::query::{Charge, Progress};
 use trefoil_protocol::retention::{RetentionRequest, Ticket};
+use trefoil_protocol::tables::may_read_stored;
 use trefoil_records::SignedVotes;
 use trefoil_replies::{Admission, Offer, Reply};
 use trefoil_sandbox::permit::basis_of;
@@ -32,6 +33,8 @@ use crate::vocabulary::{fetched, look_up};
 
 /// How often a query is sent afresh because a snapshot had reached some parties and not others, or a clock is off.
 const MAX_SUBMISSIONS: usize = 20;
+/// How often that is done because the parties may have chosen different shares of a saved table.
+const MAX_RESENDS_FOR_TABLES: usize = 3;
 /// How often one query has a saved table stored again, and all its tables together. A party may lie about a loss.
 const MAX_STORINGS: usize = 2;
 const MAX_STORINGS_IN_ALL: usize = 16;
@@ -334,7 +337,7 @@ async fn send_until_agreed(
     if let Some(earlier) = &earlier {
         (request, times_s) = (earlier.request.clone(), earlier.times_s);
     }
-    let mut waited = Waited::default();
+    let (mut waited, mut tables_differed) = (Waited::default(), 0);
     for _ in 0..MAX_SUBMISSIONS {
         let mut submission = send(request.clone(), times_s);
         submission.waited = waited;
@@ -345,15 +348,20 @@ async fn send_until_agreed(
                 .try_for_each(|party| earlier.check_sequel(&offers[party]).map_err(|it| it.at(party)))?;
         } else if must_resend(&offers, &mut request, &mut times_s)? {
             continue;
+        } else if tables_differed < MAX_RESENDS_FOR_TABLES && may_read_other_tables(&offers, &request) {
+            // The later time makes it a new query, which each party plans afresh.
+            drop(submission);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            (times_s, tables_differed) =
+                (times_s.map(|time_s| time_s.saturating_add(1)), tables_differed + 1);
+            continue;
         }
         let votes = SignedVotes(offers.iter().map(|offer| offer.vote.clone()).collect());
         let left = offers.iter().filter_map(|offer| offer.bits_left).min();
         let offer = agreed(offers)?;
         if let Some(left) = left.filter(|_| offer.output.study.is_none() && earlier.is_none()) {
-            progress(Progress {
-                charge: Some(Charge { bits: offer.output.bits, left }),
-                ..Progress::default()
-            });
+            let charge = Charge { bits: offer.output.bits, left, rows: offer.admission.layout.padded_rows() };
+            progress(Progress { charge: Some(charge), ..Progress::default() });
         }
         submission.confirm(profile, &offer, votes);
         while !submission.said.iter().all(|said| said.has_admitted) {
@@ -385,6 +393,12 @@ fn must_resend(
         }
         _ => Ok(!is_on_time || offers.iter().any(|offer| offer.engine != offers[0].engine)),
     }
+}
+
+/// Whether the offers may differ only because another session has just stored a table again, and some party had yet to
+/// hear of the new shares.
+fn may_read_other_tables(offers: &[Offer; PARTIES], request: &Request) -> bool {
+    may_read_stored(&request.sql) && odd_one_out(offers.each_ref().map(|it| it.terms)).is_some()
 }
 
 /// The offer that all three parties have made on one snapshot.
@@ -927,6 +941,39 @@ mod tests {
         let error = send_until_agreed(&ada, request, None, send, &mut drop).await.err().unwrap();
         assert!(began.elapsed() < Duration::from_secs(120), "{:?}", began.elapsed());
         assert!(error.to_string().contains("party 1: it has fallen far behind"), "{error}");
+    }
+
+    /// See journal/bugs/B4787.
+    #[tokio::test(start_paused = true)]
+    async fn a_query_on_a_table_is_sent_afresh_a_few_times_if_one_party_offers_other_shares() {
+        let (ada, on_table) = (ada(), "WITH t AS TABLE WITH (max_rows = 9) (SELECT 1) SELECT * FROM t");
+        let offer = Offer { time_s: UNIX_EPOCH.elapsed().unwrap().as_secs(), ..offer() };
+        let mut other = Offer { terms: Digest([1; 32]), ..offer.clone() };
+        other.admission.job = trefoil_protocol::job::JobId::of("another plan", &0);
+        for (sql, differing, sent, is_admitted) in
+            [(on_table, 1, 2, true), (on_table, 9, 4, false), ("SELECT 1", 1, 1, false)]
+        {
+            let count = std::cell::Cell::new(0);
+            let send = |_, _| {
+                let of =
+                    |offer: &Offer| [Reply::Offered(offer.clone()), Reply::Admitted(offer.admission.clone())];
+                let offers = [
+                    &offer,
+                    if count.replace(count.get() + 1) < differing { &other } else { &offer },
+                    &offer,
+                ]
+                .map(of);
+                let replies = (0..2).flat_map(|turn| (0..PARTIES).map(move |party| (party, turn)));
+                let replies =
+                    Vec::from_iter(replies.map(|(party, turn)| (party, Ok(offers[party][turn].clone()))));
+                let mut submission = submission(Duration::ZERO, Default::default());
+                submission.replies.push(futures::stream::iter(replies).boxed());
+                submission
+            };
+            let ended =
+                send_until_agreed(&ada, request(Digest::default(), sql, None), None, send, &mut drop).await;
+            assert_eq!((count.get(), ended.is_ok()), (sent, is_admitted), "{sql}");
+        }
     }
 
     /// See journal/bugs/K1680.

@@ -19,6 +19,7 @@ pub struct Faults {
     raised: BTreeMap<String, BTreeMap<Shape, Vec<Wire>>>,
     /// The messages of those that are raised on the way into an aggregate.
     in_aggregates: BTreeSet<String>,
+    blamed_first: Option<String>,
 }
 
 impl Faults {
@@ -79,12 +80,17 @@ impl Faults {
         }
     }
 
-    /// The same faults under one message, which does not say which of them was raised. It lists the `likeliest` first.
-    /// A false bound keeps its own.
-    pub fn merged(mut self, likeliest: &str) -> Faults {
+    /// Has [`Faults::merged`] list this `message` first.
+    pub fn blame_first(&mut self, message: String) {
+        self.blamed_first = Some(message);
+    }
+
+    /// The same faults under one message, which does not say which of them was raised. It lists the `likely` one before
+    /// all others, unless one is blamed first. A false bound keeps its own.
+    pub fn merged(mut self, likely: &str) -> Faults {
         let of_bounds = self.raised.remove_entry(FALSE_BOUND);
         let mut messages: Vec<_> = self.raised.keys().rev().map(String::as_str).collect();
-        messages.sort_by_key(|message| *message != likeliest);
+        messages.sort_by_key(|&message| (Some(message) != self.blamed_first.as_deref(), message != likely));
         let (mut message, mut merged) = (messages.join("\nor else: "), Faults::default());
         if messages.len() > 1 {
             message.insert_str(0, "probably ");

@@ -112,6 +112,7 @@ fn answer(search: &mut Search<'_>, query: &Guarded, fields: &[Field]) -> (Vec<Wi
         tariff: (disclosure.clearance == Clearance::SelfService).then(|| Tariff {
             counts: query.counts.clone(),
             keys: query.keys.clone(),
+            is_blamed_first: query.causes.picks_groups && query.causes.empty_table.is_none(),
             max_rows: query.max_rows.unwrap_or(u64::MAX),
             max_bits: budget.map_or(u64::MAX, |bits| bits >> u32::from(query.max_rows.is_some())),
             expected: budget.zip(query.sparse_keys).map(|(bits, keys)| match keys {

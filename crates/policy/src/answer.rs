@@ -129,7 +129,12 @@ impl Guard<'_> {
                 .findings
                 .sparse_keys
                 .or(self.findings.has_loose_bound.then_some(SparseKeys::Filtered)),
-            causes: Causes { has_groups: self.findings.has_groups, has_exclusion, empty_table: None },
+            causes: Causes {
+                has_groups: self.findings.has_groups,
+                picks_groups: self.findings.picks_groups,
+                has_exclusion,
+                empty_table: None,
+            },
             ..guarded
         })
     }

@@ -14,6 +14,8 @@ const TO_MASK: &str = "put `SET small_cells = 'mark';` before the query";
 pub struct Causes {
     /// Whether the answer is made of groups.
     pub has_groups: bool,
+    /// Whether a condition picks among those groups, as `HAVING` does. It is most often there to drop the small ones.
+    pub picks_groups: bool,
     /// Whether the query leaves out those who have a match, as `NOT EXISTS` does.
     pub has_exclusion: bool,
     /// A table that the query reads, and to which no row has been uploaded.

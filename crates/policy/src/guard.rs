@@ -112,6 +112,8 @@ pub(crate) struct Findings {
     pub counts: ColumnSet,
     /// Whether the answer is likely to have far fewer rows than its keys allow.
     pub has_loose_bound: bool,
+    /// See [`crate::Causes::picks_groups`].
+    pub picks_groups: bool,
     /// Whether the answer's rows are groups of patients.
     pub has_groups: bool,
     /// See [`crate::Guarded::sparse_keys`].
@@ -202,7 +204,10 @@ impl Guard<'_> {
                 }
                 input.project(columns)
             }
-            Rel::Filter { input, predicate } => self.filtered(*input, &mut rows, predicate, place),
+            Rel::Filter { input, predicate } => {
+                self.findings.picks_groups |= place < Place::Grouped;
+                self.filtered(*input, &mut rows, predicate, place)
+            }
             Rel::Sort { .. } => self.paged(node, &mut rows, place),
             node => node,
         };

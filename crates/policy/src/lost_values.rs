@@ -169,7 +169,8 @@ impl Guard<'_> {
         let flows = match node {
             Rel::Scan { .. } | Rel::Values { .. } | Rel::Shared { .. } => Some(Flows::new()),
             Rel::Filter { predicate, .. } => {
-                let numbers = numbers_known_by(predicate).filter(|_| load == Load::Row);
+                let implied = implied_values(predicate, not_null);
+                let numbers = numbers_known_by(predicate).chain(&implied).filter(|_| load == Load::Row);
                 let counted = numbers.flat_map(|it| self.sources(it, not_null).into_keys()).map(Load::Known);
                 Some(counted.chain([load]).map(|it| (it, predicate.clone())).collect())
             }
@@ -201,6 +202,9 @@ impl Guard<'_> {
                 None => terms.push(term.clone()),
             }
         }
+        let is_count = counts_rows(total) && total.function == AggregateFunction::Count;
+        let implied = implied_values(&Scalar::all(terms.clone()), not_null);
+        values.extend(implied.iter().filter(|_| is_count).map(|it| (it, false)));
         values.push((&total.argument, false));
         values.extend(
             (amount && total.function != AggregateFunction::Count).then_some((&total.argument, true)),
@@ -383,6 +387,16 @@ fn known_by(term: &Scalar) -> Option<&Scalar> {
 /// The numbers that a `predicate` wants known. A lone `COUNT(x)` has become a count of the rows that pass `x IS NOT NULL`.
 fn numbers_known_by(predicate: &Scalar) -> impl Iterator<Item = &Scalar> {
     predicate.conjuncts().iter().filter_map(known_by).filter(|it| it.ty().is_number())
+}
+
+/// The numbers that can be NULL, but not in a row that meets a `condition`. A count of such rows is also a count of each
+/// of them, since the normal form drops `x IS NOT NULL` beside `x > 0`.
+fn implied_values(condition: &Scalar, not_null: &ColumnSet) -> Vec<Scalar> {
+    (&condition.null_rejected() - not_null)
+        .into_iter()
+        .filter(|id| id.ty().is_number())
+        .map(Scalar::from)
+        .collect()
 }
 
 /// Whether a `total` changes with how often each of its rows is there.

@@ -138,15 +138,18 @@ pub struct Charge {
     pub bits: u64,
     /// What is left of the budget before that is paid.
     pub left: u64,
+    /// The rows that the result has room for.
+    pub rows: usize,
 }
 
 impl std::fmt::Display for Charge {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Charge { bits, left } = *self;
+        let Charge { bits, left, rows } = *self;
         write!(f, "The query takes {bits} of the {left} bits that are left of your budget for 24 hours.")?;
-        match bits > left / 20 {
-            true => f.write_str(
-                " A LIMIT, or a range of dates in WHERE, makes an answer with many groups take fewer.",
+        match bits > left / 20 && rows > 1 {
+            true => write!(
+                f,
+                " That pays for up to {rows} rows. If you need far fewer, state a LIMIT, or a range of dates in WHERE."
             ),
             false => Ok(()),
         }
@@ -210,4 +213,17 @@ pub enum Refusal {
     /// What was confirmed is the plan of another engine. The query can be asked anew at once.
     #[error("the parties have switched to another release since the query began")]
     Switched,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See journal/bugs/B4786.
+    #[test]
+    fn only_a_result_of_several_rows_is_advised_a_limit() {
+        let notice = |rows| Charge { bits: 900, left: 1000, rows }.to_string();
+        assert!(!notice(1).contains("LIMIT"));
+        assert!(notice(40).contains("up to 40 rows") && notice(40).contains("LIMIT"));
+    }
 }

@@ -55,16 +55,22 @@ pub fn plan_with(
         return Err(Refusal::Sql { message: "the query is too large to plan".to_owned(), span: None, help });
     }
     let (bits, rows) = (query.charged_bits, query.result.padded_rows());
+    let (room, advice) = match rows {
+        0 | 1 => ("one row, which takes".to_owned(), "use fewer columns"),
+        _ => {
+            (format!("{rows} rows, which take"), "use a LIMIT far below that, fewer columns or fewer groups")
+        }
+    };
     match query_bits.filter(|&budget| bits > budget) {
         None => Ok(query),
         Some(budget) => Err(Refusal::Sql {
             message: format!(
-                "refused by the disclosure policy: the result has room for {rows} rows, which take {bits} bits, \
+                "refused by the disclosure policy: the result has room for {room} {bits} bits, \
                  and the budget for one query is {budget}"
             ),
             span: None,
             help: Some(format!(
-                "use LIMIT, fewer columns or fewer groups. Or ask a steward: to approve {bits} bits a query \
+                "{advice}. Or ask a steward: to approve {bits} bits a query \
                  (`trefoil steward approve --query-bits`), or to release the result (`trefoil query --for-release`)"
             )),
         }),
@@ -188,6 +194,21 @@ impl Work for HasNoRows {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// See journal/bugs/B4786.
+    #[test]
+    fn only_a_result_of_several_rows_is_advised_a_limit() {
+        let schema = Schema::parse("CREATE TABLE t (n INT)", 1).unwrap();
+        let permit =
+            Permit { budget: Some(trefoil_wire::Budget { query_bits: 1, day_bits: 1 }), ..Permit::default() };
+        for (sql, is_advised) in
+            [("SELECT SUM(n) FROM t", false), ("SELECT n, COUNT(*) FROM t GROUP BY 1", true)]
+        {
+            let refusal = plan(&schema, &Sizes::new(&schema, vec![64]), sql, &permit, Links::default()).err();
+            let Some(Refusal::Sql { help: Some(help), .. }) = refusal else { panic!("{refusal:?}") };
+            assert_eq!(help.contains("LIMIT"), is_advised, "{help}");
+        }
+    }
 
     #[test]
     fn a_round_is_worth_more_gates_only_in_a_large_network_whose_links_keep_up() {

@@ -663,3 +663,13 @@ async fn a_store_that_is_lost_under_its_owner_is_private_again() {
     owner.claim_store().await.unwrap();
     assert_eq!(store.metadata().unwrap().permissions().mode() & 0o777, 0o700);
 }
+
+/// See journal/bugs/X4661.
+#[tokio::test]
+#[should_panic(expected = "a start has read every entry")]
+async fn known_issue_a_start_reads_the_whole_log_into_memory() {
+    let mut parties = Parties::with_entries(LONG).await;
+    parties.logs.clear();
+    let log = parties.open(0).await.unwrap();
+    assert!(log.history().after(0).count() < LONG as usize, "a start has read every entry");
+}

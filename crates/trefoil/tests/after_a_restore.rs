@@ -528,6 +528,46 @@ fn a_lost_update_is_made_good_although_the_schema_of_its_key_is_lost_too() {
     assert_eq!(it.rows(), "5,1 6,1 7,2");
 }
 
+/// The backup has the patients as `CHAR(4)`, and the network file as `VARCHAR(4)`. The list was sent in between.
+#[test]
+fn a_patient_whose_list_is_lost_stays_out_although_the_type_of_patients_has_changed_since() {
+    let with = |ty| VISITS.replace("person BIGINT", &format!("person {ty}"));
+    let mut it = Hospital::start(&with("CHAR(4)"));
+    let kept = it.keep();
+    it.back_up();
+    it.withdraw("1", "out", "7");
+    it.install(&with("VARCHAR(4)"));
+    it.await_schema();
+    it.go_back();
+    it.present("5,1 6,2 7,1", "7");
+    it.follow("1", &[REFRESH]);
+    it.reopen();
+    it.await_schema();
+    let without_padding = it.rows_in(&kept).replace("   ,", ",");
+    assert_eq!([it.rows(), without_padding], ["5,1 6,2", "5,1 6,1"]);
+    it.upload("1", "later", "7,3 8,1");
+    assert_eq!(it.rows(), "5,1 6,2 8,1");
+}
+
+/// The backups lack the shares of `history`, and the three changes after them.
+#[test]
+fn one_refresh_makes_good_lost_shares_and_lost_changes() {
+    let mut it = Hospital::start(VISITS);
+    it.write_patients("gone.csv", "6");
+    it.act("1", "upload --batch deletion --delete visits=gone.csv");
+    it.back_up();
+    it.upload("1", "faulty", "8,1");
+    it.upload("1", "corrected --replaces faulty", "8,2");
+    it.withdraw("1", "out", "7");
+    it.go_back_and("rm -r store-?/uploads store-?/timelines");
+    it.present("5,1 7,1 8,2", "7");
+    it.follow("1", &[REFRESH]);
+    it.reopen();
+    assert_eq!(it.rows(), "5,1 8,2");
+    it.withdraw("1", "later", "5");
+    assert_eq!(it.rows(), "8,2");
+}
+
 #[test]
 fn no_row_of_a_silent_hospital_is_in_any_answer_until_it_has_refreshed() {
     let mut it = Hospital::start(VISITS);

@@ -1,9 +1,11 @@
 //! What a new user does: the operators' guide as it is printed, and a day of ordinary questions in self-service.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use tempfile::TempDir;
 
+use crate::backup::{REOPEN, back_up, confirm_all, operate, restore, start_closed, wipe};
 use crate::support::{Ended, Network, trefoil_for};
 
 const GUIDE: &str = include_str!("../../../docs/operators.md");
@@ -127,4 +129,24 @@ fn a_researcher_is_told_each_charge_and_why_an_answer_is_withheld() {
     let by_ward = "SELECT ward, COUNT(*) FROM visits GROUP BY 1 ORDER BY 1";
     let advice = ask(by_ward).stderr.split('`').nth(1).unwrap().to_owned();
     assert!(ask(&format!("{advice} {by_ward}")).succeeds().contains("\n2,50,"));
+}
+
+/// See journal/bugs/B4782 and B4783.
+#[test]
+fn dev_up_names_reopen_after_a_restore_and_a_query_is_answered_as_soon_as_that_has_ended() {
+    let network = Network::loaded(&[]);
+    (0..3).for_each(|party| _ = back_up(&network, party));
+    wipe(&network, &[0, 1, 2]);
+    (0..3).for_each(|party| _ = restore(&network, party).succeeds());
+    let mut up = network.dev("up").stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(up.stderr.take().unwrap()).lines();
+    let names_reopen = said.any(|line| line.unwrap().contains("`trefoil reopen`"));
+    up.kill().and_then(|()| up.wait()).unwrap();
+    assert!(names_reopen);
+
+    start_closed(&network, 3);
+    confirm_all(&network);
+    (0..3).for_each(|party| _ = operate(&network, party, REOPEN).succeeds());
+    let count = Ended::of(network.client("query --format csv", "researcher").arg(crate::records::COUNT));
+    assert_eq!(count.succeeds(), "n\n4\n");
 }

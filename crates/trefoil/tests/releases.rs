@@ -61,6 +61,39 @@ fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     site.expect("query --profile cy --file cohort.sql", 0, "1640.00");
 }
 
+/// The backups are from before the list and from before `finalize`, which a refresh needs.
+#[test]
+fn a_patient_whose_list_is_lost_with_the_upgrade_stays_out() {
+    use crate::after_a_restore::{REFRESH, steps_in};
+    let mut site = unpack("2fc72f49");
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
+    start_all(&mut site);
+    await_status(&site, Some(0), "");
+    site.write("list.csv", "person\n1\n2\n");
+    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv");
+    finalize(&site);
+
+    site.nodes.values_mut().for_each(stop);
+    shell(&site, "rm -r store-? catalog-?");
+    (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
+    start_all(&mut site);
+    assert_eq!(steps_in(&site.expect("batches --profile 1", 4, "")), [REFRESH]);
+    let refresh =
+        "upload --profile 1 --work-dir work-1 --batch present --refresh --opt-outs list.csv visits=first.csv";
+    site.expect(refresh, 2, "finalize");
+    finalize(&site);
+    site.ok(refresh);
+    crate::restores::confirm(&site, 2);
+    (0..3).for_each(|p| {
+        _ = site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets"))
+    });
+    let without_them = "a,39,1599.00\nicu,39,1638.00\n";
+    site.expect(&format!("{WARDS} running"), 0, without_them);
+    site.ok("upload --profile 1 --work-dir work-1 --batch again --replaces present visits=first.csv");
+    site.expect(&format!("{WARDS} running"), 0, without_them);
+}
+
 /// Each stored format has a record of the schema of its own.
 #[test]
 fn a_network_of_9cad2026_opens_whole_and_keeps_its_format_until_the_next_is_finalized() {

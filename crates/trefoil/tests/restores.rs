@@ -130,7 +130,7 @@ fn stores_that_are_lost_in_turn_lose_nothing_and_all_at_once_stop_the_network() 
 #[test]
 fn snapshots_that_are_lost_for_good_stop_the_network_until_operators_accept_that() {
     let mut site = founded(None);
-    _ = [upload(&site, "two"), upload(&site, "three")];
+    let lost = [upload(&site, "two"), upload(&site, "three")].join(" ");
     offline(&mut site, "rm -r catalog-? store-?/log/00000000000000000002-*");
     await_stop(&site, 3, "its log ends at snapshot 1, but it has held snapshot 3");
     site.expect("log resolve --config coordinator-0", 4, "--accept-loss");
@@ -142,6 +142,18 @@ fn snapshots_that_are_lost_for_good_stop_the_network_until_operators_accept_that
     reopen(&site);
     assert_batches(&site, 3);
     site.ok("batches --profile 1");
+
+    // A lost receipt shows the loss, until the same batch has a receipt that the log upholds. It never shows a fork.
+    let compare = |receipts: &str| format!("log compare --config coordinator-0 {receipts}");
+    shell(&site, &format!("mkdir old; cp {lost} old"));
+    let three = upload(&site, "three");
+    site.ok(&compare(&three));
+    site.ok(&compare(&format!("old/three.receipt {three}")));
+    site.expect(
+        &compare(&format!("old/two.receipt {three}")),
+        4,
+        "snapshot 2 was acknowledged, and no party has it",
+    );
 }
 
 #[test]

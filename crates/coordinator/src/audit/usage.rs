@@ -212,7 +212,7 @@ impl Usage {
         match left.filter(|&left| output.bits > left) {
             Some(left) => Err(Failure::Refused(format!(
                 "the result takes {} bits, and {} has {left} left of the budget for 24 hours; \
-                 a LIMIT or fewer groups take fewer bits, and each query's bits come back a day after it. \
+                 fewer rows or columns take fewer bits, and each query's bits come back a day after it. \
                  A steward can approve a study with a larger budget",
                 output.bits, question.researcher
             ))),

@@ -143,8 +143,15 @@ impl Continuity {
 
     /// Must return `Ok` before a query is admitted, or a stored result is given out.
     pub(crate) async fn await_no_gap(&self) -> Result<(), Failure> {
-        self.wait_while(|it| matches!(it, Awaited::Witnesses | Awaited::Hospitals(_) | Awaited::Timelines))
-            .await;
+        let open = self.open_restores();
+        if open.is_empty() {
+            return Ok(());
+        }
+        // `trefoil reopen` ends once it has written the decision, which `update` may not have read yet.
+        let is_decided = Decision::read(self.term.catalog()).await?.is_some_and(|it| it.covers(&open));
+        let needs_operator =
+            |it: &_| matches!(it, Awaited::OperatorAfterLoss | Awaited::OperatorAfterRestart);
+        self.wait_while(|it| is_decided || !needs_operator(it)).await;
         self.obstacle().map_or(Ok(()), |why| Err(Failure::Unavailable(why)))
     }
 
@@ -211,7 +218,7 @@ impl Continuity {
             }
         } else if let Some(awaited) = lineages.awaited(told, is_caught_up) {
             turn = Some(self.changing.lock().await);
-            let awaited = match decision.filter(|it| open.is_subset(&it.restores)) {
+            let awaited = match decision.filter(|it| it.covers(&open)) {
                 Some(decision) if is_caught_up && awaited != Awaited::Witnesses => {
                     let asks_hospitals = !decision.trusts_others || awaited != Awaited::OperatorAfterRestart;
                     self.carry_out(ledger, repair, &decision, asks_hospitals).await?

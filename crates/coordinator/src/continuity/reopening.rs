@@ -33,6 +33,11 @@ impl Decision {
         Ok(catalog.get(DECISION_KEY).await?.as_deref().and_then(decode))
     }
 
+    /// Whether it accepts the losses of all these `restores`.
+    pub(super) fn covers(&self, restores: &BTreeSet<Digest>) -> bool {
+        restores.is_subset(&self.restores)
+    }
+
     /// The coordinator acts on it within seconds, or when it starts.
     pub(crate) async fn write(&self, catalog: &dyn Catalog) -> Result<(), StoreError> {
         catalog.swap(&[], &[(DECISION_KEY, Some(&encode(self)))]).await.map(drop)

@@ -18,7 +18,7 @@ use trefoil_store::{ChunkSize, Dataset, Digest, Folder, Manifest, encode};
 use trefoil_wire::{Links, PARTIES};
 
 use super::room::Reservation;
-use super::tables::Readable;
+use super::tables::{Claim, Readable};
 use super::turns::{MAX_WAIT, Turn};
 use super::{Queries, Query};
 use crate::jobs::Prepared;
@@ -114,11 +114,12 @@ impl Queries {
         permit: Permit,
         max_wait: Duration,
     ) -> Result<(Prepared, ResultLayout, u64, Reservation), Refusal> {
-        let (work, began) = (self.work_for(query, snapshot, permit).await?, Instant::now());
+        let ((work, listed), began) = (self.work_for(query, snapshot, permit).await?, Instant::now());
         let (Compiled { job, layout, charged_bits, read, made }, turn) =
             self.recall_or_plan(query, &work, max_wait).await?;
         let is_recalled = turn.is_none();
         let tables = self.claim_tables(query, (job.id, work.snapshot), read, made).await?;
+        drop(listed);
         let mut reservation = self.room.enqueue((query.label, job.id), &query.researcher, job.held_bytes());
         reservation.tables = tables;
 
@@ -149,7 +150,7 @@ impl Queries {
         snapshot: &Pinned,
         permit: Permit,
     ) -> Result<(), Refusal> {
-        let work = self.work_for(query, snapshot, permit).await?;
+        let (work, _listed) = self.work_for(query, snapshot, permit).await?;
         let (Compiled { job, read, made, .. }, _turn) = self.plan_in_turn(query, &work, MAX_WAIT).await?;
         self.claim_tables(query, (job.id, work.snapshot), read, made).await?;
         Ok(())
@@ -163,7 +164,13 @@ impl Queries {
         by_party
     }
 
-    async fn work_for(&self, query: &Query, snapshot: &Pinned, permit: Permit) -> Result<Compile, Refusal> {
+    /// The claim is on all tables that the plan may come to read.
+    async fn work_for(
+        &self,
+        query: &Query,
+        snapshot: &Pinned,
+        permit: Permit,
+    ) -> Result<(Compile, Option<Arc<Claim>>), Refusal> {
         let schema =
             self.vocabularies.attach(&self.ledger.schema_of(&snapshot.manifest).await?.version.schema);
         let newest = self.ledger.pin_newest().await?.manifest.clone();
@@ -179,14 +186,15 @@ impl Queries {
         let label = Digest::of("trefoil query on a snapshot", &(query.label, snapshot.position, schema_id));
         let account = Digest::of("trefoil query's tries", &(&query.researcher, query.request.series()));
         let class = Class::Query(query.researcher.clone());
-        let tables = match may_read_stored(&sql) {
-            true => {
-                self.readable_tables(&query.researcher, snapshot.position).await.map_err(Failure::from)?
-            }
-            false => Readable::new(),
-        };
+        let (tables, claim) = match may_read_stored(&sql) {
+            true => Some(self.readable_tables(&query.researcher, snapshot.position).await?),
+            false => None,
+        }
+        .unzip();
+        #[cfg(test)]
+        super::tables::tests::hold_planning(&sql).await;
         let snapshot = snapshot.position.number;
-        Ok(Compile {
+        let work = Compile {
             sql,
             permit,
             schema,
@@ -198,8 +206,9 @@ impl Queries {
             datasets,
             class,
             snapshot,
-            tables,
-        })
+            tables: tables.unwrap_or_default(),
+        };
+        Ok((work, claim))
     }
 
     /// A plan that the last coordinator has saved takes no turn.

@@ -7,10 +7,13 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trefoil_bits::Plane;
-use trefoil_gates::Origin as Read;
+use trefoil_circuits::sort::Rows;
+use trefoil_gates::plain::Bench;
 use trefoil_gates::rows::{PairRule, RowOp};
+use trefoil_gates::{Origin as Read, Shape, Wire};
 use trefoil_ingest::{Corrections, Merge, Source, Stamp, batch_sizes, merge_into, padded, sizes_after};
 use trefoil_schema::{Order, Schema, Sizes};
+use trefoil_structures::{Night, Side};
 
 use crate::correcting::{Sent, in_the_clear, run, send_lists};
 use crate::merging::Snapshot;
@@ -163,6 +166,31 @@ fn a_timeline_that_is_out_of_order_stops_the_night() {
         let panic = catch_unwind(AssertUnwindSafe(night)).expect_err("it stops");
         assert_eq!(panic.downcast_ref(), Some(&"the opened places are no permutation"));
     }
+}
+
+/// The old rows are sound, so only the last of the three checks can see it. The fault is in the key of the added row.
+#[test]
+fn a_row_that_would_follow_padding_stops_the_night() {
+    let schema =
+        Schema::parse("CREATE TABLE t (k INT NOT NULL CHECK (k BETWEEN 0 AND 3)); CREATE INDEX ON t (k);", 1)
+            .unwrap();
+    // A key's third bit is the flag of padding.
+    let splice = |added_key: u128| {
+        let mut bench = Bench::default();
+        let mut side = |len, keys: &[u128]| {
+            let (shape, padded) = (Shape::single(len), [keys, &vec![4; len - keys.len()]].concat());
+            let (key, stays) = (bench.number(shape, 3, &padded), bench.bit(shape, |row| row < keys.len()));
+            Side { rows: Rows { shape, payload: key[..2].into(), key }, len: 64, stays }
+        };
+        let (sides, to) = ([side(128, &[0, 1, 3]), side(64, &[added_key])], Shape::single(256));
+        let first_of_key = bench.bit(Shape::single(128), |row| row < 4);
+        let night = Night::new(&mut bench.circuit, &schema.table_groups[0].layout, sides, first_of_key, to);
+        let keys = night.planes(&mut bench.circuit, &[0, 1], Wire::ZERO);
+        bench.run(&[(to, keys)]).remove(0)
+    };
+    assert_eq!(splice(2)[..5], [0, 1, 2, 3, 0]);
+    let panic = catch_unwind(AssertUnwindSafe(|| splice(5))).expect_err("it stops");
+    assert_eq!(panic.downcast_ref(), Some(&"the opened places are no permutation"));
 }
 
 /// The merge of a batch with so many rows of each table into 75 million.

@@ -494,9 +494,20 @@ fn known_issue_another_group_s_losses_hide_the_one_patient_who_loses_a_value() {
 
 /// See journal/bugs/S4443.
 #[test]
-#[should_panic(expected = "one patient's visit is told")]
-fn known_issue_nulls_pad_a_count_whose_condition_implies_a_value() {
-    let count = "COUNT(charge) FILTER (WHERE charge > 0 AND EXTRACT(DAY FROM admit_date) <> 15)";
-    let shown = shown_beside_many_losses(&format!("SELECT hospital_id, {count} FROM encounters"));
-    assert!(!shown[0], "one patient's visit is told");
+fn nulls_pad_no_count_whose_condition_implies_a_value() {
+    for (day, is_shown) in [(15, false), (16, true)] {
+        let kept = format!("WHERE charge > 0 AND EXTRACT(DAY FROM admit_date) <> {day}");
+        for cell in [
+            format!("COUNT(charge) FILTER ({kept}) FROM encounters"),
+            format!("COUNT(*) FILTER ({kept}) FROM encounters"),
+            format!("COUNT(charge) FROM encounters {kept}"),
+            format!("COUNT(*) FROM encounters {kept}"),
+        ] {
+            assert_eq!(
+                shown_beside_many_losses(&format!("SELECT hospital_id, {cell}")),
+                [is_shown],
+                "{cell}"
+            );
+        }
+    }
 }

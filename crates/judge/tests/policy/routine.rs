@@ -201,6 +201,19 @@ fn a_short_answer_that_is_withheld_for_a_group_without_a_match_is_not_said_to_be
     assert!(lines[1].starts_with("or else: ") && lines[1].contains("more than"), "{said}");
 }
 
+/// See journal/bugs/B4781.
+#[test]
+fn an_answer_whose_groups_a_condition_picks_is_first_said_to_be_too_long() {
+    let network = network();
+    let sql = "SELECT dx_group, COUNT(DISTINCT patient_id) FROM encounters GROUP BY 1 HAVING COUNT(DISTINCT patient_id) >= 11";
+    let options =
+        Options { disclosure: Some(network.disclosure), query_bits: Some(300), ..Options::default() };
+    let said = network.plain.run_with(sql, &options).map(drop).unwrap_err().to_string();
+    let lines = Vec::from_iter(said.lines());
+    assert!(lines[0].starts_with("probably ") && lines[0].contains("more than"), "{said}");
+    assert!(lines[1].starts_with("or else: ") && lines[1].contains("fewer than 11"), "{said}");
+}
+
 /// For rows that are scarce; `extraction` has a better attack on common ones. Each group is large, and has one chosen row, whose values two sums tell. They are packed into
 /// as many bits as they have, and `HAVING` leaves no row of the result unused.
 #[test]

@@ -26,6 +26,8 @@ pub struct Tariff {
     pub max_rows: u64,
     /// A result that has no `LIMIT` and would cost more than these bits is expected to be shorter, and gets this room.
     pub expected: Option<(u64, Room)>,
+    /// Whether too many rows for that room are a likelier failure than a small cell.
+    pub is_blamed_first: bool,
 }
 
 /// The room of a result in which most possible keys are unlikely to occur.
@@ -98,6 +100,9 @@ impl Tariff {
              Narrow the keys with WHERE, or state a LIMIT"
         );
         faults.raise_if_longer(c, table, rows, &message);
+        if self.is_blamed_first {
+            faults.blame_first(message);
+        }
         Some(rows)
     }
 

@@ -293,6 +293,21 @@ fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
     }
 }
 
+/// See journal/bugs/K4662. As a merge, the same graph has at most eight stages placed again.
+#[test]
+#[should_panic(expected = "it has begun again")]
+fn known_issue_a_lost_worker_costs_a_query_that_sorts_all_its_work() {
+    let merge = exchanges(32, 16, cost(200, 20, 8));
+    let summary = Arc::new(GraphSummary { is_merge: false, ..Arc::into_inner(merge).unwrap() });
+    let (usual, mut world) = (ask(&mut world_with_s3(2), &summary).1, world_with_s3(2));
+    let job = world.submit(&summary, researcher("ada"));
+    world.run_for(usual * 9 / 10);
+    world.kill_worker(1, worker(&world, 1, 0));
+    world.start_worker(1);
+    world.finish(job);
+    assert!(world.jobs[&job].placements.len() <= (32 + 8) * 16, "it has begun again");
+}
+
 #[test]
 fn a_slow_worker_and_then_a_lost_one_leave_a_merge_with_its_cuts() {
     let mut world = world_with_s3(4);

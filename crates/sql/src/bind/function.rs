@@ -60,6 +60,9 @@ impl Binder<'_> {
             }
             this.exprs(function.filter.as_deref_mut())
         })?;
+        if function.filter.as_deref().is_some_and(group_by_all::reads_many_rows) {
+            return self.reject("an aggregate or a window function cannot stand in FILTER", span);
+        }
         // It would belong to that query, and make one row of it.
         let reads_only_outer = levels.last().is_some_and(|innermost| innermost + 1 < self.scopes.len());
         if reads_only_outer && AGGREGATES.contains(&name.as_str()) && function.over.is_none() {

@@ -14,7 +14,7 @@ impl Binder<'_> {
 }
 
 /// Whether a bound expression has an aggregate or a window outside its subqueries.
-fn reads_many_rows(expr: &Expr) -> bool {
+pub(super) fn reads_many_rows(expr: &Expr) -> bool {
     expr.visit(&mut Search { open_subqueries: 0 }).is_break()
 }
 

@@ -26,6 +26,8 @@ use crate::files;
 const POLL: Duration = Duration::from_millis(20);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// A wait for the network says so often what is in the way, if that has changed.
+const NOTICE_PERIOD: Duration = Duration::from_secs(5);
 /// A node that ends this often before the network is ready will not get better.
 const MAX_STARTS: u32 = 5;
 
@@ -92,6 +94,7 @@ pub async fn up(dir: &Path, options: &Options) -> Result<Folder, Failure> {
     let endpoint = Endpoint::client(&Profile::load(&folder.profile("researcher"))?)?;
     let deadline = Instant::now() + READY_TIMEOUT;
     let mut starts: BTreeMap<Member, u32> = BTreeMap::new();
+    let (mut notice, mut next_notice) = (String::new(), Instant::now() + NOTICE_PERIOD);
     // A node that was killed a moment ago may still look alive, so each pass looks at all of them.
     while Instant::now() < deadline {
         let mut all_were_running = true;
@@ -105,15 +108,19 @@ pub async fn up(dir: &Path, options: &Options) -> Result<Folder, Failure> {
                 return Err(Failure::new(Exit::Unavailable, format!("{node} keeps stopping:\n{words}")));
             }
         }
-        if all_were_running && is_ready(&endpoint, &settings).await {
-            return Ok(folder);
+        if all_were_running {
+            let Err(obstacles) = check_ready(&endpoint, &settings).await else { return Ok(folder) };
+            if Instant::now() > next_notice && !obstacles.is_empty() && obstacles != notice {
+                eprintln!("The network is not ready yet:{obstacles}");
+                (notice, next_notice) = (obstacles, Instant::now() + NOTICE_PERIOD);
+            }
         }
         tokio::time::sleep(POLL).await;
     }
     let logs = folder.0.join("party-*/logs");
     Err(Failure::new(
         Exit::Unavailable,
-        format!("the network did not get ready in time; see {}", logs.display()),
+        format!("the network did not get ready in time; see {}{notice}", logs.display()),
     ))
 }
 
@@ -147,19 +154,25 @@ fn command(folder: &Folder, settings: &Settings, node: &Member) -> Result<std::p
     }
 }
 
-async fn is_ready(endpoint: &Endpoint, settings: &Settings) -> bool {
+/// The error has a line for each obstacle that a party names.
+async fn check_ready(endpoint: &Endpoint, settings: &Settings) -> Result<(), String> {
     for servers in settings.servers() {
         let listing = async { Shares::open(&servers.store())?.folders().await };
         if !matches!(tokio::time::timeout(STATUS_TIMEOUT, listing).await, Ok(Ok(_))) {
-            return false;
+            return Err(String::new());
         }
     }
     let statuses = join_all((0..PARTIES).map(|party| Status::ask(endpoint, party, STATUS_TIMEOUT))).await;
-    statuses.into_iter().zip(settings.workers).all(|(status, workers)| {
-        status.is_ok_and(|status| {
+    let is_ready = statuses.iter().zip(settings.workers).all(|(status, workers)| {
+        status.as_ref().is_ok_and(|status| {
             status.ready && status.workers.iter().filter(|worker| !worker.suspected).count() >= workers
         })
-    })
+    });
+    let lines = statuses.iter().enumerate().flat_map(|(party, status)| {
+        let obstacles = status.iter().flat_map(|status| &status.obstacles);
+        obstacles.map(move |why| format!("\n  party {party}: {why}"))
+    });
+    is_ready.then_some(()).ok_or_else(|| lines.collect())
 }
 
 fn ps(folder: &Folder, json: bool) -> Result<(), Failure> {

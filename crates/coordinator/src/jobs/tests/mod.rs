@@ -119,3 +119,22 @@ async fn a_result_too_large_to_send_is_refused_before_any_work() {
     let refusal = rig.jobs[&0].run(rig.spec(&c.finish(&[(shape, vec![wire])]), 0, Class::Background)).await;
     assert!(matches!(refusal, Err(JobError::TooLarge(why)) if why.contains("LIMIT")));
 }
+
+/// See journal/bugs/X4785. A query that was cut off may come back for its checkpoints until then.
+#[tokio::test(start_paused = true)]
+async fn scratch_that_a_start_finds_is_deleted_after_the_longest_outage() {
+    let (folder, ddl) = (tempfile::tempdir().unwrap(), "CREATE TABLE t (n INT)".into());
+    let keys = trefoil_node::dev::DevNetwork::generate(ddl, 1, trefoil_wire::Policy::Open, 1).unwrap();
+    let config = keys.coordinator(0, 0, folder.path()).unwrap();
+    let jobs = Jobs::new(&config.endpoint().unwrap(), &config.store).unwrap();
+    jobs.scratch.put("cut-off", "checkpoint", vec!["shares".into()]).await.unwrap();
+    let left_after = async |pause| {
+        tokio::time::sleep(pause).await;
+        jobs.scratch.jobs().await.unwrap().len()
+    };
+    let second = Duration::from_secs(1);
+    tokio::select! {
+        () = jobs.sweep_scratch() => unreachable!("it never ends"),
+        left = async { [left_after(MAX_OUTAGE - second).await, left_after(2 * second).await] } => assert_eq!(left, [1, 0]),
+    }
+}

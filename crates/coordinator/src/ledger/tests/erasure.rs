@@ -159,3 +159,66 @@ async fn a_rewrite_of_all_hospitals_outlasts_a_restart_of_all_parties_and_an_emp
     let cluster = cluster.started();
     assert_night_is_rewritten(&cluster).await;
 }
+
+/// An object that no entry lists, in the folder of the rewritten batch, as a try that a crash has cut short leaves.
+async fn with_a_stray_object() -> (Cluster, std::path::PathBuf) {
+    let (cluster, _) = with_a_rewrite().await;
+    let folder = cluster.newest(1).await.change.added[0].folder();
+    let stray = cluster.path(1, &format!("store/{folder}/{}", Digest::default()));
+    fs::write(&stray, "shares").unwrap();
+    (cluster, stray)
+}
+
+/// See journal/bugs/X4664.
+#[tokio::test]
+async fn no_object_of_an_interrupted_rewrite_outlasts_the_next_erasure() {
+    let (cluster, stray) = with_a_stray_object().await;
+    withdraw_patient(&cluster, "late", 2).await;
+    await_erasure(&cluster.hospitals[&1], "late").await.unwrap();
+    assert!(!stray.exists());
+}
+
+/// See journal/bugs/X4664.
+#[tokio::test]
+#[should_panic(expected = "it stays")]
+async fn known_issue_an_object_of_an_interrupted_rewrite_stays_with_its_batch() {
+    let (cluster, stray) = with_a_stray_object().await;
+    // The second of these goes in a sweep that has begun after the first has ended.
+    for nonce in 0..2 {
+        let rival =
+            cluster.path(1, &format!("store/{}", Folder::Rewrite { snapshot: 3, id: Digest([nonce; 32]) }));
+        fs::create_dir(&rival).unwrap();
+        eventually(async || {
+            cluster.ledger(1).custodian.lacks_room.store(true, std::sync::atomic::Ordering::Relaxed);
+            !rival.exists()
+        })
+        .await;
+    }
+    assert!(!stray.exists(), "it stays");
+}
+
+/// See journal/bugs/X4784. A party that cannot claim the revision's folder stands for a revision that takes minutes.
+#[tokio::test]
+#[should_panic(expected = "the upload has waited")]
+async fn known_issue_an_upload_waits_for_a_revision_that_a_query_has_asked_for() {
+    let cluster = Cluster::start();
+    let ada = cluster.keys.profile(trefoil_wire::Role::Researcher("ada".into())).unwrap();
+    cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
+    trefoil_client::retention::RetentionClient::new(&ada).unwrap().keep(1, 30).await.unwrap();
+    withdraw_patient(&cluster, "early", 1).await;
+    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
+    cluster.upload(2, "second", &[4]).await.unwrap();
+
+    let (hold, [proposer, slow]) =
+        (super::log::hold_the_proposer(&cluster).await, [0, 1].map(|it| cluster.ledger(it)));
+    let next = proposer.next_number();
+    let query = async {
+        super::log::passed(&cluster, "night").await;
+        let _claims = slow.custodian.lock().await;
+        proposer.commit.want_revision(1);
+        eventually(async || slow.commit.merges.any(|(folder, _)| folder.made_for() == Some(next))).await;
+        drop(hold);
+    };
+    let (night, ()) = tokio::join!(cluster.upload(2, "night", &[5]), query);
+    assert_eq!(night.unwrap().receipt.fate.added.number, next, "the upload has waited");
+}

@@ -5,6 +5,7 @@ pub mod cluster;
 mod corrections;
 mod deletion;
 mod erasure;
+mod failed_splice;
 mod histories;
 mod kept;
 mod leftovers;

@@ -2,7 +2,7 @@
 //! again. crates/coordinator/README.md has the argument.
 
 #[cfg(test)]
-mod tests;
+pub(super) mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -35,23 +35,30 @@ pub(super) type Readable = BTreeMap<TableId, (TableLayout, Dataset)>;
 /// What one query does with tables.
 pub(super) struct Claim {
     researcher: String,
-    job: JobId,
+    /// `None` while the query is planned.
+    job: Option<JobId>,
     pub folders: Vec<Folder>,
     made: Option<TableTerms>,
     made_mib: u64,
 }
 
+/// A query claims a folder and then looks at `doomed`, and a sweep does the two the other way round. So no folder that a
+/// query has found whole is deleted under it.
 #[derive(Default)]
-pub(super) struct Claims(Mutex<Vec<Weak<Claim>>>);
+pub(super) struct Claims {
+    held: Mutex<Vec<Weak<Claim>>>,
+    /// The folder that a sweep may be emptying.
+    doomed: Mutex<Option<Folder>>,
+}
 
 impl Claims {
     fn all(&self) -> Vec<Arc<Claim>> {
-        self.0.lock().iter().filter_map(Weak::upgrade).collect()
+        self.held.lock().iter().filter_map(Weak::upgrade).collect()
     }
 
     /// The tables that a researcher is making take at most `most_mib` together.
     fn add(&self, claim: Claim, most_mib: u64) -> Result<Arc<Claim>, Failure> {
-        let mut all = self.0.lock();
+        let mut all = self.held.lock();
         all.retain(|it| it.strong_count() > 0);
         let own = all.iter().filter_map(Weak::upgrade).filter(|it| it.researcher == claim.researcher);
         if claim.made.is_some() && own.map(|it| it.made_mib).sum::<u64>() + claim.made_mib > most_mib {
@@ -92,21 +99,27 @@ impl Queries {
         kept
     }
 
-    /// Those of one researcher on one snapshot that are certified, and that have all their files here.
+    /// Those of one researcher on one snapshot that are certified, and that have all their files here. They stay while
+    /// the claim lives, although a newer copy, a `DROP` or a withdrawal may end their records.
     pub(super) async fn readable_tables(
         &self,
         researcher: &str,
         snapshot: Position,
-    ) -> Result<Readable, StoreError> {
+    ) -> Result<(Readable, Arc<Claim>), Failure> {
         let is_readable = |it: &StoredTable| {
             it.is_certified && it.researcher == researcher && it.snapshot.digest == Some(snapshot.digest.0)
         };
-        let tables =
+        let mut tables =
             Vec::from_iter(self.kept_tables().into_iter().filter(|it| is_readable(&it.0)).map(|it| it.1));
+        let folders = tables.iter().map(|it| it.dataset.folder).collect();
+        let claim = Claim { researcher: researcher.into(), job: None, folders, made: None, made_mib: 0 };
+        let claim = self.tables.add(claim, 0)?;
+        let doomed = *self.tables.doomed.lock();
+        tables.retain(|it| Some(it.dataset.folder) != doomed);
         let missing =
             self.ledger.missing(&Vec::from_iter(tables.iter().map(|it| it.dataset.clone()))).await?;
         let whole = tables.into_iter().filter(|it| missing.iter().all(|id| id.folder != it.dataset.folder));
-        Ok(whole.filter_map(|it| Some((it.id, (decode(&it.layout)?, it.dataset)))).collect())
+        Ok((whole.filter_map(|it| Some((it.id, (decode(&it.layout)?, it.dataset)))).collect(), claim))
     }
 
     /// The planner's names for those, on the snapshot with this number.
@@ -114,7 +127,8 @@ impl Queries {
         let Some(digest) = self.ledger.snapshot_name(number).and_then(|name| name.digest) else {
             return Ok(Vec::new());
         };
-        let tables = self.readable_tables(researcher, Position { number, digest: Digest(digest) }).await?;
+        let (tables, _) =
+            self.readable_tables(researcher, Position { number, digest: Digest(digest) }).await?;
         Ok(tables.into_keys().map(Digest).collect())
     }
 
@@ -126,15 +140,6 @@ impl Queries {
         mut folders: Vec<Folder>,
         made: Option<(String, TableShares)>,
     ) -> Result<Option<Arc<Claim>>, Failure> {
-        // A withdrawal during the planning has the unclaimed tables deleted, which a worker would take for damage.
-        if !folders.is_empty() && self.ledger.time_to_erasure(snapshot).await.is_some() {
-            let left = self.ledger.table_folders().await?;
-            if folders.iter().any(|folder| !left.contains(folder)) {
-                return Err(Failure::Refused(format!(
-                    "snapshot {snapshot} has just been erased by a withdrawal"
-                )));
-            }
-        }
         let (mut terms, made_mib) = (None, made.as_ref().map_or(0, |it| mib_of(&it.1.dataset)));
         if let Some((name, mut shares)) = made {
             self.check_making(query, &name, &shares).await?;
@@ -145,7 +150,8 @@ impl Queries {
                 snapshot.ok_or_else(|| Failure::Refused("nothing has been uploaded yet".into()))?;
             terms = Some(TableTerms { name, snapshot, shares });
         }
-        let claim = Claim { researcher: query.researcher.clone(), job, folders, made: terms, made_mib };
+        let claim =
+            Claim { researcher: query.researcher.clone(), job: Some(job), folders, made: terms, made_mib };
         (!claim.folders.is_empty()).then(|| self.tables.add(claim, self.retention().tables_mib())).transpose()
     }
 
@@ -214,7 +220,7 @@ impl Queries {
         tracing::warn!(%folder, "a saved table is damaged");
         let deleted = self.ledger.delete_table(folder, &BTreeSet::new()).await;
         for claim in self.tables.all().iter().filter(|claim| claim.folders.contains(&folder)) {
-            self.jobs.give_up(claim.job, why.to_owned());
+            claim.job.inspect(|&job| self.jobs.give_up(job, why.to_owned()));
         }
         deleted.map_err(Failure::from).and(Err(Failure::Unavailable(why.to_owned())))
     }
@@ -246,7 +252,7 @@ impl Queries {
         let ended = BTreeSet::from_iter(
             queries.iter().filter(|it| it.has_ended()).filter_map(|it| Some(it.admission()?.job)),
         );
-        let folders = |claim: Arc<Claim>| match ended.contains(&claim.job) {
+        let folders = |claim: Arc<Claim>| match claim.job.is_some_and(|job| ended.contains(&job)) {
             true => claim.made.iter().map(|terms| terms.shares.dataset.folder).collect(),
             false => claim.folders.clone(),
         };
@@ -263,16 +269,24 @@ impl Queries {
             let to_erasure = self.ledger.time_to_erasure(snapshot).await;
             // An old disk may lack a record that the others have.
             let is_undecided = to_erasure.is_none() && !self.ledger.is_caught_up();
-            if claimed.contains(&folder) && to_erasure != Some(Duration::ZERO) || is_undecided {
+            let is_spared =
+                |claimed: &BTreeSet<_>| claimed.contains(&folder) && to_erasure != Some(Duration::ZERO);
+            if is_spared(&claimed) || is_undecided {
                 continue;
             }
             let named =
                 kept.iter().map(|it| &it.1.dataset).filter(|it| it.folder == folder && to_erasure.is_none());
-            let keep = named
+            let keep: BTreeSet<_> = named
                 .flat_map(|dataset| dataset.objects_of_party(party))
                 .map(|(_, id)| id.commitment)
                 .collect();
-            self.ledger.delete_table(folder, &keep).await?;
+            *self.tables.doomed.lock() = keep.is_empty().then_some(folder);
+            let deleted = match keep.is_empty() && is_spared(&self.claimed_folders()) {
+                true => Ok(()),
+                false => self.ledger.delete_table(folder, &keep).await,
+            };
+            *self.tables.doomed.lock() = None;
+            deleted?;
         }
         Ok(())
     }

@@ -1,3 +1,6 @@
+use std::sync::LazyLock;
+
+use tokio::sync::Barrier;
 use trefoil_client::query::{run, storing};
 use trefoil_protocol::audit::{Proof, Question};
 use trefoil_protocol::job::Delivery;
@@ -151,4 +154,41 @@ async fn the_oldest_tables_make_room_and_come_back_when_they_are_read() {
     eventually(async || cluster.shares(0).table_folders().await.unwrap().len() == 2).await;
     let auditor = cluster.keys.profile(Role::Auditor("eve".into())).unwrap();
     assert!(trefoil_client::audit::audit(&auditor, &Default::default()).await.unwrap().findings.is_empty());
+}
+
+/// A query whose text ends so waits twice at [`PLANNING`], at each party, once that has listed its tables.
+const HELD: &str = "-- held";
+static PLANNING: LazyLock<Barrier> = LazyLock::new(|| Barrier::new(PARTIES + 1));
+
+pub(in crate::query) async fn hold_planning(sql: &str) {
+    for _ in (0..2).filter(|_| sql.ends_with(HELD)) {
+        PLANNING.wait().await;
+    }
+}
+
+/// See journal/bugs/B4665.
+#[tokio::test]
+async fn a_table_that_is_stored_again_while_a_query_is_planned_is_not_said_to_be_lost() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
+    let store = async || run(&ada, &storing(0, &count_of("t")), None, drop).await.unwrap();
+    store().await;
+    let other_session = async {
+        PLANNING.wait().await;
+        store().await;
+        // The second of these goes in a sweep that has begun after a whole one.
+        for (round, party) in (0..2).flat_map(|round| (0..PARTIES).map(move |party| (round, party))) {
+            let stray = Folder::Table { snapshot: 1, id: Digest([round; 32]) };
+            let stray = cluster.path(party, &format!("store/{stray}"));
+            std::fs::create_dir(&stray).unwrap();
+            cluster.upload(1, &format!("wakes-{round}-{party}"), &[]).await.unwrap();
+            eventually(async || !stray.exists()).await;
+        }
+        PLANNING.wait().await;
+    };
+    let sql = count_of("t") + HELD;
+    let (answer, ()) = tokio::join!(run(&ada, &sql, None, drop), other_session);
+    assert_eq!(answer.unwrap().rows.rows[0][0].to_string(), "2");
+    eventually(async || cluster.shares(0).table_folders().await.unwrap().len() <= 1).await;
 }
