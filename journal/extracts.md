@@ -48,6 +48,9 @@ Any other cohort is merged with the keys, for about 1,550 gates a row. No move b
 **A saved table beside other rows.** We meant never to compute one again. But a merge compares 64-bit tokens, and took 3,830 gates a row with a window of dates, where the cohort's SQL and the same join took 693.
 So a table notes what its SQL cost for each row, and is written out if that is under 1,500 and it comes from a timeline that the query reads anyway. A question on a cheap cohort therefore still costs as much as without `max_rows`, unless it is asked under an extract.
 
+Two ways to read such a table all the same were weighed on paper, and neither was built. Its columns could be stored in the timeline's own rows, which needs no merge, but takes 9 MB for each bit of its width at 75 million rows, whatever `max_rows` says.
+Or it could be merged with the timeline of keys and moved from there. That takes 1,550 gates for each patient, and so 150 to 400 for each row, which is no less than the SQL of most cheap cohorts. Small networks have no such timeline.
+
 **`REPAIR TABLES` stores nothing.** If it did, one table beyond the budget would roll back all the others. The next query stores what it needs, and `explain` says so.
 
 ## Wrong guesses, and what is left

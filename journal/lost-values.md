@@ -67,6 +67,21 @@ Of the 100 queries of `held-out-5` it refused no more, and made seven cost 6 to 
 It is not general either. It leaves the conditions of joins, and filters below a patient's total, a window or an outer join, where the rows that are lost do not say which group they would have been in.
 A researcher would move the condition there, or subtract two large cells, so the rule would cost honest queries and stop nobody.
 
+It was counted again after caps and stored moves, on the 280 queries of `held-out-5` to `held-out-8`, by `costs --self-service`:
+
+| | refused | weighted mean | queries that cost more |
+| --- | --- | --- | --- |
+| without it | 28 | 254.9 | |
+| with that rule | 28 | 312.5 | 36, and one of them 21 times as much |
+| an allow-list that refuses what that rule would count | at least 64, on paper | | |
+
+Neither was taken. `known_issue_two_large_cells_of_one_group_differ_by_one_patient` gets the same charge from two queries that both would let through, so S4185 is a limit of the design.
+
+## Numbers that a condition implies
+
+The normal form drops `x IS NOT NULL` beside `x > 0`, so `COUNT(x)` had become a count of rows, which the NULLs padded (S4443). To keep that term would not have helped, since `COUNT(*)` with the same condition is the same number.
+So a count now carries the load of every number whose NULLs its condition rejects. Of the same 280 queries, 28 are refused before and after. Three cost more, by 3 to 32%, and the weighted mean goes from 254.6 to 254.9.
+
 ## What stays
 
 - A condition is counted as a whole, and below the grouping over all groups, so a term that takes many patients' values hides one beside it. That is the subtraction of two large cells.

@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-413 are fixed, 23 are open in part, and 15 are open. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+421 are fixed, 22 are open in part, 14 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -79,6 +79,7 @@
 | transcripts of traffic leave out an upload's comparisons after its first offer | W3700's fix repeats them by a timer | the tester of 18ba8061 | acceptable: the first replies are still compared. `NotPassed`, `HasLost` and `HasRoom` could still fail such a test by chance |
 | most tests' uploads have a work folder of their own | they waited for each other's lock | the same | as strict |
 | the outside check refuses `--upgrade-from` with `--corrections` | it took earlier lists as standing, and raised false alarms | the tester of 18ba8061 | **narrower**: such a run had shown L3665 and W3666 |
+| the eight scripts of the replay's last bugs, S4001 to W4006, are replaced by `after_a_restore.rs` | two cannot set up without the replay, and the others can pass without reaching a query | the mender of B4665, who wrote neither | as strict or stricter: each test reopens, and compares the rows |
 
 With load averages of 300 to 490 on 32 cores, five tests failed or timed out that pass on a quiet machine: the faults that never let up (X1842), the upgrade under load, the traffic of models, and two of the judge's.
 
@@ -548,7 +549,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W4167 | fixed | An old table's temporary source is taken for a lasting one |
 | L4168 | open | `REVERT TABLE` misses a dropped table after release 0.3.0 has used the notes |
 | B4169 | open | Any word that is a zoned column's name counts as reading it |
-| S4185 | open in part | Another group's losses hide the one patient who loses a value |
+| S4185 | a limit of the design | Another group's losses hide the one patient who loses a value |
 | B4200 | fixed | A full etcd stayed full for ten minutes if one member was slow to compact |
 | K4220 | fixed | A sum by setting within a cohort takes more gates than in 0.3.0 |
 | S4260 | fixed | A refresh under a new token key brought a withdrawn patient back |
@@ -570,7 +571,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W4440 | fixed | A new unique key left stored duplicates, and no command said so |
 | B4441 | fixed | A few patients' loss in one group masked that column in every group |
 | B4442 | fixed | A short answer was said to have too many rows |
-| S4443 | open | NULLs pad a count whose condition implies a value |
+| S4443 | fixed | NULLs padded a count whose condition implies a value |
 | B4460 | fixed | `REPAIR TABLES` said nothing of the tables that stayed unreadable |
 | B4461 | fixed | `REFRESH EXTRACT` answered with the tag `REFRESH TABLE` |
 | X4560 | fixed | A stage that stored and was read kept its checkpoints until the job ended |
@@ -582,5 +583,13 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | K4662 | open | A lost worker can cost a long job much of its work |
 | B4663 | fixed | A test backed up only once after a discard |
 | X4664 | open | A rewrite that is tried again leaves the first try's objects |
-| B4665 | open | An extract's shares were once said to be lost at a party that had lost no disk |
+| B4665 | fixed | An extract's shares were said to be lost at a party that had lost no disk |
 | B4666 | fixed | An audit could name an omission before the forgery that explains it |
+| W4780 | fixed | An aggregate in a window's `FILTER` was answered |
+| B4781 | fixed | A result with `HAVING` that had too many rows blamed a small cell first |
+| B4782 | fixed | After a restore, `dev up` waited without naming `reopen` |
+| B4783 | fixed | Just after `reopen`, a query exited 3 and asked for `reopen` |
+| X4784 | open | Uploads wait for the revision that a query has asked for |
+| X4785 | a limit of the design | A query's scratch outlived a restart of the network |
+| B4786 | fixed | A `LIMIT` was advised where it saved nothing |
+| B4787 | fixed | Two sessions that stored one table were told that the network files differ |

@@ -89,9 +89,9 @@ fn a_patient_whose_list_is_lost_with_the_upgrade_stays_out() {
         _ = site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets"))
     });
     let without_them = "a,39,1599.00\nicu,39,1638.00\n";
-    site.expect(&format!("{WARDS} running"), 0, without_them);
+    site.expect(&format!("{WARDS} ada"), 0, without_them);
     site.ok("upload --profile 1 --work-dir work-1 --batch again --replaces present visits=first.csv");
-    site.expect(&format!("{WARDS} running"), 0, without_them);
+    site.expect(&format!("{WARDS} ada"), 0, without_them);
 }
 
 /// Each stored format has a record of the schema of its own.

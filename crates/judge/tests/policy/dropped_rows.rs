@@ -492,6 +492,19 @@ fn known_issue_another_group_s_losses_hide_the_one_patient_who_loses_a_value() {
     assert!(!shown[0], "one patient's charge is told");
 }
 
+/// See journal/bugs/S4185. The same charge is the difference of two queries with one group, whose conditions each take
+/// the values of forty patients or more. So no count in each group would mask either.
+#[test]
+#[should_panic(expected = "one patient's charge is told")]
+fn known_issue_two_large_cells_of_one_group_differ_by_one_patient() {
+    let shown = ["2020-01-15", "2020-01-16"].map(|end| {
+        shown_beside_many_losses(&format!(
+            "SELECT hospital_id, SUM(charge) FROM encounters WHERE dx_group = 3 AND admit_date < DATE '{end}'"
+        ))
+    });
+    assert_ne!(shown, [[true]; 2], "one patient's charge is told");
+}
+
 /// See journal/bugs/S4443.
 #[test]
 fn nulls_pad_no_count_whose_condition_implies_a_value() {
