@@ -350,14 +350,14 @@ async fn a_rewritten_batch_s_old_shares_go_by_a_later_entry_alone_but_stay_while
 async fn a_store_of_many_batches_is_swept_by_the_log_and_searched_afresh_for_an_erasure() {
     let mut cluster = Cluster::stopped(crate::ledger::tests::cluster::SCHEMA, trefoil_wire::Policy::Open);
     cluster.timers.sweep_s = 3600;
-    let cluster = cluster.started();
-    cluster.upload(1, "first", &[1, 2]).await.unwrap();
-    let (first, ledger) = (cluster.newest(1).await.change.added[0].folder(), cluster.ledger(1));
-    // With so many folders the next census is an hour away. They are for a number that is not taken, and stay.
+    // With so many folders the second census is an hour after the first. They are for a number that is not taken, and stay.
     for number in 0..1000_u32 {
         put_folder(&cluster, Folder::Rewrite { snapshot: 99, id: Digest::of("a folder", &number) });
     }
-    ledger.collector.census().await.unwrap();
+    let cluster = cluster.started();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    let (first, ledger) = (cluster.newest(1).await.change.added[0].folder(), cluster.ledger(1));
+    eventually(async || ledger.collector.leftovers.is_census_recent()).await;
     let stray = Folder::Rewrite { snapshot: 1, id: Digest::default() };
     let stray = put_folder(&cluster, stray).join(Digest::default().to_string());
     fs::write(&stray, "shares").unwrap();

@@ -35,6 +35,11 @@ impl Leftovers {
     pub(in crate::ledger) fn after(head: u64) -> Self {
         Self { known: Mutex::new((BTreeSet::new(), head)), ..Self::default() }
     }
+
+    /// Whether a census has been taken, and the next is not yet due.
+    pub(super) fn is_census_recent(&self) -> bool {
+        self.due.lock().is_some_and(|due| Instant::now() < due)
+    }
 }
 
 impl Collector {
@@ -69,7 +74,7 @@ impl Collector {
 
     /// Begins a census if one is due, and waits a moment for it. Returns false while it is under way.
     pub(super) async fn poll_census(self: &Arc<Self>) -> Result<bool, Failure> {
-        if self.leftovers.due.lock().is_some_and(|due| Instant::now() < due) {
+        if self.leftovers.is_census_recent() {
             // Its result is not needed, and must not pass for that of the next.
             self.leftovers.taking.stop(&Digest::default());
             return Ok(true);
