@@ -9,8 +9,8 @@ Nothing was built or run. Where it says that something holds, I read the code an
 
 | | finding | state |
 | --- | --- | --- |
-| 1 | A failed secret check of the splice raised no alarm. It was an `assert!` in `gates/src/rows/lists.rs`, which a worker reported as a crash. It would have been retried, every later upload would have failed, and nothing named `trefoil remerge`. | Mended in `f48b3424`, with a test on shares and a row in the runbook. No test takes a real network from that alarm through `remerge`. |
-| 2 | Of the splice's three checks of the timeline, only one had a test. | Two have now. None adds a row after a padding row. |
+| 1 | A failed secret check of the splice raised no alarm. It was an `assert!` in `gates/src/rows/lists.rs`, which a worker reported as a crash. It would have been retried, every later upload would have failed, and nothing named `trefoil remerge`. | Mended in `f48b3424`, with a test on shares and a row in the runbook. `ledger/tests/failed_splice.rs` has since taken a real network from that alarm through `remerge`. |
+| 2 | Of the splice's three checks of the timeline, only one had a test. | All three have now. |
 | 3 | The manual said that a withdrawal sorts in full. Only the orders do, and the timeline may still be spliced, which is safe. | Mended. |
 | 4 | A decoded entry with `keeps_manifest` could carry any manifest, which neither its signatures nor `==` cover. `History::push` overwrites it, and I found no reader of a peer's bytes before that. | Harmless today. Its owner was changing it when I ended. |
 | 5 | No test ran an upload with the default patience. | The same. |

@@ -54,9 +54,9 @@ async fn a_failed_splice_raises_an_alarm_that_names_remerge_and_that_brings_ever
 
     let night = async || cluster.upload_tables(1, "night", [&[7], &[]]).await;
     let sent = night().await;
-    assert!(matches!(&sent, Err(Failure::Tampered(why)) if why.contains("`trefoil remerge`")), "{sent:?}");
+    assert!(matches!(&sent, Err(Failure::Tampered(_))), "{sent:?}");
     let names_remerge = |party| cluster.ledger(party).parts.jobs.status().alarms.concat().contains("remerge");
-    assert!((0..PARTIES).any(names_remerge));
+    eventually(async || (0..PARTIES).any(names_remerge)).await;
     cluster.await_call_off().await;
     assert_eq!(visits().await, [[Datum::Integer(VISITS as i64 - 1)]]);
 

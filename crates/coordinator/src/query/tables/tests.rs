@@ -1,4 +1,5 @@
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use tokio::sync::Barrier;
 use trefoil_client::query::{run, storing};
@@ -156,12 +157,14 @@ async fn the_oldest_tables_make_room_and_come_back_when_they_are_read() {
     assert!(trefoil_client::audit::audit(&auditor, &Default::default()).await.unwrap().findings.is_empty());
 }
 
-/// A query whose text ends so waits twice at [`PLANNING`], at each party, once that has listed its tables.
+/// The first query whose text ends so waits twice at [`PLANNING`], at each party, once that has listed its tables.
 const HELD: &str = "-- held";
 static PLANNING: LazyLock<Barrier> = LazyLock::new(|| Barrier::new(PARTIES + 1));
 
 pub(in crate::query) async fn hold_planning(sql: &str) {
-    for _ in (0..2).filter(|_| sql.ends_with(HELD)) {
+    static ARRIVALS: AtomicUsize = AtomicUsize::new(0);
+    if sql.ends_with(HELD) && ARRIVALS.fetch_add(1, Ordering::Relaxed) < PARTIES {
+        PLANNING.wait().await;
         PLANNING.wait().await;
     }
 }
@@ -174,21 +177,22 @@ async fn a_table_that_is_stored_again_while_a_query_is_planned_is_not_said_to_be
     let ada = cluster.keys.profile(Role::Researcher("ada".into())).unwrap();
     let store = async || run(&ada, &storing(0, &count_of("t")), None, drop).await.unwrap();
     store().await;
+    let first_copy = cluster.shares(0).table_folders().await.unwrap()[0];
     let other_session = async {
         PLANNING.wait().await;
         store().await;
         // The second of these goes in a sweep that has begun after a whole one.
-        for (round, party) in (0..2).flat_map(|round| (0..PARTIES).map(move |party| (round, party))) {
+        for round in 0..2 {
             let stray = Folder::Table { snapshot: 1, id: Digest([round; 32]) };
-            let stray = cluster.path(party, &format!("store/{stray}"));
-            std::fs::create_dir(&stray).unwrap();
-            cluster.upload(1, &format!("wakes-{round}-{party}"), &[]).await.unwrap();
-            eventually(async || !stray.exists()).await;
+            let strays = [0, 1, 2].map(|party| cluster.path(party, &format!("store/{stray}")));
+            strays.iter().for_each(|stray| std::fs::create_dir(stray).unwrap());
+            cluster.upload(1, &format!("wakes-the-sweep-{round}"), &[]).await.unwrap();
+            eventually(async || !strays.iter().any(|stray| stray.exists())).await;
         }
         PLANNING.wait().await;
     };
     let sql = count_of("t") + HELD;
     let (answer, ()) = tokio::join!(run(&ada, &sql, None, drop), other_session);
     assert_eq!(answer.unwrap().rows.rows[0][0].to_string(), "2");
-    eventually(async || cluster.shares(0).table_folders().await.unwrap().len() <= 1).await;
+    eventually(async || !cluster.shares(0).table_folders().await.unwrap().contains(&first_copy)).await;
 }
