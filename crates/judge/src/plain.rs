@@ -7,8 +7,8 @@ use trefoil_bits::Plane;
 use trefoil_ingest::Timeline;
 use trefoil_operators::Heading;
 use trefoil_plan::{
-    Disclosure, Options, Purpose, Query, Sets, Shuffles, SortOptions, TableId, TableLayout, TableOptions,
-    missing_table,
+    Cause, Disclosure, Options, Purpose, Query, Sets, Shuffles, SortOptions, TableId, TableLayout,
+    TableOptions,
 };
 use trefoil_schema::{Datum, Extent, Schema, Sizes};
 
@@ -142,8 +142,8 @@ impl Plain {
                 sql,
                 &Options { tables: known, ..options.clone() },
             ) {
-                Err(error) if missing_table(&error).is_some() => {
-                    self.open_with(tables, missing_table(&error), sql, options)?
+                Err(trefoil_plan::PlanError { cause: Cause::NotStored(place), .. }) => {
+                    self.open_with(tables, Some(place), sql, options)?
                 }
                 planned => break planned?,
             };

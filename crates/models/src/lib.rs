@@ -171,5 +171,5 @@ fn on_complete_rows<T>(
 }
 
 fn refusal(message: String) -> SqlError {
-    SqlError { message, span: None, help: None }
+    SqlError::new(message)
 }

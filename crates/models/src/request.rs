@@ -93,13 +93,9 @@ impl Request {
             return Ok(None);
         }
         let (first, last) = ITERATIONS.into_inner();
-        words.request().map(Some).ok_or_else(|| SqlError {
-            message: "this FIT is not understood".to_owned(),
-            span: None,
-            help: Some(format!(
+        words.request().map(Some).ok_or_else(|| SqlError::new("this FIT is not understood").help(format!(
                 "write `FIT model 'formula' [WEIGHTS 'column'] [ROBUST] [ITERATIONS {first} to {last}] [TIMES 30, 90];` and then a query"
-            )),
-        })
+        )))
     }
 }
 

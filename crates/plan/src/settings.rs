@@ -19,6 +19,7 @@ pub fn take(text: &str, options: &Options) -> Result<(String, Options), PlanErro
         let span = start..start + statement.len() + 1;
         apply(setting, &mut options).ok_or_else(|| PlanError {
             message: "this setting is not understood".to_owned(),
+            cause: crate::Cause::Other,
             span: Some(span.clone()),
             help: Some(format!(
                 "the settings are `SET join_rows = N;`, with N from 1 to {MAX_JOIN_ROWS}, `SET sort_method = 'shuffle';`, \

@@ -204,11 +204,7 @@ fn without_guards(rel: Rel, fields: &[Field], schema: &Schema, ids: &mut ColumnI
 }
 
 fn refusal(why: impl std::fmt::Display, help: impl Into<String>) -> SqlError {
-    SqlError {
-        message: format!("refused by the disclosure policy: {why}"),
-        span: None,
-        help: Some(help.into()),
-    }
+    SqlError::new(format!("refused by the disclosure policy: {why}")).help(help)
 }
 
 fn coalesce(value: Scalar, otherwise: Scalar) -> Scalar {

@@ -19,7 +19,8 @@ impl Work for CheckSyntax {
 
     fn run(self) -> Result<Self::Output, Refusal> {
         Ok(self.queries.iter().enumerate().find_map(|(place, query)| {
-            let SqlError { message, span, help } = trefoil_sql::check_syntax(&self.schema, query).err()?;
+            let SqlError { message, span, help, .. } =
+                trefoil_sql::check_syntax(&self.schema, query).err()?;
             Some((place, Refusal::Sql { message, span, help }))
         }))
     }

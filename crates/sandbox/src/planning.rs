@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_operators::Heading;
-use trefoil_plan::{CostModel, Options, Parameter, PlanError, Query as Plan, TableOptions};
+use trefoil_plan::{Cause, CostModel, Options, Parameter, PlanError, Query as Plan, TableOptions};
 pub use trefoil_plan::{TableColumn, ZoneUse, without_settings};
 use trefoil_protocol::query::Refusal;
 use trefoil_schema::{Schema, Sizes};
@@ -92,14 +92,12 @@ fn cost_model(sizes: &Sizes, links: Links) -> CostModel {
 
 /// A vocabulary that cannot be read, and a table that is not stored, are not the query's fault.
 pub(crate) fn refusal(error: PlanError) -> Refusal {
-    if error.lacks_vocabulary() {
-        return Failure::Unavailable(format!("{LACKS_VOCABULARY}{}", error.message)).into();
+    let PlanError { message, span, help, cause } = error;
+    match cause {
+        Cause::NoVocabulary => Failure::Unavailable(format!("{LACKS_VOCABULARY}{message}")).into(),
+        Cause::NotStored(place) => Refusal::TableMissing(place),
+        Cause::OurLimit | Cause::UntypedNull | Cause::Other => Refusal::Sql { message, span, help },
     }
-    if let Some(place) = trefoil_plan::missing_table(&error) {
-        return Refusal::TableMissing(place);
-    }
-    let PlanError { message, span, help } = error;
-    Refusal::Sql { message, span, help }
 }
 
 /// Whether the query could be planned if this machine had the vocabulary.

@@ -18,44 +18,59 @@ pub struct SqlError {
     pub span: Option<Range<usize>>,
     /// How to repair it.
     pub help: Option<String>,
+    /// What a caller may act on. No caller reads the words.
+    pub cause: Cause,
 }
 
-/// Marks the one error that is a machine's, and not the query's.
-const VOCABULARY_HELP: &str = "try again once the vocabulary has been fetched";
+/// The kinds of [`SqlError`] that some caller handles.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// Trefoil cannot do it, though the query may be right.
+    OurLimit,
+    /// A bare NULL could have several types.
+    UntypedNull,
+    /// This machine cannot read the vocabulary.
+    NoVocabulary,
+    /// The saved table with this place in the text has to be stored first.
+    NotStored(usize),
+    /// Anything else.
+    Other,
+}
 
 impl From<VocabularyError> for SqlError {
     fn from(error: VocabularyError) -> SqlError {
         match error {
             VocabularyError::Mismatch(_) => SqlError::new(error.to_string()),
-            VocabularyError::Unreadable(_) => SqlError::new(error.to_string()).help(VOCABULARY_HELP),
+            VocabularyError::Unreadable(_) => SqlError::new(error.to_string())
+                .help("try again once the vocabulary has been fetched")
+                .because(Cause::NoVocabulary),
         }
     }
 }
 
 impl SqlError {
-    /// Whether the query could not be planned only because this machine cannot read the vocabulary.
-    pub fn lacks_vocabulary(&self) -> bool {
-        self.help.as_deref() == Some(VOCABULARY_HELP)
+    /// An error with no place and no help.
+    pub fn new(message: impl Into<String>) -> SqlError {
+        SqlError { message: message.into(), span: None, help: None, cause: Cause::Other }
     }
 
-    pub(crate) fn new(message: impl Into<String>) -> SqlError {
-        SqlError { message: message.into(), span: None, help: None }
+    /// The same, for a caller that handles this `cause`.
+    pub fn because(self, cause: Cause) -> SqlError {
+        SqlError { cause, ..self }
     }
 
     pub(crate) fn unsupported(what: impl Display) -> SqlError {
-        SqlError::new(format!("{what} is not supported"))
+        SqlError::new(format!("{what} is not supported")).because(Cause::OurLimit)
     }
 
     pub(crate) fn too_complex() -> SqlError {
-        SqlError::new("the query is too long, or nests too deeply").help("split it into several queries")
+        SqlError::new("the query is too long, or nests too deeply")
+            .help("split it into several queries")
+            .because(Cause::OurLimit)
     }
 
-    /// Whether it says what we cannot do, and not what is wrong with the query.
-    pub(crate) fn is_our_limit(&self) -> bool {
-        self.message.ends_with("is not supported") || self.message == SqlError::too_complex().message
-    }
-
-    pub(crate) fn help(self, help: impl Into<String>) -> SqlError {
+    /// The same, with how to repair it.
+    pub fn help(self, help: impl Into<String>) -> SqlError {
         SqlError { help: Some(help.into()), ..self }
     }
 

@@ -39,7 +39,7 @@ pub use bind::{array_elements, is_reserved};
 use convert::Converter;
 pub use convert::{Parameter, TableColumn, ZoneUse};
 use decorrelate::normalize_guarded;
-pub use error::SqlError;
+pub use error::{Cause, SqlError};
 pub use extract::MAX_EXTRACT_ROWS;
 pub use failing_constants::FailingConstant;
 pub use meaning::means_the_same;

@@ -90,7 +90,8 @@ fn a_patient_whose_list_is_lost_with_the_upgrade_stays_out() {
     });
     let without_them = "a,39,1599.00\nicu,39,1638.00\n";
     site.expect(&format!("{WARDS} ada"), 0, without_them);
-    site.ok("upload --profile 1 --work-dir work-1 --batch again --replaces present visits=first.csv");
+    site.write("night.csv", "person,day,ward,cost,code\n1,2024-03-01,a,5,1\n");
+    site.ok("upload --profile 1 --work-dir work-1 --batch night visits=night.csv");
     site.expect(&format!("{WARDS} ada"), 0, without_them);
 }
 

@@ -17,10 +17,8 @@ use trefoil_policy::{Clearance, Disclosure};
 use trefoil_schema::{SavedTable, Schema, Sizes};
 use trefoil_sql::{Aggregate, ColumnId, ColumnIds, Field, Rel, SharedRel, Stored, StoredKind, Type};
 
-use crate::{Options, PlanError};
+use crate::{Cause, Options, PlanError};
 pub(crate) use making::{Making, make};
-
-const NOT_STORED_HELP: &str = "store it first, by SET store_table = ";
 
 /// Covers a table's name, its room, and the tree whose rows it holds.
 pub type TableId = [u8; 32];
@@ -108,11 +106,6 @@ impl TableUse {
     }
 }
 
-/// The place of a table that a query reads and that is not stored, if that is the `error`.
-pub fn missing_table(error: &PlanError) -> Option<usize> {
-    error.help.as_ref()?.strip_prefix(NOT_STORED_HELP)?.parse().ok()
-}
-
 /// The stored tables and the extracts that one query names.
 pub(crate) struct Tables {
     found: Vec<Table>,
@@ -157,8 +150,13 @@ impl Tables {
                 Some(stored) => stored.get(&id).cloned(),
                 None => making::plan(source, schema, sizes, options)?.tables.made.map(|(.., layout)| layout),
             };
-            let missing =
-                || error(format!("the table {name} is not stored"), format!("{NOT_STORED_HELP}{place}"));
+            let missing = || {
+                error(
+                    format!("the table {name} is not stored"),
+                    format!("store it first, by SET store_table = {place}"),
+                )
+                .because(Cause::NotStored(place))
+            };
             tables.push(Table { layout: layout.ok_or_else(missing)?, name, unguarded_id, id });
         }
         Ok(Tables { found: tables, beside: None })
@@ -170,7 +168,7 @@ fn stored(source: &SharedRel) -> &Stored {
 }
 
 fn error(message: String, help: impl Into<String>) -> PlanError {
-    PlanError { message, span: None, help: Some(help.into()) }
+    PlanError::new(message).help(help)
 }
 
 /// It is the same for all trees that differ only in their ids.

@@ -3,7 +3,7 @@
 use datafusion_common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion_common::{Column, ScalarValue, Span};
 
-use super::typed::{MAX_SCALE, UNTYPED_NULL, compare, exactly, unify};
+use super::typed::{MAX_SCALE, compare, exactly, unify};
 use super::*;
 
 /// The casts that take a text only if it is a literal, or is always NULL.
@@ -90,7 +90,7 @@ impl Converter<'_> {
             Ok(value) if self.respells_key(&value.scalar) => {
                 Err(self.locate(grouping::respelled_key(), expr))
             }
-            Err(error) if error.message == UNTYPED_NULL => {
+            Err(error) if error.cause == crate::Cause::UntypedNull => {
                 self.last_error = self.last_error.take().or(Some(self.locate(error, expr)));
                 literal(&ScalarValue::Null)
             }

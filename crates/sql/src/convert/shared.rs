@@ -27,7 +27,7 @@ impl Converter<'_> {
         (apart.outer, apart.ids, apart.shared_plans) = (self.outer.clone(), self.ids.clone(), shared_plans);
         match apart.plan(cte) {
             // Its types are not yet right where USING has to widen one.
-            Err(error) if !error.is_our_limit() && merges.is_empty() => Err(error),
+            Err(error) if error.cause != crate::Cause::OurLimit && merges.is_empty() => Err(error),
             _ => Ok(()),
         }
     }

@@ -66,7 +66,7 @@ pub(super) fn asked(name: &str, mut arguments: Vec<Typed>, place: usize) -> Opti
     match name {
         "is null" | "count" | "concat" => None,
         _ if error == probe.check_typed().err() => None,
-        _ if error.as_ref().is_some_and(|error| error.message == typed::UNTYPED_NULL) => None,
+        _ if error.as_ref().is_some_and(|error| error.cause == crate::Cause::UntypedNull) => None,
         "as real" => Some("float4"),
         _ if name == "as bpchar" || is_padded && error.is_none() => Some("bpchar"),
         _ => READERS.iter().map(|it| it.0).find(has_read_it).or(Some("text")),

@@ -7,8 +7,6 @@ use super::*;
 /// More digits after the point than this would overflow the planners' public ranges.
 pub(super) const MAX_SCALE: u8 = 30;
 
-pub(super) const UNTYPED_NULL: &str = "NULL could have more than one type here";
-
 /// An expression, and what it is to SQL.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct Typed {
@@ -79,12 +77,14 @@ impl Typed {
 
     /// Refuses a quoted literal or a bare NULL where PostgreSQL cannot choose among the types that it could have.
     pub(super) fn check_typed(&self) -> Result<()> {
-        let message = match (self.kind, self.as_text()) {
-            (Kind::Null, _) => UNTYPED_NULL.to_owned(),
-            (Kind::Literal, Some(text)) => format!("'{text}' could have more than one type here"),
+        let (value, cause) = match (self.kind, self.as_text()) {
+            (Kind::Null, _) => ("NULL".to_owned(), crate::Cause::UntypedNull),
+            (Kind::Literal, Some(text)) => (format!("'{text}'"), crate::Cause::Other),
             _ => return Ok(()),
         };
-        Err(SqlError::new(message).help("cast it"))
+        Err(SqlError::new(format!("{value} could have more than one type here"))
+            .help("cast it")
+            .because(cause))
     }
 
     /// What has no type by now is a text.

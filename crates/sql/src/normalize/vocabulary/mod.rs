@@ -84,7 +84,7 @@ pub(crate) fn resolve_if_short(
         Ok(Rel::Values { columns, rows }) if rows.len() <= MAX_COPIED_ROWS => {
             Ok(Rel::Values { columns, rows })
         }
-        Err(error) if error.lacks_vocabulary() => Err(error),
+        Err(error) if error.cause == crate::Cause::NoVocabulary => Err(error),
         _ => Ok(rel),
     }
 }
@@ -141,7 +141,7 @@ impl Resolver<'_> {
         match (Resolver { reads_large_tables: false, ..self.clone() }).node(rel, ids) {
             Ok(rel) if !has_long_list(&rel) => Ok((rel, fields, Vec::new())),
             // All parties must choose alike, so a fault of this machine's chooses nothing.
-            Err(error) if error.lacks_vocabulary() => Err(error),
+            Err(error) if error.cause == crate::Cause::NoVocabulary => Err(error),
             _ => Ok((self.resolve(coded, &wanted(&coded_fields), ids)?, coded_fields, names)),
         }
     }
