@@ -36,7 +36,7 @@ pub(crate) struct Logged {
 }
 
 /// What a party knows of one hospital at one moment, besides its [`HospitalRecord`].
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Situation {
     /// The restores after which the party has yet to be reopened.
     pub(crate) restores: BTreeSet<Digest>,
@@ -50,6 +50,11 @@ pub(crate) struct Situation {
 }
 
 impl Situation {
+    /// The same, for a party that asks no hospital about its restores.
+    pub(super) fn without_restores(&self) -> Situation {
+        Situation { restores: BTreeSet::new(), ..self.clone() }
+    }
+
     fn batch(&self, name: &str) -> Option<&Logged> {
         self.batches.iter().find(|it| it.name == name)
     }
@@ -114,6 +119,9 @@ enum Answer {
     Awaited,
     /// The hospital must send its present state in a snapshot after this number, or has done so.
     RefreshAfter(u64),
+    /// The same, but only because it has begun a refresh when nothing else was due. If the gap then closes on the other
+    /// two parties' word, nothing was lost, and the hospital need not end that refresh.
+    Refreshing(u64),
 }
 
 /// What a party has been told of one hospital's losses.
@@ -145,8 +153,18 @@ pub(crate) enum Unconfirmed {
 }
 
 impl HospitalRecord {
+    /// It is never [`Answer::Refreshing`].
     fn answer(&self, now: &Situation) -> Answer {
-        match self.answer {
+        let answer = match self.answer {
+            Answer::Refreshing(number)
+                if now.restores.is_empty() && now.last(Kind::PresentState) <= number =>
+            {
+                Answer::Confirmed
+            }
+            Answer::Refreshing(number) => Answer::RefreshAfter(number),
+            answer => answer,
+        };
+        match answer {
             answer if now.restores.is_subset(&self.restores) => answer,
             Answer::RefreshAfter(number) if now.last(Kind::PresentState) <= number => {
                 Answer::RefreshAfter(now.head)
@@ -223,15 +241,19 @@ impl HospitalRecord {
 
     /// A machine has found a loss during a restore, and cannot say which. That outweighs a confirmation too.
     pub(crate) fn note_unnamed_loss(&mut self, now: &Situation) {
-        if !now.restores.is_empty() && !matches!(self.answer(now), Answer::RefreshAfter(_)) {
-            self.set(Answer::RefreshAfter(now.head), now);
+        match self.answer(now) {
+            _ if now.restores.is_empty() => {}
+            answer @ Answer::RefreshAfter(_) => self.set(answer, now),
+            _ => self.set(Answer::RefreshAfter(now.head), now),
         }
     }
 
     /// The hospital has begun a refresh. If anything is due, only a refresh answers from now on.
     pub(crate) fn await_refresh(&mut self, now: &Situation) {
-        if !self.dues(now).is_empty() {
+        if !self.dues(&now.without_restores()).is_empty() {
             self.set(Answer::RefreshAfter(now.head), now);
+        } else if !self.dues(now).is_empty() {
+            self.set(Answer::Refreshing(now.head), now);
         }
     }
 
@@ -267,6 +289,25 @@ mod tests {
         record.confirm(&StatedChange::Nothing, &now).unwrap();
         record.note_unnamed_loss(&now);
         assert_eq!(record.dues(&now), [Due::Refresh].into());
+    }
+
+    /// See journal/bugs/B4860.
+    #[test]
+    fn a_refresh_that_is_only_begun_stays_due_just_if_the_hospitals_are_asked() {
+        let [first, second] =
+            [1, 2].map(|name| Situation { restores: [Digest([name; 32])].into(), ..Situation::default() });
+        type Step = fn(&mut HospitalRecord, &Situation);
+        let due_after = |steps: &[(Step, &Situation)]| {
+            let mut record = HospitalRecord::default();
+            steps.iter().for_each(|(step, now)| step(&mut record, now));
+            assert_eq!(record.dues(steps.last().unwrap().1), [Due::Refresh].into());
+            !record.dues(&Situation::default()).is_empty()
+        };
+        let (begin, leave_out) = (HospitalRecord::await_refresh, HospitalRecord::outlast_restores);
+        assert!(!due_after(&[(begin, &first)]) && !due_after(&[(begin, &first), (begin, &second)]));
+        assert!(due_after(&[(begin, &first), (leave_out, &first)]));
+        assert!(due_after(&[(leave_out, &first), (begin, &second)]));
+        assert!(due_after(&[(begin, &first), (HospitalRecord::note_unnamed_loss, &first)]));
     }
 
     #[test]

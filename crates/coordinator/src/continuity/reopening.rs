@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_store::catalog::Catalog;
 use trefoil_store::{Digest, StoreError, decode, encode};
 
-use super::{Continuity, Situation};
+use super::Continuity;
 use crate::audit::{DAY_S, now_s};
 use crate::ledger::Ledger;
 
@@ -71,7 +71,7 @@ impl Continuity {
         let (mut silent, mut leaving, mut obstacle) = (Vec::new(), Vec::new(), None);
         for hospital in ledger.hospitals_to_hear() {
             let now = ledger.situation_of(hospital);
-            let now = if asks_hospitals { now } else { Situation { restores: BTreeSet::new(), ..now } };
+            let now = if asks_hospitals { now } else { now.without_restores() };
             if self.record_of(hospital).dues(&now).is_empty() {
                 continue;
             }
