@@ -326,6 +326,44 @@ fn the_ways_without_weights_are_met_and_right() {
     }
 }
 
+/// The high bits of a weight are multiplied in blocks, and only a patient with many rows has them.
+#[test]
+fn totals_are_right_for_patients_with_many_rows() {
+    let mut oracle = Oracle::open().unwrap();
+    let joins = [
+        "encounters e JOIN patients p USING (patient_id)",
+        "encounters e JOIN patients p USING (patient_id, hospital_id)",
+        "encounters e JOIN patients p USING (hospital_id)",
+    ];
+    let totals = [
+        ("race, EXTRACT(YEAR FROM admit_date)", "COUNT(*), SUM(CASE WHEN enc_type = 'TH' THEN 100.0 END)"),
+        ("sex, enc_type", "AVG(charge), COUNT(length_of_stay), SUM(zip3)"),
+        ("race", "SUM(charge), AVG(EXTRACT(YEAR FROM admit_date) - birth_year)"),
+        ("EXTRACT(YEAR FROM admit_date)", "COUNT(*)"),
+    ];
+    for (seed, (join, padding)) in (2..).zip(joins.into_iter().flat_map(|join| [(join, 0), (join, 3)])) {
+        let mut data = Data {
+            padding,
+            chunk_len: [32, 512][seed as usize / 3 % 2],
+            ..Data::hostile(&oracle.schema, seed, 1)
+        };
+        let copies = data.tables[0].iter().zip([1, 2, 3, 4, 7, 8, 15, 16, 300].into_iter().cycle());
+        data.tables[0] = copies.flat_map(|(row, times)| vec![row.clone(); times]).collect();
+        oracle.load(&data).unwrap();
+        let options = &mut oracle.plain.options;
+        (options.avoids_weights, options.prefers_sorts, options.prints_plans) = (true, true, true);
+        for (keys, totals) in totals {
+            let sql = format!(
+                "SELECT {keys}, {totals} FROM {join} WHERE admit_date >= DATE '2020-01-01' GROUP BY {keys}"
+            );
+            let verdict = oracle.judge(&sql).unwrap();
+            assert!(matches!(verdict, Verdict::Right { .. }), "on data {seed}, {verdict:?}:\n{sql}");
+            let query = compile(&oracle.schema, oracle.plain.sizes(), &sql, &oracle.plain.options).unwrap();
+            assert!(query.physical_plans.iter().any(|plan| plan.contains(" of pairs of ")), "{seed}: {sql}");
+        }
+    }
+}
+
 /// A way without weights finds the patients of a cell at other rows.
 #[test]
 fn the_policy_masks_the_same_cells_without_weights() {
@@ -385,7 +423,19 @@ fn joins_on_the_patient_and_the_hospital_keep_to_their_gates() {
     let (schema, options) =
         (schema(), Options { disclosure: Some(Disclosure::approved(11)), ..Options::default() });
     let sizes = Sizes::new(&schema, vec![6_000_000, 60_000_000, 9_000_000]);
-    let gates = |sql| compile(&schema, &sizes, sql, &options).unwrap().graph.cost().gates / 75_000_000;
+    let gates = |sql: &str| compile(&schema, &sizes, sql, &options).unwrap().graph.cost().gates / 75_000_000;
     let counted = JOINS_WITH_WEIGHTS.map(|(most, sql)| (gates(sql), most));
-    assert!(counted.iter().all(|(gates, most)| gates <= most), "{counted:?}");
+    let sums =
+        [(1800, "sex, enc_type, SUM(charge)"), (1700, "race, EXTRACT(YEAR FROM admit_date), COUNT(*)")].map(
+            |(most, fields)| {
+                let join = "encounters JOIN patients USING (patient_id, hospital_id)";
+                (
+                    gates(&format!(
+                        "SELECT {fields} FROM {join} WHERE admit_date >= DATE '2020-01-01' GROUP BY 1, 2"
+                    )),
+                    most,
+                )
+            },
+        );
+    assert!(counted.iter().chain(&sums).all(|(gates, most)| gates <= most), "{counted:?} {sums:?}");
 }

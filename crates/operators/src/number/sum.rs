@@ -124,6 +124,22 @@ impl Sum {
         !self.finish_within(c, -&half, half - 1).bits[sign]
     }
 
+    /// The sum of each two neighbouring rows, in a table half as long.
+    pub(crate) fn of_pairs(mut self, c: &mut Circuit) -> Sum {
+        self.columns.resize((&self.high - &self.constant).bits() as usize, Vec::new());
+        // Only full adders, each of which takes a gate to remove a bit. Their carries ripple, but those of many steps overlap.
+        let mut carries = Vec::new();
+        for column in &mut self.columns {
+            column.splice(0..0, std::mem::take(&mut carries));
+            while let [.., x, y, z] = column[..] {
+                carries.push(word::majority(c, x, y, z));
+                column.splice(column.len() - 3.., [c.xor_all(&[x, y, z])]);
+            }
+            *column = column.iter().flat_map(|&bit| <[Wire; 2]>::from(c.unzip(bit, 1))).collect();
+        }
+        Sum { columns: self.columns, constant: 2 * self.constant, low: 2 * self.low, high: 2 * self.high }
+    }
+
     fn widen<const N: usize>(&mut self, mut extremes: [BigInt; N]) {
         extremes.sort();
         self.low += &extremes[0];

@@ -32,7 +32,7 @@ pub(crate) use decoded::Decoded;
 pub use fold::Op;
 pub use heads::Heads;
 pub(crate) use lanes::Lanes;
-pub use pair_totals::{Factor, PairedRows, Pairs};
+pub use pair_totals::{Factor, PairTotals, PairedRows, Pairs};
 pub use pairs::Listed;
 pub use regroup::{Boundaries, Gathered, Regrouped};
 pub use values::{Reach, aggregate, one_row, total_to};

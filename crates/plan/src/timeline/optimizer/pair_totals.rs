@@ -14,8 +14,8 @@ use crate::timeline::logical::parts::{Part, Parts};
 use crate::timeline::logical::scalars::{guarded, is_null, not_null, unguarded};
 use crate::timeline::physical::{PairSide, PairTotals, Relation};
 
-/// Each group of both sides together costs at least ten gates a row. To count the matches of each row costs less than more would.
-const MAX_GROUPS: usize = 64;
+/// Each group of both sides together costs about a gate a row. To count the matches of each row costs less than more would.
+const MAX_GROUPS: usize = 4096;
 
 /// A contribution, taken apart by its two rows.
 pub struct Separated {

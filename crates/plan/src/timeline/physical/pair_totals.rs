@@ -1,7 +1,8 @@
 //! The gates of [`PairTotals`].
 
 use trefoil_gates::{Shape, Wire};
-use trefoil_operators::segments::{Factor, PairedRows, Pairs};
+use trefoil_operators::dated::TagRange;
+use trefoil_operators::segments::{self, Factor, PairedRows, Pairs};
 use trefoil_operators::{Grouping, Number, Table, Value};
 use trefoil_sql::Type;
 
@@ -9,9 +10,6 @@ use super::{Emitter, NodeId, PairTotals};
 use crate::explain::Purpose;
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::{Obstacle, Planned};
-
-/// The most bits of a group's factors, times the groups. It bounds the memory of a task.
-const MAX_SUMMED_BITS: usize = 1024;
 
 impl Emitter<'_, '_> {
     /// A row for each group of both sides, which is valid if it has a pair.
@@ -27,11 +25,6 @@ impl Emitter<'_, '_> {
         for (_, products) in &plan.totals {
             let factors = |&[a, b]: &[NodeId; 2]| Ok([self.factor(valid[0], a)?, self.factor(valid[1], b)?]);
             totals.push(products.iter().map(factors).collect::<Planned<_>>()?);
-        }
-        let (shape, factors) =
-            (Shape::single(groupings[0].size() * groupings[1].size()), totals.iter().flatten().flatten());
-        if shape.len * factors.map(|it| it.number.bits.len()).sum::<usize>() > MAX_SUMMED_BITS {
-            return Err(Obstacle::ManyGroups);
         }
 
         let matching = self.matching(&plan.matching, plan.matches_nulls)?;
@@ -60,16 +53,18 @@ impl Emitter<'_, '_> {
             segments = if plan.is_on_one_day { timeline.days } else { timeline.keys };
         }
         // The first row of a key may be of either side.
-        let can_follow =
-            |own, other| matching.is_across_keys || !a.is_apart_from(b) || !whole.precedes(own, other);
-        let pairs = Pairs {
-            segments,
-            sides,
-            can_lead: [can_follow(b, a), can_follow(a, b)],
-            are_apart: a.is_apart_from(b),
+        let leads = |own: TagRange, other| {
+            !matching.is_across_keys && own.is_apart_from(other) && whole.precedes(own, other)
         };
-        let totals = Vec::from_iter(totals.iter().map(|products| pairs.total(c, products)));
+        let leading = [leads(a, b), leads(b, a)].iter().position(|&it| it);
+        let Some(segments::PairTotals { numbers: totals, outer }) =
+            Pairs { segments, sides, leading }.totals(c, &totals)
+        else {
+            self.lowering.end(step, []);
+            return Err(Obstacle::ManyGroups);
+        };
 
+        let shape = Shape::single(groupings[0].size() * groupings[1].size());
         let mut table =
             Table { shape, valid: !totals[0].is_below(c, &1.into()), columns: Default::default() };
         for (&(id, _), total) in plan.totals.iter().zip(&totals[1..]) {
@@ -82,7 +77,7 @@ impl Emitter<'_, '_> {
         for (at, side) in plan.sides.iter().enumerate() {
             let others = groupings[1 - at].size();
             for (&(id, _), key) in side.keys.iter().zip(groupings[at].keys(c)) {
-                let widened = |wire| if at == 0 { c.spread(wire, others) } else { c.tile(wire, others) };
+                let widened = |wire| if at == outer { c.spread(wire, others) } else { c.tile(wire, others) };
                 table.columns.insert(id, key.map_wires(widened));
             }
         }
