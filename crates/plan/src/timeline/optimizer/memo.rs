@@ -60,6 +60,25 @@ pub struct Memo<'a> {
 /// What a memo had chosen.
 pub struct Choices(BTreeMap<(ColumnId, Row, AccessPath), Planned<NodeId>>, Sorts);
 
+/// One of the plans for a whole relation.
+pub struct Candidate {
+    pub root: Relation,
+    built: Option<Built>,
+}
+
+/// A plan in the scratch circuit.
+pub(super) struct Built {
+    pub wires: Vec<Wire>,
+    /// Whether any of its values takes a sort within the keys.
+    pub sorts: bool,
+}
+
+impl From<Relation> for Candidate {
+    fn from(root: Relation) -> Candidate {
+        Candidate { root, built: None }
+    }
+}
+
 impl<'a> Memo<'a> {
     /// An empty memo for `rel`, on the tables of `table_group`, if they have a timeline.
     pub fn new(search: &mut Search<'a>, table_group: usize, rel: &Rel) -> Option<Memo<'a>> {
@@ -222,9 +241,21 @@ impl<'a> Memo<'a> {
         self.wires(id).map(|wires| self.tally.include(wires))
     }
 
-    /// Likewise all of a relation, so that the query's later plans can count on its gates.
-    pub fn pay_for(&mut self, relation: &Relation) -> Planned<()> {
-        self.table(relation).map(|table| self.tally.include(table.wires()))
+    /// The gates of a whole plan, which are built only once.
+    pub(super) fn built<'c>(&mut self, plan: &'c mut Candidate) -> Planned<&'c Built> {
+        if let Some(built) = plan.built.take() {
+            return Ok(plan.built.insert(built));
+        }
+        // The formulas of the groups are the same in all plans, and take long to build.
+        let totals = if let Relation::Finish { input, .. } = &plan.root { input } else { &plan.root };
+        let reads = self.emitted.reads_of_sorts;
+        let wires = self.table(totals)?.wires();
+        Ok(plan.built.insert(Built { wires, sorts: self.emitted.reads_of_sorts > reads }))
+    }
+
+    /// Counts all of a plan among what is needed, so that the query's later plans can count on its gates.
+    pub fn pay_for(&mut self, plan: &mut Candidate) -> Planned<()> {
+        self.built(plan).map(|built| self.tally.include(built.wires.clone()))
     }
 
     /// As [`Memo::include`], and returns what it adds to them.

@@ -35,7 +35,7 @@ use super::physical::{Expression, Node, NodeId, Operator, Width};
 use super::rules::{Context, pick_each, skip_peers};
 use super::{Obstacle, Planned};
 pub use layers::FEW_CASES;
-pub use memo::Memo;
+pub use memo::{Candidate, Memo};
 
 /// Columns may be defined by others to this depth. It bounds the stack, even if rules were to rewrite for ever.
 const MAX_DEPTH: usize = 128;

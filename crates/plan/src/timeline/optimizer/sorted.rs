@@ -9,7 +9,7 @@ use trefoil_gates::{Checkpoint, Cost, Wire};
 use trefoil_operators::segments::Regrouped;
 use trefoil_sql::{Scalar, Type};
 
-use super::{Memo, Optimizer, folds, ranges};
+use super::{Candidate, Memo, Optimizer, folds, ranges};
 use crate::timeline::logical::form::{Definition, Kind, Row};
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::logical::lookup::{Equality, Lookup};
@@ -47,14 +47,14 @@ pub struct Sorts {
 
 impl Memo<'_> {
     /// Whether the scans that avoid a sort cost more together than one sort for them all might, or than a move
-    /// through a sort that `relation` has anyway.
-    pub fn may_share_a_sort(&mut self, relation: &Relation) -> bool {
+    /// through a sort that the `plan` has anyway.
+    pub fn may_share_a_sort(&mut self, plan: &mut Candidate) -> bool {
         let avoided = Vec::from_iter(self.sorts.avoided.values().copied());
         let there_and_back = 2 * self.least_to_move(self.emitted.whole().keys.shape.rows());
         avoided.iter().any(|[scans, sort]| scans > sort)
             || avoided.iter().any(|&[scans, _]| scans > there_and_back)
                 && self.emitted.reads_of_sorts > 0
-                && self.has_a_sort(relation)
+                && self.built(plan).is_ok_and(|built| built.sorts)
     }
 
     /// What it weighs at least to bring so many `rows` into another order, even one that is known.
@@ -82,12 +82,11 @@ impl Memo<'_> {
 }
 
 impl Optimizer<'_, '_> {
-    /// What a relation adds to the cost, and whether it sorts. Totals take a sort that has been built for free, so this has to
+    /// What a plan adds to the cost, and whether it sorts. Totals take a sort that has been built for free, so this has to
     /// be asked before a rival builds one.
-    pub fn cost_of(&mut self, relation: &Relation) -> Planned<(Cost, bool)> {
-        let wires = self.memo.table(relation)?.wires();
-        let cost = self.tentatively(|o| o.memo.tally.charge(&o.memo.scratch.circuit, &wires));
-        Ok((cost, self.memo.has_a_sort(relation)))
+    pub fn cost_of(&mut self, plan: &mut Candidate) -> Planned<(Cost, bool)> {
+        let built = self.memo.built(plan)?;
+        Ok((self.tentatively(|o| o.memo.tally.charge(&o.memo.scratch.circuit, &built.wires)), built.sorts))
     }
 
     /// Does `work` that is stopped once it has added so many `operations`. Also says whether it was.

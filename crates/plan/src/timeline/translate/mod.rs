@@ -27,7 +27,7 @@ use super::logical::failures;
 use super::logical::form::{Definition, Form, Row, Select, Window};
 use super::logical::scalars::{size, unguarded};
 use super::logical::thresholds::as_existence;
-use super::optimizer::{Memo, Optimizer};
+use super::optimizer::{Candidate, Memo, Optimizer};
 use super::physical::Relation;
 use super::{Crossing, Obstacle, Planned, Scans};
 use crate::demand::Demand;
@@ -139,14 +139,14 @@ impl<'l, 'a> Translator<'l, 'a> {
 
     fn root(&mut self, rel: &Rel, wanted: &Wanted) -> Planned<Relation> {
         let start = self.memo.checkpoint();
-        let mut root = self.with_or_without_weights(rel, wanted)?;
-        let may_share_any = self.memo.may_share_a_sort(&root);
+        let mut best = self.with_or_without_weights(rel, wanted)?;
+        let may_share_any = self.memo.may_share_a_sort(&mut best);
         if may_share_any || self.memo.may_share_a_counting_sort() {
             self.memo.start_over_with_sorts(start, may_share_any);
-            root = self.with_sorts_if_cheaper(start, root, rel, wanted);
-            self.memo.pay_for(&root)?;
+            best = self.with_sorts_if_cheaper(start, best, rel, wanted);
+            self.memo.pay_for(&mut best)?;
         }
-        Ok(root)
+        Ok(best.root)
     }
 
     /// Plans the relation again, sorting wherever scans are expensive. No one of them may pay for the sort that
@@ -154,18 +154,19 @@ impl<'l, 'a> Translator<'l, 'a> {
     fn with_sorts_if_cheaper(
         &mut self,
         start: Checkpoint,
-        by_scans: Relation,
+        mut by_scans: Candidate,
         rel: &Rel,
         wanted: &Wanted,
-    ) -> Relation {
-        let Ok((of_scans, both_sort)) = self.optimizer().cost_of(&by_scans) else { return by_scans };
+    ) -> Candidate {
+        let Ok((of_scans, both_sort)) = self.optimizer().cost_of(&mut by_scans) else { return by_scans };
         let by_sorting = self.relation(rel, wanted);
         self.memo.roll_back(start);
+        let Ok(mut by_sorting) = by_sorting.map(Candidate::from) else { return by_scans };
         let mut o = self.optimizer();
-        let wins = |it: &Relation| {
-            o.cost_of(it).is_ok_and(|(of_sort, _)| o.does_sort_win(of_sort, of_scans, both_sort))
-        };
-        by_sorting.ok().filter(wins).unwrap_or(by_scans)
+        let wins = o
+            .cost_of(&mut by_sorting)
+            .is_ok_and(|(of_sort, _)| o.does_sort_win(of_sort, of_scans, both_sort));
+        if wins { by_sorting } else { by_scans }
     }
 
     /// The optimizer, at work on the whole timeline.

@@ -1,9 +1,9 @@
-//! A second plan for the totals of a join, in which the rows of a long table get no *weights*.
+//! A second plan for the totals of a join, in which the rows of a long table get no wide *weights*.
 //!
 //! A join's pairs are usually gathered at the row that tells their group, and each such row is weighted by its matches. No key is
 //! taken to be unique, so a weight is as wide as the other table is long. Two ways do without:
 //!
-//! - Rows that only share some values are [added up in a tree](trefoil_operators::segments::Pairs).
+//! - Rows that only share some values [meet the high bits of their weights in blocks](trefoil_operators::segments::Pairs).
 //! - Rows that a range ties to a small table are gathered there, with a case for each of their own groups.
 
 use trefoil_gates::Cost;
@@ -14,6 +14,7 @@ use crate::search::Wanted;
 use crate::timeline::logical::layers::Contribution;
 use crate::timeline::logical::parts::Parts;
 use crate::timeline::logical::scalars::is_null;
+use crate::timeline::optimizer::Candidate;
 use crate::timeline::physical::{Relation, Totals};
 use crate::timeline::{Obstacle, Planned};
 
@@ -40,12 +41,12 @@ impl Weights {
 
 impl Translator<'_, '_> {
     /// The cheaper of the two plans for `rel`.
-    pub(super) fn with_or_without_weights(&mut self, rel: &Rel, wanted: &Wanted) -> Planned<Relation> {
+    pub(super) fn with_or_without_weights(&mut self, rel: &Rel, wanted: &Wanted) -> Planned<Candidate> {
         let start = self.memo.checkpoint();
         let with = self.relation(rel, wanted);
         let is_forced = self.search.lowering.options.avoids_weights;
         if self.weights != Weights::Avoidable || self.memo.is_short_of_steps() && !is_forced {
-            return with;
+            return with.map(Candidate::from);
         }
         self.memo.roll_back(start);
         // Totals take a sort that has been built for free, so each plan is costed before the next is made.
@@ -56,7 +57,7 @@ impl Translator<'_, '_> {
         self.memo.roll_back(start);
         let without = without.and_then(|plan| self.costed(plan));
         let costs = self.search.lowering.circuit.costs;
-        let best = match (with, without) {
+        let mut best = match (with, without) {
             (Ok((of_with, _)), Ok((cost, plan)))
                 if is_forced || costs.cheapest(&[of_with, cost]) == Some(1) =>
             {
@@ -69,17 +70,16 @@ impl Translator<'_, '_> {
                 with?.1
             }
         };
-        self.memo.pay_for(&best)?;
+        self.memo.pay_for(&mut best)?;
         Ok(best)
     }
 
-    /// The formulas of the groups are the same in both plans, and take long to build.
-    fn costed(&mut self, plan: Relation) -> Planned<(Cost, Relation)> {
-        let totals = if let Relation::Finish { input, .. } = &plan { input } else { &plan };
-        Ok((self.optimizer().cost_of(totals)?.0, plan))
+    fn costed(&mut self, root: Relation) -> Planned<(Cost, Candidate)> {
+        let mut plan = root.into();
+        Ok((self.optimizer().cost_of(&mut plan)?.0, plan))
     }
 
-    /// Takes out of the `contributions` the terms that a tree adds up, and gives the groups of those.
+    /// Takes out of the `contributions` the terms that can be added up in blocks, and gives the groups of those.
     pub(super) fn take_pair_totals(
         &mut self,
         contributions: &mut Vec<Contribution>,
