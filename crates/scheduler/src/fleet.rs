@@ -85,6 +85,7 @@ pub struct Claim {
     pub ahead: u32,
     pub duty: f64,
     pub place: usize,
+    pub longs_ahead: usize,
     pub is_query: bool,
 }
 
@@ -215,10 +216,10 @@ impl Worker {
                 };
                 let own_share = match (is_early, claim.is_in_lane && !claim.may_borrow) {
                     (true, _) => LONG_EARLY_SHARE,
-                    (false, is_lane) if knob!("DEMAND", 1e9) < 1e8 && claim.is_query && !claim.may_borrow => {
+                    (false, is_lane) if knob!("DEMAND", 1e9) < 1e8 && claim.is_query && !claim.may_borrow && (is_lane || knob!("ALL", 1.0) > 0.0) => {
                         let demand: f64 = load.demands.range(..=claim.place).map(|(_, it)| it).sum();
                         if demand < knob!("DEMAND", 1e9) * f64::from(capacity.cores) {
-                            if is_lane { knob!("LANE_MOST", 1.0) } else { 1.0 }
+                            match (is_lane, claim.longs_ahead) { (true, 0) => knob!("LANE_MOST", 1.0), (true, _) => knob!("LB", 1.0), (false, 0) => 1.0, (false, 1) => knob!("B1", 1.0), _ => knob!("B2", 1.0) }
                         } else {
                             knob!("BASE", 0.15).max(knob!("BASEW", 1.0) * working_share(capacity.cores.into(), capacity.memory_bytes))
                         }

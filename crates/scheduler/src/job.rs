@@ -219,6 +219,7 @@ pub struct Job {
     pub pieces: Pieces,
     pub arrived: Time,
     pub place: usize,
+    pub longs_ahead: usize,
     pub turn: u64,
     /// See [`crate::priority::owners_backlog`].
     pub owners_backlog: f64,
@@ -546,7 +547,7 @@ impl Job {
         let bytes = working_bytes.saturating_sub(output_bytes);
         let (is_long, is_in_lane) = (self.is_long(), self.is_in_lane());
         let may_borrow = self.may_borrow && self.tasks[task].tries < BORROWING_TRIES;
-        Claim { job: id, bytes, output_bytes, is_long, is_in_lane, may_borrow, ahead, duty, place, is_query }
+        Claim { job: id, bytes, output_bytes, is_long, is_in_lane, may_borrow, ahead, duty, place, is_query, longs_ahead: self.longs_ahead }
     }
 
     /// The size of its checkpoints that are, or will be, in the workers' memory too.

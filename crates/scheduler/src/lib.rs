@@ -202,7 +202,8 @@ impl Scheduler {
             let mut order = priority::order(&mut self.jobs, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
             for (place, id) in order.iter().enumerate() {
-                self.jobs.entry(*id).and_modify(|job| job.place = place);
+                let longs = order[..place].iter().filter(|id| self.jobs[id].is_long() && self.jobs[id].has_begun()).count();
+                self.jobs.entry(*id).and_modify(|job| (job.place, job.longs_ahead) = (place, longs));
             }
             let missing = self.review(now);
             self.renew_grants();

@@ -70,9 +70,9 @@ fn deck(set: &str) -> Vec<(String, Arc<GraphSummary>)> {
 fn replay() {
     let (set, seed) = (var("SET"), var("SEED").parse::<u64>().unwrap());
     let mut deck = deck(&set);
-    let each = Capacity { cores: 5, memory_bytes: 11_600_000_000, link_mbit: None };
+    let each = Capacity { cores: 5, memory_bytes: (11.6e9 * knob!("MEM", 1.0)) as u64, link_mbit: None };
     let store = StoreRoom { bytes: (knob!("STORE", 10.0) * 1e9) as u64, is_remote: false };
-    let party = Hardware { workers: 2, each, store, work_ns: knob!("NS", 0.9), step: Duration::from_millis(25) };
+    let party = Hardware { workers: 2, each, store, work_ns: knob!("NS", 0.9), step: Duration::from_millis(knob!("STEP", 25.0) as u64) };
     if seed == 999 {
         deck.dedup_by_key(|it| it.0.clone());
         deck.sort_by_key(|it| std::cmp::Reverse(it.1.work()));
