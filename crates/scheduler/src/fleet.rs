@@ -83,10 +83,6 @@ pub struct Claim {
     pub may_borrow: bool,
     /// How many stages of gates it waits for.
     pub ahead: u32,
-    pub duty: f64,
-    pub place: usize,
-    pub longs_ahead: usize,
-    pub is_query: bool,
 }
 
 /// An attempt that is to be placed.
@@ -132,7 +128,6 @@ struct Load {
     /// later, in the memory that the others give back, so only the largest sum counts. But a long job has branches that
     /// run side by side, and is too large to count on that.
     levels: BTreeMap<JobId, [u64; STAGES_AHEAD as usize + 1]>,
-    demands: BTreeMap<usize, f64>,
 }
 
 impl Load {
@@ -157,9 +152,6 @@ impl Load {
             Charge::Working(claim) => {
                 let extra_bytes = self.extra_bytes(&claim) + claim.output_bytes;
                 self.attempts[usize::from(claim.is_long)] += 1;
-                if claim.is_long && claim.ahead == 0 {
-                    *self.demands.entry(claim.place).or_default() += claim.duty;
-                }
                 self.levels.entry(claim.job).or_default()[Self::level(&claim)] += claim.bytes;
                 (extra_bytes, claim.is_long)
             }
@@ -216,14 +208,6 @@ impl Worker {
                 };
                 let own_share = match (is_early, claim.is_in_lane && !claim.may_borrow) {
                     (true, _) => LONG_EARLY_SHARE,
-                    (false, is_lane) if knob!("DEMAND", 1e9) < 1e8 && claim.is_query && !claim.may_borrow && (is_lane || knob!("ALL", 1.0) > 0.0) => {
-                        let demand: f64 = load.demands.range(..=claim.place).map(|(_, it)| it).sum();
-                        if demand < knob!("DEMAND", 1e9) * f64::from(capacity.cores) {
-                            match (is_lane, claim.longs_ahead) { (true, 0) => knob!("LANE_MOST", 1.0), (true, _) => knob!("LB", 1.0), (false, 0) => 1.0, (false, 1) => knob!("B1", 1.0), _ => knob!("B2", 1.0) }
-                        } else {
-                            knob!("BASE", 0.15).max(knob!("BASEW", 1.0) * working_share(capacity.cores.into(), capacity.memory_bytes))
-                        }
-                    }
                     (false, true) => {
                         LANE_WORKING_SHARE.max(working_share(capacity.cores.into(), capacity.memory_bytes))
                     }
@@ -434,7 +418,7 @@ impl Fleet {
     }
 
     pub fn lane_outputs_bytes(&self) -> u64 {
-        (knob!("LANE_OUT", LANE_OUTPUTS_SHARE) * self.memory_bytes as f64) as u64
+        (LANE_OUTPUTS_SHARE * self.memory_bytes as f64) as u64
     }
 
     pub fn smallest_worker_bytes(&self) -> u64 {
@@ -519,13 +503,6 @@ impl Fleet {
                 home.insert(*id);
             }
         }
-    }
-
-    pub fn is_sated(&mut self, need: &Need, times: f64) -> (bool, Option<WorkerId>) {
-        let Some(home) = need.seat.and_then(|seat| self.crews[0].home_for_seat(need.chunk, need.chunks, seat)) else { return (false, None) };
-        let worker = &self.crews[0].workers[&home];
-        let demand: f64 = worker.load.demands.range(..=need.claim.place).map(|(_, it)| it).sum();
-        (!need.claim.is_long && times < 1e8 || demand >= times * f64::from(worker.member.capacity.cores), Some(home))
     }
 
     /// Takes room on one worker of each party, or on none.

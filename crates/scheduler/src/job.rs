@@ -218,9 +218,6 @@ pub struct Job {
     pub profile: Profile,
     pub pieces: Pieces,
     pub arrived: Time,
-    pub place: usize,
-    pub longs_ahead: usize,
-    pub turn: u64,
     /// See [`crate::priority::owners_backlog`].
     pub owners_backlog: f64,
     /// Whether it gets a share of the workers however many more urgent jobs there are.
@@ -287,32 +284,6 @@ impl Job {
         (self.arrived, self.last_led, self.clock.real) = (now, now, now);
     }
 
-    pub fn evict_from(&mut self, worker: WorkerId) -> Option<AttemptName> {
-        if !self.is_long() || self.is_background() {
-            return None;
-        }
-        let running = self.attempts.iter().filter(|(_, it)| it.placement.workers[0] == worker && it.ahead == 0 && !it.has_reached(Progress::Computed));
-        if running.clone().count() < 2 {
-            return None;
-        }
-        let name = *running.map(|(name, _)| name).filter(|name| self.tasks[name.task].tries <= knob!("ETRIES", 2.0) as u32).max_by_key(|name| name.serial)?;
-        self.attempts.remove(&name);
-        self.forget(&name);
-        Some(name)
-    }
-
-    pub fn trace(&self, fleet: &Fleet) -> String {
-        let running = Vec::from_iter(self.attempts.iter().filter(|(_, it)| it.ahead == 0 && !it.has_reached(Progress::Computed)).map(|(name, _)| self.summary.stage_of(name.task).cost));
-        let gb = running.iter().map(|it| it.working_bytes).sum::<u64>() as f64 / 1e9;
-        let duty: f64 = running.iter().map(|it| it.work as f64 / fleet.task_time(*it).as_nanos() as f64).sum();
-        let head = format!("{}{:.0}", &format!("{:?}", self.kind.unwrap())[..1], fleet.time_busy(&self.size).as_secs_f64());
-        if !self.has_begun() {
-            return format!("{head} {:?}", self.waits_for);
-        }
-        format!("{head} {:.0}% n{} d{duty:.1} w{gb:.1} o{:.1}+{:.1}{}{}", 100.0 * self.share_left(), running.len(), self.held.memory as f64 / 1e9, self.held.store as f64 / 1e9,
-            if self.lacks_room { " FULL" } else { "" }, if self.is_protected { " P" } else { "" })
-    }
-
     pub fn is_long(&self) -> bool {
         self.kind > Some(Kind::Short)
     }
@@ -334,7 +305,7 @@ impl Job {
 
     /// Its place in the order in which room is promised. Unlike its rank, that never changes.
     pub fn turn_for_room(&self) -> impl Ord + use<> {
-        (self.kind, self.turn, self.size.work, self.arrived)
+        (self.kind, self.size.work, self.arrived)
     }
 
     /// The most bytes of its outputs that will yet wait at once.
@@ -539,15 +510,12 @@ impl Job {
             && (attempt.placement.checkpoint || task.is_some_and(|task| task.first_reader.is_none()))
     }
 
-    pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32, fleet: &Fleet) -> Claim {
-        let cost = self.summary.stage_of(task).cost;
-        let duty = cost.work as f64 / fleet.task_time(cost).as_nanos().max(1) as f64;
-        let (place, is_query) = (self.place, !self.is_background());
+    pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
         let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
         let (is_long, is_in_lane) = (self.is_long(), self.is_in_lane());
         let may_borrow = self.may_borrow && self.tasks[task].tries < BORROWING_TRIES;
-        Claim { job: id, bytes, output_bytes, is_long, is_in_lane, may_borrow, ahead, duty, place, is_query, longs_ahead: self.longs_ahead }
+        Claim { job: id, bytes, output_bytes, is_long, is_in_lane, may_borrow, ahead }
     }
 
     /// The size of its checkpoints that are, or will be, in the workers' memory too.
@@ -584,7 +552,7 @@ impl Job {
             if !placement.cached && self.is_durable(attempt) {
                 continue;
             }
-            let fits = || fleet.can_hold(&placement.workers, &self.claim(id, name.task, attempt.ahead, fleet));
+            let fits = || fleet.can_hold(&placement.workers, &self.claim(id, name.task, attempt.ahead));
             let may_have_borrowed = must_shrink && self.tasks[name.task].tries <= BORROWING_TRIES;
             if may_have_borrowed && !attempt.has_reached(Progress::Computed) && !fits() {
                 evicted.push(*name);
@@ -593,7 +561,7 @@ impl Job {
             let charge = match attempt.health {
                 _ if attempt.is_settled() => Charge::Held { bytes: cost.output_bytes, is_long },
                 Health::Lost | Health::Doubtful => Charge::Stuck { bytes: cost.working_bytes, is_long },
-                Health::Healthy => Charge::Working(self.claim(id, name.task, attempt.ahead, fleet)),
+                Health::Healthy => Charge::Working(self.claim(id, name.task, attempt.ahead)),
             };
             fleet.charge(&attempt.placement.workers, &charge);
         }

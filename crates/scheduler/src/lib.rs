@@ -9,14 +9,6 @@
 //! [`priority`] and [`shares`] say which job comes first, and
 //! [`admission`] and [`overload`] whether one may begin.
 
-macro_rules! knob {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var(concat!("K_", $name)).map_or($usual, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 mod admission;
 mod caching;
 mod cuts;
@@ -85,7 +77,6 @@ pub struct Scheduler {
     /// When it admitted its first job, and how many it has admitted.
     admissions: Option<(Time, u32)>,
     next_serial: u64,
-    traced: Time,
     /// For all three parties.
     commands: Vec<SchedulerCommand>,
 }
@@ -105,7 +96,6 @@ impl Scheduler {
             priorities: Vec::new(),
             admissions: None,
             next_serial: first_serial,
-            traced: Time::ZERO,
             commands: Vec::new(),
         }
     }
@@ -201,20 +191,10 @@ impl Scheduler {
             self.contention.review(&mut self.jobs, now);
             let mut order = priority::order(&mut self.jobs, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
-            for (place, id) in order.iter().enumerate() {
-                let longs = order[..place].iter().filter(|id| self.jobs[id].is_long() && self.jobs[id].has_begun()).count();
-                self.jobs.entry(*id).and_modify(|job| (job.place, job.longs_ahead) = (place, longs));
-            }
             let missing = self.review(now);
             self.renew_grants();
             self.place_in_order(&order, missing, now);
             self.prioritise(&order, now);
-            if knob!("TRACE", 0.0) > 0.0 && (now - self.traced).as_secs_f64() > knob!("TRACE", 0.0) {
-                self.traced = now;
-                let wall = std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
-                let lines = Vec::from_iter(order.iter().map(|id| format!("{:02x}{:02x} {}", id.0[0], id.0[1], self.jobs[id].trace(&self.fleet))));
-                eprintln!("TRACE {wall:.2} {:.1} | {}", now.as_secs_f64(), lines.join(" | "));
-            }
         } else {
             self.jobs.values_mut().for_each(|job| job.pace = 0.0);
         }
@@ -272,9 +252,8 @@ impl Scheduler {
         }
         let has_lane = |job: &Job| job.kind == Some(Kind::Expensive) && job.has_begun();
         if let Some(&id) = order.iter().find(|id| has_lane(&self.jobs[id])) {
-            self.jobs.entry(id).and_modify(|job| job.is_protected |= knob!("LANE_TURN", 1.0) > 0.0);
+            self.jobs.entry(id).and_modify(|job| job.is_protected = true);
             if self.jobs[&id].is_confined()
-                && knob!("LANE_FIRST", 1.0) > 0.0
                 && let Some(tasks) = missing.remove(&id)
             {
                 self.place(id, tasks, 0.0, now);
@@ -317,14 +296,7 @@ impl Scheduler {
             }
             let reserved_share = reserved_bytes as f64 / self.fleet.memory_bytes().max(1) as f64;
             if let Some(tasks) = missing.remove(&id).or_else(|| self.review_job(id, now)) {
-                for worker in self.place(id, tasks, reserved_share, now) {
-                    for &other in order[place + 1..].iter().rev() {
-                        if let Some(name) = self.jobs.get_mut(&other).unwrap().evict_from(worker) {
-                            self.commands.push(SchedulerCommand::Drop(other, name));
-                            break;
-                        }
-                    }
-                }
+                self.place(id, tasks, reserved_share, now);
             }
             let job = &self.jobs[&id];
             ahead.add(job, &self.fleet, &self.slowdown);
@@ -334,7 +306,7 @@ impl Scheduler {
             if is_expensive && !job.is_starving() || job.lacks_room {
                 closed.entry(kind).or_insert(if is_expensive { Wait::Lane } else { Wait::Room });
             }
-            reserved_bytes += if job.is_long() && (knob!("LINE", 0.0) == 0.0 || job.grant.is_some_and(|it| it.fits)) { job.upcoming_bytes.min((knob!("RESERVE", 100.0) * self.fleet.memory_bytes() as f64) as u64) } else { 0 };
+            reserved_bytes += if job.is_long() { job.upcoming_bytes } else { 0 };
         }
         self.doubling.is_crowded = is_crowded;
     }
@@ -382,13 +354,12 @@ impl Scheduler {
     }
 
     /// Places what it can of the `missing` tasks. Notes whether there was room for all whose inputs are ready.
-    fn place(&mut self, id: JobId, mut missing: Vec<TaskIndex>, reserved_share: f64, now: Time) -> BTreeSet<trefoil_protocol::schedule::WorkerId> {
-        let mut full = BTreeSet::new();
+    fn place(&mut self, id: JobId, mut missing: Vec<TaskIndex>, reserved_share: f64, now: Time) {
         let mut cache_room = CacheRoom::of(&self.jobs[&id], self.jobs.values(), &self.fleet);
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
         let summary = job.summary().clone();
         job.lacks_room = false;
-        let Some(grant) = job.grant.filter(|_| !job.is_starving()) else { return full };
+        let Some(grant) = job.grant.filter(|_| !job.is_starving()) else { return };
         if summary.is_merge && grant.checkpoints_all {
             // What these store takes a third of the room of the checkpoints that they free.
             missing.sort_by_key(|&task| !summary.is_final(task));
@@ -403,7 +374,7 @@ impl Scheduler {
             }
             let (chunk, chunks) = (summary.task(task).chunk, summary.stage_of(task).tasks.len());
             let need = Need {
-                claim: job.claim(id, task, ahead, &self.fleet),
+                claim: job.claim(id, task, ahead),
                 chunk,
                 chunks,
                 seat: (!job.is_background()).then_some(job.seat),
@@ -412,10 +383,7 @@ impl Scheduler {
                 avoid: job.workers_to_avoid(task),
             };
             let Some(workers) = self.fleet.reserve(&need) else {
-                job.lacks_room |= ahead == 0 && !(need.claim.is_long && self.fleet.is_sated(&need, knob!("DEMAND", 1e9)).0);
-                if let (false, Some(home)) = self.fleet.is_sated(&need, knob!("EVICT", 0.0)) && ahead == 0 && reserved_share == 0.0 {
-                    full.insert(home);
-                }
+                job.lacks_room |= ahead == 0;
                 // In the background any worker would have done, so all are full.
                 if job.is_background() {
                     break;
@@ -435,7 +403,6 @@ impl Scheduler {
             job.add(placement.clone(), ahead);
             self.commands.push(SchedulerCommand::Place(id, placement));
         }
-        full
     }
 }
 

@@ -53,7 +53,7 @@ impl Kind {
             let size = Size { work: (gates / 3).saturating_mul(4), sent_bytes: gates / 8, ..Size::default() };
             time.max(fleet.time_busy(&size))
         };
-        if weighed(job, fleet) > limit(MIN_EXPENSIVE).mul_f64(knob!("EXPENSIVE", 1.0)) && !job.is_background() {
+        if fleet.time_busy(&job.size) > limit(MIN_EXPENSIVE) && !job.is_background() {
             Self::Expensive
         } else if fleet.time_alone(&job.size) > limit(MIN_LONG) {
             Self::Long
@@ -94,46 +94,16 @@ pub fn order(jobs: &mut BTreeMap<JobId, Job>, fleet: &Fleet, now: Time) -> Vec<J
             oldest.contains(&Some(id)) && (job.is_background() || age > MIN_OVERDUE_AGE + 2 * alone);
         job.is_protected = job.is_overdue;
     }
-    if knob!("LINE", 0.0) > 0.0 {
-        let mut line = Vec::from_iter(jobs.values_mut().filter(|job| job.can_run()));
-        for job in line.iter_mut().filter(|job| job.turn == 0) {
-            job.turn = weighed(job, fleet).as_nanos() as u64;
-        }
-        line.sort_by_key(|job| job.turn_for_room());
-        let mut before = (None, 0);
-        for job in line.into_iter().filter(|job| job.has_begun()) {
-            let least = if before.0 == job.kind { before.1 + 1 } else { 1 };
-            job.turn = job.turn.min(least.max(weighed(job, fleet).mul_f64(job.share_left().powf(knob!("LEFT", 1.0))).as_nanos() as u64));
-            before = (job.kind, job.turn);
-        }
-    }
     let mut order = Vec::from_iter(jobs.iter().filter(|(_, job)| job.can_run()).map(|(&id, _)| id));
     order.sort_by_cached_key(|id| sort_key(&jobs[id], fleet, now));
     order
 }
 
-fn weighed(job: &Job, fleet: &Fleet) -> Duration {
-    let b = knob!("B", 0.0);
-    let work = (job.size.work as f64 + b * 8.0 * job.size.sent_bytes as f64) / (1.0 + 0.75 * b);
-    fleet.time_busy(&Size { work: work as u64, ..job.size }).max(Duration::from_nanos(1))
-}
-
 fn sort_key(job: &Job, fleet: &Fleet, now: Time) -> impl Ord + use<> {
     let busy = fleet.time_busy(&job.size).max(Duration::from_nanos(1));
-    let ageing = (1.0 + (now - job.arrived).div_duration_f64(2 * busy)).min(if job.is_long() { knob!("AGE", MAX_AGEING) } else { MAX_AGEING });
-    let left = if job.is_long() { job.share_left().powf(knob!("LEFT", 1.0)) } else { job.share_left() };
+    let ageing = (1.0 + (now - job.arrived).div_duration_f64(2 * busy)).min(MAX_AGEING);
     let backlog = if job.is_long() { 0.0 } else { job.owners_backlog };
-    if job.is_long() && job.turn > 0 {
-        return (job.kind, Duration::from_nanos(job.turn), job.arrived);
-    }
-    if job.is_long() && !job.is_background() {
-        let busy = weighed(job, fleet).as_secs_f64();
-        let age = (now - job.arrived).as_secs_f64();
-        let ageing = (1.0 + age / (knob!("AGE_T", 2.0) * busy)).min(knob!("AGE", MAX_AGEING));
-        let key = if knob!("DUE", 0.0) > 0.0 { 1e4 + knob!("DUE", 0.0) * busy * left - age } else { busy * left / ageing };
-        return (if knob!("MIX", 0.0) > 0.0 { Some(Kind::Long) } else { job.kind }, Duration::from_secs_f64(key), job.arrived);
-    }
-    (job.kind, busy.mul_f64((left + backlog) / ageing), job.arrived)
+    (job.kind, busy.mul_f64((job.share_left() + backlog) / ageing), job.arrived)
 }
 
 /// The work of the same researcher's other jobs that are not much larger, as a multiple of that of `job`. It counts
@@ -153,7 +123,7 @@ pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, n
     for &id in order {
         let job = jobs.get_mut(&id).expect("it was just ranked");
         let (is_long, is_queued) = (job.is_long(), !job.has_begun());
-        let stands_back = (job.is_in_lane() && is_regular_ahead || knob!("BACK", 0.0) > 0.0 && is_long && is_long_ahead || knob!("BACK", 0.0) > 1.0 && is_long) && rank > 0;
+        let stands_back = job.is_in_lane() && is_regular_ahead && rank > 0;
         let tier = match (is_long, is_long_ahead) {
             (false, _) if rank == 0 => Tier::Leader,
             (false, false) => Tier::Short,
@@ -171,8 +141,8 @@ pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, n
         if rank == 0 {
             job.last_led = now;
         }
-        let in_cycle = (now - job.last_led).as_millis() % (BETWEEN_TURNS + TURN.mul_f64(knob!("TURN", 1.0))).as_millis();
-        if job.is_protected && knob!("TURN", 1.0) > 0.0 && !is_queued && in_cycle >= BETWEEN_TURNS.as_millis() && turn.is_none() {
+        let in_cycle = (now - job.last_led).as_millis() % (BETWEEN_TURNS + TURN).as_millis();
+        if job.is_protected && !is_queued && in_cycle >= BETWEEN_TURNS.as_millis() && turn.is_none() {
             (turn, job.pace) = (Some(id), 1.0);
         }
         if !is_queued {

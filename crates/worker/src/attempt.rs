@@ -171,7 +171,7 @@ impl Attempt {
 /// Starts the attempt's thread. However it ends, the coordinator hears of it.
 pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<OpenJob>, assignment: Assignment) {
     let account = assignment.account;
-    let thread = std::thread::Builder::new().name(format!("a-{:02x}{:02x}", attempt.job.0[0], attempt.job.0[1])).stack_size(STACK_BYTES).spawn({
+    let thread = std::thread::Builder::new().name("attempt".into()).stack_size(STACK_BYTES).spawn({
         let (worker, attempt) = (worker.clone(), attempt.clone());
         move || {
             let run = || {

@@ -39,14 +39,6 @@ const MAX_BACKLOG: Duration = Duration::from_millis(250);
 /// A message up to this long delays nobody.
 const SHORT_MESSAGE_BYTES: usize = 16 << 10;
 
-macro_rules! knob {
-    ($name:literal, $usual:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var(concat!("K_", $name)).map_or($usual, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}
-
 thread_local! {
     /// The rank under which this thread is counted as computing.
     static COUNTED_AT: Cell<Option<usize>> = const { Cell::new(None) };
@@ -59,21 +51,11 @@ thread_local! {
 fn niceness(tier: Tier) -> i32 {
     match tier {
         Tier::Leader => 0,
-        Tier::Short => knob!("N1", 2.0) as i32,
-        Tier::FirstLong => knob!("N2", 4.0) as i32,
-        Tier::Last => knob!("N3", 6.0) as i32,
+        Tier::Short => 2,
+        Tier::FirstLong => 4,
+        Tier::Last => 6,
     }
 }
-
-thread_local! { static CLASS: Cell<u8> = const { Cell::new(9) }; }
-#[allow(unsafe_code)]
-fn set_attr(policy: u64, slice_ns: u64) {
-    unsafe extern "C" { fn syscall(number: i64, ...) -> i64; }
-    let attr: [u64; 6] = [48 | policy << 32, 0, NICENESS.get() as u64 + 1, slice_ns, 0, 0];
-    unsafe { syscall(314, 0i64, attr.as_ptr(), 0i64) };
-}
-
-fn self_cores() -> f64 { 3.0 }
 
 /// A worker's processors and links.
 pub struct Resources {
@@ -95,7 +77,7 @@ impl Resources {
     /// The turns that more urgent jobs leave to those of `rank`.
     fn turns_left(&self, rank: usize, turns_per_core: usize) -> usize {
         let more_urgent: usize = self.computing[..rank].iter().map(|count| count.load(Relaxed)).sum();
-        (if turns_per_core == usize::MAX { usize::MAX } else if turns_per_core == 1 { knob!("T1", self_cores()) as usize } else { knob!("T2", 2.0 * self_cores()) as usize } + 0 * self.cores).saturating_sub(more_urgent)
+        turns_per_core.saturating_mul(self.cores).saturating_sub(more_urgent)
     }
 
     /// Whether the calling thread has a turn, and no more urgent one needs it.
@@ -193,11 +175,6 @@ impl JobShare {
     /// Waits until the calling thread may compute. It counts as computing until it calls [`Self::release_processor`].
     pub fn take_processor(&self, is_cancelled: impl Fn() -> bool) {
         self.yield_down_to(Tier::Last);
-        let class = if self.stands_back.load(Relaxed) { 2 } else { u8::from(self.rank.load(Relaxed) > 0) };
-        if knob!("OS", 0.0) > 0.0 && CLASS.replace(class) != class {
-            let slice = [knob!("S0", 0.0), knob!("S1", 0.0), knob!("S2", 0.0)][class as usize];
-            set_attr(if class == 2 { knob!("POLICY", 0.0) as u64 } else { 0 }, slice as u64 * 1000);
-        }
         let turns_per_core = || if self.stands_back.load(Relaxed) { 1 } else { TURNS_PER_CORE };
         if self.resources.may_keep_processor(self.rank.load(Relaxed), turns_per_core()) {
             return;

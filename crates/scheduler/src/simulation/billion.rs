@@ -3,7 +3,7 @@
 //! Fetches cost nothing here, the store is never slow and nothing fails, so real waits are longer.
 
 #[path = "../../../ingest/examples/tidewater/mod.rs"]
-pub mod tidewater;
+mod tidewater;
 
 use rand::seq::SliceRandom;
 use trefoil_ingest::{Corrections, Source, corrected_graph, padded};

@@ -43,7 +43,6 @@ pub struct Outcome {
     pub peak_bytes: u64,
     pub peak_stored_bytes: u64,
     pub written_bytes: u64,
-    pub wasted_s: f64,
     /// The part of all processors' time that was used.
     pub busy_share: f64,
 }
@@ -145,23 +144,18 @@ impl Network {
             SchedulerCommand::Prioritise(all) => {
                 self.ranks = all.iter().map(|it| (it.job, it.rank)).collect()
             }
-            SchedulerCommand::Drop(id, name) => {
-                let it = self.attempts.remove(&(self.jobs.get(&id)?.0, name))?;
-                if it.progress == Progress::Running {
-                    outcome.wasted_s += (it.cost.work as f64 + it.cost.sent_bytes as f64 * 8.0 * knob!("TRUEB", 0.0)) / 1e9 * hardware.work_ns - it.left.as_secs_f64() * it.duty[0];
-                }
-            }
+            SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(self.jobs.get(&id)?.0, name)),
             SchedulerCommand::Place(id, placement) => {
                 let (number, summary) = &self.jobs[&id];
                 let cost = summary.stage_of(placement.name.task).cost;
                 let written_bytes = if placement.checkpoint { cost.output_bytes } else { 0 };
                 outcome.written_bytes += written_bytes;
-                let work = Duration::from_nanos(cost.work + (cost.sent_bytes as f64 * 8.0 * knob!("TRUEB", 0.0)) as u64 + written_bytes * CHECKPOINT_WORK_PER_BYTE)
+                let work = Duration::from_nanos(cost.work + written_bytes * CHECKPOINT_WORK_PER_BYTE)
                     .mul_f64(hardware.work_ns);
                 let sending = Duration::from_micros(
                     hardware.each.link_mbit.map_or(0, |mbit| 8 * cost.sent_bytes / u64::from(mbit)),
                 );
-                let left = work.max(sending).mul_f64(knob!("STRETCH", 1.0)) + FLIGHT.mul_f64(knob!("FLIGHT", 1.0)) * cost.rounds.max(1);
+                let left = work.max(sending) + FLIGHT * cost.rounds.max(1);
                 let (name, duty) = (placement.name, [work, sending].map(|time| time.div_duration_f64(left)));
                 let attempt =
                     Attempt { placement, cost, progress: Progress::Placed, inputs_seen: 0, left, duty };

@@ -7,7 +7,6 @@ mod isolation;
 mod large;
 mod links;
 mod overload;
-mod real;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -241,14 +241,14 @@ impl Settings {
         let (mut config, sharers) = if node.role == "worker" {
             let cores = default_cores() / workers;
             let memory_mib = self.memory_mib.unwrap_or_else(default_memory_mib) / workers as u64;
-            (self.keys.worker(node.party, cores.max(3), memory_mib, &party_dir)?, workers)
+            (self.keys.worker(node.party, cores.max(2), memory_mib, &party_dir)?, workers)
         } else {
             (self.keys.coordinator(node.party, node.index, &party_dir)?, 1)
         };
         let bandwidth_mbit = (self.bandwidth_mbit > 0.0).then_some(self.bandwidth_mbit / sharers as f64);
         match &mut config.duty {
             Duty::Worker(worker) => worker.link_mbit = bandwidth_mbit.map(|mbit| mbit.ceil() as u32),
-            Duty::Coordinator(coordinator) => { coordinator.timers = self.timers.unwrap_or_default(); coordinator.retention.checkpoints_mib = Some(2500) }
+            Duty::Coordinator(coordinator) => coordinator.timers = self.timers.unwrap_or_default(),
         }
         Ok(Config { shaping: Shaping { delay_ms: self.delay_ms, bandwidth_mbit }, ..config })
     }
