@@ -1,8 +1,8 @@
 //! Whether a job may begin or grow, and where it keeps the outputs that wait for their readers.
 //!
 //! Outputs wait in the workers' memory, and only those that do not fit there go to the store. A job is *promised* the most
-//! that it will yet hold. A promise binds the larger jobs, and no smaller one: that may take any room which is not in use.
-//! So the smallest job that has begun can always finish, and then the next, and nobody waits for a large job's later peak.
+//! that it will yet hold. A promise binds the jobs that are later in line, and no earlier one: that may take any room which
+//! is not in use. So the first job in line can always finish, and then the next, and nobody waits for a large job's later peak.
 
 use std::time::Duration;
 
@@ -90,7 +90,7 @@ pub struct Grant {
 }
 
 impl Grant {
-    /// `is_ahead` says which other jobs' promises bind it, beside those of the smaller ones.
+    /// `is_ahead` says which other jobs' promises bind it, beside those of the earlier ones in line.
     pub fn of<'a>(
         job: &Job,
         others: impl Iterator<Item = &'a Job> + Clone,
@@ -99,7 +99,7 @@ impl Grant {
     ) -> Self {
         let others =
             others.filter(|other| other.grant.is_some() && !other.finished && !std::ptr::eq(job, *other));
-        let binds = |other: &&Job| other.turn_for_room() < job.turn_for_room() || is_ahead(other);
+        let binds = |other: &&Job| other.place_in_line() < job.place_in_line() || is_ahead(other);
         // It waits for the jobs that bind it, and makes do with what the others leave.
         let in_the_end = space_left(
             job,

@@ -19,10 +19,11 @@ const WORKING_BYTES_PER_CORE: u64 = 224 << 20;
 /// The bounds of [`long_share`].
 const MIN_LONG_SHARE: f64 = 0.6;
 const MAX_LONG_SHARE: f64 = 0.9;
-/// The lane's shares of the memory, for the outputs that wait and for the tasks that run. Its tasks have more if
-/// that would leave the cores idle.
+/// The lane's share of the memory, for the outputs that wait.
 const LANE_OUTPUTS_SHARE: f64 = 0.4;
-const LANE_WORKING_SHARE: f64 = 0.15;
+/// The share for the tasks of a long merge, and of a long query that is behind another long job. They seldom get a
+/// processor, and so hold their memory for long. They have more if this would leave the cores idle.
+const SPARING_SHARE: f64 = 0.15;
 /// The share of a worker's memory and threads up to which attempts are placed before their inputs exist.
 const EARLY_SHARE: f64 = 0.8;
 /// The same for the attempts of one long job.
@@ -78,7 +79,8 @@ pub struct Claim {
     /// What it keeps.
     pub output_bytes: u64,
     pub is_long: bool,
-    pub is_in_lane: bool,
+    /// Whether its job, if that is long, keeps its tasks to the [`SPARING_SHARE`].
+    pub is_sparing: bool,
     /// Whether it may have memory that is otherwise kept for more urgent jobs.
     pub may_borrow: bool,
     /// How many stages of gates it waits for.
@@ -94,7 +96,7 @@ pub struct Need {
     /// If it reads planes that its chunk's home has in its cache: its job's [seat](crate::job::Job::seat).
     pub seat: Option<usize>,
     /// Whether its job gets one attempt on each worker, however full that is.
-    pub is_protected: bool,
+    pub is_overdue: bool,
     /// For a long job: the share of the memory that more urgent long jobs are about to need.
     pub reserved_share: f64,
     /// Taken only if there is no other that is named less often.
@@ -186,7 +188,7 @@ impl Worker {
         let (load, claim) = (&self.load, &need.claim);
         // One attempt of each kind is always taken, so that too little memory means slow and never stuck.
         let is_first = load.attempts[usize::from(claim.is_long)] == 0
-            || need.is_protected && !load.levels.contains_key(&claim.job);
+            || need.is_overdue && !load.levels.contains_key(&claim.job);
         is_first && claim.ahead == 0 || self.can_hold(claim, need.reserved_share)
     }
 
@@ -206,10 +208,10 @@ impl Worker {
                 } else {
                     long_share(capacity.cores.into(), capacity.memory_bytes)
                 };
-                let own_share = match (is_early, claim.is_in_lane && !claim.may_borrow) {
+                let own_share = match (is_early, claim.is_sparing && !claim.may_borrow) {
                     (true, _) => LONG_EARLY_SHARE,
                     (false, true) => {
-                        LANE_WORKING_SHARE.max(working_share(capacity.cores.into(), capacity.memory_bytes))
+                        SPARING_SHARE.max(working_share(capacity.cores.into(), capacity.memory_bytes))
                     }
                     (false, false) => 1.0,
                 };

@@ -220,9 +220,12 @@ pub struct Job {
     pub arrived: Time,
     /// See [`crate::priority::owners_backlog`].
     pub owners_backlog: f64,
-    /// Whether it gets a share of the workers however many more urgent jobs there are.
-    pub is_protected: bool,
-    /// Whether it has waited so long that no later job may take the room which it needs.
+    /// The processor time by which it has its [place in line](Job::place_in_line). It only ever falls.
+    pub counted_time: Duration,
+    /// Whether a more urgent long job has begun.
+    pub is_behind: bool,
+    /// Whether it has waited so long that no later job may take the room which it needs. It then gets a share of the
+    /// workers however many more urgent jobs there are.
     pub is_overdue: bool,
     /// When no other job last came before it.
     pub last_led: Time,
@@ -298,14 +301,15 @@ impl Job {
         self.may_borrow = may_borrow;
     }
 
-    /// Whether it has to keep to the lane's part of the memory.
+    /// Whether its outputs have to keep to the lane's part of the memory.
     pub fn is_confined(&self) -> bool {
         self.is_in_lane() && !self.may_borrow
     }
 
-    /// Its place in the order in which room is promised. Unlike its rank, that never changes.
-    pub fn turn_for_room(&self) -> impl Ord + use<> {
-        (self.kind, self.size.work, self.arrived)
+    /// Its place in the order in which room is promised, and in which long jobs get the processors. Two jobs that have
+    /// begun never change places.
+    pub fn place_in_line(&self) -> (Option<Kind>, Duration, Time) {
+        (self.kind, self.counted_time, self.arrived)
     }
 
     /// The most bytes of its outputs that will yet wait at once.
@@ -513,9 +517,9 @@ impl Job {
     pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
         let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
-        let (is_long, is_in_lane) = (self.is_long(), self.is_in_lane());
         let may_borrow = self.may_borrow && self.tasks[task].tries < BORROWING_TRIES;
-        Claim { job: id, bytes, output_bytes, is_long, is_in_lane, may_borrow, ahead }
+        let is_sparing = self.is_background() || self.is_behind;
+        Claim { job: id, bytes, output_bytes, is_long: self.is_long(), is_sparing, may_borrow, ahead }
     }
 
     /// The size of its checkpoints that are, or will be, in the workers' memory too.

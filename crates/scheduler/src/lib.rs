@@ -191,6 +191,7 @@ impl Scheduler {
             self.contention.review(&mut self.jobs, now);
             let mut order = priority::order(&mut self.jobs, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
+            priority::mark_those_behind(&mut self.jobs, &order);
             let missing = self.review(now);
             self.renew_grants();
             self.place_in_order(&order, missing, now);
@@ -203,7 +204,8 @@ impl Scheduler {
 
     fn welcome_new_jobs(&mut self) {
         for job in self.jobs.values_mut().filter(|job| job.can_run() && job.kind.is_none()) {
-            job.kind = Some(Kind::of(job, &self.fleet));
+            (job.kind, job.counted_time) =
+                (Some(Kind::of(job, &self.fleet)), self.fleet.time_busy(&job.size));
             if !job.is_background() {
                 job.adopt_homes(&mut self.fleet);
             }
@@ -233,16 +235,15 @@ impl Scheduler {
     /// Works out the room of the jobs that have begun, perhaps under an earlier scheduler.
     fn renew_grants(&mut self) {
         let mut begun = Vec::from_iter(self.jobs.iter().filter(|(_, job)| job.can_run() && job.has_begun()));
-        begun.sort_by_key(|(_, job)| job.turn_for_room());
+        begun.sort_by_key(|(_, job)| job.place_in_line());
         for id in Vec::from_iter(begun.into_iter().map(|(&id, _)| id)) {
             let grant = Grant::of(&self.jobs[&id], self.jobs.values(), |_| false, &self.fleet);
             self.jobs.entry(id).and_modify(|job| job.grant = Some(grant));
         }
     }
 
-    /// Admits the overdue jobs, and places the lane's tasks, however many more urgent jobs there are. Returns the kinds of
-    /// job of which no more may begin.
-    fn serve_protected(&mut self, order: &[JobId], missing: &mut Missing, now: Time) -> Closed {
+    /// Admits the overdue jobs, however many more urgent jobs there are. Returns the kinds of job of which no more may begin.
+    fn admit_overdue(&mut self, order: &[JobId], now: Time) -> Closed {
         let mut closed = Closed::new();
         for &id in order {
             if self.jobs[&id].is_overdue && self.has_room_for_plan(id) && !self.admit(id, &[], now) {
@@ -250,21 +251,12 @@ impl Scheduler {
                 closed.extend([kind, kind.min(Some(Kind::Long))].map(|kind| (kind, Wait::Room)));
             }
         }
-        let has_lane = |job: &Job| job.kind == Some(Kind::Expensive) && job.has_begun();
-        if let Some(&id) = order.iter().find(|id| has_lane(&self.jobs[id])) {
-            self.jobs.entry(id).and_modify(|job| job.is_protected = true);
-            if self.jobs[&id].is_confined()
-                && let Some(tasks) = missing.remove(&id)
-            {
-                self.place(id, tasks, 0.0, now);
-            }
-        }
         closed
     }
 
     /// Admits the jobs that may begin, and places their tasks, the most urgent first.
     fn place_in_order(&mut self, order: &[JobId], mut missing: Missing, now: Time) {
-        let mut closed = self.serve_protected(order, &mut missing, now);
+        let mut closed = self.admit_overdue(order, now);
         let (mut reserved_bytes, mut is_crowded) = (0, false);
         let (mut ahead, mut all) = (Crowd::default(), Crowd::default());
         // Long jobs stand back in any case.
@@ -306,7 +298,9 @@ impl Scheduler {
             if is_expensive && !job.is_starving() || job.lacks_room {
                 closed.entry(kind).or_insert(if is_expensive { Wait::Lane } else { Wait::Room });
             }
-            reserved_bytes += if job.is_long() { job.upcoming_bytes } else { 0 };
+            // A job that waits for room for its outputs must leave the memory to those that it waits for.
+            let can_go_on = job.grant.is_some_and(|grant| grant.fits);
+            reserved_bytes += if job.is_long() && can_go_on { job.upcoming_bytes } else { 0 };
         }
         self.doubling.is_crowded = is_crowded;
     }
@@ -378,7 +372,7 @@ impl Scheduler {
                 chunk,
                 chunks,
                 seat: (!job.is_background()).then_some(job.seat),
-                is_protected: job.is_protected,
+                is_overdue: job.is_overdue,
                 reserved_share,
                 avoid: job.workers_to_avoid(task),
             };

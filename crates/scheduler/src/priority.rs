@@ -2,10 +2,11 @@
 //!
 //! Short jobs come first, and among them the one with least work left, which gives the lowest waits when costs differ
 //! a thousandfold. Waiting raises a job's priority by a bounded factor, so that jobs of like cost go in the order
-//! of their arrival. Long jobs follow, by the same rule, and expensive queries come last.
+//! of their arrival. Long jobs follow, by their work left alone, and expensive queries come last. Those run one at a time
+//! in the *lane*.
 //!
-//! Those run one at a time in the *lane*, whose query is *protected*: it gets a fixed share whatever else arrives. So do
-//! the oldest query and the oldest background job, and every job becomes the oldest in the end.
+//! The oldest background job is *overdue*, and so is the oldest query once it has waited long. Each gets a fixed share
+//! whatever else arrives, and every job becomes the oldest in the end.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -32,7 +33,7 @@ const MAX_AGEING: f64 = 4.0;
 const NEGLIGIBLE: Duration = Duration::from_millis(30);
 /// A query is overdue once it has waited this long, and twice the time that it would take alone.
 const MIN_OVERDUE_AGE: Duration = Duration::from_secs(5);
-/// A protected job that has not led for this long leads for a [`TURN`].
+/// An overdue job that has not led for this long leads for a [`TURN`].
 const BETWEEN_TURNS: Duration = Duration::from_millis(3000);
 const TURN: Duration = Duration::from_millis(250);
 
@@ -82,7 +83,7 @@ impl Contention {
     }
 }
 
-/// Marks the overdue and the protected jobs, and returns all that can run, the most urgent first.
+/// Marks the overdue jobs, and returns all that can run, the most urgent first.
 pub fn order(jobs: &mut BTreeMap<JobId, Job>, fleet: &Fleet, now: Time) -> Vec<JobId> {
     let oldest = [false, true].map(|background| {
         let of_kind = jobs.iter().filter(|(_, job)| job.can_run() && job.is_background() == background);
@@ -92,18 +93,44 @@ pub fn order(jobs: &mut BTreeMap<JobId, Job>, fleet: &Fleet, now: Time) -> Vec<J
         let (alone, age) = (fleet.time_alone(&job.size), now - job.arrived);
         job.is_overdue =
             oldest.contains(&Some(id)) && (job.is_background() || age > MIN_OVERDUE_AGE + 2 * alone);
-        job.is_protected = job.is_overdue;
     }
+    move_up(jobs, fleet);
     let mut order = Vec::from_iter(jobs.iter().filter(|(_, job)| job.can_run()).map(|(&id, _)| id));
     order.sort_by_cached_key(|id| sort_key(&jobs[id], fleet, now));
     order
 }
 
+/// Moves each long job that has begun up to the place of its work left, but past no other that has begun. That one may be
+/// counting on the room that it was promised.
+fn move_up(jobs: &mut BTreeMap<JobId, Job>, fleet: &Fleet) {
+    let mut line =
+        Vec::from_iter(jobs.values_mut().filter(|job| job.can_run() && job.is_long() && job.has_begun()));
+    line.sort_by_key(|job| job.place_in_line());
+    for of_one_kind in line.chunk_by_mut(|one, next| one.kind == next.kind) {
+        let mut least = Duration::ZERO;
+        for job in of_one_kind {
+            let left = fleet.time_busy(&job.size).mul_f64(job.share_left());
+            job.counted_time = job.counted_time.min(left.max(least));
+            least = job.counted_time + Duration::from_nanos(1);
+        }
+    }
+}
+
 fn sort_key(job: &Job, fleet: &Fleet, now: Time) -> impl Ord + use<> {
+    if job.is_long() {
+        return job.place_in_line();
+    }
     let busy = fleet.time_busy(&job.size).max(Duration::from_nanos(1));
     let ageing = (1.0 + (now - job.arrived).div_duration_f64(2 * busy)).min(MAX_AGEING);
-    let backlog = if job.is_long() { 0.0 } else { job.owners_backlog };
-    (job.kind, busy.mul_f64((job.share_left() + backlog) / ageing), job.arrived)
+    (job.kind, busy.mul_f64((job.share_left() + job.owners_backlog) / ageing), job.arrived)
+}
+
+/// Marks the jobs that come after a long one which has begun.
+pub fn mark_those_behind(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId]) {
+    let first = order.iter().position(|id| jobs[id].is_long() && jobs[id].has_begun());
+    for (place, &id) in order.iter().enumerate() {
+        jobs.entry(id).and_modify(|job| job.is_behind = first.is_some_and(|first| first < place));
+    }
 }
 
 /// The work of the same researcher's other jobs that are not much larger, as a multiple of that of `job`. It counts
@@ -142,7 +169,7 @@ pub fn assign(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId], fleet: &Fleet, n
             job.last_led = now;
         }
         let in_cycle = (now - job.last_led).as_millis() % (BETWEEN_TURNS + TURN).as_millis();
-        if job.is_protected && !is_queued && in_cycle >= BETWEEN_TURNS.as_millis() && turn.is_none() {
+        if job.is_overdue && !is_queued && in_cycle >= BETWEEN_TURNS.as_millis() && turn.is_none() {
             (turn, job.pace) = (Some(id), 1.0);
         }
         if !is_queued {

@@ -164,6 +164,42 @@ fn an_endless_stream_of_smaller_queries_starves_none_that_needs_all_the_room() {
     }
 }
 
+/// See journal/bugs/B4700.
+#[test]
+fn an_expensive_query_of_large_tasks_has_the_cores_that_cheap_ones_leave() {
+    let large = chain(&[(spread(600.0, 100, 40.0, 0.0), false)]);
+    let cheap = (0..20).map(|place| at(5 * place, &cohort(3.0)));
+    let alone = fluid::run(PARTY, &[at(0, &large)]).waits[0];
+    let outcome = fluid::run(PARTY, &Vec::from_iter([at(0, &large)].into_iter().chain(cheap)));
+    let waits = &outcome.waits;
+    assert!(waits[0] < alone.mul_f64(1.3), "{waits:?} against {alone:?}");
+    assert!(waits[1..].iter().all(|&wait| wait < Duration::from_secs(2)), "{waits:?}");
+    assert_within(PARTY, &outcome);
+}
+
+/// See journal/bugs/B4701.
+#[test]
+fn two_long_queries_that_lack_room_for_both_never_wait_for_each_other() {
+    let [larger, smaller] = [sorting(250.0, 7.0), sorting(150.0, 6.0)];
+    let [first, second] = [&larger, &smaller].map(|query| fluid::run(PARTY, &[at(0, query)]).waits[0]);
+    for second_s in (1..first.as_secs()).step_by(2) {
+        let outcome = fluid::run(PARTY, &[at(0, &larger), at(second_s, &smaller)]);
+        let end = outcome.waits[0].max(outcome.waits[1] + Duration::from_secs(second_s));
+        assert!(end < (first + second).mul_f64(1.5), "{end:?} for {first:?} and {second:?}, at {second_s} s");
+        assert_within(PARTY, &outcome);
+    }
+}
+
+#[test]
+fn a_long_query_is_passed_by_one_with_less_work_however_long_it_has_waited() {
+    let cheap = cohort(20.0);
+    let mut arrivals = vec![at(0, &sorting(200.0, 1.0))];
+    arrivals.extend((0..60).map(|place| at(2 * place / 3, &cheap)));
+    arrivals.push(at(80, &sorting(140.0, 1.0)));
+    let waits = fluid::run(PARTY, &arrivals).waits;
+    assert!(Duration::from_secs(80) + waits[61] < waits[0], "{waits:?}");
+}
+
 #[test]
 fn expensive_queries_take_turns_and_hear_what_they_wait_for() {
     let mut world = World::new([2; PARTIES]);
