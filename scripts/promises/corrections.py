@@ -17,8 +17,8 @@ Held = tuple[str, str]
 # The columns by which each table is corrected.
 KEYS = {"patients": ["patient_id"], "encounters": ["encounter_id"], "medications": ["patient_id", "start_date", "drug_id"]}
 WITHDRAWN = "withdrawn"
+PARTITIONS = "COMMENT ON COLUMN encounters.enc_type IS 'trefoil: partition';\n"
 DECLARATIONS = "".join(f"COMMENT ON TABLE {table} IS 'trefoil: key ({', '.join(key)})';\n" for table, key in KEYS.items()) + """
-COMMENT ON COLUMN encounters.enc_type IS 'trefoil: partition';
 COMMENT ON COLUMN encounters.admit_date IS 'trefoil: partition';
 COMMENT ON INDEX encounters_by_patient IS 'trefoil: store patients, encounters WHERE enc_type = ''IP''';
 """
@@ -30,6 +30,13 @@ CUT = {
     "stored stays": ("SELECT COUNT(*), SUM(dx_group) FROM encounters WHERE enc_type = 'IP'", 0),
 }
 BEING_REVISED = "A query on it has it made again"
+# With `--combined`, extracts follow the patients up to this serial number, and every opt-out list has some of them.
+LAST_FOLLOWED = 299
+
+
+def said(call: Event) -> str:
+    """What a call has printed to its standard error, without the frame."""
+    return " ".join((call.get("err") or "").replace("│", "").split())
 
 
 def rows_in(path: Path) -> list[dict[str, str]]:
@@ -40,6 +47,14 @@ def write_rows(path: Path, columns: list[str], rows: list[dict[str, str]]) -> No
     path.parent.mkdir(parents=True, exist_ok=True)
     with open(path, "w", newline="") as file:
         csv.writer(file).writerows([columns, *([row[column] for column in columns] for row in rows)])
+
+
+def write_opt_outs(recorder: Any, dice: random.Random, content: str, patients: list[dict[str, str]]) -> Path:
+    followed = [{"patient_id": str(dice.randint(0, LAST_FOLLOWED))} for _ in range(8 * recorder.options.combined)]
+    (recorder.work / "files" / content).mkdir()
+    path: Path = recorder.work / "lists" / content / f"{WITHDRAWN}.csv"
+    write_rows(path, ["patient_id"], patients + followed)
+    return path
 
 
 def correct(recorder: Any, dice: random.Random, hospital: int, name: str, held: list[Held]) -> None:
@@ -65,10 +80,9 @@ def correct(recorder: Any, dice: random.Random, hospital: int, name: str, held: 
         content = recorder.batch(hospital, name, dice.randrange(1, 50), recorder.version)
         return send(name, content, ["upload", "--batch", name, "--replaces", old, *tables(content, [])], replaces=old)
 
-    if draw < 0.08:
+    if draw < (0.14 if recorder.options.combined else 0.08):
         content = f"hospital-{hospital}-{name}"
-        (files / content).mkdir()
-        write_rows(path := recorder.work / "lists" / content / f"{WITHDRAWN}.csv", ["patient_id"], known("encounters", 2))
+        path = write_opt_outs(recorder, dice, content, known("encounters", 2))
         waits = dice.random() < 0.6
         send(name, content, ["withdraw", "--name", name, "--patients", str(path), *["--wait"] * waits], patients=True, waits=waits)
     elif draw < 0.3 and held:

@@ -6,6 +6,7 @@ import math
 import shutil
 from typing import Any
 
+import corrections
 import files
 import models
 
@@ -69,15 +70,19 @@ def study(recorder: Any) -> None:
                     break
 
 
+def restricted_to(cohort: str) -> str:
+    """The list for a WITH, after which each table has only these patients' rows."""
+    return f"members AS ({cohort})" + "".join(f", {name} AS (SELECT * FROM {name} WHERE patient_id IN (TABLE members))" for name in files.PLAIN)
+
+
 def of_extract(cohort: str, definition: str, room: int) -> Event:
     """What PostgreSQL is given before a query under an extract, and the query of the rows that take up its room."""
-    restricted = "".join(f"{name} AS (SELECT * FROM {name} WHERE patient_id IN (TABLE members)), " for name in files.PLAIN)
-    return {"prefix": f"WITH members AS ({cohort}), {restricted}saved AS ({definition}) /* in {room} rows */ ",
+    return {"prefix": f"WITH {restricted_to(cohort)}, saved AS ({definition}) /* in {room} rows */ ",
             "rows": "SELECT " + " + ".join(f"(SELECT COUNT(*) FROM {name})" for name in files.PLAIN)}
 
 
 def is_overflow(call: Event) -> bool:
-    return "room" in call and call.get("code") == 2 and f"has more than {call['room']} rows" in " ".join(call["err"].replace("│", "").split())
+    return "room" in call and call.get("code") == 2 and f"has more than {call['room']} rows" in corrections.said(call)
 
 
 def least_squares(moments: list[float]) -> dict[str, tuple[float, float]]:

@@ -6,7 +6,7 @@ from typing import Any
 
 def ask(recorder: Any, hospitals: int) -> None:
     dice = recorder.dice("totals")
-    while not recorder.over.wait(dice.uniform(0, 16)):
+    while not recorder.rest(dice.uniform(0, 16)):
         hospital = dice.randrange(hospitals) + 1
         recorder.call("totals", f"hospital-{hospital}", ["totals", "--json"], {"hospital": hospital}, digest=lambda out: json.loads(out or "[]"))
 
