@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use serde_json::json;
+use test_case::test_matrix;
 use trefoil_client::synth::omop::{Domain, SCHEMA};
 use trefoil_judge::is_ordered;
 use trefoil_judge::omop::{Cohorts, Omop, Outcome, Preset, Trial, queries_in};
@@ -106,9 +107,10 @@ fn are_circes(seed: u64, count: u64, in_postgresql: bool) {
 }
 
 /// The first seeds have periods that overlap, and the last have none.
-#[test]
-fn random_definitions_give_circes_cohorts() {
-    are_circes(74, 8, false);
+#[test_matrix(0..4, 4)]
+fn random_definitions_give_circes_cohorts(part: u64, parts: u64) {
+    let count = 8 / parts;
+    are_circes(74 + part * count, count, false);
 }
 
 #[test]

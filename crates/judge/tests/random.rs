@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use test_case::test_matrix;
 use trefoil_judge::{Class, Data, Oracle, Trials, Verdict, crashes, mangled};
 
 fn check(class: Class, count: u64, scale: usize) {
@@ -9,10 +10,13 @@ fn check(class: Class, count: u64, scale: usize) {
 }
 
 fn check_under(min_cell: Option<u32>, class: Class, count: u64, scale: usize) {
-    let trials = Trials { class, seed: 0, count, scale, padding: None, min_cell };
+    check_trials(&Trials { class, seed: 0, count, scale, padding: None, min_cell });
+}
+
+fn check_trials(trials: &Trials) {
     let summary = trials.run(8, 1).unwrap();
     let schema = Oracle::open().unwrap().schema;
-    println!("{class:?}: {summary}");
+    println!("{:?}: {summary}", trials.class);
     assert!(summary.failures.is_empty(), "{summary}\n{}", summary.failures[0].report(&schema));
     assert!(
         (summary.unjudged.len() + summary.rejected) * 100 <= summary.right,
@@ -22,9 +26,10 @@ fn check_under(min_cell: Option<u32>, class: Class, count: u64, scale: usize) {
     assert!(summary.right >= trials.least_right(), "too few are right: {summary}");
 }
 
-#[test]
-fn random_cohort_queries_are_answered_as_postgresql_answers_them() {
-    check(Class::Cohort, 1920, 1);
+#[test_matrix(0..4, 4)]
+fn random_cohort_queries_are_answered_as_postgresql_answers_them(part: u64, parts: u64) {
+    let (class, count) = (Class::Cohort, 1920 / parts);
+    check_trials(&Trials { class, seed: part * count, count, scale: 1, padding: None, min_cell: None });
 }
 
 #[test]

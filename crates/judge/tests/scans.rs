@@ -2,6 +2,7 @@
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use test_case::test_matrix;
 use trefoil_ingest::Timeline;
 use trefoil_judge::{Choices, Class, Data, Method, Oracle, SCHEMA, Verdict, query};
 use trefoil_plan::{Options, Purpose, Query, Sets, Shuffles, SortOptions, compile};
@@ -248,47 +249,13 @@ fn every_date_window_agrees_with_the_general_operators() {
     }
 }
 
-/// Twelve data sets from one seed, two to a test, so that they run side by side.
-mod null_keys_null_dates_and_undated_tables_agree_with_the_general_operators {
-    use super::*;
-
-    fn check_two_from(first: usize) {
-        let mut rng = StdRng::seed_from_u64(2);
-        for odd in std::iter::repeat_with(|| Odd::new(&mut rng)).skip(first).take(2) {
-            for sql in queries(include_str!("scans/odd.sql")) {
-                odd.check(sql);
-            }
-        }
-    }
-
-    #[test]
-    fn on_data_0_and_1() {
-        check_two_from(0);
-    }
-
-    #[test]
-    fn on_data_2_and_3() {
-        check_two_from(2);
-    }
-
-    #[test]
-    fn on_data_4_and_5() {
-        check_two_from(4);
-    }
-
-    #[test]
-    fn on_data_6_and_7() {
-        check_two_from(6);
-    }
-
-    #[test]
-    fn on_data_8_and_9() {
-        check_two_from(8);
-    }
-
-    #[test]
-    fn on_data_10_and_11() {
-        check_two_from(10);
+/// Twelve data sets come from one seed.
+#[test_matrix(0..12)]
+fn null_keys_null_dates_and_undated_tables_agree_with_the_general_operators(data_set: usize) {
+    let mut rng = StdRng::seed_from_u64(2);
+    let odd = std::iter::repeat_with(|| Odd::new(&mut rng)).nth(data_set).unwrap();
+    for sql in queries(include_str!("scans/odd.sql")) {
+        odd.check(sql);
     }
 }
 
@@ -409,9 +376,10 @@ fn a_sort_of_the_projection_alone_agrees_with_the_general_operators() {
     });
 }
 
-#[test]
-fn ranges_beside_equalities_agree_with_the_general_operators() {
-    check_plans(include_str!("scans/ranges_and_equalities.sql"), 9, true, |plans| !plans.is_empty());
+#[test_matrix(0..3, 3)]
+fn ranges_beside_equalities_agree_with_the_general_operators(part: usize, parts: usize) {
+    let own = queries(include_str!("scans/ranges_and_equalities.sql")).skip(part).step_by(parts);
+    check_plans(&Vec::from_iter(own).join(";\n"), 9, true, |plans| !plans.is_empty());
 }
 
 #[test]

@@ -23,7 +23,7 @@ fn query(schema: &Schema, definition: Value) -> Result<Query> {
     serde_json::from_value::<Cohort>(definition).unwrap().query(schema)
 }
 
-pub fn passes_the_policy_and_sorts_nothing(ddl: &str, queries: fn(&Schema) -> Vec<String>) {
+pub fn passes_the_policy_and_sorts_nothing(ddl: &str, queries: impl Fn(&Schema) -> Vec<String>) {
     let schema = Schema::parse(ddl, 18).unwrap();
     let sizes = Sizes::new(&schema, vec![1 << 20; schema.tables.len()]);
     let options = Options { disclosure: Some(Disclosure::self_service(11)), ..Options::default() };

@@ -2,7 +2,7 @@
 
 use trefoil_judge::Choices;
 
-use super::generated::{one_of, seeds};
+use super::generated::{one_of, seeds_of_part};
 use super::suppression::is_part_of;
 use super::*;
 
@@ -86,7 +86,7 @@ fn query(choices: &mut Choices, parts: [&[&str]; 4]) -> String {
         .replace("VICTIM", VICTIM)
 }
 
-fn shows_no_small_cell(disclosure: Disclosure, query: fn(&mut Choices) -> String) {
+fn shows_no_small_cell(disclosure: Disclosure, part: usize, parts: usize, query: fn(&mut Choices) -> String) {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     // Every list has both areas. Whether there is any small row at all can show, in the masks of a window.
     let networks = [230, 231].map(|zip| {
@@ -94,41 +94,41 @@ fn shows_no_small_cell(disclosure: Disclosure, query: fn(&mut Choices) -> String
         data.tables[0][0][5] = Datum::Integer(zip);
         Plain::new(&schema, &data).unwrap()
     });
-    let (mut answered, mut telling) = (0, Vec::new());
-    for seed in seeds(60) {
+    let (seeds, mut answered, mut telling) = (seeds_of_part(60, part, parts), 0, Vec::new());
+    for &seed in &seeds {
         let sql = format!("{SUPPRESS} {}", query(&mut Choices::random(seed)));
         let outcomes = networks.each_ref().map(|plain| {
             let options = Options { disclosure: Some(disclosure), ..plain.options.clone() };
             plain.open(&sql, &options).map(|(_, planes)| planes).map_err(|error| error.to_string())
         });
-        answered += u64::from(outcomes[0].is_ok());
+        answered += usize::from(outcomes[0].is_ok());
         if outcomes.iter().any(|it| *it != outcomes[0]) {
             telling.push(format!("seed {seed}: {sql}"));
         }
     }
     assert!(telling.is_empty(), "{}", telling.join("\n"));
-    assert!(2 * answered > seeds(60).end, "only {answered} were planned");
+    assert!(2 * answered > seeds.len(), "only {answered} were planned");
 }
 
-#[test]
-fn in_self_service_no_mask_or_gap_shows_a_small_cell() {
-    shows_no_small_cell(Disclosure::self_service(11), |choices| match choices.chance(15) {
+#[test_matrix(0..2, 2)]
+fn in_self_service_no_mask_or_gap_shows_a_small_cell(part: usize, parts: usize) {
+    shows_no_small_cell(Disclosure::self_service(11), part, parts, |choices| match choices.chance(15) {
         true => query(choices, [&PICKED, &LISTS, &MEETINGS, &[PAGE]]),
         false => query(choices, [&[PICKED, UNPICKED].concat(), &LISTS, &MEETINGS, &READERS]),
     });
 }
 
-#[test]
-fn in_self_service_no_error_shows_a_small_cell() {
-    shows_no_small_cell(Disclosure::self_service(11), |choices| {
+#[test_matrix(0..2, 2)]
+fn in_self_service_no_error_shows_a_small_cell(part: usize, parts: usize) {
+    shows_no_small_cell(Disclosure::self_service(11), part, parts, |choices| {
         query(choices, [&[PICKED, UNPICKED].concat(), &LISTS, &MEETINGS, &FORMULAS])
     });
 }
 
 /// Where zeros are shown, a count of the victim in each area tells as much as any of these.
-#[test]
-fn under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell() {
-    shows_no_small_cell(Disclosure { shows_zeros: false, ..Disclosure::approved(11) }, |choices| {
+#[test_matrix(0..2, 2)]
+fn under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell(part: usize, parts: usize) {
+    shows_no_small_cell(Disclosure { shows_zeros: false, ..Disclosure::approved(11) }, part, parts, |choices| {
         let own = [&PICKED[..2], &UNPICKED].concat();
         // An aggregate of large cells and a small one is large.
         match choices.chance(40) {
@@ -138,11 +138,11 @@ fn under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell() {
     });
 }
 
-#[test]
-fn a_small_cell_takes_no_row_from_a_list_and_changes_no_number() {
+#[test_matrix(0..4, 4)]
+fn a_small_cell_takes_no_row_from_a_list_and_changes_no_number(part: usize, parts: usize) {
     let mut network = Network::new(Disclosure::approved(11));
-    let (mut answered, mut wrong) = (0, Vec::new());
-    for seed in seeds(90) {
+    let (seeds, mut answered, mut wrong) = (seeds_of_part(90, part, parts), 0, Vec::new());
+    for &seed in &seeds {
         let (disclosure, more) = match seed % 3 {
             0 => (Disclosure::self_service(11), &[FORMULAS[0], FORMULAS[3], FORMULAS[4]][..]),
             1 => (Disclosure::approved(11), &AGGREGATES[..]),
@@ -165,7 +165,7 @@ fn a_small_cell_takes_no_row_from_a_list_and_changes_no_number() {
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
-    assert!(3 * answered > seeds(90).end, "only {answered} were answered");
+    assert!(3 * answered > seeds.len(), "only {answered} were answered");
 }
 
 #[test]

@@ -127,9 +127,10 @@ fn nor_a_filter_over_two_left_joins() {
     assert_self_service_takes("survey/long_stay_then_death_or_return");
 }
 
-#[test]
-fn nor_readmissions_however_they_are_asked() {
-    for sql in super::dropped_rows::readmissions("a.enc_type = 'IP' AND b.enc_type = 'IP'") {
+#[test_matrix(0..4, 4)]
+fn nor_readmissions_however_they_are_asked(part: usize, parts: usize) {
+    let queries = super::dropped_rows::readmissions("a.enc_type = 'IP' AND b.enc_type = 'IP'");
+    for sql in queries.into_iter().skip(part).step_by(parts) {
         gates_of(FULL, &sql, Some(Disclosure::self_service(11)))
             .unwrap_or_else(|error| panic!("{sql}: {error}"));
     }

@@ -209,8 +209,8 @@ fn a_cohort_of_flags_is_shown_though_one_flag_is_rare() {
     }
 }
 
-#[test]
-fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_a_few() {
+#[test_matrix(0..2, 2)]
+fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_a_few(part: usize, parts: usize) {
     let mut network = with_events(1_000, Disclosure::self_service(11), |_| vec![1, 2, 3], |_| vec![1, 2]);
     let control = "SELECT COUNT(*) FROM encounters JOIN medications USING (patient_id, encounter_id)";
     assert!(network.ask(control).is_ok());
@@ -220,6 +220,7 @@ fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_
         "SELECT SUM(charge) FROM patients JOIN medications USING (patient_id, hospital_id)
          JOIN encounters USING (patient_id, hospital_id, encounter_id)",
     ];
+    let queries = Vec::from_iter(queries.into_iter().skip(part).step_by(parts));
     network.answers(&queries);
     let with_a_visit_without_a_fill = |patients| {
         let visits = |who| if who < patients { vec![1, 2] } else { vec![1] };

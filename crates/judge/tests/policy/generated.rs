@@ -8,6 +8,11 @@ pub(super) fn seeds(usual: u64) -> std::ops::Range<u64> {
     0..std::env::var("POLICY_QUERIES").map_or(usual, |count| count.parse().unwrap())
 }
 
+/// The seeds of one of the `parts` into which a long test is split.
+pub(super) fn seeds_of_part(usual: u64, part: usize, parts: usize) -> Vec<u64> {
+    seeds(usual).skip(part).step_by(parts).collect()
+}
+
 pub(super) fn one_of<'a>(choices: &mut Choices, options: &[&'a str]) -> &'a str {
     options[choices.below(options.len())]
 }

@@ -26,6 +26,7 @@ mod suppression;
 use std::path::Path;
 
 use rayon::prelude::*;
+use test_case::test_matrix;
 use trefoil_judge::{Data, Plain, Postgres, Rows, SCHEMA};
 use trefoil_plan::{Disclosure, Options};
 use trefoil_schema::{Datum, Schema};

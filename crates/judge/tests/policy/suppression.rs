@@ -2,6 +2,7 @@
 
 use trefoil_judge::{Choices, Class, query};
 
+use super::generated::seeds_of_part;
 use super::*;
 
 /// Each of 30,000 patients has two encounters of group 9. Besides, 14 patients
@@ -30,15 +31,15 @@ fn many_rows(schema: &Schema) -> Data {
     Data { tables, padding: 330_000, chunk_len: 1 << 17 }
 }
 
-#[test]
-fn a_patient_with_many_rows_counts_once() {
+#[test_matrix(0..4, 4)]
+fn a_patient_with_many_rows_counts_once(part: usize, parts: usize) {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let plain = Plain::new(&schema, &many_rows(&schema)).unwrap();
     let network =
         Network { plain, postgres: Postgres::start().unwrap(), disclosure: Disclosure::approved(11) };
     let each = "COUNT(*) FILTER (WHERE dx_group = 1), COUNT(*) FILTER (WHERE dx_group = 2),
                 COUNT(*) FILTER (WHERE dx_group = 3), COUNT(*) FILTER (WHERE dx_group = 4)";
-    network.shows(&[
+    let queries = [
         ("SELECT dx_group, COUNT(*) FROM encounters WHERE dx_group < 10 GROUP BY 1 ORDER BY 1", "1 14; 9 60000"),
         (&format!("SELECT {each} FROM encounters"), "14 ? ? 0"),
         (&format!("SELECT enc_type, {each} FROM encounters GROUP BY 1"), "IP 14 ? ? 0"),
@@ -47,7 +48,8 @@ fn a_patient_with_many_rows_counts_once() {
              USING (enc_type) WHERE dx_group < 10 AND n > 0 GROUP BY 1 ORDER BY 1",
             "1 14; 9 60000",
         ),
-    ]);
+    ];
+    network.shows(&Vec::from_iter(queries.into_iter().skip(part).step_by(parts)));
 }
 
 #[test]
@@ -156,12 +158,11 @@ pub(super) fn is_part_of(mut shown: Rows, mut whole: Rows) -> bool {
     })
 }
 
-#[test]
-fn whatever_suppression_shows_of_a_random_aggregate_is_right() {
+#[test_matrix(0..4, 4)]
+fn whatever_suppression_shows_of_a_random_aggregate_is_right(part: usize, parts: usize) {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
-    let count = std::env::var("POLICY_QUERIES").map_or(40, |count| count.parse().unwrap());
     let mut cells_shown = 0;
-    for seed in 0..count {
+    for seed in seeds_of_part(40, part, parts) {
         let plain = Plain::new(&schema, &Data::hostile(&schema, seed / 10, 2)).unwrap();
         let sql =
             query(&mut Choices::random(seed), if seed % 3 == 0 { Class::General } else { Class::Cohort });

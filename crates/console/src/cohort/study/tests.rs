@@ -1,6 +1,7 @@
 //! Random comparisons: each table must be made by scans, and rightly, and self-service must be able to describe it.
 
 use serde_json::{Value, json};
+use test_case::test_matrix;
 use trefoil_judge::{Data, Oracle, SCHEMA, Verdict};
 use trefoil_operators::{Heading, Kind};
 use trefoil_schema::Type;
@@ -88,18 +89,14 @@ fn spelled_out(study: Value, schema: &Schema, views: Vec<View>) -> Vec<String> {
     open.map(|step| step.sql.replace(SUPPRESS, &with)).collect()
 }
 
-fn a_dozen(schema: &Schema) -> Vec<String> {
-    (0..12).flat_map(|seed| descriptions(schema, seed)).collect()
+#[test_matrix(0..12)]
+fn tidewater_comparisons_are_cheap_and_allowed(seed: u64) {
+    passes_the_policy_and_sorts_nothing(SCHEMA, |schema| descriptions(schema, seed));
 }
 
-#[test]
-fn tidewater_comparisons_are_cheap_and_allowed() {
-    passes_the_policy_and_sorts_nothing(SCHEMA, a_dozen);
-}
-
-#[test]
-fn omop_comparisons_are_cheap_and_allowed() {
-    passes_the_policy_and_sorts_nothing(OMOP, a_dozen);
+#[test_matrix(0..12)]
+fn omop_comparisons_are_cheap_and_allowed(seed: u64) {
+    passes_the_policy_and_sorts_nothing(OMOP, |schema| descriptions(schema, seed));
 }
 
 #[test]
