@@ -1,8 +1,10 @@
 //! The queries of `workload/more`, which were written without an eye on the planner or the generator.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
+use test_case::test_matrix;
 use trefoil_judge::{Data, Oracle, SCHEMA, Verdict};
 use trefoil_plan::{Options, compile};
 use trefoil_schema::{Schema, Sizes};
@@ -29,13 +31,14 @@ fn every_answer_is_postgresqls() {
 }
 
 /// Cohort queries that were written from the schema alone. Their codes are put in terms of the hostile data's.
-#[test]
-fn every_cohort_query_of_the_analysts_is_answered_rightly() {
+#[test_matrix(0..3, 3)]
+fn every_cohort_query_of_the_analysts_is_answered_rightly(part: usize, parts: usize) {
     let workload = Path::new(FOLDER).join("..");
     let sets = fs::read_dir(workload.join("first-sight")).unwrap().map(|set| set.unwrap().path());
     let folders = sets.chain([workload.join("analysts/queries/cohort")]);
-    let files: Vec<_> =
+    let files: BTreeSet<_> =
         folders.flat_map(|folder| fs::read_dir(folder).unwrap()).map(|file| file.unwrap().path()).collect();
+    let files = Vec::from_iter(files.into_iter().skip(part).step_by(parts));
     let judge = |seed: u64| {
         let mut oracle = Oracle::open().unwrap();
         oracle.load(&Data::hostile(&oracle.schema, seed, 2)).unwrap();

@@ -3,6 +3,7 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use test_case::test_matrix;
 use trefoil_judge::{Data, Oracle, Verdict};
 use trefoil_plan::Shuffles;
 
@@ -41,39 +42,34 @@ const AGGREGATES: [&str; 13] = [
 const CONDITIONS: [&str; 6] =
     ["TRUE", "TRUE", "TRUE", "e.enc_type <> 'AV'", "e.charge > 5", "e.length_of_stay IS NULL"];
 
-/// A forced shuffle clusters the rows of many groups, and sorts narrow keys by counting.
-fn judge_by_every_method(queries: impl Fn(u64) -> Vec<String>) {
+/// The `seed` chooses the data and the method. A forced shuffle clusters the rows of many groups, and sorts narrow keys by counting.
+fn judge_all(seed: u64, queries: impl Iterator<Item = String>) {
     let mut oracle = Oracle::open().unwrap();
-    for seed in 0..4 {
-        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
-        let options = &mut oracle.plain.options;
-        options.prefers_projections = seed % 2 == 1;
-        options.sort.shuffles = if seed < 3 { Shuffles::Always } else { Shuffles::Never };
-        for sql in queries(seed) {
-            let verdict = oracle.judge(&sql).unwrap();
-            assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
-        }
+    oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+    let options = &mut oracle.plain.options;
+    options.prefers_projections = seed % 2 == 1;
+    options.sort.shuffles = if seed < 3 { Shuffles::Always } else { Shuffles::Never };
+    for sql in queries {
+        let verdict = oracle.judge(&sql).unwrap();
+        assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
     }
 }
 
-#[test]
-fn many_groups_and_windows_over_all_patients_are_right() {
-    let file = include_str!("scans/grouped.sql");
-    judge_by_every_method(|_| file.split_terminator(";\n").map(str::to_owned).collect());
+#[test_matrix(0..4)]
+fn many_groups_and_windows_over_all_patients_are_right(seed: u64) {
+    judge_all(seed, include_str!("scans/grouped.sql").split_terminator(";\n").map(str::to_owned));
 }
 
-#[test]
-fn generated_totals_of_many_groups_are_right() {
-    judge_by_every_method(|seed| {
-        let rng = &mut StdRng::seed_from_u64(seed);
-        let query = |_| {
-            let count = rng.random_range(1..4);
-            let mut pick = |choices: &[&'static str]| *choices.choose(rng).unwrap();
-            let call = |_| format!("{} FILTER (WHERE {})", pick(&AGGREGATES), pick(&CONDITIONS));
-            let calls = Vec::from_iter((0..count).map(call)).join(", ");
-            let (keys, source, condition) = (pick(&KEYS), pick(&SOURCES), pick(&CONDITIONS));
-            format!("SELECT {keys}, {calls} FROM {source} WHERE {condition} GROUP BY {keys}")
-        };
-        (0..40).map(query).collect()
-    });
+#[test_matrix(0..4)]
+fn generated_totals_of_many_groups_are_right(seed: u64) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let query = |_| {
+        let count = rng.random_range(1..4);
+        let mut pick = |choices: &[&'static str]| *choices.choose(rng).unwrap();
+        let call = |_| format!("{} FILTER (WHERE {})", pick(&AGGREGATES), pick(&CONDITIONS));
+        let calls = Vec::from_iter((0..count).map(call)).join(", ");
+        let (keys, source, condition) = (pick(&KEYS), pick(&SOURCES), pick(&CONDITIONS));
+        format!("SELECT {keys}, {calls} FROM {source} WHERE {condition} GROUP BY {keys}")
+    };
+    judge_all(seed, (0..40).map(query));
 }

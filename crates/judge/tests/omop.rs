@@ -107,10 +107,9 @@ fn are_circes(seed: u64, count: u64, in_postgresql: bool) {
 }
 
 /// The first seeds have periods that overlap, and the last have none.
-#[test_matrix(0..4, 4)]
-fn random_definitions_give_circes_cohorts(part: u64, parts: u64) {
-    let count = 8 / parts;
-    are_circes(74 + part * count, count, false);
+#[test_matrix([74, 76, 78, 80])]
+fn random_definitions_give_circes_cohorts(first_seed: u64) {
+    are_circes(first_seed, 2, false);
 }
 
 #[test]

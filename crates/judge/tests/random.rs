@@ -26,10 +26,14 @@ fn check_trials(trials: &Trials) {
     assert!(summary.right >= trials.least_right(), "too few are right: {summary}");
 }
 
+fn check_part(class: Class, total: u64, part: u64, parts: u64) {
+    let [seed, end] = [part, part + 1].map(|part| total * part / parts);
+    check_trials(&Trials { class, seed, count: end - seed, scale: 1, padding: None, min_cell: None });
+}
+
 #[test_matrix(0..4, 4)]
 fn random_cohort_queries_are_answered_as_postgresql_answers_them(part: u64, parts: u64) {
-    let (class, count) = (Class::Cohort, 1920 / parts);
-    check_trials(&Trials { class, seed: part * count, count, scale: 1, padding: None, min_cell: None });
+    check_part(Class::Cohort, 1920, part, parts);
 }
 
 #[test]
@@ -37,9 +41,9 @@ fn random_cohort_queries_are_answered_so_on_larger_tables() {
     check(Class::Cohort, 160, 30);
 }
 
-#[test]
-fn random_general_queries_are_answered_as_postgresql_answers_them() {
-    check(Class::General, 480, 1);
+#[test_matrix(0..2, 2)]
+fn random_general_queries_are_answered_as_postgresql_answers_them(part: u64, parts: u64) {
+    check_part(Class::General, 480, part, parts);
 }
 
 #[test]

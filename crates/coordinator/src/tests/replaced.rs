@@ -1,4 +1,4 @@
-//! A coordinator that has been replaced, and does not know it yet. See journal/bugs/B3853.
+//! A coordinator that has been replaced, before and after it knows that. See journal/bugs/B3853.
 
 use trefoil_protocol::approval::Basis;
 use trefoil_protocol::audit::{Proof, Question};
@@ -20,16 +20,23 @@ async fn a_replaced_coordinator_hangs_up_and_refuses_nobody() {
     let (key, signature, snapshot) = (ada.key.public(), request.sign(&ada.key), Default::default());
     let asked = Question { researcher: "ada".into(), key, request: request.clone(), signature, snapshot };
     let proof = Proof::new(&ada, &asked, None, [crate::audit::now_s(); PARTIES]);
-    let mut channel = Endpoint::client(&ada).unwrap().connect_coordinator(1, Service::Query).await.unwrap();
+    let endpoint = Endpoint::client(&ada).unwrap();
+    let connect = async || endpoint.connect_coordinator(1, Service::Query).await.unwrap();
+    let (mut early, mut late) = (connect().await, connect().await);
+    let submit = Ask::Submit(request, asked.signature, Basis::SelfService, proof.into());
 
     let catalog = catalog::open(cluster.path(1, "catalog").to_str().unwrap()).await.unwrap();
     let _successor = Term::seize(catalog, crate::ELECTION_TIMEOUT).await;
-    channel.sender.post(&Ask::Submit(request, asked.signature, Basis::SelfService, proof.into()));
-    while let Ok(reply) = channel.receiver.recv().await {
+    early.sender.post(&submit);
+    while let Ok(reply) = early.receiver.recv().await {
         match reply {
-            Reply::Progress(_) => {}
+            // An offer waits for no write, so it can leave before the first write fails. It charges and runs nothing.
+            Reply::Progress(_) | Reply::Offered(_) => {}
             Reply::Refused(refusal) => panic!("a client would give up at this refusal: {refusal}"),
             _ => panic!("the replaced coordinator has taken the query"),
         }
     }
+
+    late.sender.post(&submit);
+    assert!(late.receiver.recv::<Reply>().await.is_err(), "it knows that it is replaced, and has answered");
 }

@@ -1,5 +1,6 @@
 //! A study may ask for any aggregate, and its small cells are still checked.
 
+use test_case::test_case;
 use trefoil_judge::{Class, Trials};
 
 use super::*;
@@ -123,13 +124,13 @@ fn ordinary_queries_are_neither_refused_nor_withheld() {
     }
 }
 
-#[test]
-fn the_policy_never_changes_an_answer() {
-    for (class, count) in [(Class::Cohort, 320), (Class::General, 160)] {
-        let trials = Trials { class, seed: 0, count, scale: 2, padding: None, min_cell: Some(2) };
-        let summary = trials.run(8, 0).unwrap();
-        assert!(summary.failures.is_empty() && summary.right > 0, "{summary}");
-    }
+#[test_case(Class::Cohort, 0)]
+#[test_case(Class::Cohort, 160)]
+#[test_case(Class::General, 0)]
+fn the_policy_never_changes_an_answer(class: Class, seed: u64) {
+    let trials = Trials { class, seed, count: 160, scale: 2, padding: None, min_cell: Some(2) };
+    let summary = trials.run(8, 0).unwrap();
+    assert!(summary.failures.is_empty() && summary.right > 0, "{summary}");
 }
 
 /// The two visits of each patient tie. The sliding sum takes a sort, and the counts of patients do not read it.
