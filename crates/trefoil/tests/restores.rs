@@ -95,6 +95,15 @@ fn await_stop(site: &Site, code: i32, words: &str) {
     });
 }
 
+/// A party forgets a pending change a moment after it has given the receipt.
+fn records_a_pending_change(site: &Site, party: usize) -> bool {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let folder = path(site, &format!("catalog-{party}"));
+        let catalog = trefoil_store::catalog::open(folder.to_str().unwrap()).await.unwrap();
+        !catalog.list("passed/").await.unwrap().is_empty()
+    })
+}
+
 /// Runs `trefoil log resolve` at one party after another, and starts each coordinator again.
 fn resolve_everywhere(site: &mut Site, arguments: &str) {
     for name in &NODES[..3] {
@@ -177,13 +186,14 @@ fn a_backup_that_is_copied_over_a_newer_store_is_a_fork_that_operators_decide() 
     let restored = upload(&site, "two");
     offline(&mut site, &format!("mkdir backup; mv {DISKS} 1.notes backup"));
     let night = upload(&site, "night");
+    // Otherwise it would be pending again after the fork, for an hour, at just those parties that were stopped too soon.
+    eventually(|| (0..3).all(|party| !records_a_pending_change(&site, party)));
     offline(&mut site, "for p in 0 1 2; do cp -a backup/store-$p/. store-$p; done");
     await_stop(&site, 4, "two different snapshots with the number 1");
     site.expect("log resolve --config coordinator-0", 4, "ask every hospital");
     site.expect(&format!("log resolve --config coordinator-0 {restored} {night}"), 4, "on one side");
     resolve_everywhere(&mut site, &restored);
     eventually(|| site.run("status --profile ada").0 == 0);
-    // The parties may still have the other side's batch waiting, and merge it unasked. It counts once either way.
     eventually(|| site.run("status --json --profile ada").1.matches("\"uploads\": 0").count() == 3);
     refresh(&site, 3);
     assert_batches(&site, 3);

@@ -128,14 +128,19 @@ fn in_self_service_no_error_shows_a_small_cell(part: usize, parts: usize) {
 /// Where zeros are shown, a count of the victim in each area tells as much as any of these.
 #[test_matrix(0..2, 2)]
 fn under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell(part: usize, parts: usize) {
-    shows_no_small_cell(Disclosure { shows_zeros: false, ..Disclosure::approved(11) }, part, parts, |choices| {
-        let own = [&PICKED[..2], &UNPICKED].concat();
-        // An aggregate of large cells and a small one is large.
-        match choices.chance(40) {
-            true => query(choices, [&own, &LISTS[..1], &MEETINGS[..4], &AGGREGATES]),
-            false => query(choices, [&own, &LISTS, &MEETINGS[..4], &READERS]),
-        }
-    });
+    shows_no_small_cell(
+        Disclosure { shows_zeros: false, ..Disclosure::approved(11) },
+        part,
+        parts,
+        |choices| {
+            let own = [&PICKED[..2], &UNPICKED].concat();
+            // An aggregate of large cells and a small one is large.
+            match choices.chance(40) {
+                true => query(choices, [&own, &LISTS[..1], &MEETINGS[..4], &AGGREGATES]),
+                false => query(choices, [&own, &LISTS, &MEETINGS[..4], &READERS]),
+            }
+        },
+    );
 }
 
 #[test_matrix(0..4, 4)]

@@ -210,7 +210,10 @@ fn a_cohort_of_flags_is_shown_though_one_flag_is_rare() {
 }
 
 #[test_matrix(0..2, 2)]
-fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_a_few(part: usize, parts: usize) {
+fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_a_few(
+    part: usize,
+    parts: usize,
+) {
     let mut network = with_events(1_000, Disclosure::self_service(11), |_| vec![1, 2, 3], |_| vec![1, 2]);
     let control = "SELECT COUNT(*) FROM encounters JOIN medications USING (patient_id, encounter_id)";
     assert!(network.ask(control).is_ok());
