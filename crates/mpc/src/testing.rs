@@ -43,12 +43,14 @@ pub struct World {
     pub delay: Duration,
     /// The instruction set of each party.
     pub isas: [Isa; 3],
+    /// The message whose sending fails, as on a connection that breaks.
+    pub failed_send: Option<Envelope>,
     hook: Option<Hook>,
 }
 
 impl Default for World {
     fn default() -> World {
-        World { delay: Duration::ZERO, isas: [Isa::best(); 3], hook: None }
+        World { delay: Duration::ZERO, isas: [Isa::best(); 3], failed_send: None, hook: None }
     }
 }
 
@@ -229,10 +231,14 @@ impl Link for MemoryLink {
         let pipe = &self.pipes[from.index()][to.index()][usize::from(lane)];
         let mut sender = pipe.sender.lock().expect("no holder panics");
         let (sender, sent) = sender.as_mut().ok_or_else(hung_up)?;
+        let envelope = Envelope { from, to, lane, index: *sent };
+        if self.world.failed_send == Some(envelope) {
+            return Err(hung_up());
+        }
         let message = match &self.world.hook {
             Some(hook) => {
                 let mut bytes = parts.concat();
-                hook(Envelope { from, to, lane, index: *sent }, &mut bytes);
+                hook(envelope, &mut bytes);
                 assemble(&[&bytes])
             }
             None => assemble(parts),

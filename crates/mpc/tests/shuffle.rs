@@ -305,6 +305,23 @@ fn every_altered_message_of_a_shuffle_or_an_opening_is_caught() {
     }
 }
 
+/// An alarm is final, so a broken connection must raise none.
+#[test]
+fn a_send_that_fails_ends_the_attempt_at_both_ends_and_accuses_nobody() {
+    let is_cut = |outcome: &Outcome| matches!(outcome, Err(Error::Link(_)));
+    for graph in [shuffling(), opening()] {
+        let (world, log) = recording(|_, _| {});
+        assert!(attempt(&graph, &world, |_, _, shared| shared).iter().all(Result::is_ok));
+        for (target, _) in std::mem::take(&mut *log.lock().unwrap()) {
+            let mut world = World::default();
+            world.failed_send = Some(target);
+            let outcomes = attempt(&graph, &world, |_, _, shared| shared);
+            assert!([target.from, target.to].iter().all(|it| is_cut(&outcomes[it.index()])), "{target:?}");
+            assert!(outcomes.iter().all(|it| it.is_ok() || is_cut(it)), "{target:?}");
+        }
+    }
+}
+
 /// The mover's proof is then as honest as can be, for rows that are not the right ones.
 #[test]
 fn a_mover_that_alters_its_share_or_uses_another_seed_is_caught() {

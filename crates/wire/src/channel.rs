@@ -415,4 +415,14 @@ mod tests {
         let channel = crate::fuzzing::channel(Role::Worker, &[]);
         channel.sender.send_long(Long(std::thread::current().id())).await.unwrap();
     }
+
+    /// See journal/bugs/B3853.
+    #[tokio::test]
+    async fn a_silenced_channel_closes_in_place_of_sending() {
+        let (channel, is_silenced) = (crate::fuzzing::channel(Role::Worker, &[]), watch::Sender::new(false));
+        channel.sender.silence_when(is_silenced.subscribe());
+        channel.sender.send(&1_u8).await.unwrap();
+        is_silenced.send_replace(true);
+        assert!(matches!(channel.sender.clone().send(&2_u8).await, Err(WireError::Closed)));
+    }
 }

@@ -275,6 +275,8 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
     let queries = Vec::from_iter(seeds.clone().map(query));
     let answers = network.ask_each_suppressed(queries.iter().map(|[sql, _]| sql));
     for ((seed, [sql, counting]), answer) in seeds.clone().zip(queries).zip(answers) {
+        // The further queries may not make up for too few cells among the usual ones.
+        assert!(seed != usual || 6 * shown > hidden, "{shown} usual cells were shown, and {hidden} were not");
         let patients_in = |row: &Vec<Option<String>>| row[2].as_ref().unwrap().parse::<u32>().unwrap();
         // Rule 3 gives these only a bound: small groups that may share patients, and full joins that are not on the patient.
         let is_bounded = ["patient_id % ", "AS repeating FULL", "FULL JOIN (SELECT hospital_id"]

@@ -102,11 +102,12 @@ fn sorts_wait_for_room_in_the_store_and_are_told_so() {
         let open: Vec<_> = jobs.iter().filter(|job| world.jobs[job].took.is_none()).collect();
         let is_told =
             |job: &&&JobId| world.priorities.get(job).is_some_and(|it| it.waits_for == Some(Wait::Room));
-        // One that has passed its exchange needs less room, and the next may then begin.
-        let is_before_peak = |job: &&&JobId| (1..=2 * 72).contains(&world.jobs[job].placements.len());
-        let before_peak = open.iter().filter(is_before_peak).count();
+        // The next may begin once a sort has only its sum left to place, which needs no room.
+        let is_sorting =
+            |job: &&&JobId| (1..sort.tasks.len() - 1).contains(&world.jobs[job].placements.len());
         let waiting = open.iter().filter(|job| world.jobs[job].placements.is_empty()).count();
-        assert!(before_peak <= 1 && (before_peak == 0 || open.iter().filter(is_told).count() == waiting));
+        assert!(open.iter().filter(is_sorting).count() <= 1);
+        assert!(waiting == open.len() || open.iter().filter(is_told).count() == waiting);
         assert!(world.now < Duration::from_secs(600), "a job is stuck");
         if world.now >= Duration::from_secs(8) {
             cheap = cheap.or_else(|| Some(world.submit(&scan(8, 5), researcher("ada"))));

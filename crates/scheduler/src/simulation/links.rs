@@ -35,9 +35,9 @@ fn a_job_uses_up_no_tries_while_two_parties_are_cut_apart() {
     world.finish(job);
 }
 
-#[test]
-fn every_job_ends_whatever_fails_and_whichever_links_are_cut() {
-    for_each_seed(200, |seed, outlines| storm(seed, outlines, cut_or_heal));
+#[test_matrix(0..8, 8)]
+fn every_job_ends_whatever_fails_and_whichever_links_are_cut(part: usize, parts: usize) {
+    for_each_seed(200, part, parts, |seed, outlines| storm(seed, outlines, cut_or_heal));
 }
 
 /// Links that are cut last stay cut.

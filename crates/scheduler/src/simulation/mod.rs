@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use test_case::test_matrix;
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::query::Wait;
 use trefoil_protocol::schedule::{Capacity, Member, Report, StoreRoom, WorkerId};
@@ -338,7 +339,7 @@ fn a_merge_ends_though_faults_come_faster_than_its_cuts() {
 
 #[test]
 fn every_merge_with_cuts_ends_whatever_fails() {
-    for_each_seed(40, |seed, outlines| {
+    for_each_seed(40, 0, 1, |seed, outlines| {
         let is_remote = |world: &mut World, _: &mut StdRng| {
             world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
         };
@@ -397,18 +398,18 @@ fn workers_keep_to_their_partners_after_a_stall() {
     assert!(pairs.len() < 4 * 16, "{} pairs", pairs.len());
 }
 
-#[test]
-fn every_job_ends_whatever_fails() {
-    for_each_seed(200, |seed, outlines| storm(seed, outlines, |_, _| ()));
+#[test_matrix(0..8, 8)]
+fn every_job_ends_whatever_fails(part: usize, parts: usize) {
+    for_each_seed(200, part, parts, |seed, outlines| storm(seed, outlines, |_, _| ()));
 }
 
-/// `TREFOIL_SEEDS` gives another count, and `TREFOIL_FIRST_SEED` where to begin.
-fn for_each_seed(usual_count: u64, run: fn(u64, &[Arc<GraphSummary>])) {
+/// Runs one of so many `parts` of the seeds. `TREFOIL_SEEDS` gives another count, and `TREFOIL_FIRST_SEED` where to begin.
+fn for_each_seed(usual_count: u64, part: usize, parts: usize, run: fn(u64, &[Arc<GraphSummary>])) {
     let outlines = [scan(1, 5), scan(9, 20), scan(40, 40), butterfly(3)];
     let setting = |name, usual| std::env::var(name).map_or(usual, |value| value.parse().unwrap());
     let first = setting("TREFOIL_FIRST_SEED", 0);
     // Seed 167 once found two jobs that each waited for the other's room.
-    for seed in first..first + setting("TREFOIL_SEEDS", usual_count) {
+    for seed in (first..first + setting("TREFOIL_SEEDS", usual_count)).skip(part).step_by(parts) {
         let outcome = std::panic::catch_unwind(|| run(seed, &outlines));
         assert!(outcome.is_ok(), "seed {seed}");
     }
