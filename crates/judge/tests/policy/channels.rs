@@ -2,7 +2,7 @@
 
 use trefoil_judge::Choices;
 
-use super::generated::{one_of, seeds_of_part};
+use super::generated::{one_of, seeds, seeds_of_part};
 use super::suppression::is_part_of;
 use super::*;
 
@@ -86,7 +86,7 @@ fn query(choices: &mut Choices, parts: [&[&str]; 4]) -> String {
         .replace("VICTIM", VICTIM)
 }
 
-fn shows_no_small_cell(disclosure: Disclosure, part: usize, parts: usize, query: fn(&mut Choices) -> String) {
+fn shows_no_small_cell(disclosure: Disclosure, query: fn(&mut Choices) -> String) {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     // Every list has both areas. Whether there is any small row at all can show, in the masks of a window.
     let networks = [230, 231].map(|zip| {
@@ -94,53 +94,45 @@ fn shows_no_small_cell(disclosure: Disclosure, part: usize, parts: usize, query:
         data.tables[0][0][5] = Datum::Integer(zip);
         Plain::new(&schema, &data).unwrap()
     });
-    let (seeds, mut answered, mut telling) = (seeds_of_part(60, part, parts), 0, Vec::new());
-    for &seed in &seeds {
-        let sql = format!("{SUPPRESS} {}", query(&mut Choices::random(seed)));
+    let is_answered = |seed: &u64| {
+        let sql = format!("{SUPPRESS} {}", query(&mut Choices::random(*seed)));
         let outcomes = networks.each_ref().map(|plain| {
             let options = Options { disclosure: Some(disclosure), ..plain.options.clone() };
             plain.open(&sql, &options).map(|(_, planes)| planes).map_err(|error| error.to_string())
         });
-        answered += usize::from(outcomes[0].is_ok());
-        if outcomes.iter().any(|it| *it != outcomes[0]) {
-            telling.push(format!("seed {seed}: {sql}"));
-        }
-    }
-    assert!(telling.is_empty(), "{}", telling.join("\n"));
-    assert!(2 * answered > seeds.len(), "only {answered} were planned");
+        assert!(outcomes[0] == outcomes[1], "seed {seed}: {sql}");
+        outcomes[0].is_ok()
+    };
+    let answered = seeds(60).into_par_iter().filter(is_answered).count() as u64;
+    assert!(2 * answered > seeds(60).end, "only {answered} were planned");
 }
 
-#[test_matrix(0..2, 2)]
-fn in_self_service_no_mask_or_gap_shows_a_small_cell(part: usize, parts: usize) {
-    shows_no_small_cell(Disclosure::self_service(11), part, parts, |choices| match choices.chance(15) {
+#[test]
+fn in_self_service_no_mask_or_gap_shows_a_small_cell() {
+    shows_no_small_cell(Disclosure::self_service(11), |choices| match choices.chance(15) {
         true => query(choices, [&PICKED, &LISTS, &MEETINGS, &[PAGE]]),
         false => query(choices, [&[PICKED, UNPICKED].concat(), &LISTS, &MEETINGS, &READERS]),
     });
 }
 
-#[test_matrix(0..2, 2)]
-fn in_self_service_no_error_shows_a_small_cell(part: usize, parts: usize) {
-    shows_no_small_cell(Disclosure::self_service(11), part, parts, |choices| {
+#[test]
+fn in_self_service_no_error_shows_a_small_cell() {
+    shows_no_small_cell(Disclosure::self_service(11), |choices| {
         query(choices, [&[PICKED, UNPICKED].concat(), &LISTS, &MEETINGS, &FORMULAS])
     });
 }
 
 /// Where zeros are shown, a count of the victim in each area tells as much as any of these.
-#[test_matrix(0..2, 2)]
-fn under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell(part: usize, parts: usize) {
-    shows_no_small_cell(
-        Disclosure { shows_zeros: false, ..Disclosure::approved(11) },
-        part,
-        parts,
-        |choices| {
-            let own = [&PICKED[..2], &UNPICKED].concat();
-            // An aggregate of large cells and a small one is large.
-            match choices.chance(40) {
-                true => query(choices, [&own, &LISTS[..1], &MEETINGS[..4], &AGGREGATES]),
-                false => query(choices, [&own, &LISTS, &MEETINGS[..4], &READERS]),
-            }
-        },
-    );
+#[test]
+fn under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell() {
+    shows_no_small_cell(Disclosure { shows_zeros: false, ..Disclosure::approved(11) }, |choices| {
+        let own = [&PICKED[..2], &UNPICKED].concat();
+        // An aggregate of large cells and a small one is large.
+        match choices.chance(40) {
+            true => query(choices, [&own, &LISTS[..1], &MEETINGS[..4], &AGGREGATES]),
+            false => query(choices, [&own, &LISTS, &MEETINGS[..4], &READERS]),
+        }
+    });
 }
 
 #[test_matrix(0..4, 4)]
