@@ -8,6 +8,11 @@ pub(super) fn seeds(usual: u64) -> std::ops::Range<u64> {
     0..std::env::var("POLICY_QUERIES").map_or(usual, |count| count.parse().unwrap())
 }
 
+/// The seeds of one of the `parts` into which a long test is split.
+pub(super) fn seeds_of_part(usual: u64, part: usize, parts: usize) -> Vec<u64> {
+    seeds(usual).skip(part).step_by(parts).collect()
+}
+
 pub(super) fn one_of<'a>(choices: &mut Choices, options: &[&'a str]) -> &'a str {
     options[choices.below(options.len())]
 }
@@ -270,6 +275,8 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
     let queries = Vec::from_iter(seeds.clone().map(query));
     let answers = network.ask_each_suppressed(queries.iter().map(|[sql, _]| sql));
     for ((seed, [sql, counting]), answer) in seeds.clone().zip(queries).zip(answers) {
+        // The further queries may not make up for too few cells among the usual ones.
+        assert!(seed != usual || 6 * shown > hidden, "{shown} usual cells were shown, and {hidden} were not");
         let patients_in = |row: &Vec<Option<String>>| row[2].as_ref().unwrap().parse::<u32>().unwrap();
         // Rule 3 gives these only a bound: small groups that may share patients, and full joins that are not on the patient.
         let is_bounded = ["patient_id % ", "AS repeating FULL", "FULL JOIN (SELECT hospital_id"]
