@@ -91,3 +91,17 @@ In the last run the disk's peak was 927 MiB in the load and 1,023 in the night, 
 - A night of more rows than a chunk has is not spliced. That is about 1.8 billion rows at this rate of growth.
 - A night of deletions alone, and a table whose key has no order, still sort to find their rows.
 - To give the largest table another first index still adds 60 GB of checkpoints.
+
+## A first load of a hundred batches (X4820)
+
+The last job of a merge took 24 batches at most. So the smallest 77 of 100 went through the merging network into a part, and the last job then sorted all rows anew. These figures are counted from the plans, for 100 batches of like size. They are the gates that a party sends, without the moves.
+
+| | before: the part, and the last job | the largest plan | after: one job | its plan |
+| --- | --- | --- | --- | --- |
+| Tidewater, 75 million rows | 197 and 72 GB | 82 MB | 72 GB | 17 MB |
+| OMOP, 75 million rows | 1,561 and 188 GB | 1,015 MB | 188 GB | 25 MB |
+| Tidewater, a billion rows | not counted | | 1,147 GB | 20 MB |
+
+The bound of 24 is there for the plan of the network, and a sort only lays its batches end to end. So a merge into empty timelines now takes up to 128 at once, if they are better sorted and the part would have had most of the rows (`is_sorted_at_once`).
+The smallest batch is still stored again first, for the seeds. To give the part's job seeds would have sorted most rows twice, and was not built. Over 128 batches, and a large load into timelines that have rows, go as before.
+The test is `a_first_load_of_many_large_batches_is_sorted_at_once`, with 50 batches and a million rows on real nodes. Nothing was timed.

@@ -83,7 +83,7 @@ impl Forecast {
         format!(
             "{text}\nSnapshot {snapshot} has {stored_rows} rows, padding included.\n\
              The query is {tasks} tasks in {stages} stages, and takes {rounds} rounds.\n\
-             Each party sends {bytes_sent} bytes, {:.1} a row.\n\
+             Each party sends about {bytes_sent} bytes, {:.1} a row.\n\
              The result takes {output_bits} bits{budget}.\n\
              Expect about {seconds:.1} s, with {cores} cores a party and {delay_ms} ms each way{limit}.",
             per_row(*bytes_sent)

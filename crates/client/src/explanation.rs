@@ -30,7 +30,8 @@ pub struct Explanation {
     pub stages: usize,
     /// How many tasks they have together.
     pub tasks: usize,
-    /// Exactly what each party sends, proofs included. To store a table takes up to a bit more for each of its bits.
+    /// Exactly what party 0 sends, proofs included. The other two send more or less in shuffles and stored moves.
+    /// To store a table takes up to a bit more for each of its bits.
     pub bytes_sent: u64,
     /// Flights between parties on the longest dependent path.
     pub rounds: u32,

@@ -39,8 +39,8 @@ pub use corrections::{
 };
 pub use counts::{declared_counts, declared_padding, declared_year, with_declared};
 pub use merge::{
-    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph, merge_graph,
-    merge_into, next_part, part_graph, sizes_after,
+    BATCHES_IN_LAST_JOB, BATCHES_PER_JOB, Merge, Origin, corrected_graph, finishing_graph, is_sorted_at_once,
+    merge_graph, merge_into, next_part, part_graph, sizes_after,
 };
 pub use packed::{PackedRows, RowFormat};
 pub use padding::{BadSizes, batch_sizes, padded};

@@ -10,7 +10,7 @@ use trefoil_structures::{Datasets, build_structures, build_timeline};
 
 use crate::convert::Source;
 use crate::corrections::{Corrections, Purge};
-use crate::runs::Merged;
+use crate::runs::{Merged, is_better_sorted};
 use crate::splice::Base;
 
 /// The most batches that one job merges. Its plan names every plane of each.
@@ -80,6 +80,14 @@ pub fn next_part<T>(batches: &mut Vec<T>, most: usize, rows: impl Fn(&T) -> usiz
     let surplus = batches.len().checked_sub(most).filter(|&surplus| surplus > 0)?;
     batches.sort_by_key(rows);
     Some(batches.drain(..BATCHES_PER_JOB.min(surplus + 1)).collect())
+}
+
+/// Whether the last job of a merge into empty timelines takes all batches of so many `rows`, though they are more than
+/// [`BATCHES_IN_LAST_JOB`]. A part would have most of the rows, which that job would only sort again.
+pub fn is_sorted_at_once(mut rows: Vec<usize>) -> bool {
+    let fits = rows.len() <= BATCHES_PER_JOB && is_better_sorted(rows.iter().copied());
+    let part = next_part(&mut rows, BATCHES_IN_LAST_JOB, |&rows| rows).unwrap_or_default();
+    fits && part.iter().sum::<usize>() > rows.iter().sum()
 }
 
 /// As [`merge_graph`], or without `old` timelines as [`part_graph`], but it leaves out the rows that `corrections`

@@ -113,7 +113,10 @@ impl Sources {
         self.stamp = None;
         if self.lists.is_empty() {
             let rows = |batch: &Input| batch.manifest.rows();
-            match trefoil_ingest::next_part(&mut self.last.batches, BATCHES_IN_LAST_JOB, rows) {
+            let is_at_once = !self.last.old.as_ref().is_some_and(Input::has_rows)
+                && trefoil_ingest::is_sorted_at_once(self.last.batches.iter().map(rows).collect());
+            let most = if is_at_once { BATCHES_PER_JOB } else { BATCHES_IN_LAST_JOB };
+            match trefoil_ingest::next_part(&mut self.last.batches, most, rows) {
                 Some(batches) => Some(Job { batches, ..Job::default() }),
                 None if trefoil_ingest::is_better_sorted(self.last.batches.iter().map(rows)) => {
                     self.part_for_seeds(target)

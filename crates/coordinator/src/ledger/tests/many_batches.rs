@@ -126,3 +126,33 @@ async fn a_batch_is_withdrawn_from_among_more_than_a_thousand() {
     people.sort();
     cluster.assert_holds(&people).await;
 }
+
+/// See journal/bugs/X4820.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_load_of_many_large_batches_is_sorted_at_once() {
+    const BATCHES: u64 = 50;
+    let people = |k: u64| Vec::from_iter((0..21_000).map(|row| (row * 7 + k) % 1000));
+    let cluster = Arc::new(Cluster::start());
+    let upload = |k: u64| {
+        let (cluster, hospital) = (cluster.clone(), 1 + k as u32 % HOSPITALS);
+        tokio::spawn(async move {
+            cluster.upload_tables(hospital, &format!("b{k}"), [&people(k), &[]]).await.unwrap()
+        })
+    };
+    futures::stream::iter(0..BATCHES).map(upload).buffer_unordered(32).try_collect::<Vec<_>>().await.unwrap();
+    let (ledger, before) = (cluster.ledger(0), cluster.newest(0).await);
+    let target = ledger.schema_of(&before.manifest).await.unwrap();
+    let sources = ledger.sources(&before.manifest, &Default::default(), &target, true).await.unwrap();
+    let (for_seeds, _) = sources.job_after(Vec::new(), &target);
+    assert_eq!(
+        for_seeds.datasets().len(),
+        cluster.schema.table_groups.len(),
+        "a part has more than one batch"
+    );
+
+    let auditor = cluster.keys.profile(trefoil_wire::Role::Auditor("eve".into())).unwrap();
+    trefoil_client::remerge::remerge(&auditor).await.unwrap();
+    let mut all = Vec::from_iter((0..BATCHES).flat_map(people));
+    all.sort();
+    assert!(cluster.first_column(0, &cluster.newest(0).await.manifest.datasets[0]).await == all);
+}
