@@ -77,8 +77,7 @@ impl ChunkCompaction {
     /// `keep` is set in just `kept` rows of each chunk, whose length the next power of two divides.
     pub fn new(c: &mut Circuit, shape: Shape, keep: Wire, kept: usize) -> ChunkCompaction {
         let layers = kept.next_power_of_two().ilog2() as usize;
-        let mut ranks =
-            Ranks { shape, bits: sums_before_in_chunks(c, shape, &[keep], layers), ends: Vec::new() };
+        let mut ranks = Ranks::within_chunks(shape, sums_before_in_chunks(c, shape, &[keep], layers));
         let switches = (0..layers).map(|layer| ranks.next_switches(c, layer, shape.with_len(shape.len / 2)));
         ChunkCompaction { shape, keep, kept, switches: switches.collect() }
     }
@@ -156,6 +155,11 @@ impl Ranks {
         let Scanned { before, through } = prefix_sum(c, shape, &[keep], width.max(1));
         let ends = through.into_iter().map(|wire| c.slice(wire, shape.len - 1, 1)).collect();
         Ranks { shape, bits: before, ends }
+    }
+
+    /// For layers that stay within chunks, given the low `bits` of each row's rank.
+    pub fn within_chunks(shape: Shape, bits: Vec<Wire>) -> Ranks {
+        Ranks { shape, bits, ends: Vec::new() }
     }
 
     /// The switches of the pairs that are `2^layer` apart.

@@ -4,6 +4,7 @@
 //! or of SQL. A number is a list of wires, least significant first, and is unsigned.
 
 pub mod add;
+mod block_compaction;
 mod butterfly;
 pub mod clustered_index;
 pub mod clustering;

@@ -9,6 +9,7 @@ use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Route, Shape, Wire};
 
 use crate::add::{add_rippled, subtract};
+use crate::block_compaction::{self, BlockCompaction};
 use crate::compact::{Packed, prefix_sum};
 use crate::compare::{equal, less_within};
 use crate::counting_sort::{self, Passes, Reach};
@@ -40,6 +41,12 @@ const USUAL_PAYLOAD_BITS: usize = 64;
 const GATES_TO_PLACE: usize = 12;
 const GATES_TO_SHUFFLE: usize = 6;
 
+/// More wires than these pay for a place of each row. A forced shuffle has a lower bound, so that small tests meet both ways.
+const MAX_WIRES_IN_BLOCKS: usize = 56;
+const FORCED_WIRES_IN_BLOCKS: usize = 32;
+/// About the rounds that a compaction by blocks takes. The second figure has only its shuffle, and what is opened.
+const ROUNDS_IN_BLOCKS: u64 = 70;
+const ROUNDS_TO_SHUFFLE_BLOCKS: u64 = 20;
 /// A counting sort of a wider key never pays.
 const MAX_COUNTED_BITS: usize = 18;
 /// A forced shuffle counts up to so many, so that small tests meet both ways.
@@ -194,19 +201,34 @@ pub fn counting_passes_below(
 /// The way to each row's place and back, unless a table of this shape is not to be shuffled.
 /// **The `places` must be the rows' numbers in some order, whatever the data.**
 pub fn placement(c: &mut Circuit, shape: Shape, places: &[Wire]) -> Option<Placement> {
-    let sizes = shuffled_sizes(c, shape, places.len(), places.len() + USUAL_PAYLOAD_BITS)?;
+    wide_placement(c, shape, places, 0)
+}
+
+/// The same, in tasks that have room for so many `wires`.
+pub(crate) fn wide_placement(
+    c: &mut Circuit,
+    shape: Shape,
+    places: &[Wire],
+    wires: usize,
+) -> Option<Placement> {
+    let sizes = shuffled_sizes(c, shape, places.len(), places.len() + wires.max(USUAL_PAYLOAD_BITS))?;
     Some(Placement::within(c, shape, places, sizes.shape))
 }
 
 /// For each row, a place that brings those with `keep` to the front, in their order. The others count down from the end,
 /// so the places are a permutation of all rows whatever is kept.
 pub fn places_at_front(c: &mut Circuit, shape: Shape, keep: Wire) -> Vec<Wire> {
+    let rank = prefix_sum(c, shape, &[keep], bits_for(shape.rows() as u128 - 1)).before;
+    places_by_ranks(c, shape, keep, &rank)
+}
+
+/// The same, given how many rows with `keep` lie before each row.
+pub(crate) fn places_by_ranks(c: &mut Circuit, shape: Shape, keep: Wire, rank: &[Wire]) -> Vec<Wire> {
     let (last, row) = (shape.rows() as u128 - 1, sample::tags(c, shape));
     let width = bits_for(last);
-    let rank = prefix_sum(c, shape, &[keep], width).before;
     let from_end = subtract(c, &word::constant(last, width), &row, width);
     let from_end = word::mask(c, !keep, &from_end);
-    add_rippled(c, &rank, &from_end, Wire::ZERO, width)
+    add_rippled(c, rank, &from_end, Wire::ZERO, width)
 }
 
 /// The way to those places and back, if it costs less for so many `wires` than a network for `kept` rows does.
@@ -225,9 +247,38 @@ pub(crate) fn way_to_front(
     placement(c, shape, &places)
 }
 
-/// As [`compact`](crate::compact::compact), but by a shuffle where that takes fewer gates, as it does for wide rows.
+/// As [`compact`](crate::compact::compact), but by a shuffle where that takes fewer gates: of blocks, or of the rows if they are wide.
 pub fn compact(c: &mut Circuit, from: Shape, keep: Wire, wires: &[Wire], to: Shape) -> Packed {
-    compact_in_turns(c, from, keep, &[wires], to)
+    match by_blocks(c, from, keep, wires.len(), to.rows()) {
+        Some(blocks) => blocks.compact(c, wires, to),
+        None => compact_in_turns(c, from, keep, &[wires], to),
+    }
+}
+
+/// About what [`compact`] weighs for each row of a long table, its rounds included. `None` if the circuit may not shuffle.
+pub fn gates_to_compact(c: &Circuit, from: Shape, wires: usize) -> Option<usize> {
+    let for_rounds = c.costs.weigh(0, ROUNDS_IN_BLOCKS) as usize / from.rows();
+    (c.shuffles != Shuffles::Never).then_some(
+        block_compaction::GATES_FOR_PLACES + block_compaction::GATES_FOR_A_WIRE * wires + for_rounds,
+    )
+}
+
+/// The way to the front for whole blocks, if it costs least for so many `wires` and `kept` rows.
+fn by_blocks(c: &mut Circuit, from: Shape, keep: Wire, wires: usize, kept: usize) -> Option<BlockCompaction> {
+    let layers = block_compaction::LAYERS.min(from.len.trailing_zeros());
+    let by_blocks = block_compaction::GATES_FOR_A_WIRE * wires;
+    let by_network = wires * (bits_for(kept.min(from.rows()) as u128 - 1) + 2) / 2;
+    let pays = match c.shuffles {
+        Shuffles::Never => false,
+        Shuffles::Always => layers > 0 && wires <= FORCED_WIRES_IN_BLOCKS,
+        _ => {
+            let saved = (by_network.saturating_sub(by_blocks) * from.rows()) as u64;
+            layers == block_compaction::LAYERS
+                && wires <= MAX_WIRES_IN_BLOCKS
+                && saved > c.costs.weigh(0, ROUNDS_TO_SHUFFLE_BLOCKS)
+        }
+    };
+    (pays && c.shape(keep).is_some()).then(|| BlockCompaction::new(c, from, keep, layers, wires))?
 }
 
 /// The same, but a shuffle moves each group of wires only once the one before has arrived. So less waits between stages.

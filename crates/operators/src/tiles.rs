@@ -1,7 +1,7 @@
 //! `NTILE` of all a table's rows, which stay where they are.
 //!
-//! The key at each border between tiles is found by a binary search, in which each step counts the rows below the middle.
-//! That takes three gates a row for each bit and border. Rows that have that very key go by their places.
+//! The key at each border between tiles is found as a percentile is, a digit at a time, and for all borders together.
+//! That takes about four gates a row for each bit and border. Rows that have that very key go by their places.
 
 use trefoil_circuits::add::{add, subtract};
 use trefoil_circuits::compact::prefix_sum;
@@ -12,6 +12,7 @@ use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Shape, Wire};
 use trefoil_sql::Type;
 
+use crate::aggregate::{Search, search_all_rows};
 use crate::segments::Regrouped;
 use crate::{Number, Value};
 
@@ -60,40 +61,23 @@ fn least_rows(
     key: &[Wire],
     (sizes, searches): (&[Wire], usize),
 ) -> Vec<Wire> {
-    // The rows that are `open` have the border's high bits. They are among those `below` the last middle unless that fitted.
-    let (mut below, mut open, mut fits) = (vec![Wire::ZERO; searches], vec![valid; searches], Wire::ONE);
-    let mut move_open_rows = |c: &mut Circuit, open: &[Wire], fits: Wire, bit: Wire| {
-        for (search, below) in below.iter_mut().enumerate() {
-            let has_fitted = in_every_row(c, shape, &[fits], search)[0];
-            let moves = c.xor(bit, has_fitted);
-            let moving = c.and(open[search], moves);
-            *below = c.xor(*below, moving);
-        }
-        count_rows(c, shape, &below)
+    let rank = |row: usize| Number::unsigned(&Vec::from_iter(sizes.iter().map(|&bit| c.slice(bit, row, 1))));
+    let ranks = Vec::from_iter((0..searches).map(rank));
+    let searches = search_all_rows(c, shape, (key, valid), &ranks);
+    let flag = |Search { rank, found, agrees }: Search| {
+        let border = in_every_row(c, shape, &found);
+        let is_less = less(c, key, &border);
+        let (is_below, is_tied_before) = (c.and(valid, is_less), share_out(c, shape, &[agrees], &rank)[0]);
+        c.xor(is_below, is_tied_before)
     };
-    for &bit in key.iter().rev() {
-        let counts = move_open_rows(c, &open, fits, bit);
-        fits = !less(c, sizes, &counts);
-        for (search, open) in open.iter_mut().enumerate() {
-            let wanted = in_every_row(c, shape, &[fits], search)[0];
-            let differs = c.xor(bit, wanted);
-            *open = c.and(*open, !differs);
-        }
-    }
-    let counts = move_open_rows(c, &open, fits, Wire::ONE);
-    let missing = subtract(c, sizes, &counts, bits_for(shape.rows() as u128));
-    let with_ties = |(search, (below, open)): (usize, (Wire, Wire))| {
-        let ties = share_out(c, shape, &[open], (&missing, search))[0];
-        c.xor(below, ties)
-    };
-    below.into_iter().zip(open).enumerate().map(with_ties).collect()
+    searches.into_iter().map(flag).collect()
 }
 
-/// What each row gets of one row of `supply`, if the rows take what they `want` in turn.
-fn share_out(c: &mut Circuit, shape: Shape, want: &[Wire], supply: (&[Wire], usize)) -> Vec<Wire> {
+/// What each row gets of a `supply`, if the rows take what they `want` in turn.
+fn share_out(c: &mut Circuit, shape: Shape, want: &[Wire], supply: &[Wire]) -> Vec<Wire> {
     if !shape.len.is_multiple_of(2) {
-        let taken = prefix_sum(c, shape, want, supply.0.len()).before;
-        let supply = in_every_row(c, shape, supply.0, supply.1);
+        let taken = prefix_sum(c, shape, want, supply.len()).before;
+        let supply = in_every_row(c, shape, supply);
         let [_, left] = take(c, &supply, &taken);
         let [own, _] = take(c, &left, want);
         return own;
@@ -113,9 +97,9 @@ fn take(c: &mut Circuit, supply: &[Wire], want: &[Wire]) -> [Vec<Wire>; 2] {
     [word::resize(&word::mux(c, is_short, supply, want), want.len()), word::mask(c, !is_short, &left)]
 }
 
-/// One `row` of a number, in every row of `shape`.
-fn in_every_row(c: &mut Circuit, shape: Shape, number: &[Wire], row: usize) -> Vec<Wire> {
-    let own = Number::unsigned(&Vec::from_iter(number.iter().map(|&bit| c.slice(bit, row, 1))));
+/// A number of one row, in every row of `shape`.
+fn in_every_row(c: &mut Circuit, shape: Shape, number: &[Wire]) -> Vec<Wire> {
+    let own = Number::unsigned(number);
     let everywhere = Value::exact(Type::Integer, own).in_every_row(c, shape).number(c).binary(c);
     word::resize(&everywhere, number.len())
 }

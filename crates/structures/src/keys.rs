@@ -57,7 +57,7 @@ impl Stored for Keys {
 
     /// Other rows of the timeline come after the last key. It costs least to mask them there.
     fn way(&self, c: &mut Circuit) -> Option<Way> {
-        Some(Way::Stored { moves: self.moves?.load(c)?, marked: Wire::ONE })
+        Some(Way::Stored { moves: self.moves?.load(c)?, is_real: Wire::ONE })
     }
 }
 

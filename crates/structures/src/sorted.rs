@@ -140,7 +140,7 @@ impl Stored for Sorted {
     }
 
     fn way(&self, c: &mut Circuit) -> Option<Way> {
-        Some(Way::Stored { moves: self.moves?.load(c)?, marked: Wire::ONE })
+        Some(Way::Stored { moves: self.moves?.load(c)?, is_real: Wire::ONE })
     }
 }
 

@@ -23,8 +23,8 @@ pub(crate) struct Subset {
     planes: Vec<usize>,
     dataset: usize,
     switches: Option<Switches>,
-    /// With the flag of the timeline's rows that are its own.
-    moves: Option<(Move, Wire)>,
+    /// With the numbers of its tables' tags.
+    moves: Option<(Move, Vec<usize>)>,
 }
 
 /// The stored switches of the network that takes one table's rows out of the timeline.
@@ -48,11 +48,9 @@ impl Subset {
         rows: &SizedSet,
     ) -> Subset {
         let layout = &schema.table_groups[rows.table_group].layout;
-        let moves = Move::of(structure, timeline, [timeline, shape_of(rows.extent)]).map(|moves| {
-            let planes =
-                (0..layout.batch_planes).map(|plane| (plane, c.stored(rows.table_group, plane, timeline)));
-            (moves, SetPlanes { shape: timeline, planes: planes.collect() }.has_rows_of(c, schema, rows))
-        });
+        let tags = Vec::from_iter(rows.set.0.keys().map(|&table| layout.member(table).tag));
+        let moves =
+            Move::of(structure, timeline, [timeline, shape_of(rows.extent)]).map(|moves| (moves, tags));
         let switches = structure.switches.zip(structure.projected_table()).map(|(dataset, table)| {
             let (network, mut packing) =
                 (CompactionNetwork::new(timeline, shape_of(rows.extent)), PackedPlanes::new(timeline));
@@ -148,7 +146,7 @@ impl Subset {
             }
             packed
         });
-        let moves = self.moves.map(|(moves, _)| moves.build_to_front(c, keep));
+        let moves = self.moves.as_ref().map(|(moves, _)| moves.build_to_front(c, keep));
         [copies.planes.into_values().collect()].into_iter().chain(packed).chain(moves).collect()
     }
 }
@@ -163,7 +161,7 @@ impl Stored for Subset {
         [self.planes.len()]
             .into_iter()
             .chain(switches)
-            .chain(self.moves.map(|it| it.0.plane_count()))
+            .chain(self.moves.as_ref().map(|it| it.0.plane_count()))
             .collect()
     }
 
@@ -226,8 +224,10 @@ impl Stored for Subset {
                 Way::Switches { network, switches: layers.iter().map(read).collect(), marked }
             },
         );
-        let stored =
-            self.moves.and_then(|(moves, marked)| Some(Way::Stored { moves: moves.load(c)?, marked }));
+        let stored = self.moves.as_ref().and_then(|(moves, tags)| {
+            let tags = tags.iter().map(|&tag| self.copy(c, tag)).collect::<Option<Vec<_>>>()?;
+            Some(Way::Stored { moves: moves.load(c)?, is_real: c.xor_all(&tags) })
+        });
         Way::either(switches, stored)
     }
 }

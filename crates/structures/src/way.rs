@@ -10,9 +10,9 @@ const LEAST_WIRES_TO_MOVE: usize = 12;
 
 /// The way from a timeline's rows to those of a structure, and back.
 pub enum Way {
-    /// A stored move, which leads from the `marked` rows. Each wire takes about four gates a row, and each call takes
-    /// the processors as long as a hundred more.
-    Stored { moves: StoredMove, marked: Wire },
+    /// A stored move, which leads to the structure's rows with `is_real`. Each wire takes three or four gates a row, and each
+    /// call takes the processors as long as a hundred more.
+    Stored { moves: StoredMove, is_real: Wire },
     /// Stored switches, which lead from the `marked` rows. Each wire takes about 12 gates a row.
     Switches { network: CompactionNetwork, switches: Vec<Wire>, marked: Wire },
     /// Two ways between the same rows: for a call with few wires, and for one with many.
@@ -38,7 +38,7 @@ impl Way {
     pub fn gates_for(&self, c: &Circuit, wires: &[Wire]) -> u32 {
         match self {
             Way::Either(ways) => ways[usize::from(are_many(c, wires))].gates_for(c, wires),
-            Way::Stored { .. } => 5,
+            Way::Stored { .. } => 4,
             Way::Switches { .. } => 13,
         }
     }
@@ -47,9 +47,9 @@ impl Way {
     pub fn forward(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         match self {
             Way::Either(ways) => ways[usize::from(are_many(c, wires))].forward(c, wires),
-            Way::Stored { moves, marked } => {
-                let own = word::mask(c, *marked, wires);
-                moves.forward(c, &own)
+            Way::Stored { moves, is_real } => {
+                let narrow = moves.forward(c, wires);
+                word::mask(c, *is_real, &narrow)
             }
             Way::Switches { network, switches, marked } => {
                 let narrowed = |&wire: &Wire| {
@@ -65,9 +65,9 @@ impl Way {
     pub fn back(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         match self {
             Way::Either(ways) => ways[usize::from(are_many(c, wires))].back(c, wires),
-            Way::Stored { moves, marked } => {
-                let wide = moves.back(c, wires);
-                word::mask(c, *marked, &wide)
+            Way::Stored { moves, is_real } => {
+                let own = word::mask(c, *is_real, wires);
+                moves.back(c, &own)
             }
             Way::Switches { network, switches, marked } => {
                 let widened = |&wire: &Wire| {

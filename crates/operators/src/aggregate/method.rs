@@ -5,6 +5,7 @@
 use std::collections::BTreeSet;
 
 use trefoil_circuits::histogram::gates_per_row;
+use trefoil_circuits::sort::gates_to_compact;
 use trefoil_circuits::word::bits_for;
 use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Shape, Wire};
@@ -30,6 +31,8 @@ pub(super) enum Method {
     SideBySide,
     Clustered,
     InIndex(Fit),
+    /// In a table of this shape, by the cheapest method there.
+    Compacted(Shape),
 }
 
 /// What has to be found for each group.
@@ -67,29 +70,46 @@ impl Work {
         Work { summed: planes, ..Work::default() }
     }
 
-    /// The cheapest method, unless a sort of the table is cheaper still.
-    pub fn method(&self, c: &Circuit, shape: Shape, grouping: &Grouping, fits: &[Fit]) -> Option<Method> {
+    /// The cheapest method, unless a sort of the table is cheaper still. The valid rows may fit a `shorter` shape, to which so
+    /// many wires would have to move.
+    pub fn method(
+        &self,
+        c: &Circuit,
+        shape: Shape,
+        grouping: &Grouping,
+        fits: &[Fit],
+        shorter: Option<(Shape, usize)>,
+    ) -> Option<Method> {
         let groups = grouping.size();
         if groups == 1 {
             return Some(Method::SideBySide);
         }
-        let ways = [
-            (self.side_by_side(c, shape, groups), Method::SideBySide),
-            (self.clustered(c, shape, groups), Method::Clustered),
-        ];
-        let in_indexes = fits.iter().map(|&fit| (self.in_index(c, fit), Method::InIndex(fit)));
-        let ways = in_indexes.chain(ways).filter_map(|(gates, method)| Some((gates?, method)));
+        let in_indexes = fits.iter().filter_map(|&fit| Some((self.in_index(c, fit)?, Method::InIndex(fit))));
+        let compacted = shorter.and_then(|(to, wires)| {
+            let there = self.in_place(c, to, groups)?.0 * to.rows() / shape.rows();
+            let is_forced = c.shuffles == Shuffles::Always;
+            Some((
+                if is_forced { 1 } else { gates_to_compact(c, shape, wires)? + there },
+                Method::Compacted(to),
+            ))
+        });
+        let ways = in_indexes.chain(self.in_place(c, shape, groups)).chain(compacted);
         let (gates, method) = ways.min_by_key(|&(gates, _)| gates)?;
         (gates <= self.sorting(c, shape, groups)).then_some(method)
     }
 
+    /// The cheaper of the methods that need neither an index nor a bound, with its cost.
+    pub fn in_place(&self, c: &Circuit, shape: Shape, groups: usize) -> Option<(usize, Method)> {
+        let ways = [
+            self.side_by_side(c, shape, groups).map(|gates| (gates, Method::SideBySide)),
+            self.clustered(c, shape, groups).map(|gates| (gates, Method::Clustered)),
+        ];
+        ways.into_iter().flatten().min_by_key(|&(gates, _)| gates)
+    }
+
     /// The least cost of any method, where nothing is known of the groups but their number.
     pub fn gates(&self, c: &Circuit, shape: Shape, groups: usize) -> usize {
-        let side_by_side = self.side_by_side(c, shape, groups);
-        side_by_side
-            .into_iter()
-            .chain(self.clustered(c, shape, groups))
-            .fold(self.sorting(c, shape, groups), usize::min)
+        self.in_place(c, shape, groups).map_or(usize::MAX, |it| it.0).min(self.sorting(c, shape, groups))
     }
 
     fn side_by_side(&self, c: &Circuit, shape: Shape, groups: usize) -> Option<usize> {

@@ -1,8 +1,10 @@
 //! Aggregation with no keys, or with keys whose possibilities can be listed. Every possible group gets a row.
 //!
 //! The groups are counted side by side, at a cost that grows with their number. Where that is more, each chunk's rows
-//! are first [clustered](Clustered) by their groups, or are read in an index that has them so.
+//! are first [clustered](Clustered) by their groups, or are read in an index that has them so. Few valid
+//! rows may be [compacted] before either.
 
+mod compacted;
 mod digit;
 mod grouping;
 mod in_index;
@@ -27,6 +29,7 @@ use in_index::{Fit, InIndex};
 use method::{Method, Work};
 pub use partial::{Fold, Part, Partial};
 use percentile::{Groups, Sample};
+pub(crate) use percentile::{Search, search_all_rows};
 pub use weighted::weighted_percentiles;
 
 /// Counts of the distinct keys of the timeline in each group, for a table whose rows are in its order.
@@ -47,10 +50,11 @@ pub struct KeyCount {
 
 /// The aggregates of each group, and a column for each of the `key_counts`. `None` if the keys have so many
 /// possibilities that sorting the table is better. With no keys, that is so only for a `DISTINCT` aggregate of a wide value.
+/// At most `max_rows` of the table's rows are valid.
 pub fn aggregate_listed_groups(
     c: &mut Circuit,
     faults: &mut Faults,
-    table: &Table,
+    (table, max_rows): (&Table, usize),
     keys: &[ColumnId],
     aggregates: &[(ColumnId, Aggregate)],
     key_counts: Option<KeyCounts<'_>>,
@@ -63,8 +67,8 @@ pub fn aggregate_listed_groups(
     let measures: Vec<Measure> =
         aggregates.iter().map(|(_, aggregate)| Measure::new(c, faults, table, aggregate)).collect();
     let (shape, valid) = (table.shape, table.valid);
-    let rows = Rows { keys: &key_values, shape, valid, key_starts, counted_keys: &counted_keys };
-    let (present, values) = rows.aggregate(c, &measures)?;
+    let rows = Rows { keys: &key_values, shape, valid, max_rows, key_starts, counted_keys: &counted_keys };
+    let (present, values) = rows.aggregate(c, faults, &measures)?;
     let ids = keys
         .iter()
         .copied()
@@ -153,6 +157,8 @@ struct Rows<'a> {
     keys: &'a [Value],
     shape: Shape,
     valid: Wire,
+    /// A bound on the valid rows.
+    max_rows: usize,
     key_starts: Wire,
     /// For each count of keys, the flag of the rows that it counts.
     counted_keys: &'a [Wire],
@@ -160,7 +166,12 @@ struct Rows<'a> {
 
 impl Rows<'_> {
     /// Which groups have rows, and in each group the value of each measure and each count of keys.
-    fn aggregate(&self, c: &mut Circuit, measures: &[Measure<'_>]) -> Option<(Wire, Vec<Value>)> {
+    fn aggregate(
+        &self,
+        c: &mut Circuit,
+        faults: &mut Faults,
+        measures: &[Measure<'_>],
+    ) -> Option<(Wire, Vec<Value>)> {
         let grouping = Grouping::new(c, self.keys)?;
         let (mut partials, mut ranked, mut has_partial) = (Vec::new(), Vec::new(), Vec::new());
         for &Measure { aggregate, ref argument, when } in measures.iter().filter(|it| !it.aggregate.distinct)
@@ -177,20 +188,15 @@ impl Rows<'_> {
         let wires = [self.payload(&partials, &ranked), vec![self.valid]].concat();
         let fits = Fit::all(c, &grouping, self.keys, self.key_starts, &wires);
         let work = Work::new(&partials, &ranked, self.counted_keys.len());
-        let folded = match work.method(c, self.shape, &grouping, &fits)? {
-            Method::InIndex(fit) => {
-                let groups = InIndex::new(c, &grouping, fit, &wires);
-                self.in_index(c, &groups, partials, ranked)
-            }
-            Method::SideBySide => self.side_by_side(c, &grouping, partials, &ranked),
-            Method::Clustered => self.clustered(c, &grouping, &partials, &ranked),
-        };
+        let shorter = self.shorter_shape().map(|to| (to, wires.len() + grouping.code().len()));
+        let method = work.method(c, self.shape, &grouping, &fits, shorter)?;
+        let folded = self.fold(c, faults, (&grouping, method), partials, ranked)?;
 
         let (mut partials, mut percentiles) = (folded.partials.into_iter(), folded.percentiles.into_iter());
         let mut has_partial = has_partial.into_iter();
         let value = |measure: &Measure<'_>| {
             if measure.aggregate.distinct {
-                return self.distinct(c, measure);
+                return self.distinct(c, faults, measure);
             }
             if has_partial.next()? { Some(partials.next()?.finish(c)) } else { percentiles.next() }
         };
@@ -199,6 +205,26 @@ impl Rows<'_> {
             folded.key_counts.iter().map(|count| Value::exact(Type::Integer, Number::unsigned(count))),
         );
         Some((folded.present, values))
+    }
+
+    fn fold(
+        &self,
+        c: &mut Circuit,
+        faults: &mut Faults,
+        (grouping, method): (&Grouping, Method),
+        partials: Vec<Partial>,
+        ranked: Vec<Ranked>,
+    ) -> Option<Folded> {
+        Some(match method {
+            Method::InIndex(fit) => {
+                let wires = [self.payload(&partials, &ranked), vec![self.valid]].concat();
+                let groups = InIndex::new(c, grouping, fit, &wires);
+                self.in_index(c, &groups, partials, ranked)
+            }
+            Method::SideBySide => self.side_by_side(c, grouping, partials, &ranked),
+            Method::Clustered => self.clustered(c, grouping, &partials, &ranked),
+            Method::Compacted(to) => self.compacted(c, faults, (grouping, to), partials, ranked)?,
+        })
     }
 
     fn side_by_side(
@@ -344,19 +370,26 @@ impl Rows<'_> {
     }
 
     /// Groups by the argument too, and then aggregates the groups that have rows.
-    fn distinct(&self, c: &mut Circuit, measure: &Measure<'_>) -> Option<Value> {
+    fn distinct(&self, c: &mut Circuit, faults: &mut Faults, measure: &Measure<'_>) -> Option<Value> {
         let present = word::all(c, &[self.valid, measure.when, !measure.argument.null]);
         let keys = [self.keys, &[measure.argument.with_null(Wire::ZERO)]].concat();
         let (valid, _) =
-            Rows { keys: &keys, valid: present, counted_keys: &[], ..*self }.aggregate(c, &[])?;
+            Rows { keys: &keys, valid: present, counted_keys: &[], ..*self }.aggregate(c, faults, &[])?;
         let grouping = Grouping::new(c, &keys)?;
         let mut keys = grouping.keys(c);
         let once = Aggregate { distinct: false, ..measure.aggregate.clone() };
         let measure = Measure { aggregate: &once, argument: keys.pop()?, when: Wire::ONE };
-        Rows { keys: &keys, shape: grouping.shape(), valid, key_starts: Wire::ZERO, counted_keys: &[] }
-            .aggregate(c, &[measure])?
-            .1
-            .pop()
+        Rows {
+            keys: &keys,
+            shape: grouping.shape(),
+            valid,
+            key_starts: Wire::ZERO,
+            counted_keys: &[],
+            ..*self
+        }
+        .aggregate(c, faults, &[measure])?
+        .1
+        .pop()
     }
 }
 

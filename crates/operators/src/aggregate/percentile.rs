@@ -59,13 +59,13 @@ pub(super) struct Sample<'a> {
 }
 
 /// The search, in each group, for the value of one rank.
-struct Search {
+pub(crate) struct Search {
     /// How many of the rows that agree come before it.
-    rank: Vec<Wire>,
+    pub rank: Vec<Wire>,
     /// Its high bits, as far as they are known.
-    found: Vec<Wire>,
+    pub found: Vec<Wire>,
     /// Set in the rows that have those bits.
-    agrees: Wire,
+    pub agrees: Wire,
 }
 
 impl Counting {
@@ -237,26 +237,44 @@ impl Sample<'_> {
 
     /// In each group, the values that have so many rows before them.
     fn values_at(&self, c: &mut Circuit, ranks: &[Number]) -> Vec<Value> {
-        let (shape, counting) = self.groups.counting();
-        let begin = |rank: &Number| Search { rank: rank.binary(c), found: Vec::new(), agrees: self.present };
-        let (mut searches, mut bits) = (Vec::from_iter(ranks.iter().map(begin)), self.bits.to_vec());
-        let plan = DigitPlan::cheapest(c, shape, counting, bits.len(), ranks.len());
-        for width in plan.expect("the method was chosen by this plan").digits(bits.len()) {
-            let digit = bits.split_off(bits.len() - width);
-            let counts = match !searches[0].found.is_empty() && counting.counts_together(width, ranks.len()) {
-                true => count_together(c, self.groups, &searches, &digit),
-                false => searches.iter().map(|search| self.groups.count(c, search.agrees, &digit)).collect(),
-            };
-            searches
-                .iter_mut()
-                .zip(counts)
-                .for_each(|(search, counts)| search.advance(c, self.groups, &digit, &counts));
-        }
-        searches
-            .into_iter()
-            .map(|search| self.kind.with_wires(&[search.found, vec![Wire::ZERO]].concat()))
-            .collect()
+        let searches = search(c, self.groups, (self.bits, self.present), ranks).into_iter();
+        searches.map(|search| self.kind.with_wires(&[search.found, vec![Wire::ZERO]].concat())).collect()
     }
+}
+
+/// The finished search for each of the `ranks` among the numbers of all `present` rows. A rank that no row has finds all ones.
+pub(crate) fn search_all_rows(
+    c: &mut Circuit,
+    shape: Shape,
+    (bits, present): (&[Wire], Wire),
+    ranks: &[Number],
+) -> Vec<Search> {
+    let all = Grouping::new(c, &[]).expect("no keys make one group");
+    search(c, Groups::SideBySide(&all, shape), (bits, present), ranks)
+}
+
+fn search(
+    c: &mut Circuit,
+    groups: Groups<'_>,
+    (bits, present): (&[Wire], Wire),
+    ranks: &[Number],
+) -> Vec<Search> {
+    let (shape, counting) = groups.counting();
+    let begin = |rank: &Number| Search { rank: rank.binary(c), found: Vec::new(), agrees: present };
+    let (mut searches, mut bits) = (Vec::from_iter(ranks.iter().map(begin)), bits.to_vec());
+    let plan = DigitPlan::cheapest(c, shape, counting, bits.len(), ranks.len());
+    for width in plan.expect("the method was chosen by this plan").digits(bits.len()) {
+        let digit = bits.split_off(bits.len() - width);
+        let counts = match !searches[0].found.is_empty() && counting.counts_together(width, ranks.len()) {
+            true => count_together(c, groups, &searches, &digit),
+            false => searches.iter().map(|search| groups.count(c, search.agrees, &digit)).collect(),
+        };
+        searches
+            .iter_mut()
+            .zip(counts)
+            .for_each(|(search, counts)| search.advance(c, groups, &digit, &counts));
+    }
+    searches
 }
 
 impl Search {

@@ -53,6 +53,10 @@ pub struct Gathered {
     rows: Regrouped,
 }
 
+/// For each [class](Regrouped::class), the order of its bits.
+#[derive(Default)]
+struct FirstOrders(BTreeMap<Vec<Wire>, Vec<Wire>>);
+
 /// Up to this width of a sort's key, one flag tells where the segments begin after it.
 pub(super) const MAX_FLAGGED_BITS: usize = 7;
 
@@ -97,6 +101,12 @@ impl Regrouped {
     /// A key that only has to bring equal values together. Its bits have one order, so that such sorts are shared.
     pub fn class(bits: impl IntoIterator<Item = Wire>) -> Vec<Wire> {
         Vec::from_iter(BTreeSet::from_iter(bits.into_iter().filter(|bit| bit.as_constant().is_none())))
+    }
+
+    /// The bits of such a key in the order in which they were first asked for. So a sort within segments, which may want its
+    /// key ascending, shares its comparisons with one across them.
+    pub fn as_sorted_before(c: &mut Circuit, bits: Vec<Wire>) -> Vec<Wire> {
+        c.notes::<FirstOrders>().0.entry(Regrouped::class(bits.iter().copied())).or_insert(bits).clone()
     }
 
     /// Sorts by `key`, least significant bit first. The key and the `payload` can then be read in the new order.

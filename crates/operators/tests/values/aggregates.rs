@@ -139,7 +139,7 @@ fn check_random_query(world: &mut World) -> bool {
         keys.iter().map(|&column| SortKey { column, descending: false, nulls_first: false }).collect();
     let answer = world.answer(&shown, Page { keys: &order, ..Page::default() }, |c, faults, table| {
         let table = table.filter(c, faults, &filter).project(c, faults, &columns);
-        let mut groups = aggregate_listed_groups(c, faults, &table, &keys, &aggregates, None)?;
+        let mut groups = aggregate_listed_groups(c, faults, (&table, usize::MAX), &keys, &aggregates, None)?;
         groups.columns.extend(groups.project(c, faults, &rounded(&aggregates)).columns);
         Some(groups)
     });
@@ -173,7 +173,7 @@ fn a_fraction_equals_itself_as_a_maximum() {
     for (comparison, holds) in [(Comparison::Eq, true), (Comparison::Lt, false), (Comparison::Gt, false)] {
         let columns = [(verdict, Scalar::from(most).compare(comparison, fraction(last.clone())))];
         let answer = world.answer(&[verdict], Page::default(), |c, faults, table| {
-            let table = aggregate_listed_groups(c, faults, &table, &[], &aggregates, None)?;
+            let table = aggregate_listed_groups(c, faults, (&table, usize::MAX), &[], &aggregates, None)?;
             Some(table.project(c, faults, &columns))
         });
         assert_eq!(answer, Some(Ok(vec![vec![Cell::whole(holds)]])));

@@ -16,7 +16,8 @@ fn lower(c: &mut Circuit, faults: &mut Faults, schema: &Schema, rel: &Rel) -> Ta
         Rel::Project { input, columns } => lower(c, faults, schema, input).project(c, faults, columns),
         Rel::Aggregate { input, keys, aggregates } => {
             let table = lower(c, faults, schema, input);
-            aggregate_listed_groups(c, faults, &table, keys, aggregates, None).expect("the groups are few")
+            aggregate_listed_groups(c, faults, (&table, usize::MAX), keys, aggregates, None)
+                .expect("the groups are few")
         }
         _ => panic!("{rel} needs a planner"),
     }

@@ -91,7 +91,7 @@ fn groups_whose_key_is_not_shown_lose_their_places() {
         let count = world.ids.fresh(Type::Integer);
         let (keys, aggregates) = ([world.column("kind")], [(count, Aggregate::count_rows())]);
         let answer = world.answer(&[count], Page::default(), |c, faults, table| {
-            aggregate_listed_groups(c, faults, &table, &keys, &aggregates, None)
+            aggregate_listed_groups(c, faults, (&table, usize::MAX), &keys, &aggregates, None)
         });
         assert!(answer.unwrap().unwrap().is_sorted());
     });

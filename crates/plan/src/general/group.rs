@@ -32,7 +32,7 @@ impl General<'_> {
         let aggregates = &self.without_ordered_distincts(&mut input, keys, aggregates);
         let order = self.orders.arrange(&input.table, keys);
         if !self.is_cheaper_by_its_sort(&input.table, &order, aggregates.len())
-            && let Some(table) = self.count_groups(&input.table, keys, aggregates, None)
+            && let Some(table) = self.count_groups((&input.table, input.rows), keys, aggregates, None)
         {
             return table;
         }
@@ -146,10 +146,10 @@ impl General<'_> {
         table
     }
 
-    /// The groups, if the keys have so few values that no sort is needed.
+    /// The groups, if the keys have so few values that no sort is needed. The table comes with a bound on its valid rows.
     pub(super) fn count_groups(
         &mut self,
-        table: &Table,
+        table: (&Table, usize),
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
         key_counts: Option<KeyCounts<'_>>,

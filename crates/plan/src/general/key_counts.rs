@@ -22,7 +22,7 @@ impl General<'_> {
         aggregates: &[(ColumnId, Aggregate)],
         key_counts: KeyCounts<'_>,
     ) -> Option<Table> {
-        if let Some(groups) = self.count_groups(&table, keys, aggregates, Some(key_counts)) {
+        if let Some(groups) = self.count_groups((&table, max_rows), keys, aggregates, Some(key_counts)) {
             return Some(groups);
         }
         if aggregates.iter().any(|(_, call)| is_holistic(call)) {

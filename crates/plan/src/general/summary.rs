@@ -120,7 +120,7 @@ impl General<'_> {
             key.source = column.into();
             columns.push(column);
         }
-        let groups = self.count_groups(&table, &columns, aggregates, None)?;
+        let groups = self.count_groups((&table, usize::MAX), &columns, aggregates, None)?;
         Some(self.look_up_groups(Side::of(groups), left.clone(), &keys, aggregates))
     }
 

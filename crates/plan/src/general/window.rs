@@ -86,7 +86,7 @@ impl General<'_> {
     /// An aggregate over all the rows, in one row. What is worked out from that alone is not done again in each.
     fn grand_total(&mut self, table: &Table, (id, function): &(ColumnId, WindowFunction)) -> Option<Value> {
         let WindowFunction::Aggregate(call, Frame::WHOLE) = function else { return None };
-        self.count_groups(table, &[], &[(*id, call.clone())], None)?.columns.remove(id)
+        self.count_groups((table, usize::MAX), &[], &[(*id, call.clone())], None)?.columns.remove(id)
     }
 
     /// Aggregates over whole partitions that are few are a GROUP BY, which each row looks up.
@@ -102,7 +102,7 @@ impl General<'_> {
         };
         let aggregates: Vec<_> = functions.iter().map(over_whole).collect::<Option<_>>()?;
         let mut table = input.table.clone();
-        let mut groups = self.count_groups(&table, partition, &aggregates, None)?;
+        let mut groups = self.count_groups((&table, usize::MAX), partition, &aggregates, None)?;
         groups.columns.retain(|id, _| !partition.contains(id));
         let planes = groups.payload().len();
         let gates = GroupLookup::gates_per_row(self.c, table.shape, groups.shape.rows(), planes);

@@ -98,7 +98,14 @@ fn by_counting(c: &mut Circuit, function: &WindowFunction, inputs: &Inputs) -> O
     let filter = if call.filter == Scalar::TRUE { Scalar::TRUE } else { column(&inputs.arguments[1]).into() };
     let call = Aggregate { argument: column(&inputs.arguments[0]).into(), filter, ..call.clone() };
     let (total, table) = (ids.fresh(call.ty()), Table { shape: inputs.shape, valid: inputs.rows, columns });
-    let groups = aggregate_listed_groups(c, &mut Faults::default(), &table, &keys, &[(total, call)], None)?;
+    let groups = aggregate_listed_groups(
+        c,
+        &mut Faults::default(),
+        (&table, usize::MAX),
+        &keys,
+        &[(total, call)],
+        None,
+    )?;
     let total = &groups.columns[&total];
     Some(GroupLookup::new(c, &grouping, inputs.shape, inputs.rows, total.wires().len()).value(c, total))
 }
@@ -136,6 +143,7 @@ fn by_sorting(c: &mut Circuit, window: &WindowAcrossKeys, inputs: Inputs, order:
             });
         return Some(Value::choose(c, value.null, &of_null?, &of_known?));
     }
+    let class = if order.is_empty() { Regrouped::as_sorted_before(c, class) } else { class };
     let key = [&order[..], &class].concat();
     let payload: Vec<Wire> = arguments.iter().flat_map(Value::wires).chain([rows]).collect();
     let sort = if order.is_empty() { Regrouped::by_equality } else { Regrouped::new };

@@ -53,7 +53,9 @@ pub struct Emitted {
     sorting: BTreeSet<NodeId>,
     /// The wires that have come from a projection, none of them inverted, each with what it was there.
     returned: BTreeMap<(AccessPath, Wire), Wire>,
-    /// How often any of them has been read.
+    /// The wires of wide values that have come from a sort and gone on to a projection, each with what it is there.
+    arrived: BTreeMap<(AccessPath, Wire), Wire>,
+    /// How often a node that sorts has been read.
     pub reads_of_sorts: usize,
     /// For a wire that is set in the first row of each key with a flagged row: those keys, and the flag.
     pub(super) flagged_keys: BTreeMap<Wire, (Segments, Wire)>,
@@ -85,6 +87,7 @@ impl Emitted {
             values,
             sorting: BTreeSet::new(),
             returned: BTreeMap::new(),
+            arrived: BTreeMap::new(),
             reads_of_sorts: 0,
             flagged_keys,
         })
@@ -378,7 +381,7 @@ impl Emitter<'_, '_> {
         }
     }
 
-    /// Only the waist of the value moves. What has come from the projection, or is copied there, need not.
+    /// Only the waist of the value moves. What has come from the projection, or is there already, need not.
     fn move_to_projection(&mut self, path: AccessPath, input: NodeId) -> Planned<Value> {
         let AccessPath::Projection(table) = path else { unreachable!("the timeline is no projection") };
         let (value, tag) = (self.value(input)?, self.lowering.schema.table_layout(table).tag);
@@ -393,9 +396,15 @@ impl Emitter<'_, '_> {
         let gates = way.gates_for(c, &wires);
         let Waist { moved, mut images } = c.waist(&wires, gates, |_, wire| {
             let origin = self.emitted.returned.get(&(path, wire)).map(|&origin| Image::Origin(origin));
-            origin.or_else(|| copies.get(&wire).map(|&copy| Image::Copy(copy)))
+            let copy = copies.get(&wire).or(self.emitted.arrived.get(&(path, wire)));
+            origin.or(copy.map(|&copy| Image::Copy(copy)))
         });
-        images.extend(moved.iter().copied().zip(way.forward(c, &moved)));
+        let arrived = Vec::from_iter(moved.iter().copied().zip(way.forward(c, &moved)));
+        // Whatever else reads those wires has paid for the sort, and is taken to need this move too.
+        if moved.len() > 1 && self.emitted.reads_a_sort(input) {
+            self.emitted.arrived.extend(arrived.iter().map(|&(here, there)| ((path, here), there)));
+        }
+        images.extend(arrived);
         let made = wires.iter().zip(c.row_by_row(&wires, &images)).map(|(wire, made)| {
             // Nothing is true of the projection's padding.
             let made = made.expect("all follows from the waist");

@@ -6,10 +6,10 @@
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::Value;
 use trefoil_operators::dated::{self, Comparison, SmallTable, Timeline};
 use trefoil_operators::segments::{Boundaries, Op, Partitions, Reach, Regrouped, Segments, one_row};
-use trefoil_sql::WindowFunction;
+use trefoil_operators::{Number, Value};
+use trefoil_sql::{Type, WindowFunction};
 
 use super::tie_breakers::{first_or_second, is_first_or_not};
 use super::{Emitter, Matching, MatchingScan, RangeScan, SmallSide, SortedRows, WindowScan, in_order, scan};
@@ -33,7 +33,8 @@ pub fn window(emitter: &mut Emitter<'_, '_>, path: AccessPath, window: &WindowSc
     let obstacle = if ties.is_empty() { Obstacle::WidePartition } else { Obstacle::WindowOrder };
     emitter.sorting(Purpose::Window, obstacle, |emitter| {
         let c = &mut emitter.lowering.circuit;
-        let class: Vec<Wire> = Regrouped::equality_keys(c, &classes).into_iter().rev().flatten().collect();
+        let class = Regrouped::equality_keys(c, &classes).into_iter().rev().flatten().collect();
+        let class = if ties.is_empty() { Regrouped::as_sorted_before(c, class) } else { class };
         if window.function == WindowFunction::RowNumber
             && is_first_or_not(window)
             && ties.is_empty()
@@ -101,23 +102,35 @@ pub fn scan(emitter: &mut Emitter<'_, '_>, path: AccessPath, sorted: &MatchingSc
         let null = emitter.value(target)?.null;
         has_date = emitter.lowering.circuit.and(has_date, !null);
     }
-    let (sources, values) =
-        (emitter.flag(scan.sources)?, [emitter.value(scan.argument)?, Value::boolean(has_date)]);
-    if *moves_once && let Some(found) = in_order::scan(emitter, path, sorted, sources, &values) {
-        return Ok(found);
-    }
-    among_matches(
-        emitter,
-        path,
-        (matching, *matches_nulls),
-        sources,
-        &values,
-        |emitter, timeline, sources, values| {
-            let c = &mut emitter.lowering.circuit;
-            let (argument, has_date) = (values[0].clone(), values[1].is_true(c));
-            scan::along(c, timeline, scan, &scan::Inputs { argument, sources, has_date, periods: None })
-        },
-    )
+    let (sources, argument) = (emitter.flag(scan.sources)?, emitter.value(scan.argument)?);
+    // Totals and tests are masked only when they are back. They may go on to a projection, where that costs less.
+    let nothing = match scan.kind {
+        Kind::Exists => Some(Value::boolean(Wire::ZERO)),
+        Kind::Total if argument.ty() == Type::Integer => {
+            Some(Value::exact(Type::Integer, Number::constant(0)))
+        }
+        _ => None,
+    };
+    let values = [argument, Value::boolean(if nothing.is_some() { Wire::ONE } else { has_date })];
+    let found = match moves_once.then(|| in_order::scan(emitter, path, sorted, sources, &values)).flatten() {
+        Some(found) => found,
+        None => among_matches(
+            emitter,
+            path,
+            (matching, *matches_nulls),
+            sources,
+            &values,
+            |emitter, timeline, sources, values| {
+                let c = &mut emitter.lowering.circuit;
+                let (argument, has_date) = (values[0].clone(), values[1].is_true(c));
+                scan::along(c, timeline, scan, &scan::Inputs { argument, sources, has_date, periods: None })
+            },
+        )?,
+    };
+    Ok(match nothing.filter(|_| has_date != Wire::ONE) {
+        Some(nothing) => Value::choose(&mut emitter.lowering.circuit, has_date, &found, &nothing),
+        None => found,
+    })
 }
 
 /// What `work` makes of the `sources` and the `values` on the timeline whose key has the matching values too.
