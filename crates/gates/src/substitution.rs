@@ -14,20 +14,35 @@ use crate::{Circuit, Linear, Wire};
 struct CopiedPasses(Vec<[usize; 2]>);
 
 impl Circuit {
-    /// The planes of a dataset that `wires` depend on.
-    pub fn planes_read(&self, wires: &[Wire], of: usize) -> BTreeSet<usize> {
+    /// The planes of a dataset that `wires` depend on, by their numbers.
+    pub fn planes_read(&self, wires: &[Wire], of: usize) -> BTreeMap<usize, Wire> {
         let plane = |node: usize| match self.nodes[node].definition.op {
-            Op::Stored { dataset, plane } if dataset == of => Some(plane),
+            Op::Stored { dataset, plane } if dataset == of => Some((plane, Wire::of_node(node))),
             _ => None,
         };
         self.nodes_under(wires).into_iter().filter_map(plane).collect()
     }
 
-    /// What `wires` would be if some stored planes, each named by its dataset and number, were the given wires.
+    /// The last wires below `wires` that follow from the `inputs` row by row. Only through those do `wires` read the inputs.
+    pub fn last_functions_of(&self, wires: &[Wire], inputs: &BTreeSet<Wire>) -> Vec<Wire> {
+        let (mut follows, mut last) = (vec![false; self.size()], BTreeSet::new());
+        for node in self.nodes_under(wires) {
+            let Definition { op, operands, .. } = &self.nodes[node].definition;
+            follows[node] = match op {
+                Op::Stored { .. } => inputs.contains(&Wire::of_node(node)),
+                _ => is_row_by_row(op) && operands.iter().all(|operand| follows[operand.node()]),
+            };
+            last.extend(operands.iter().filter(|it| follows[it.node()] && !follows[node]).map(|it| it.upright()));
+        }
+        last.extend(wires.iter().filter(|wire| follows[wire.node()]).map(|wire| wire.upright()));
+        Vec::from_iter(last)
+    }
+
+    /// What `wires` would be if some others, such as stored planes, were the given wires. No key of the map is inverted.
     ///
     /// A shuffle keeps its name. So **the given wires must not depend on a shuffle that `wires` depend on**, and only one of
     /// the two results may become an output. [`Circuit::finish`] checks both.
-    pub fn substituted(&mut self, wires: &[Wire], planes: &BTreeMap<(usize, usize), Wire>) -> Vec<Wire> {
+    pub fn substituted(&mut self, wires: &[Wire], given: &BTreeMap<Wire, Wire>) -> Vec<Wire> {
         let mut copies = vec![Wire::ZERO; self.size()];
         let copy_of = |copies: &[Wire], wire: Wire| copies[wire.node()].inverted_if(wire.is_inverted());
         for node in self.nodes_under(wires) {
@@ -35,9 +50,7 @@ impl Circuit {
             let copied = Vec::from_iter(operands.iter().map(|&operand| copy_of(&copies, operand)));
             let outer = self.set_label(self.nodes[node].label);
             copies[node] = match op {
-                Op::Stored { dataset, plane } if planes.contains_key(&(dataset, plane)) => {
-                    planes[&(dataset, plane)]
-                }
+                _ if let Some(&wire) = given.get(&Wire::of_node(node)) => wire,
                 _ if copied[..] == operands[..] => Wire::of_node(node),
                 Op::Dot => self.dot_of_pairs(&copied),
                 op => {

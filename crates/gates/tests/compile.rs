@@ -194,7 +194,7 @@ fn two_keys_under_one_shuffle_are_noticed() {
     let (mut c, shape) = (trefoil_gates::Circuit::new(), Shape::single(64));
     let [key, other] = [0, 1].map(|plane| c.stored(0, plane, shape));
     let shuffled = c.shuffle(shape, &[key], &[]);
-    let copy = c.substituted(&shuffled, &[((0, 0), other)].into());
+    let copy = c.substituted(&shuffled, &[(key, other)].into());
     c.finish(&[(shape, shuffled), (shape, copy)]);
 }
 

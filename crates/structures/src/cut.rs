@@ -11,11 +11,15 @@ use trefoil_circuits::reduce::{any_row, count_rows};
 use trefoil_circuits::scan::{Direction, any_so_far};
 use trefoil_circuits::sort::compact;
 use trefoil_gates::rows::Shuffles;
-use trefoil_gates::{Circuit, Shape, Wire};
-use trefoil_schema::{Cells, Datum, DerivedColumn, Encoding, Field, Layout, Schema, SizedSet, Sizes, Years};
+use trefoil_circuits::word;
+use trefoil_gates::{Circuit, Mark, Shape, Wire};
+use trefoil_schema::{Cells, Datum, DerivedColumn, Encoding, Field, Layout, Schema, SizedSet, Sizes, TableLayout, Years};
 
 use crate::derived::Rows;
 use crate::{Way, shape_of};
+
+/// About what a wire takes to move to a working set, in gates a row.
+const GATES_TO_MOVE: u32 = 8;
 
 /// Some planes of a timeline or of a set, by the numbers that they have in the timeline.
 #[derive(Clone, Debug)]
@@ -37,22 +41,72 @@ impl SetPlanes {
         SetPlanes { shape, planes: absent.chain(stored).collect() }
     }
 
-    /// The `wanted` planes of a set that this one covers. `None` if it lacks a plane that they are made from.
+    /// Cuts a set that this one covers, for some `readers` that were built on `stand_ins` for its planes. Gives what is to be
+    /// [substituted](Circuit::substituted) in them, or `None` if this set lacks a plane that it is made from.
+    ///
+    /// What the readers make of each row's own columns may be made before the cut, if fewer wires then move.
     pub fn cut(
         &self,
         c: &mut Circuit,
         schema: &Schema,
         to: &SizedSet,
-        wanted: &BTreeSet<usize>,
-    ) -> Option<SetPlanes> {
-        let recipe = Recipe::new(schema, to, wanted, Derived::MovedWhereTrue);
-        self.cut_by(c, schema, to, recipe, |c, keep, _, wires, shape| match c.shuffles {
-            Shuffles::Never => Some(compact_in_strips(c, self.shape, keep, wires, shape)),
-            _ => Some(compact(c, self.shape, keep, wires, shape).wires),
-        })
+        (readers, stand_ins): (&[Wire], &BTreeMap<usize, Wire>),
+    ) -> Option<BTreeMap<Wire, Wire>> {
+        let recipe_for = |planes: &BTreeSet<usize>| Recipe::new(schema, to, planes, Derived::MovedWhereTrue);
+        let all = BTreeSet::from_iter(stand_ins.keys().copied());
+        let free = self.free_planes(schema, to, &all);
+        let here = BTreeMap::from_iter(free.iter().map(|plane| (stand_ins[plane], self.planes[plane])));
+        let read = c.last_functions_of(readers, &here.keys().copied().collect());
+        let made = c.row_by_row(&read, &here).into_iter().collect::<Option<Vec<_>>>()?;
+        let waist = c.waist(&made, GATES_TO_MOVE, |_, _| None).moved;
+
+        let (whole, rest) = (recipe_for(&all), recipe_for(&(&all - &free)));
+        let gates = c.cost_since(Mark::default(), &waist).gates / self.shape.rows() as u64;
+        let saved = whole.moved.len().saturating_sub(rest.moved.len() + waist.len());
+        let pays = saved as u64 * u64::from(GATES_TO_MOVE) > gates;
+        let (recipe, waist, read) = if pays { (rest, waist, read) } else { (whole, Vec::new(), Vec::new()) };
+
+        // The padding has zeros in all planes and in all that moves, so the two must agree.
+        let zeros = self.planes.values().map(|&plane| (plane, Wire::ZERO)).collect();
+        let of_padding = c.row_by_row(&waist, &zeros).into_iter().collect::<Option<Vec<_>>>()?;
+        let (moving, mut arrived) = (word::xor(c, &waist, &of_padding), Vec::new());
+        let set = self.cut_by(c, schema, to, recipe, |c, keep, _, planes, shape| {
+            let wires = [planes, &moving].concat();
+            let mut wires = match c.shuffles {
+                Shuffles::Never => compact_in_strips(c, self.shape, keep, &wires, shape),
+                _ => compact(c, self.shape, keep, &wires, shape).wires,
+            };
+            arrived = word::xor(c, &wires.split_off(planes.len()), &of_padding);
+            Some(wires)
+        })?;
+        let there = c.row_by_row(&made[..read.len()], &waist.into_iter().zip(arrived).collect());
+        let planes = set.planes.into_iter().map(|(plane, wire)| Some((stand_ins[&plane], wire)));
+        planes.chain(read.into_iter().zip(there).map(|(read, there)| Some((read, there?)))).collect()
     }
 
-    /// The same for a merge, which derives all anew, and chooses how to `compact` the rows. That is given the numbers of
+    /// Those of the `wanted` planes of a set that each row has here too, and that need not move for any of the others.
+    fn free_planes(&self, schema: &Schema, to: &SizedSet, wanted: &BTreeSet<usize>) -> BTreeSet<usize> {
+        let layout = &schema.table_groups[to.table_group].layout;
+        let derived = BTreeMap::from_iter(layout.derived_planes().map(|(column, plane)| (plane, column)));
+        let is_of_its_row = |plane: &usize| {
+            let is_own = |column: &DerivedColumn| {
+                column.step().is_some() || matches!(column, DerivedColumn::MonthAndDay { .. })
+            };
+            let is_absent = |it: &TableLayout| it.tag == *plane && !to.set.0.contains_key(&it.table);
+            (*plane < layout.batch_planes || derived.get(plane).is_some_and(is_own))
+                && self.planes.contains_key(plane)
+                && !layout.tables.iter().any(is_absent)
+        };
+        let (mut free, others): (BTreeSet<_>, BTreeSet<_>) = wanted.iter().copied().partition(is_of_its_row);
+        let moved = Recipe::new(schema, to, &others, Derived::MovedWhereTrue).moved;
+        free.retain(|plane| {
+            let digit = derived.get(plane).and_then(|column| column.step()).map(|(digit, _)| digit);
+            digit.into_iter().flatten().chain([*plane]).all(|plane| !moved.contains(&plane))
+        });
+        free
+    }
+
+    /// The `wanted` planes of such a set for a merge, which derives all anew, and chooses how to `compact` the rows. That is given the numbers of
     /// the planes to move, and their wires. One more wire follows if the rows have keys.
     pub(crate) fn cut_to_store(
         &self,

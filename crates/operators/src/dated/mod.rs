@@ -333,6 +333,8 @@ impl Timeline {
         let Window { source, target, .. } = window;
         match target {
             TagRange::HEAD if source == TagRange::HEAD => bits.to_vec(),
+            // The padding has no table's rows, and so no terms.
+            TagRange::HEAD if op == Op::Sum && !source.has_heads() => self.keys.sums_at_heads(c, bits),
             TagRange::HEAD => self.keys.through(c, Direction::Backward, op, bits),
             _ if source == TagRange::HEAD => self.keys.whole(c, op, bits),
             _ if self.precedes(source, target) => met_by_others(c, self.keys, Direction::Forward, op, bits),

@@ -1,13 +1,17 @@
 //! A timeline in another order within each key: by values that a source and a target must share, and then either by
 //! date or by a value that the target bounds. It takes one sort, and one move back.
 
+use trefoil_circuits::add::add;
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use super::Timeline;
-use crate::segments::{Op, Regrouped, Segments};
+use crate::segments::{KindRanges, Kinds, Op, Regrouped, Segments};
 use crate::{Number, Value};
+
+/// A scan for each of more cuts costs more than [`Reordered::sum_band`] does.
+const MAX_CUTS_OF_A_SUM: usize = 12;
 
 /// What a source and a target must have in common beside the key.
 #[derive(Clone, Debug, Default)]
@@ -126,6 +130,9 @@ impl Reordered {
     /// After [`Timeline::by_value`] backward: at each target, the fold of the sources whose values are its bound or one of
     /// the next, `width` in all. There are so many ways to cut the values into such bands, and each takes a scan.
     pub fn fold_band(&self, c: &mut Circuit, width: usize, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        if op == Op::Sum && width > MAX_CUTS_OF_A_SUM {
+            return self.sum_band(c, width, bits);
+        }
         let cut = |shift: usize| {
             let (band, place) = Number::unsigned(&self.order).offset(shift).divided_bitwise(c, width as u128);
             (
@@ -135,6 +142,24 @@ impl Reordered {
         };
         let folds = Vec::from_iter((0..width).map(cut));
         word::select(c, &Vec::from_iter(folds.iter().map(|(begins_band, fold)| (*begins_band, &fold[..]))))
+    }
+
+    /// The same for a sum, with just one cut. A band has the rest of the target's own bucket, and the start of the next.
+    fn sum_band(&self, c: &mut Circuit, width: usize, bits: &[Wire]) -> Vec<Wire> {
+        let (bucket, place) = Number::unsigned(&self.order).divided_bitwise(c, width as u128);
+        let (bucket, place) = (bucket.binary(c), word::resize(&place, word::bits_for(width as u128)));
+        let in_own = self.keys.split_by(c, &bucket).through(c, Direction::Backward, Op::Sum, bits);
+
+        // Buckets can be paired in two ways. The sources of a pair's later bucket count for the targets at greater places.
+        let (is_odd, next_place) = (word::bit(&bucket, 0), add(c, &place, &[Wire::ONE], place.len()));
+        let ranges = (Kinds { code: &place, count: width }, KindRanges { first: &next_place, end: None });
+        let [of_even, of_odd] = [false, true].map(|begins_odd| {
+            let pair = add(c, &bucket, &[Wire::constant(begins_odd)], bucket.len() + 1);
+            let later = word::mask(c, is_odd.inverted_if(begins_odd), bits);
+            self.keys.split_by(c, &pair[1..]).before_in_range(c, Direction::Backward, ranges, &later)
+        });
+        let in_next = word::mux(c, is_odd, &of_odd, &of_even);
+        Op::Sum.combine(c, &in_own, &in_next)
     }
 
     /// A value at the targets, in the timeline's order.

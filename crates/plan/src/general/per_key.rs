@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use trefoil_circuits::add::add;
 use trefoil_gates::{Circuit, Cost, Image, Shape, Tally, Waist, Wire};
+use trefoil_operators::segments::HeadSum;
 use trefoil_operators::{Faults, Table, Value};
 use trefoil_schema::Schema;
 use trefoil_sql::{ColumnId, Rel};
@@ -316,7 +317,17 @@ impl Trip {
     fn new(c: &mut Circuit, marks: Marks, wires: &[Wire]) -> Trip {
         let (way, mut known) = c.notes::<Notes>().timelines[&marks.timeline].clone();
         known.extend(images([(marks.wire.unwrap_or(marks.timeline), Wire::ONE)]));
+        // Each sum of the keys' rows that is read, with the number of its low bits that are. Its images are made after the move.
+        let mut sums: Vec<(Arc<HeadSum>, usize)> = Vec::new();
         let Waist { moved: mut before, images: mut all } = c.waist(wires, GATES_TO_MOVE, |c, wire| {
+            if let (Some(sum), None) = (HeadSum::with_bit(c, wire, marks.timeline), marks.wire) {
+                let bits = 1 + sum.bits.iter().position(|bit| bit.upright() == wire).expect("it has that bit");
+                match sums.iter_mut().find(|(known, _)| *known == sum) {
+                    Some((_, most)) => *most = bits.max(*most),
+                    None => sums.push((sum, bits)),
+                }
+                return Some(Image::Copy(Wire::ZERO));
+            }
             // What has come back from the timeline of keys need not go there again, and nor need what it was made from.
             if let (Some((origin, images)), None) = (c.notes::<Notes>().returned.get(&wire), marks.wire) {
                 known.extend(&**images);
@@ -324,12 +335,18 @@ impl Trip {
             }
             known.get(&wire).copied().or_else(|| c.in_other_rows(wire, way.shape)).map(Image::Copy)
         });
+        let of_waist = before.len();
+        sums.iter().for_each(|(sum, bits)| before.extend(sum.onward(c, *bits)));
         let after = match marks.wire {
             Some(marked) => way.of_marked_rows(c, marked, &before),
             None => way.of_first_rows(c, &before),
         };
-        all.extend(before.iter().copied().zip(after.iter().copied()));
-        let has_row = after[before.len()];
+        all.extend(before.iter().copied().zip(after[..of_waist].iter().copied()));
+        let (has_row, mut onward) = (after[before.len()], &after[of_waist..]);
+        for (sum, bits) in sums {
+            let own = HeadSum::between(c, way.shape, has_row, onward.split_off(..bits).expect("they have moved"));
+            all.extend(images(sum.bits.iter().copied().zip(own).filter(|(bit, _)| bit.as_constant().is_none())));
+        }
         before.extend(marks.wire);
         Trip { way, before, after, images: Arc::new(all), has_row }
     }

@@ -40,6 +40,9 @@ pub enum Sets {
 /// The rows that some trees read, by table group.
 pub(super) type Needs = BTreeMap<usize, Set>;
 
+/// Some wires, and the planes that they read of one dataset.
+type PlanesRead<'w> = (&'w [Wire], &'w BTreeMap<usize, Wire>);
+
 /// The rows that stand for one timeline.
 #[derive(Clone, PartialEq)]
 pub(super) struct Source {
@@ -186,7 +189,7 @@ impl<'a> Search<'a> {
         let (mut planes, mut names) = (Vec::new(), Vec::new());
         for (source, stand_in) in self.sources_of(basis) {
             let wanted = self.lowering.circuit.planes_read(&wires, stand_in);
-            planes.extend(self.trial_planes(&source, wanted).ok_or(Obstacle::TooExpensive)?);
+            planes.extend(self.trial_planes(&source, (&wires, &wanted)).ok_or(Obstacle::TooExpensive)?);
             names.push(source.describe(&self.lowering));
         }
         self.lowering.orders.note(&input.table, &input.order);
@@ -211,7 +214,7 @@ impl<'a> Search<'a> {
     fn trial_planes(
         &mut self,
         source: &Source,
-        wanted: impl IntoIterator<Item = usize>,
+        wanted: PlanesRead<'_>,
     ) -> Option<Vec<Wire>> {
         let (planes, ..) = self.apart(|Search { lowering, .. }| {
             let step = lowering.begin(source.describe(lowering), Purpose::Order);
@@ -249,8 +252,9 @@ impl<'a> Search<'a> {
             let Some(reads) = reads.get(&table_group).filter(|_| saved > costs.weigh_moves(all, 1)) else {
                 return false;
             };
-            let wanted = &self.lowering.circuit.planes_read(&best.wires, dataset) & &reads.planes;
-            self.trial_planes(&source, wanted)
+            let mut wanted = self.lowering.circuit.planes_read(&best.wires, dataset);
+            wanted.retain(|plane, _| reads.planes.contains(plane));
+            self.trial_planes(&source, (&best.wires, &wanted))
                 .is_some_and(|planes| costs.weigh_counted(self.cost(&planes)) < saved)
         })
     }
@@ -296,10 +300,10 @@ impl<'a> Search<'a> {
                 let step = lowering.begin(source.describe(lowering), Purpose::Order);
                 // The readers of a part may have come to want a plane that the stored set lacks.
                 let anew = Source { dataset: source.rows.table_group, is_cut: true, ..source.clone() };
-                let own = source.planes(lowering, wanted.clone()).or_else(|| anew.planes(lowering, wanted));
+                let own = source.planes(lowering, (wires, &wanted)).or_else(|| anew.planes(lowering, (wires, &wanted)));
                 let own = own.expect("the timeline has every plane");
                 lowering.end(step, own.values().copied());
-                planes.extend(own.into_iter().map(|(plane, wire)| ((stand_in, plane), wire)));
+                planes.extend(own);
             });
             steps.extend(own);
         }
@@ -347,18 +351,18 @@ impl Source {
         format!("{kind} set of {}: {} rows", self.rows.set.describe(lowering.schema), self.rows.extent.rows)
     }
 
-    /// What stands for each of the `wanted` planes of the timeline, unless a stored set lacks one.
+    /// What is to replace the `wanted` planes of the timeline, or what is made of them, unless a stored set lacks one.
     fn planes(
         &self,
         Lowering { circuit: c, schema, whole, .. }: &mut Lowering<'_>,
-        wanted: impl IntoIterator<Item = usize>,
-    ) -> Option<BTreeMap<usize, Wire>> {
+        wanted: PlanesRead<'_>,
+    ) -> Option<BTreeMap<Wire, Wire>> {
         let stand_ins = c.read_as(BTreeMap::new());
         let stored = SetPlanes::stored(c, schema, whole, self.dataset);
         c.read_as(stand_ins);
         match self.is_cut {
-            true => Some(stored.cut(c, schema, &self.rows, &wanted.into_iter().collect())?.planes),
-            false => wanted.into_iter().map(|plane| Some((plane, *stored.planes.get(&plane)?))).collect(),
+            true => stored.cut(c, schema, &self.rows, wanted),
+            false => wanted.1.iter().map(|(plane, &wire)| Some((wire, *stored.planes.get(plane)?))).collect(),
         }
     }
 }

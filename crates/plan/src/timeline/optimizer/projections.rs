@@ -179,7 +179,9 @@ pub fn here_or_exported(o: &mut Optimizer<'_, '_>, column: ColumnId, row: Row) -
     let may_gain = o.path == AccessPath::Timeline
         && matches!(o.form.definition(column), Definition::Window(window)
     if !window.partition.is_empty() && (window.function != WindowFunction::RowNumber || window.cap == Some(2)));
+    // Where there is a timeline of keys, such a sort goes there, and so may all that reads it.
     let is_of_keys = o.path == AccessPath::Timeline
+        && o.memo.scratch.whole.keys_of(o.memo.table_group()).is_none()
         && matches!(o.form.definition(column), Definition::AcrossKeys(window) if window.row == Row::HEAD);
     let may_gain = |table| may_gain || is_of_keys && o.memo.emitted.whole().leads_its_keys(table);
     let tables = o.memo.emitted.projections.keys().copied();

@@ -15,6 +15,8 @@ use crate::timeline::{Obstacle, Planned};
 
 /// A scan for each value of a band of up to this width costs less than a sort for each of its ends.
 const MAX_SCANNED_WIDTH: usize = 8;
+/// So does a table of the totals for each value, up to this width.
+const MAX_TOTALLED_WIDTH: usize = 32;
 /// To bring the rows of more values together takes comparisons, which might as well be those of the range.
 const MAX_CLASSES: usize = 1 << 10;
 
@@ -60,9 +62,10 @@ pub fn look_up(o: &mut Optimizer<'_, '_>, lookup: &Lookup) -> Planned<NodeId> {
 fn narrow_width(lookup: &Lookup, range: &ValueRange) -> Option<usize> {
     let ([low], [high]) = (&range.lows[..], &range.highs[..]) else { return None };
     let is_band = low.terms == high.terms && !matches!(lookup.kind, Kind::First | Kind::Last);
+    let most = if lookup.kind == Kind::Total { MAX_TOTALLED_WIDTH } else { MAX_SCANNED_WIDTH };
     usize::try_from(high.constant - low.constant + 1)
         .ok()
-        .filter(|width| is_band && (1..=MAX_SCANNED_WIDTH).contains(width))
+        .filter(|width| is_band && (1..=most).contains(width))
 }
 
 /// What the lookup's window and these `predicates` say of one value.

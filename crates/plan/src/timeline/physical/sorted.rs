@@ -174,6 +174,8 @@ pub fn range(emitter: &mut Emitter<'_, '_>, path: AccessPath, scan: &RangeScan) 
                     (rows.among_sources(c, sources), values.map(|value| rows.value(c, &value)));
                 let reach = |c: &mut Circuit, op: Op, bits: &[Wire]| {
                     Some(match scan.width {
+                        // This only asks whether there is any term, and the total of none is zero too.
+                        Some(_) if (scan.kind, op) == (Kind::Total, Op::Max) => vec![Wire::ONE],
                         Some(width) => rows.fold_band(c, width, op, bits),
                         None => rows.keys.through(c, scan.direction, op, bits),
                     })

@@ -88,7 +88,7 @@ impl Range {
     }
 }
 
-/// Whether another fold over the same sources begins on the same day, and ends on another or asks for the date.
+/// Whether the folds over the same sources that begin on the same day have two different ends, or another asks for the date.
 fn has_company(form: &mut Form, lookup: &Lookup, range: &Range) -> bool {
     let sources = |form: &mut Form, it: &Lookup| {
         let member = form.range(it.source).member.clone();
@@ -100,14 +100,19 @@ fn has_company(form: &mut Form, lookup: &Lookup, range: &Range) -> bool {
     };
     let (own, others) =
         (sources(form, lookup), Vec::from_iter(form.folds_at(lookup.target).take(MAX_OTHER_FOLDS).cloned()));
+    // A test with no end has a cheaper way too, and so is no company.
+    let mut bands = Vec::from_iter(Some(range.ends.clone()).filter(|ends| !ends.is_empty()));
     others.iter().any(|fold| {
         let Some(source) = fold.select.only_row() else { return false };
         let other = Lookup::new(form, fold, source, lookup.target);
-        Range::of(form, &other).is_some_and(|theirs| {
-            let has_both_ends = !theirs.ends.is_empty() && !range.ends.is_empty();
-            theirs.start == range.start
-                && (fold.kind != Kind::Exists || has_both_ends && theirs.ends != range.ends)
-        }) && sources(form, &other) == own
+        let Some(Range { ends, .. }) = Range::of(form, &other).filter(|it| it.start == range.start) else {
+            return false;
+        };
+        let is_new = fold.kind != Kind::Exists || !ends.is_empty() && !bands.contains(&ends);
+        is_new && sources(form, &other) == own && {
+            bands.push(ends);
+            fold.kind != Kind::Exists || bands.len() > 1
+        }
     })
 }
 
