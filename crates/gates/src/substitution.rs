@@ -32,7 +32,9 @@ impl Circuit {
                 Op::Stored { .. } => inputs.contains(&Wire::of_node(node)),
                 _ => is_row_by_row(op) && operands.iter().all(|operand| follows[operand.node()]),
             };
-            last.extend(operands.iter().filter(|it| follows[it.node()] && !follows[node]).map(|it| it.upright()));
+            last.extend(
+                operands.iter().filter(|it| follows[it.node()] && !follows[node]).map(|it| it.upright()),
+            );
         }
         last.extend(wires.iter().filter(|wire| follows[wire.node()]).map(|wire| wire.upright()));
         Vec::from_iter(last)

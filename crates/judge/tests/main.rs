@@ -8,6 +8,7 @@ mod float_text;
 mod groups;
 mod keys;
 mod models;
+mod moves;
 mod numbers;
 mod omop;
 mod orders;

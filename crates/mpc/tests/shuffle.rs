@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trefoil_bits::{Isa, Plane, Prg};
 use trefoil_circuits::clustered_index::Originals;
-use trefoil_circuits::sort::{Rows, placement, sort};
+use trefoil_circuits::sort::{Rows, compact, placement, sort};
 use trefoil_gates::rows::{MoveLayout, Shuffles, StoredMove};
 use trefoil_gates::{Circuit, Graph, Plain, Shape, Wire, plain};
 use trefoil_mpc::testing::{Envelope, Outcome, SEEDS, World};
@@ -131,6 +131,29 @@ fn the_counter_predicts_every_byte_of_each_party_whatever_the_data() {
     for party in Party::ALL {
         assert_eq!(sent.iter().filter(|(at, _)| at.from == party).map(|(_, len)| len).sum::<u64>(), counted);
     }
+}
+
+#[test]
+fn shares_are_compacted_by_blocks_with_the_same_traffic_whatever_is_kept() {
+    let shape = Shape::new(3, 704);
+    let graph = graph(shape, 4, |c, wires| {
+        c.shuffles = Shuffles::Always;
+        compact(c, shape, wires[0], &wires[1..], shape).wires
+    });
+    let sizes = |stored: &dyn Fn(usize, usize, usize) -> Plane| {
+        let (world, log) = recording(|_, _| {});
+        assert_eq!(
+            world.evaluate(&graph, stored),
+            Ok(plain::evaluate_on(&mut Plain::default(), &graph, stored))
+        );
+        let mut sizes = Vec::from_iter(log.lock().unwrap().iter().map(|(at, bytes)| (*at, bytes.len())));
+        sizes.sort();
+        sizes
+    };
+    assert!(
+        sizes(&|_, plane, chunk| secret(plane, chunk, shape.len))
+            == sizes(&|_, _, _| Plane::zeros(shape.len))
+    );
 }
 
 /// The first planes are stored ranks. Each of two others goes there and back by itself, so every pass serves five moves.

@@ -10,10 +10,12 @@ use trefoil_circuits::compare::{equal_constant, in_range, less_than_constant};
 use trefoil_circuits::reduce::{any_row, count_rows};
 use trefoil_circuits::scan::{Direction, any_so_far};
 use trefoil_circuits::sort::compact;
-use trefoil_gates::rows::Shuffles;
 use trefoil_circuits::word;
+use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Circuit, Mark, Shape, Wire};
-use trefoil_schema::{Cells, Datum, DerivedColumn, Encoding, Field, Layout, Schema, SizedSet, Sizes, TableLayout, Years};
+use trefoil_schema::{
+    Cells, Datum, DerivedColumn, Encoding, Field, Layout, Schema, SizedSet, Sizes, TableLayout, Years,
+};
 
 use crate::derived::Rows;
 use crate::{Way, shape_of};

@@ -7,8 +7,9 @@ use trefoil_gates::rows::Shuffles;
 use trefoil_gates::{Graph, Plain};
 
 use super::*;
+use crate::block_compaction::BlockCompaction;
 use crate::counting_sort::{self, ChunkSort, Passes, Reach};
-use crate::sort::{Rows, compact, counting_passes, smallest, sort_stably, unsort};
+use crate::sort::{Rows, compact, compact_in_turns, counting_passes, smallest, sort_stably, unsort};
 
 fn lanes(c: &mut Circuit, shape: Shape, key_bits: usize) -> Lanes {
     Lanes { shape, wires: (0..key_bits).map(|plane| c.stored(0, plane, shape)).collect(), key_bits }
@@ -161,9 +162,21 @@ fn what_a_compaction_opens_is_equally_likely_whatever_is_kept() {
     let (from, to, mut c) = (Shape::new(2, 2), Shape::single(2), Circuit::new());
     c.shuffles = Shuffles::Always;
     let wires = lanes(&mut c, from, 2).wires;
-    let packed = compact(&mut c, from, !wires[0], &wires[1..], to);
+    let packed = compact_in_turns(&mut c, from, !wires[0], &[&wires[1..]], to);
     // In two of these, more rows are kept than fit.
     assert_opens_alike(&c.finish(&[(to, packed.wires)]), &[[0; 4], [3; 4], [2, 0, 1, 2]]);
+}
+
+#[test]
+fn what_a_compaction_of_blocks_opens_is_equally_likely_whatever_is_kept() {
+    let (blocks, to, mut c) = (Shape::new(2, 2), Shape::single(4), Circuit::new());
+    c.shuffles = Shuffles::Always;
+    let wires = lanes(&mut c, blocks, 2).wires;
+    let keep = c.zip(blocks, wires[0], wires[1], 1);
+    let packed =
+        BlockCompaction::new(&mut c, blocks.with_len(4), keep, 1, 0).unwrap().compact(&mut c, &[], to);
+    // In one of these, more rows are kept than fit.
+    assert_opens_alike(&c.finish(&[(to, vec![packed.valid])]), &[[0; 4], [3; 4], [2, 0, 1, 2]]);
 }
 
 proptest! {

@@ -204,3 +204,44 @@ impl Copies {
         self.either(c, wires, wires)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use trefoil_gates::plain::Bench;
+
+    use super::*;
+
+    const SHAPE: Shape = Shape::new(2, 64);
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+
+        #[test]
+        fn each_row_sums_the_values_in_its_own_band(
+            (width, key_rows) in (1..=32_usize, prop_oneof![1..8_u8, 30..200_u8]),
+            rows in prop::collection::vec((any::<u8>(), 0..100_u128, 0..100_u128, 0..4_u128), SHAPE.rows()),
+        ) {
+            let begins = |row: usize| rows[row].0 % key_rows == 0;
+            let mut bench = Bench::default();
+            let keys = Segments::new(SHAPE, bench.bit(SHAPE, begins));
+            let columns: [Vec<u128>; 3] = [0, 1, 2].map(|at| rows.iter().map(|it| [it.1, it.2, it.3][at]).collect());
+            let [value, low, term] = columns.map(|column| bench.number(SHAPE, 7, &column));
+            let (date, tables, derived_columns) = Default::default();
+            let timeline = Timeline { keys, days: keys, date, no_date: Wire::ZERO, tables, undated: 0, derived_columns };
+            let (c, ends) = (&mut bench.circuit, [&value, &low].map(|bits| Number::unsigned(bits)));
+            let payload = [&term[..2], &[Wire::ONE]].concat();
+            let sorted = timeline.by_value(c, &Matching::default(), ends.each_ref(), Direction::Backward, &payload);
+            let terms = Vec::from_iter(term[..2].iter().map(|&bit| sorted.among_sources(c, bit)));
+            let sums = sorted.fold_band(c, width, Op::Sum, &word::resize(&terms, 9));
+            let sums = sorted.back(c, &Value::exact(trefoil_sql::Type::Integer, Number::unsigned(&sums))).number(c).bits;
+
+            let expected = |target: usize| {
+                let is_near = |&row: &usize| (row.min(target) + 1..=row.max(target)).all(|row| !begins(row));
+                let band = rows[target].2..rows[target].2 + width as u128;
+                (0..rows.len()).filter(is_near).filter(|&row| band.contains(&rows[row].1)).map(|row| rows[row].3).sum()
+            };
+            prop_assert_eq!(bench.run(&[(SHAPE, sums)]), [Vec::<u128>::from_iter((0..rows.len()).map(expected))]);
+        }
+    }
+}

@@ -321,7 +321,8 @@ impl Trip {
         let mut sums: Vec<(Arc<HeadSum>, usize)> = Vec::new();
         let Waist { moved: mut before, images: mut all } = c.waist(wires, GATES_TO_MOVE, |c, wire| {
             if let (Some(sum), None) = (HeadSum::with_bit(c, wire, marks.timeline), marks.wire) {
-                let bits = 1 + sum.bits.iter().position(|bit| bit.upright() == wire).expect("it has that bit");
+                let bits =
+                    1 + sum.bits.iter().position(|bit| bit.upright() == wire).expect("it has that bit");
                 match sums.iter_mut().find(|(known, _)| *known == sum) {
                     Some((_, most)) => *most = bits.max(*most),
                     None => sums.push((sum, bits)),
@@ -344,8 +345,11 @@ impl Trip {
         all.extend(before.iter().copied().zip(after[..of_waist].iter().copied()));
         let (has_row, mut onward) = (after[before.len()], &after[of_waist..]);
         for (sum, bits) in sums {
-            let own = HeadSum::between(c, way.shape, has_row, onward.split_off(..bits).expect("they have moved"));
-            all.extend(images(sum.bits.iter().copied().zip(own).filter(|(bit, _)| bit.as_constant().is_none())));
+            let own =
+                HeadSum::between(c, way.shape, has_row, onward.split_off(..bits).expect("they have moved"));
+            all.extend(images(
+                sum.bits.iter().copied().zip(own).filter(|(bit, _)| bit.as_constant().is_none()),
+            ));
         }
         before.extend(marks.wire);
         Trip { way, before, after, images: Arc::new(all), has_row }

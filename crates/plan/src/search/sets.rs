@@ -211,11 +211,7 @@ impl<'a> Search<'a> {
     }
 
     /// The `wanted` planes of a source, in order to count their cost.
-    fn trial_planes(
-        &mut self,
-        source: &Source,
-        wanted: PlanesRead<'_>,
-    ) -> Option<Vec<Wire>> {
+    fn trial_planes(&mut self, source: &Source, wanted: PlanesRead<'_>) -> Option<Vec<Wire>> {
         let (planes, ..) = self.apart(|Search { lowering, .. }| {
             let step = lowering.begin(source.describe(lowering), Purpose::Order);
             let planes = source.planes(lowering, wanted);
@@ -300,7 +296,9 @@ impl<'a> Search<'a> {
                 let step = lowering.begin(source.describe(lowering), Purpose::Order);
                 // The readers of a part may have come to want a plane that the stored set lacks.
                 let anew = Source { dataset: source.rows.table_group, is_cut: true, ..source.clone() };
-                let own = source.planes(lowering, (wires, &wanted)).or_else(|| anew.planes(lowering, (wires, &wanted)));
+                let own = source
+                    .planes(lowering, (wires, &wanted))
+                    .or_else(|| anew.planes(lowering, (wires, &wanted)));
                 let own = own.expect("the timeline has every plane");
                 lowering.end(step, own.values().copied());
                 planes.extend(own);
