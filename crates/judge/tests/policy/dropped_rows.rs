@@ -209,8 +209,11 @@ fn a_cohort_of_flags_is_shown_though_one_flag_is_rare() {
     }
 }
 
-#[test]
-fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_a_few() {
+#[test_matrix(0..2, 2)]
+fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_a_few(
+    part: usize,
+    parts: usize,
+) {
     let mut network = with_events(1_000, Disclosure::self_service(11), |_| vec![1, 2, 3], |_| vec![1, 2]);
     let control = "SELECT COUNT(*) FROM encounters JOIN medications USING (patient_id, encounter_id)";
     assert!(network.ask(control).is_ok());
@@ -220,6 +223,7 @@ fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_
         "SELECT SUM(charge) FROM patients JOIN medications USING (patient_id, hospital_id)
          JOIN encounters USING (patient_id, hospital_id, encounter_id)",
     ];
+    let queries = Vec::from_iter(queries.into_iter().skip(part).step_by(parts));
     network.answers(&queries);
     let with_a_visit_without_a_fill = |patients| {
         let visits = |who| if who < patients { vec![1, 2] } else { vec![1] };
@@ -492,11 +496,35 @@ fn known_issue_another_group_s_losses_hide_the_one_patient_who_loses_a_value() {
     assert!(!shown[0], "one patient's charge is told");
 }
 
+/// See journal/bugs/S4185. The same charge is the difference of two queries with one group, whose conditions each take
+/// the values of forty patients or more. So no count in each group would mask either.
+#[test]
+#[should_panic(expected = "one patient's charge is told")]
+fn known_issue_two_large_cells_of_one_group_differ_by_one_patient() {
+    let shown = ["2020-01-15", "2020-01-16"].map(|end| {
+        shown_beside_many_losses(&format!(
+            "SELECT hospital_id, SUM(charge) FROM encounters WHERE dx_group = 3 AND admit_date < DATE '{end}'"
+        ))
+    });
+    assert_ne!(shown, [[true]; 2], "one patient's charge is told");
+}
+
 /// See journal/bugs/S4443.
 #[test]
-#[should_panic(expected = "one patient's visit is told")]
-fn known_issue_nulls_pad_a_count_whose_condition_implies_a_value() {
-    let count = "COUNT(charge) FILTER (WHERE charge > 0 AND EXTRACT(DAY FROM admit_date) <> 15)";
-    let shown = shown_beside_many_losses(&format!("SELECT hospital_id, {count} FROM encounters"));
-    assert!(!shown[0], "one patient's visit is told");
+fn nulls_pad_no_count_whose_condition_implies_a_value() {
+    for (day, is_shown) in [(15, false), (16, true)] {
+        let kept = format!("WHERE charge > 0 AND EXTRACT(DAY FROM admit_date) <> {day}");
+        for cell in [
+            format!("COUNT(charge) FILTER ({kept}) FROM encounters"),
+            format!("COUNT(*) FILTER ({kept}) FROM encounters"),
+            format!("COUNT(charge) FROM encounters {kept}"),
+            format!("COUNT(*) FROM encounters {kept}"),
+        ] {
+            assert_eq!(
+                shown_beside_many_losses(&format!("SELECT hospital_id, {cell}")),
+                [is_shown],
+                "{cell}"
+            );
+        }
+    }
 }

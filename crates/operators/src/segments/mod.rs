@@ -34,7 +34,7 @@ pub use fold::Op;
 pub use head_sums::HeadSum;
 pub use heads::Heads;
 pub(crate) use lanes::Lanes;
-pub use pair_totals::{Factor, PairedRows, Pairs};
+pub use pair_totals::{Factor, PairTotals, PairedRows, Pairs};
 pub use pairs::Listed;
 pub use regroup::{Boundaries, Gathered, Regrouped};
 pub use values::{Reach, aggregate, one_row, total_to};
