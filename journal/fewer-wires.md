@@ -28,7 +28,7 @@ Each figure is that of its own step.
 | A working set moves the waist of what is read (`structures/src/cut.rs`). | `discharge_fill_within_week` | 602 | 509 |
 | | `self_controlled_windows` | 1,409 | 1,308 |
 | A window within keys shares the sort of one across them. Only the order of the key's bits had differed. | `follow_up_after_discharge` | 2,673 | 2,009 |
-| A test with no end reads the first source after the discharge, where two bands have paid for that. | the same | 2,009 | AFTER |
+| A test with no end reads the first source after the discharge, where two bands have paid for that. | the same | 2,009 | 1,921 |
 | A stored move masks in the short table, and a count that comes back from an order is masked last. | `dq_prescription_encounter_linkage` | 929 | 880 |
 | What is made of a count that has gone to a projection is made there. | the same | 880 | 735 |
 | `NTILE` searches by digits, as percentiles do. Its rounds fall from 2,600 to 1,297. | `spending_by_patient_decile` | 570 | 667 |
@@ -36,7 +36,18 @@ Each figure is that of its own step.
 | A total over a band of up to 32 values takes one sort, and not one for each end (`sum_band`). | `weekend_admission_outcomes` | 1,290 | 1,167 |
 | | the sorts for the number of visits in the 30 days after a stay | 6,171 | 4,603 |
 
-SETS
+These are the weighted means and p95s before the work on joins was merged, and without the test with no end and the totals over bands.
+
+| set | mean before | after | p95 before | after | mean rounds before | after |
+| --- | --- | --- | --- | --- | --- | --- |
+| `held-out` | 164 | 160 | 534 | 534 | 205 | 202 |
+| `held-out-2` | 252 | 245 | 754 | 681 | 264 | 258 |
+| `held-out-3` | 73 | 73 | 180 | 180 | 151 | 148 |
+| `held-out-4` | 70 | 70 | 218 | 218 | 146 | 146 |
+| `held-out-5` | 210 | 208 | 639 | 639 | 301 | 293 |
+| `held-out-6` | 271 | 267 | 1,123 | 1,123 | 351 | 340 |
+| `held-out-7` | 243 | 241 | 980 | 880 | 265 | 252 |
+| `held-out-8` | 355 | 341 | 1,290 | 1,290 | 289 | 274 |
 
 ### Compaction by blocks
 
@@ -54,7 +65,7 @@ The blocks' profile has more page faults, from their further stages. On real nod
 
 ### Tiles
 
-A search by single bits takes 43 rounds for each of the 56 bits of a sum of charges. Wider digits take 97 more gates and save 1,300 rounds, or 6.5 s. The cost model picks the digits, and the search's own code is gone.
+A search by single bits takes 43 rounds for each of the 56 bits of a sum of charges. Wider digits take 97 more gates and save 1,300 rounds, or 6.5 s. The cost model picks the digits, and the search's own code is gone. Such a query takes about 0.4 s longer to plan.
 
 ## Options that were dropped
 
