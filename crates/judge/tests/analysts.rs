@@ -31,7 +31,7 @@ fn every_answer_is_postgresqls() {
 }
 
 /// Cohort queries that were written from the schema alone. Their codes are put in terms of the hostile data's.
-#[test_matrix(0..3, 3)]
+#[test_matrix([0, 1, 2], 3)]
 fn every_cohort_query_of_the_analysts_is_answered_rightly(part: usize, parts: usize) {
     let workload = Path::new(FOLDER).join("..");
     let sets = fs::read_dir(workload.join("first-sight")).unwrap().map(|set| set.unwrap().path());

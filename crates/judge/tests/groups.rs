@@ -55,12 +55,12 @@ fn judge_all(seed: u64, queries: impl Iterator<Item = String>) {
     }
 }
 
-#[test_matrix(0..4)]
+#[test_matrix([0, 1, 2, 3])]
 fn many_groups_and_windows_over_all_patients_are_right(seed: u64) {
     judge_all(seed, include_str!("scans/grouped.sql").split_terminator(";\n").map(str::to_owned));
 }
 
-#[test_matrix(0..4)]
+#[test_matrix([0, 1, 2, 3])]
 fn generated_totals_of_many_groups_are_right(seed: u64) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let query = |_| {

@@ -31,7 +31,7 @@ fn check_part(class: Class, total: u64, part: u64, parts: u64) {
     check_trials(&Trials { class, seed, count: end - seed, scale: 1, padding: None, min_cell: None });
 }
 
-#[test_matrix(0..4, 4)]
+#[test_matrix([0, 1, 2, 3], 4)]
 fn random_cohort_queries_are_answered_as_postgresql_answers_them(part: u64, parts: u64) {
     check_part(Class::Cohort, 1920, part, parts);
 }
@@ -41,7 +41,7 @@ fn random_cohort_queries_are_answered_so_on_larger_tables() {
     check(Class::Cohort, 160, 30);
 }
 
-#[test_matrix(0..2, 2)]
+#[test_matrix([0, 1], 2)]
 fn random_general_queries_are_answered_as_postgresql_answers_them(part: u64, parts: u64) {
     check_part(Class::General, 480, part, parts);
 }

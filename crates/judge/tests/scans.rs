@@ -250,7 +250,7 @@ fn every_date_window_agrees_with_the_general_operators() {
 }
 
 /// Twelve data sets come from one seed.
-#[test_matrix(0..12)]
+#[test_matrix([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11])]
 fn null_keys_null_dates_and_undated_tables_agree_with_the_general_operators(data_set: usize) {
     let mut rng = StdRng::seed_from_u64(2);
     let odd = std::iter::repeat_with(|| Odd::new(&mut rng)).nth(data_set).unwrap();
@@ -376,7 +376,7 @@ fn a_sort_of_the_projection_alone_agrees_with_the_general_operators() {
     });
 }
 
-#[test_matrix(0..3, 3)]
+#[test_matrix([0, 1, 2], 3)]
 fn ranges_beside_equalities_agree_with_the_general_operators(part: usize, parts: usize) {
     let own = queries(include_str!("scans/ranges_and_equalities.sql")).skip(part).step_by(parts);
     check_plans(&Vec::from_iter(own).join(";\n"), 9, true, |plans| !plans.is_empty());

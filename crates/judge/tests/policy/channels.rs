@@ -135,7 +135,7 @@ fn under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell() {
     });
 }
 
-#[test_matrix(0..4, 4)]
+#[test_matrix([0, 1, 2, 3], 4)]
 fn a_small_cell_takes_no_row_from_a_list_and_changes_no_number(part: usize, parts: usize) {
     let mut network = Network::new(Disclosure::approved(11));
     let (seeds, mut answered, mut wrong) = (seeds_of_part(90, part, parts), 0, Vec::new());

@@ -127,7 +127,7 @@ fn nor_a_filter_over_two_left_joins() {
     assert_self_service_takes("survey/long_stay_then_death_or_return");
 }
 
-#[test_matrix(0..4, 4)]
+#[test_matrix([0, 1, 2, 3], 4)]
 fn nor_readmissions_however_they_are_asked(part: usize, parts: usize) {
     let queries = super::dropped_rows::readmissions("a.enc_type = 'IP' AND b.enc_type = 'IP'");
     for sql in queries.into_iter().skip(part).step_by(parts) {

@@ -209,7 +209,7 @@ fn a_cohort_of_flags_is_shown_though_one_flag_is_rare() {
     }
 }
 
-#[test_matrix(0..2, 2)]
+#[test_matrix([0, 1], 2)]
 fn a_join_of_three_tables_along_their_keys_is_shown_unless_it_drops_the_rows_of_a_few(
     part: usize,
     parts: usize,

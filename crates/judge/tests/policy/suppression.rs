@@ -31,7 +31,7 @@ fn many_rows(schema: &Schema) -> Data {
     Data { tables, padding: 330_000, chunk_len: 1 << 17 }
 }
 
-#[test_matrix(0..4, 4)]
+#[test_matrix([0, 1, 2, 3], 4)]
 fn a_patient_with_many_rows_counts_once(part: usize, parts: usize) {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let plain = Plain::new(&schema, &many_rows(&schema)).unwrap();
@@ -158,7 +158,7 @@ pub(super) fn is_part_of(mut shown: Rows, mut whole: Rows) -> bool {
     })
 }
 
-#[test_matrix(0..4, 4)]
+#[test_matrix([0, 1, 2, 3], 4)]
 fn whatever_suppression_shows_of_a_random_aggregate_is_right(part: usize, parts: usize) {
     let schema = Schema::parse(SCHEMA, 18).unwrap();
     let mut cells_shown = 0;

@@ -398,7 +398,7 @@ fn workers_keep_to_their_partners_after_a_stall() {
     assert!(pairs.len() < 4 * 16, "{} pairs", pairs.len());
 }
 
-#[test_matrix(0..8, 8)]
+#[test_matrix([0, 1, 2, 3, 4, 5, 6, 7], 8)]
 fn every_job_ends_whatever_fails(part: usize, parts: usize) {
     for_each_seed(200, part, parts, |seed, outlines| storm(seed, outlines, |_, _| ()));
 }

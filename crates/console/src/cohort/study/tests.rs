@@ -89,12 +89,12 @@ fn spelled_out(study: Value, schema: &Schema, views: Vec<View>) -> Vec<String> {
     open.map(|step| step.sql.replace(SUPPRESS, &with)).collect()
 }
 
-#[test_matrix(0..12)]
+#[test_matrix([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11])]
 fn tidewater_comparisons_are_cheap_and_allowed(seed: u64) {
     passes_the_policy_and_sorts_nothing(SCHEMA, |schema| descriptions(schema, seed));
 }
 
-#[test_matrix(0..12)]
+#[test_matrix([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11])]
 fn omop_comparisons_are_cheap_and_allowed(seed: u64) {
     passes_the_policy_and_sorts_nothing(OMOP, |schema| descriptions(schema, seed));
 }
