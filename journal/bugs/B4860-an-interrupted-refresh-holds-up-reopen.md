@@ -1,4 +1,4 @@
-# B4860 (open). An interrupted refresh keeps a party that was restored alone closed
+# B4860. An interrupted refresh kept a party that was restored alone closed
 
 - **Found by** a model's run of `scripts/promises/run --combined --orders`, with the seed 486003, on 93b05b7f.
 - **How it shows.** Party 0 is restored while party 1 restarts, so it needs `reopen --others-kept-their-disks`. A hospital begins a routine `upload --refresh --opt-outs`, and is interrupted.
@@ -7,4 +7,4 @@
 - **Cause.** `HospitalRecord::await_refresh` makes a refresh due as soon as one begins, and `Standing::with_losses` counts that as a loss. The client shows only the steps that two parties ask for.
 - **Harm.** Time only. No row is lost, and no answer is wrong.
 - **To reproduce.** Back up party 0, kill it, empty its disks, restore it, and restart it and party 1. Kill a refresh of 400,000 rows once its folder appears under party 0's `store/uploads`. Run `reopen`.
-- **Test.** None. The outside check repeats a `reopen` that names only hospitals whose refresh is under way.
+- **Fix.** A refresh that has only begun is due just if the hospitals are asked. The test is `a_refresh_that_is_only_begun_stays_due_just_if_the_hospitals_are_asked`.

@@ -102,7 +102,7 @@ def check(judge: Any) -> None:
             judge.require(175, call.get("code") != 0, call, "a party was reopened before any hospital had stated its last change")
         else:
             awaited = re.search(r"yet to answer: ([\d,]+)", corrections.said(call))
-            has_reason = awaited and set(map(int, awaited[1].split(","))) <= refreshing(judge, call)
+            has_reason = call.get("asks_hospitals") and awaited and set(map(int, awaited[1].split(","))) <= refreshing(judge, call)
             judge.require(175, call.get("code") != 2 or has_reason, call, f"{call['kind']} was refused: {call.get('err')}")
     for call in judge.of("confirm"):
         judge.require(175, call.get("code") in (0, 3) or call.get("code") == 2 and call["hospital"] in refreshing(judge, call), call, f"after a restore: {call.get('err')}")

@@ -60,9 +60,9 @@ def reopen(network: Any, event: dict[str, Any], parties: list[int]) -> None:
         time.sleep(CLOSED_S / len(parties))
         recorder.late_census()
         event["closed"] = [began, time.time()]
-        # A hospital that has begun a refresh is awaited until that is in.
-        again = (3, "hung", *[2] * recorder.options.refreshes)
-        recorder.until_decided(lambda party=party: operate(recorder, party, "reopen", options), again)
+        # If the hospitals are asked, one that has begun a refresh is awaited until that is in.
+        again = (3, "hung", *[2] * (recorder.options.refreshes and len(parties) > 1))
+        recorder.until_decided(lambda party=party: operate(recorder, party, "reopen", options, asks_hospitals=len(parties) > 1), again)
 
 
 def restore(network: Any, party: int, with_restart: bool) -> None:
