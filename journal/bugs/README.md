@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-421 are fixed, 22 are open in part, 14 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+429 are fixed, 22 are open in part, 14 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -593,3 +593,11 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | X4785 | a limit of the design | A query's scratch outlived a restart of the network |
 | B4786 | fixed | A `LIMIT` was advised where it saved nothing |
 | B4787 | fixed | Two sessions that stored one table were told that the network files differ |
+| B4700 | fixed | An expensive query left most cores idle while others waited for the lane |
+| B4701 | fixed | Two long queries could wait for each other |
+| T4760 | fixed | The test of a replaced coordinator failed when an offer came first |
+| T4761 | fixed | The test of a fork waited for a batch that only some parties had pending |
+| X4820 | fixed | A first load of over 24 large batches put most rows in order twice |
+| B4860 | fixed | An interrupted refresh kept a party that was restored alone closed |
+| B4861 | fixed | `explain` said "each party sends", and counted only party 0 |
+| T4880 | fixed | A test raced the collector's own census |
