@@ -34,6 +34,8 @@ const SHUNNED: u64 = 1 << 50;
 pub struct Sample {
     cases: usize,
     mark: Mark,
+    /// The products that had been paid for.
+    paid: u64,
     operations: usize,
 }
 
@@ -273,8 +275,8 @@ impl Optimizer<'_, '_> {
     /// Call this before planning one of so many alike `cases`.
     pub fn begin_sample(&mut self, cases: usize) -> Sample {
         self.memo.has_sampled = true;
-        let c = self.memo.circuit();
-        Sample { cases, mark: c.mark(), operations: c.size() }
+        let c = &self.memo.scratch.circuit;
+        Sample { cases, mark: c.mark(), paid: self.memo.tally.products(c), operations: c.size() }
     }
 
     /// Fails if all the cases, each like `case`, would cost more than a sort.
@@ -285,8 +287,10 @@ impl Optimizer<'_, '_> {
 
     pub(super) fn extrapolate_wires(&mut self, sample: Sample, wires: &[Wire]) -> Planned<()> {
         let rows = self.memo.emitter().timeline(self.path).keys.shape.rows() as u64;
-        let c = self.memo.circuit();
-        let gates = c.cost_since(sample.mark, wires).products * sample.cases as u64 / rows;
+        let c = &self.memo.scratch.circuit;
+        // An alternative that lost may have taken the same sample. Its gates are then not new, but nor had they been paid for.
+        let newly_paid = self.memo.tally.products(c).saturating_sub(sample.paid);
+        let gates = c.cost_since(sample.mark, wires).products.max(newly_paid) * sample.cases as u64 / rows;
         let operations = sample.operations + (c.size() - sample.operations) * sample.cases;
         let has_rival = self.memo.stop_at < usize::MAX;
         if has_rival && (gates > GATES_TO_SORT_BY_A_VALUE || operations > self.memo.stop_at) {
