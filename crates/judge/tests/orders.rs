@@ -364,6 +364,47 @@ fn totals_are_right_for_patients_with_many_rows() {
     }
 }
 
+#[test]
+fn an_age_in_few_years_and_a_third_table_need_no_wide_weights() {
+    let mut oracle = Oracle::open().unwrap();
+    oracle.load(&Data::hostile(&oracle.schema, 2, 1)).unwrap();
+    oracle.plain.options.avoids_weights = true;
+    let (join, age) = (
+        "encounters e JOIN patients p USING (patient_id, hospital_id)",
+        "EXTRACT(YEAR FROM admit_date) - birth_year",
+    );
+    let since = |year| format!("admit_date BETWEEN DATE '{year}-01-01' AND DATE '2020-12-31'");
+    let (schema, sizes) = (schema(), Sizes::new(&schema(), vec![6_000_000, 60_000_000, 9_000_000]));
+    for (most, sql) in [
+        (
+            1400,
+            format!(
+                "SELECT enc_type, {age} < 18, AVG(length_of_stay) FROM {join} WHERE {} GROUP BY 1, 2",
+                since(2020)
+            ),
+        ),
+        (
+            600,
+            format!(
+                "SELECT sex, COUNT(*) FROM {join} WHERE {age} BETWEEN 4 AND 38 AND {} GROUP BY 1",
+                since(2018)
+            ),
+        ),
+        (
+            1500,
+            format!(
+                "SELECT sex, enc_type, COUNT(*) FROM {join} JOIN medications m ON m.encounter_id = e.encounter_id GROUP BY 1, 2"
+            ),
+        ),
+    ] {
+        let verdict = oracle.judge(&sql).unwrap();
+        assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?}:\n{sql}");
+        let gates =
+            compile(&schema, &sizes, &sql, &Options::default()).unwrap().graph.cost().gates / 75_000_000;
+        assert!(gates <= most, "{gates}: {sql}");
+    }
+}
+
 /// A way without weights finds the patients of a cell at other rows.
 #[test]
 fn the_policy_masks_the_same_cells_without_weights() {

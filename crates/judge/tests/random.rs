@@ -63,6 +63,11 @@ mod shape {
     }
 
     #[test]
+    fn ages_in_few_years() {
+        check("ages in few years");
+    }
+
+    #[test]
     fn repeated_rows() {
         check("repeated rows");
     }

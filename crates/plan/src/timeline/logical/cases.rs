@@ -54,20 +54,22 @@ impl Case {
 }
 
 /// The fewest cases in each of which `scalars` no longer read one of their rows. They cover the rows that
-/// pass `filter`.
+/// pass `filter`. `None` if they are more than `most`.
 pub fn cases(
     form: &mut Form,
     domains: &mut dyn Domains,
     scalars: &[Scalar],
     filter: &[Scalar],
+    most: usize,
 ) -> Option<Vec<Case>> {
     let rows = form.free_in(scalars);
     // Nothing can be gathered at a row of any key, so that is the one to be rid of.
     if let Some(&row) = rows.iter().find(|&&row| form.is_of_any_key(row)) {
-        return cases_of(form, domains, scalars, filter, row)
-            .filter(|cases| cases.len() <= MAX_CASES_ACROSS_KEYS);
+        return cases_of(form, domains, scalars, filter, row, most.min(MAX_CASES_ACROSS_KEYS));
     }
-    rows.into_iter().filter_map(|row| cases_of(form, domains, scalars, filter, row)).min_by_key(Vec::len)
+    rows.into_iter()
+        .filter_map(|row| cases_of(form, domains, scalars, filter, row, most))
+        .min_by_key(Vec::len)
 }
 
 /// The same for one `row`.
@@ -77,6 +79,7 @@ pub fn cases_of(
     scalars: &[Scalar],
     filter: &[Scalar],
     row: Row,
+    most: usize,
 ) -> Option<Vec<Case>> {
     // A case may have no rows, and what fails on its values would fail all the same.
     let mut fails_by_row = false;
@@ -92,7 +95,7 @@ pub fn cases_of(
     let own: Vec<Scalar> = filter.iter().filter(is_own).cloned().collect();
     let mut cases = vec![Case::default()];
     for piece in pieces {
-        if domains.domain(form, row, &own, &piece)?.size? * cases.len() > MAX_CASES {
+        if domains.domain(form, row, &own, &piece)?.size? * cases.len() > most {
             return None;
         }
         let values = domains.values(form, row, &own, &piece)?;

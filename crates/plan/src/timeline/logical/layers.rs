@@ -100,6 +100,27 @@ pub fn layer(form: &mut Form, contribution: &Contribution, root: Row, parts: &Pa
     Layer { row: root, path: AccessPath::Timeline, filter, keys: keys.clone(), terms: gathered }
 }
 
+/// The ways to say a contribution of two of its rows. A third is gathered at one of them.
+pub fn at_two_rows(form: &mut Form, whole: &Contribution, parts: &Parts) -> Vec<Contribution> {
+    let Contribution { select, keys, terms, .. } = whole;
+    let is_plain = |&row: &Row| !form.is_pick(row) && !form.is_of_any_key(row);
+    let rows = Vec::from_iter(select.rows.iter().copied().filter(is_plain));
+    match select.rows.len() {
+        2 => return vec![whole.clone()],
+        3 if !select.filter.iter().chain(keys).chain(terms).any(Scalar::can_fail) => {}
+        _ => return Vec::new(),
+    }
+    let (read, mut ways) = (form.free_in(keys), Vec::new());
+    for two in rows.iter().flat_map(|&a| rows.iter().filter(move |&&b| a < b).map(move |&b| [a, b])) {
+        if read.is_subset(&two.into()) {
+            let rest = Contribution { select: select.given(two[0]), ..whole.clone() };
+            let Layer { filter, terms, .. } = layer(form, &rest, two[1], parts);
+            ways.push(Contribution { select: Select { rows: two.into(), filter }, terms, ..rest });
+        }
+    }
+    ways
+}
+
 /// If a layer counts some matches and also asks whether there are any, which takes more than a plain scan: the same
 /// layer, in which the count tells.
 pub fn asking_the_counts(form: &mut Form, asking: &Layer) -> Option<Layer> {

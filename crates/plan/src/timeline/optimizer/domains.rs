@@ -9,7 +9,7 @@ use trefoil_sql::{Constant, Scalar};
 use super::{Memo, Optimizer, RowSet};
 use crate::lower::Lowering;
 use crate::reads::cells_where;
-use crate::timeline::logical::cases::{Case, cases};
+use crate::timeline::logical::cases::{Case, MAX_CASES, cases};
 use crate::timeline::logical::form::{Definition, Form, Row, Window};
 use crate::timeline::logical::layers::AccessPath;
 use crate::timeline::logical::lookup::Lookup;
@@ -77,7 +77,8 @@ impl Optimizer<'_, '_> {
 
     /// See [`cases`].
     pub fn cases(&mut self, scalars: &[Scalar], filter: &[Scalar]) -> Planned<Vec<Case>> {
-        self.with_context(|cx| cases(cx.form, cx.domains, scalars, filter)).ok_or(Obstacle::ListsPairs)
+        self.with_context(|cx| cases(cx.form, cx.domains, scalars, filter, MAX_CASES))
+            .ok_or(Obstacle::ListsPairs)
     }
 
     /// A bound on the rows of all keys that pass `filter`, by what it says of their table's partitions.

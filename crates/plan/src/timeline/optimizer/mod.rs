@@ -36,6 +36,7 @@ use super::rules::{Context, pick_each, skip_peers};
 use super::{Obstacle, Planned};
 pub use layers::FEW_CASES;
 pub use memo::{Candidate, Memo};
+pub use pair_totals::Separated;
 
 /// Columns may be defined by others to this depth. It bounds the stack, even if rules were to rewrite for ever.
 const MAX_DEPTH: usize = 128;

@@ -6,7 +6,7 @@
 use trefoil_sql::{Scalar, Type};
 
 use super::{Because, Context, NotApplicable, OtherShape};
-use crate::timeline::logical::cases::{self, cases};
+use crate::timeline::logical::cases::{self, MAX_CASES, cases};
 use crate::timeline::logical::form::{Fold, Form, Kind, Select};
 use crate::timeline::logical::linear::difference;
 use crate::timeline::logical::scalars::is_true;
@@ -25,7 +25,7 @@ pub fn splits(cx: &mut Context<'_>, fold: &Fold) -> Result<Vec<Vec<Case>>, NotAp
     let mut splits: Vec<_> = [&between[..]]
         .into_iter()
         .chain(each)
-        .filter_map(|predicates| cases(cx.form, cx.domains, predicates, &fold.select.filter))
+        .filter_map(|predicates| cases(cx.form, cx.domains, predicates, &fold.select.filter, MAX_CASES))
         .collect();
     if splits.is_empty() {
         return Err(Because("both rows have too many values to go through"));

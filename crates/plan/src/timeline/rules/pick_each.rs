@@ -115,8 +115,7 @@ fn groups(cx: &mut Context<'_>, row: Row, filter: &[Scalar]) -> Option<Vec<(Scal
     };
     let narrowing: Vec<Scalar> =
         groups.filter.iter().chain(filter.iter().filter(is_plain)).cloned().collect();
-    let cases =
-        cases(cx.form, cx.domains, &groups.partition, &narrowing).filter(|cases| cases.len() <= MAX_PICKS)?;
+    let cases = cases(cx.form, cx.domains, &groups.partition, &narrowing, MAX_PICKS)?;
     let group = |conditions: Vec<Scalar>| {
         let filter = [&groups.filter[..], &conditions, std::slice::from_ref(&is_first)].concat();
         (Scalar::all(conditions), filter)

@@ -285,7 +285,8 @@ impl Translator<'_, '_> {
         let terms: Vec<_> = parts.parts.iter().map(term).collect();
         let [keys, terms] = [keys, terms]
             .map(|values| values.into_iter().map(|value| as_existence(&mut self.form, value)).collect());
-        Contribution { select: branch.select.clone(), keys, terms, is_plain: once_for.is_none() }
+        let whole = Contribution { select: branch.select.clone(), keys, terms, is_plain: once_for.is_none() };
+        self.by_compared_values(&whole, 1).and_then(|mut only| only.pop()).unwrap_or(whole)
     }
 
     /// The one row of each key that has any of the contributions.

@@ -7,7 +7,7 @@ use trefoil_sql::{Comparison, Function, Scalar, Type, simplify};
 use super::{MAX_BRANCHES, Translator};
 use crate::timeline::logical::algebra::unguarded_total;
 use crate::timeline::logical::bands::bands;
-use crate::timeline::logical::cases::{Case, cases_of};
+use crate::timeline::logical::cases::{Case, cases, cases_of};
 use crate::timeline::logical::choices::{Extremes, as_case};
 use crate::timeline::logical::duplicates::apart;
 use crate::timeline::logical::form::{Definition, Form, Kind, Row, Select};
@@ -95,10 +95,10 @@ impl Translator<'_, '_> {
             .then_some(())?;
         let whole =
             Contribution { keys: with_equal_values(form, whole, large, |it| it == small), ..whole.clone() };
-        let cases =
-            self.optimizer().with_context(|cx| cases_of(cx.form, cx.domains, &whole.keys, filter, large))?;
-        (cases.len() <= MAX_CASES_AT_SMALL_TABLE && self.weights.avoid())
-            .then(|| cases.iter().map(|case| in_case(&whole, case, &self.form)).collect())
+        let cases = self.optimizer().with_context(|cx| {
+            cases_of(cx.form, cx.domains, &whole.keys, filter, large, MAX_CASES_AT_SMALL_TABLE)
+        })?;
+        self.weights.avoid().then(|| cases.iter().map(|case| in_case(&whole, case, &self.form)).collect())
     }
 
     /// Bands come first, unless one row's values are fewer and have no group in common, as some years beside an age do.
@@ -125,6 +125,34 @@ impl Translator<'_, '_> {
     fn by_values(&mut self, whole: &Contribution, keys: &[Scalar]) -> Option<Vec<Contribution>> {
         let cases = self.optimizer().cases(keys, &whole.select.filter).ok()?;
         Some(cases.iter().map(|case| in_case(whole, case, &self.form)).collect())
+    }
+
+    /// If the comparisons between two rows read at `most` so many values of one, as an age at the visit does in a range of a
+    /// few years: a contribution for each value, in which they read only the other row.
+    pub(super) fn by_compared_values(
+        &mut self,
+        whole: &Contribution,
+        most: usize,
+    ) -> Option<Vec<Contribution>> {
+        let (form, Contribution { select, keys, terms, .. }) = (&self.form, whole);
+        let all = || select.filter.iter().chain(keys).chain(terms);
+        let is_plain = select.rows.len() == 2 && form.free_in(all()).is_subset(&select.rows);
+        (is_plain && !all().any(Scalar::can_fail)).then_some(())?;
+        let mut compared = Vec::from_iter(keys.iter().filter(|key| form.free(key).len() > 1).cloned());
+        for scalar in select.filter.iter().chain(terms) {
+            scalar.walk(&mut |part| compared.extend(compares_rows(form, part).then(|| part.clone())));
+        }
+        (!compared.is_empty()).then_some(())?;
+        let cases = self
+            .optimizer()
+            .with_context(|cx| cases(cx.form, cx.domains, &compared, &select.filter, most))?;
+        let piece = |case: &Case| {
+            let mut piece = in_case(whole, case, &self.form);
+            // The filter has seen to the conditions of an only case.
+            piece.select.filter.truncate(if cases.len() == 1 { select.filter.len() } else { usize::MAX });
+            piece
+        };
+        Some(cases.iter().map(piece).collect())
     }
 
     /// If the groups are few, and an enclosing query's row decides which rows are in them: a contribution for each. To
@@ -230,6 +258,12 @@ impl Translator<'_, '_> {
         }
         Some(pieces)
     }
+}
+
+/// Whether an expression tells the order of values of two rows.
+fn compares_rows(form: &Form, scalar: &Scalar) -> bool {
+    use Comparison::{Ge, Gt, Le, Lt};
+    matches!(scalar, Scalar::Compare(Lt | Le | Gt | Ge, ..)) && form.free(scalar).len() > 1
 }
 
 /// The keys, with values of other rows in place of those of `row` that are known to equal them.

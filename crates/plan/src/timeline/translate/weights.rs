@@ -11,12 +11,15 @@ use trefoil_sql::{Rel, Scalar};
 
 use super::Translator;
 use crate::search::Wanted;
-use crate::timeline::logical::layers::Contribution;
+use crate::timeline::logical::layers::{self, Contribution};
 use crate::timeline::logical::parts::Parts;
 use crate::timeline::logical::scalars::is_null;
-use crate::timeline::optimizer::Candidate;
+use crate::timeline::optimizer::{Candidate, Separated};
 use crate::timeline::physical::{Relation, Totals};
 use crate::timeline::{Obstacle, Planned};
+
+/// So many years of visits cost less one by one than a range of ages does in all at once.
+const MAX_PIECES: usize = 10;
 
 /// How the present translation stands with weights.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -88,20 +91,45 @@ impl Translator<'_, '_> {
     ) -> Planned<Vec<Relation>> {
         let mut tables = Vec::new();
         for mut whole in std::mem::take(contributions) {
-            let Some(pairs) = self.optimizer().separated(&whole, parts).filter(|_| self.weights.avoid())
-            else {
+            let Some((taken, pieces)) = self.separated(&whole, parts).filter(|_| self.weights.avoid()) else {
                 contributions.push(whole);
                 continue;
             };
             if !totals.key_counts.is_empty() {
                 return Err(Obstacle::ManyGroups);
             }
-            tables.push(self.optimizer().pair_totals(&pairs, &totals.keys, parts)?);
-            for (term, _) in whole.terms.iter_mut().zip(&pairs.terms).filter(|(_, taken)| taken.is_some()) {
+            for mut pairs in pieces {
+                pairs
+                    .terms
+                    .iter_mut()
+                    .zip(&taken)
+                    .for_each(|(term, &is_taken)| _ = term.take_if(|_| !is_taken));
+                tables.push(self.optimizer().pair_totals(&pairs, &totals.keys, parts)?);
+            }
+            for (term, _) in whole.terms.iter_mut().zip(taken).filter(|(_, is_taken)| *is_taken) {
                 *term = Scalar::null(term.ty());
             }
             contributions.extend((!whole.terms.iter().all(is_null)).then_some(whole));
         }
         Ok(tables)
+    }
+
+    /// Which terms of a contribution can be taken apart by two rows, and its pieces in which they have been.
+    fn separated(&mut self, whole: &Contribution, parts: &Parts) -> Option<(Vec<bool>, Vec<Separated>)> {
+        let mut best: Option<(Vec<bool>, Vec<Separated>)> = None;
+        let count = |taken: &[bool]| taken.iter().filter(|&&is_taken| is_taken).count();
+        for two in layers::at_two_rows(&mut self.form, whole, parts) {
+            let by_values = self.by_compared_values(&two, MAX_PIECES);
+            for pieces in [vec![two]].into_iter().chain(by_values) {
+                let separated = pieces.iter().map(|piece| self.optimizer().separated(piece, parts));
+                let Some(separated) = separated.collect::<Option<Vec<_>>>() else { continue };
+                let is_taken = |at: usize| separated.iter().all(|piece| piece.terms[at].is_some());
+                let taken = Vec::from_iter((0..whole.terms.len()).map(is_taken));
+                if !pieces.is_empty() && count(&taken) > best.as_ref().map_or(0, |(best, _)| count(best)) {
+                    best = Some((taken, separated));
+                }
+            }
+        }
+        best
     }
 }
