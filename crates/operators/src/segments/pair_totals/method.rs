@@ -23,8 +23,10 @@ use crate::segments::Segments;
 const LEVELS: usize = 8;
 /// No weight has a bit of this level.
 const ALL_LEVELS: usize = 48;
-/// The most planes, as long as a chunk, that one step makes side by side. It bounds the memory of a task.
-const MAX_PLANES: usize = 2048;
+/// So many gates a row take about 1.5 GB in a task, and any worker has 2.
+const MAX_GATES_IN_A_TASK: usize = 5000;
+/// The most planes times groups that are counted side by side. It bounds the plan's size.
+const MAX_COUNTERS: usize = 8192;
 
 /// A number without a sign, in the rows that have the flag.
 pub type Unsigned = (Wire, Vec<Wire>);
@@ -92,53 +94,61 @@ impl<'a> Method<'a> {
 
     /// About the gates for each row. `None` if it cannot be done.
     pub fn gates(&self, c: &Circuit) -> Option<usize> {
+        let (of_blocks, [of_products, of_sums]) = (self.gates_in_blocks(), self.gates_in_rows(c)?);
+        // A product in each row takes twice the memory of another gate. Clustered rows have tasks of their own.
+        let in_a_task =
+            if self.clusters { of_blocks.max(2 * of_products) } else { of_blocks + 2 * of_products };
+        (in_a_task <= MAX_GATES_IN_A_TASK).then_some(of_blocks + of_products + of_sums)
+    }
+
+    /// To multiply the low bits of the weights, and to add that up by groups.
+    fn gates_in_rows(&self, c: &Circuit) -> Option<[usize; 2]> {
+        if self.lowest <= 1 {
+            return Some([0, 0]);
+        }
+        let ([groups, classes], low_bits) = (self.groups(), |weight| self.bits_below(self.lowest, weight));
+        let widths = || self.products.iter().map(|[weight, (_, term)]| [low_bits(weight), term.len()]);
+        let to_add_up = if self.clusters {
+            let weights = self.factors(0).into_iter().map(|weight| groups * low_bits(weight));
+            let planes = weights.chain(self.factors(1).into_iter().map(|(_, bits)| bits.len())).sum();
+            // That counts two gates to add up each plane, which the products have done.
+            Clustered::gates_per_row(c, self.segments.shape, classes, planes)?.saturating_sub(2 * planes)
+        } else {
+            let planes = groups * widths().map(|[a, b]| a + if b > 1 { b } else { 0 }).sum::<usize>();
+            (planes * classes <= MAX_COUNTERS).then(|| planes + gates_per_row(classes, planes))?
+        };
+        Some([widths().map(|widths| Products::gates([groups, 1], widths)).sum(), to_add_up])
+    }
+
+    /// To find the weights, and to multiply their other bits.
+    fn gates_in_blocks(&self) -> usize {
         let (groups, lowest, ends) = (self.groups(), self.lowest, self.ends.len());
-        let mut steps = Vec::new();
-        for weight @ (_, bits) in self.factors(0) {
+        let of_weight = |weight @ (_, bits): &Unsigned| {
             let in_rows = if lowest > 1 { self.bits_below(lowest, weight) + 2 * bits.len() } else { 0 };
-            steps.push(
-                2 * gates_to_pair(groups[0], bits.len())
-                    + groups[0] * ((5 + ends) * (bits.len() + 3) / 2 + in_rows),
-            );
+            2 * gates_to_pair(groups[0], bits.len())
+                + groups[0] * ((5 + ends) * (bits.len() + 3) / 2 + in_rows)
+        };
+        let of_weights = self.factors(0).into_iter().map(of_weight).sum();
+        if lowest == ALL_LEVELS {
+            return of_weights;
         }
-        let in_rows = |[weight, (_, term)]: &[&Unsigned; 2]| [self.bits_below(lowest, weight), term.len()];
-        let mut to_add_up = 0;
-        if lowest > 1 {
-            steps.extend(self.products.iter().map(|it| Products::gates([groups[0], 1], in_rows(it))));
-            to_add_up = if self.clusters {
-                let weights = self.factors(0).into_iter().map(|it| groups[0] * self.bits_below(lowest, it));
-                let planes = weights.chain(self.factors(1).into_iter().map(|(_, bits)| bits.len())).sum();
-                // That counts two gates to add up each plane, which the products have done.
-                Clustered::gates_per_row(c, self.segments.shape, groups[1], planes)?
-                    .saturating_sub(2 * planes)
-            } else {
-                let widths = self.products.iter().map(in_rows).map(|[a, b]| a + if b > 1 { b } else { 0 });
-                let planes = groups[0] * widths.sum::<usize>();
-                (planes * groups[1] <= 4 * MAX_PLANES).then(|| planes + gates_per_row(groups[1], planes))?
-            };
-        }
-        if lowest < ALL_LEVELS {
-            let over_levels = |gates: &dyn Fn(usize) -> usize| {
-                (lowest..=lowest + LEVELS).map(|level| gates(level) << LEVELS >> level).sum::<usize>()
-                    >> LEVELS
-            };
-            for (_, bits) in self.factors(1) {
-                let further = if lowest > 1 { groups[1] * bits.len().div_ceil(2) } else { 0 };
-                let joining = over_levels(&|level| groups[1] * (bits.len() + level));
-                steps.push(ends * (gates_to_pair(groups[1], bits.len()) + further + joining));
-            }
-            for [weight, (_, term)] in &self.products {
-                steps.push(
-                    ends * over_levels(&|level| {
-                        let bits = self.bits_below(level + 1, weight) - self.bits_below(level, weight);
-                        self.gates_to_double(level, bits, term)
-                            .unwrap_or(Products::gates(groups, [bits, term.len() + level]))
-                    }),
-                );
-            }
-        }
-        let gates = steps.iter().sum::<usize>();
-        (gates <= 4 * MAX_PLANES).then_some(gates + to_add_up)
+        let over_levels = |gates: &dyn Fn(usize) -> usize| {
+            (lowest..=lowest + LEVELS).map(|level| gates(level) << LEVELS >> level).sum::<usize>() >> LEVELS
+        };
+        let of_terms = self.factors(1).into_iter().map(|(_, bits)| {
+            let further = if lowest > 1 { groups[1] * bits.len().div_ceil(2) } else { 0 };
+            gates_to_pair(groups[1], bits.len())
+                + further
+                + over_levels(&|level| groups[1] * (bits.len() + level))
+        });
+        let of_products = self.products.iter().map(|[weight, (_, term)]| {
+            over_levels(&|level| {
+                let bits = self.bits_below(level + 1, weight) - self.bits_below(level, weight);
+                let as_it_is = Products::gates(groups, [bits, term.len() + level]);
+                self.gates_to_double(level, bits, term).unwrap_or(as_it_is)
+            })
+        });
+        of_weights + ends * of_terms.chain(of_products).sum::<usize>()
     }
 
     /// Two rows with a term of one bit are of two groups, or count twice for one. So the term can keep its one bit if the weight
