@@ -25,8 +25,8 @@ use crate::{Purpose, key_numbers};
 /// The number of the first stand-in. No job has so many datasets.
 const FIRST_STAND_IN: usize = usize::MAX / 2;
 
-/// A working set lacks the timeline's structures. That costs more than to do without less than such a part of the rows saves.
-const LEAST_PART_CUT_AWAY: usize = 7;
+/// A working set lacks the timeline's structures. Unless it leaves out such a part of the rows, it must save twice its cut.
+const PART_CUT_AWAY: usize = 7;
 
 /// Which rows a query runs on. All but the first are for comparisons, and for tests, at whose sizes a set does not pay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -247,17 +247,15 @@ impl<'a> Search<'a> {
                 .map_or((table_group, rows_of(self.lowering.whole, table_group)), |(it, stand_in)| {
                     (stand_in, it.len())
                 });
-            let is_shorter = source.rows.extent.rows < all - all / LEAST_PART_CUT_AWAY;
+            let margin = if source.rows.extent.rows < all - all / PART_CUT_AWAY { 1 } else { 2 };
             let saved =
                 (weight * all.saturating_sub(source.rows.extent.rows) as u128 / all.max(1) as u128) as u64;
-            let Some(reads) =
-                reads.get(&table_group).filter(|_| is_shorter && saved > costs.weigh_moves(all, 1))
-            else {
+            let Some(reads) = reads.get(&table_group).filter(|_| saved > costs.weigh_moves(all, 1)) else {
                 return false;
             };
             let wanted = &self.lowering.circuit.planes_read(&best.wires, dataset) & &reads.planes;
             self.trial_planes(&source, wanted)
-                .is_some_and(|planes| costs.weigh_counted(self.cost(&planes)) < saved)
+                .is_some_and(|planes| margin * costs.weigh_counted(self.cost(&planes)) < saved)
         })
     }
 
