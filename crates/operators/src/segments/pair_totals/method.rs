@@ -24,7 +24,7 @@ const LEVELS: usize = 8;
 /// No weight has a bit of this level.
 const ALL_LEVELS: usize = 48;
 /// So many gates a row take about 1.5 GB in a task, and any worker has 2.
-const MAX_GATES_IN_A_TASK: usize = 5000;
+const MAX_GATES_IN_A_TASK: usize = 4600;
 /// The most planes times groups that are counted side by side. It bounds the plan's size.
 const MAX_COUNTERS: usize = 8192;
 
@@ -95,9 +95,9 @@ impl<'a> Method<'a> {
     /// About the gates for each row. `None` if it cannot be done.
     pub fn gates(&self, c: &Circuit) -> Option<usize> {
         let (of_blocks, [of_products, of_sums]) = (self.gates_in_blocks(), self.gates_in_rows(c)?);
-        // A product in each row takes twice the memory of another gate. Clustered rows have tasks of their own.
+        // A product in each row takes half as much memory again as another gate. Clustered rows have tasks of their own.
         let in_a_task =
-            if self.clusters { of_blocks.max(2 * of_products) } else { of_blocks + 2 * of_products };
+            if self.clusters { of_blocks.max(3 * of_products / 2) } else { of_blocks + 3 * of_products / 2 };
         (in_a_task <= MAX_GATES_IN_A_TASK).then_some(of_blocks + of_products + of_sums)
     }
 
