@@ -89,8 +89,8 @@ An estimate chooses the side that brings the weights, the number of those bits, 
 | Sums of neighbours use only full adders. `compress` had wasted a half adder in each column. | the same two | 2,365; 2,052 | 2,208; 1,853 |
 | Two rows are added up before their groups are told apart. | `dbplyr_charges_by_sex_and_setting` | 1,853 | 1,730 |
 | four low bits in clusters, once the estimate no longer counted their sums twice | the same | 1,730 | 1,481 |
-| The visits may bring the weights, and a term of one bit doubles its weight. These two were not counted apart. | `sas_admission_charges_by_race` | 989 | 798 |
-| | visits by race, joined on the patient | 202 | 130 |
+| The visits may bring the weights, and a term of one bit doubles its weight. These two were not counted apart. | `sas_admission_charges_by_race` | 921 | 798 |
+| the same, and one addition for each node of the weights' tree in place of three | visits by race, joined on the patient | 202 | 130 |
 | low bits side by side | visits by the year, joined on the patient | 672 | 421 |
 | In a range of one year, an age at the visit reads only the `patients` row. | adults' charges in 2025, by sex and setting | 6,748 | 1,651 |
 | | stays in 2025 by a band of age and the setting | 7,476 | 1,363 |
@@ -125,7 +125,7 @@ None of the 1,609 queries of `workload/` rose by over 1%. `usual_supply_by_site`
 
 ### Planning time
 
-**The goal of one second is missed.** On a loaded machine, about 110 of the 1,609 queries still take longer, and the slowest 8 to 10 s. Single runs there vary by half, so only the shares of a profile are given.
+**The goal of one second is missed.** On a loaded machine, 112 and 157 of the 1,609 queries took longer in two runs, where 167 had. The slowest took 10 and 15 s. Single runs there vary by half, so only the shares of a profile are given.
 
 | change | what it saves |
 | --- | --- |
