@@ -10,3 +10,5 @@
 But their open cost fell to about 100, and telling a patient's hospitals apart within each code still takes 300.
 
 **Test.** `known_issue_some_counts_of_patients_cost_more_than_their_query` in `judge/tests/policy/costs.rs`. The others in that file hold every other query of `workload/` to the bound.
+
+[Narrow weights](../weights.md#narrow-weights) added two queries to the list, though both became cheaper. `prescribing_by_visit` went from 1,048 for 822 to 729 for 451, and `ed_prescribing_by_hospital` from 767 for 655 to 616 for 395. Each has a bound of its own, below what the ratio had allowed it.

@@ -2,7 +2,7 @@
 
 use trefoil_judge::Choices;
 
-use super::generated::{one_of, seeds};
+use super::generated::{one_of, seeds, seeds_of_part};
 use super::suppression::is_part_of;
 use super::*;
 
@@ -94,19 +94,16 @@ fn shows_no_small_cell(disclosure: Disclosure, query: fn(&mut Choices) -> String
         data.tables[0][0][5] = Datum::Integer(zip);
         Plain::new(&schema, &data).unwrap()
     });
-    let (mut answered, mut telling) = (0, Vec::new());
-    for seed in seeds(60) {
-        let sql = format!("{SUPPRESS} {}", query(&mut Choices::random(seed)));
+    let is_answered = |seed: &u64| {
+        let sql = format!("{SUPPRESS} {}", query(&mut Choices::random(*seed)));
         let outcomes = networks.each_ref().map(|plain| {
             let options = Options { disclosure: Some(disclosure), ..plain.options.clone() };
             plain.open(&sql, &options).map(|(_, planes)| planes).map_err(|error| error.to_string())
         });
-        answered += u64::from(outcomes[0].is_ok());
-        if outcomes.iter().any(|it| *it != outcomes[0]) {
-            telling.push(format!("seed {seed}: {sql}"));
-        }
-    }
-    assert!(telling.is_empty(), "{}", telling.join("\n"));
+        assert!(outcomes[0] == outcomes[1], "seed {seed}: {sql}");
+        outcomes[0].is_ok()
+    };
+    let answered = seeds(60).into_par_iter().filter(is_answered).count() as u64;
     assert!(2 * answered > seeds(60).end, "only {answered} were planned");
 }
 
@@ -138,11 +135,11 @@ fn under_a_study_that_hides_zeros_no_mask_gap_or_rank_shows_a_small_cell() {
     });
 }
 
-#[test]
-fn a_small_cell_takes_no_row_from_a_list_and_changes_no_number() {
+#[test_matrix([0, 1, 2, 3], 4)]
+fn a_small_cell_takes_no_row_from_a_list_and_changes_no_number(part: usize, parts: usize) {
     let mut network = Network::new(Disclosure::approved(11));
-    let (mut answered, mut wrong) = (0, Vec::new());
-    for seed in seeds(90) {
+    let (seeds, mut answered, mut wrong) = (seeds_of_part(90, part, parts), 0, Vec::new());
+    for &seed in &seeds {
         let (disclosure, more) = match seed % 3 {
             0 => (Disclosure::self_service(11), &[FORMULAS[0], FORMULAS[3], FORMULAS[4]][..]),
             1 => (Disclosure::approved(11), &AGGREGATES[..]),
@@ -165,7 +162,7 @@ fn a_small_cell_takes_no_row_from_a_list_and_changes_no_number() {
         }
     }
     assert!(wrong.is_empty(), "{}", wrong.join("\n"));
-    assert!(3 * answered > seeds(90).end, "only {answered} were answered");
+    assert!(3 * answered > seeds.len(), "only {answered} were answered");
 }
 
 #[test]

@@ -10,6 +10,8 @@ use super::*;
 const STILL_DEAR: &[&str] = &[
     "codes_listed_twice",
     "cost_by_exposure",
+    "ed_prescribing_by_hospital",
+    "prescribing_by_visit",
     "seasonality_of_acute_visits",
     "top_admission_reasons_by_site",
     "top_three_a_hospital",
@@ -91,6 +93,17 @@ fn groups_by_hospital_and_code_have_a_bound_of_their_own() {
     }
 }
 
+/// Their totals cost little, and the policy counts the patients of both tables.
+#[test]
+fn fills_by_their_visits_have_a_bound_of_their_own() {
+    for (name, most) in
+        [("queries/general/prescribing_by_visit", 760.0), ("first-sight/5/ed_prescribing_by_hospital", 640.0)]
+    {
+        let guarded = gates(&workload().join(format!("{name}.sql")), Some(Disclosure::approved(11))).unwrap();
+        assert!(guarded <= most, "{name}: {guarded:.0}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "the policy is dear")]
 fn known_issue_some_counts_of_patients_cost_more_than_their_query() {
@@ -127,9 +140,10 @@ fn nor_a_filter_over_two_left_joins() {
     assert_self_service_takes("survey/long_stay_then_death_or_return");
 }
 
-#[test]
-fn nor_readmissions_however_they_are_asked() {
-    for sql in super::dropped_rows::readmissions("a.enc_type = 'IP' AND b.enc_type = 'IP'") {
+#[test_matrix([0, 1, 2, 3], 4)]
+fn nor_readmissions_however_they_are_asked(part: usize, parts: usize) {
+    let queries = super::dropped_rows::readmissions("a.enc_type = 'IP' AND b.enc_type = 'IP'");
+    for sql in queries.into_iter().skip(part).step_by(parts) {
         gates_of(FULL, &sql, Some(Disclosure::self_service(11)))
             .unwrap_or_else(|error| panic!("{sql}: {error}"));
     }
