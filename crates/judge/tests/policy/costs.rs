@@ -10,6 +10,8 @@ use super::*;
 const STILL_DEAR: &[&str] = &[
     "codes_listed_twice",
     "cost_by_exposure",
+    "ed_prescribing_by_hospital",
+    "prescribing_by_visit",
     "seasonality_of_acute_visits",
     "top_admission_reasons_by_site",
     "top_three_a_hospital",
@@ -88,6 +90,17 @@ fn groups_by_hospital_and_code_have_a_bound_of_their_own() {
     for name in ["more/top_three_a_hospital.sql", "first-sight/2/top_admission_reasons_by_site.sql"] {
         let guarded = gates(&workload().join(name), Some(Disclosure::approved(11))).unwrap();
         assert!(guarded <= 450.0, "{name}: {guarded:.0}");
+    }
+}
+
+/// Their totals cost little, and the policy counts the patients of both tables.
+#[test]
+fn fills_by_their_visits_have_a_bound_of_their_own() {
+    for (name, most) in
+        [("queries/general/prescribing_by_visit", 760.0), ("first-sight/5/ed_prescribing_by_hospital", 640.0)]
+    {
+        let guarded = gates(&workload().join(format!("{name}.sql")), Some(Disclosure::approved(11))).unwrap();
+        assert!(guarded <= most, "{name}: {guarded:.0}");
     }
 }
 

@@ -25,6 +25,9 @@ use crate::{Purpose, key_numbers};
 /// The number of the first stand-in. No job has so many datasets.
 const FIRST_STAND_IN: usize = usize::MAX / 2;
 
+/// A working set lacks the timeline's structures. Unless it leaves out such a part of the rows, it must save twice its cut.
+const PART_CUT_AWAY: usize = 7;
+
 /// Which rows a query runs on. All but the first are for comparisons, and for tests, at whose sizes a set does not pay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Sets {
@@ -243,6 +246,7 @@ impl<'a> Search<'a> {
                 .map_or((table_group, rows_of(self.lowering.whole, table_group)), |(it, stand_in)| {
                     (stand_in, it.len())
                 });
+            let margin = if source.rows.extent.rows < all - all / PART_CUT_AWAY { 1 } else { 2 };
             let saved =
                 (weight * all.saturating_sub(source.rows.extent.rows) as u128 / all.max(1) as u128) as u64;
             let Some(reads) = reads.get(&table_group).filter(|_| saved > costs.weigh_moves(all, 1)) else {
@@ -251,7 +255,7 @@ impl<'a> Search<'a> {
             let mut wanted = self.lowering.circuit.planes_read(&best.wires, dataset);
             wanted.retain(|plane, _| reads.planes.contains(plane));
             self.trial_planes(&source, (&best.wires, &wanted))
-                .is_some_and(|planes| costs.weigh_counted(self.cost(&planes)) < saved)
+                .is_some_and(|planes| margin * costs.weigh_counted(self.cost(&planes)) < saved)
         })
     }
 
