@@ -222,7 +222,7 @@ pub struct Job {
     pub owners_backlog: f64,
     /// The processor time by which it has its [place in line](Job::place_in_line). It only ever falls.
     pub counted_time: Duration,
-    /// Whether a more urgent long job has begun.
+    /// Whether a more urgent long job runs.
     pub is_behind: bool,
     /// Whether it has waited so long that no later job may take the room which it needs. It then gets a share of the
     /// workers however many more urgent jobs there are.

@@ -125,9 +125,10 @@ fn sort_key(job: &Job, fleet: &Fleet, now: Time) -> impl Ord + use<> {
     (job.kind, busy.mul_f64((job.share_left() + job.owners_backlog) / ageing), job.arrived)
 }
 
-/// Marks the jobs that come after a long one which has begun.
+/// Marks the jobs that come after a long one which has begun, and does not wait for a store.
 pub fn mark_those_behind(jobs: &mut BTreeMap<JobId, Job>, order: &[JobId]) {
-    let first = order.iter().position(|id| jobs[id].is_long() && jobs[id].has_begun());
+    let runs = |job: &Job| job.is_long() && job.has_begun() && !job.is_starving();
+    let first = order.iter().position(|id| runs(&jobs[id]));
     for (place, &id) in order.iter().enumerate() {
         jobs.entry(id).and_modify(|job| job.is_behind = first.is_some_and(|first| first < place));
     }
