@@ -1,13 +1,17 @@
 //! A timeline in another order within each key: by values that a source and a target must share, and then either by
 //! date or by a value that the target bounds. It takes one sort, and one move back.
 
+use trefoil_circuits::add::add;
 use trefoil_circuits::scan::Direction;
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use super::Timeline;
-use crate::segments::{Op, Regrouped, Segments};
+use crate::segments::{KindRanges, Kinds, Op, Regrouped, Segments};
 use crate::{Number, Value};
+
+/// A scan for each of more cuts costs more than [`Reordered::sum_band`] does.
+const MAX_CUTS_OF_A_SUM: usize = 12;
 
 /// What a source and a target must have in common beside the key.
 #[derive(Clone, Debug, Default)]
@@ -126,6 +130,9 @@ impl Reordered {
     /// After [`Timeline::by_value`] backward: at each target, the fold of the sources whose values are its bound or one of
     /// the next, `width` in all. There are so many ways to cut the values into such bands, and each takes a scan.
     pub fn fold_band(&self, c: &mut Circuit, width: usize, op: Op, bits: &[Wire]) -> Vec<Wire> {
+        if op == Op::Sum && width > MAX_CUTS_OF_A_SUM {
+            return self.sum_band(c, width, bits);
+        }
         let cut = |shift: usize| {
             let (band, place) = Number::unsigned(&self.order).offset(shift).divided_bitwise(c, width as u128);
             (
@@ -135,6 +142,24 @@ impl Reordered {
         };
         let folds = Vec::from_iter((0..width).map(cut));
         word::select(c, &Vec::from_iter(folds.iter().map(|(begins_band, fold)| (*begins_band, &fold[..]))))
+    }
+
+    /// The same for a sum, with just one cut. A band has the rest of the target's own bucket, and the start of the next.
+    fn sum_band(&self, c: &mut Circuit, width: usize, bits: &[Wire]) -> Vec<Wire> {
+        let (bucket, place) = Number::unsigned(&self.order).divided_bitwise(c, width as u128);
+        let (bucket, place) = (bucket.binary(c), word::resize(&place, word::bits_for(width as u128)));
+        let in_own = self.keys.split_by(c, &bucket).through(c, Direction::Backward, Op::Sum, bits);
+
+        // Buckets can be paired in two ways. The sources of a pair's later bucket count for the targets at greater places.
+        let (is_odd, next_place) = (word::bit(&bucket, 0), add(c, &place, &[Wire::ONE], place.len()));
+        let ranges = (Kinds { code: &place, count: width }, KindRanges { first: &next_place, end: None });
+        let [of_even, of_odd] = [false, true].map(|begins_odd| {
+            let pair = add(c, &bucket, &[Wire::constant(begins_odd)], bucket.len() + 1);
+            let later = word::mask(c, is_odd.inverted_if(begins_odd), bits);
+            self.keys.split_by(c, &pair[1..]).before_in_range(c, Direction::Backward, ranges, &later)
+        });
+        let in_next = word::mux(c, is_odd, &of_odd, &of_even);
+        Op::Sum.combine(c, &in_own, &in_next)
     }
 
     /// A value at the targets, in the timeline's order.
@@ -177,5 +202,46 @@ impl Copies {
     /// The same bits in every copy of a row.
     fn both(self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         self.either(c, wires, wires)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use trefoil_gates::plain::Bench;
+
+    use super::*;
+
+    const SHAPE: Shape = Shape::new(2, 64);
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+
+        #[test]
+        fn each_row_sums_the_values_in_its_own_band(
+            (width, key_rows) in (1..=32_usize, prop_oneof![1..8_u8, 30..200_u8]),
+            rows in prop::collection::vec((any::<u8>(), 0..100_u128, 0..100_u128, 0..4_u128), SHAPE.rows()),
+        ) {
+            let begins = |row: usize| rows[row].0 % key_rows == 0;
+            let mut bench = Bench::default();
+            let keys = Segments::new(SHAPE, bench.bit(SHAPE, begins));
+            let columns: [Vec<u128>; 3] = [0, 1, 2].map(|at| rows.iter().map(|it| [it.1, it.2, it.3][at]).collect());
+            let [value, low, term] = columns.map(|column| bench.number(SHAPE, 7, &column));
+            let (date, tables, derived_columns) = Default::default();
+            let timeline = Timeline { keys, days: keys, date, no_date: Wire::ZERO, tables, undated: 0, derived_columns };
+            let (c, ends) = (&mut bench.circuit, [&value, &low].map(|bits| Number::unsigned(bits)));
+            let payload = [&term[..2], &[Wire::ONE]].concat();
+            let sorted = timeline.by_value(c, &Matching::default(), ends.each_ref(), Direction::Backward, &payload);
+            let terms = Vec::from_iter(term[..2].iter().map(|&bit| sorted.among_sources(c, bit)));
+            let sums = sorted.fold_band(c, width, Op::Sum, &word::resize(&terms, 9));
+            let sums = sorted.back(c, &Value::exact(trefoil_sql::Type::Integer, Number::unsigned(&sums))).number(c).bits;
+
+            let expected = |target: usize| {
+                let is_near = |&row: &usize| (row.min(target) + 1..=row.max(target)).all(|row| !begins(row));
+                let band = rows[target].2..rows[target].2 + width as u128;
+                (0..rows.len()).filter(is_near).filter(|&row| band.contains(&rows[row].1)).map(|row| rows[row].3).sum()
+            };
+            prop_assert_eq!(bench.run(&[(SHAPE, sums)]), [Vec::<u128>::from_iter((0..rows.len()).map(expected))]);
+        }
     }
 }
