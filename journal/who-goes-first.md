@@ -85,7 +85,33 @@ The last row is a rule by demand, which was our first design. It was more code, 
 
 ## Timed
 
-TIMED
+**The timed runs show that the idle cores are gone, and cannot confirm the gain in the p95.** The new rules have not been timed at full size.
+
+We used 15 million encounters, one worker a party, a quarter of the memory, 5 ms each way, and 8 virtual cores of a Xeon whose other 24 were busy. The arrivals came 1.4 times as fast, since that processor is faster.
+The same work took up to a quarter more processor time from one run to the next, and an overload magnifies that. All runs gave the same answers to the dozen slowest queries. They were not compared with DuckDB.
+
+| the hour of seed 8301, one run each | core-seconds | p50 | p95 | worst | busy, while the lane ran beside cheap queries |
+| --- | --- | --- | --- | --- | --- |
+| before | 2,162 | 2.1 | 60 | 234 | 38 to 51% |
+| the rule by demand, with ended tasks and standing back | 2,293 | 2.4 | 50 | 244 | |
+| after | 2,812 | 3.0 | 107 | 277 | 86 to 98% |
+
+**The last run was much worse.** We put that down to the machine: its first 43 s, in which the rules hardly differ, already took 56% more processor time than in the first run.
+We then replayed the twelve arrivals from 166 to 205 s, in this order:
+
+| rules | core-seconds | mean wait | `dq_encounters_after_death` | `observed_to_expected_stay` | `weekend_admission_outcomes` |
+| --- | --- | --- | --- | --- | --- |
+| before | 490 | 16.4 | 44 | 16 | 43 |
+| after | 568 | 18.2 | 28 | 31 | 59 |
+| after | 559 | 18.3 | 29 | 31 | 59 |
+| before | 493 | 17.6 | 45 | 19 | 47 |
+| after, under a profiler | 634 | 21.2 | 35 | 34 | 67 |
+| before | 602 | 19.7 | 32 | 21 | 65 |
+| after | 545 | 17.6 | 27 | 32 | 56 |
+
+The new rules took more processor time in two pairs, and less in the third. They send the same bits, and their profile shows no new work. So we think that this is noise, but have not shown it. A quiet machine should settle that.
+
+In the simulation of a billion rows the p95 is 24 s, the worst wait 262 s and the night 283 s.
 
 ## Wrong guesses
 
