@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_store::catalog::Catalog;
 use trefoil_store::{Digest, StoreError, decode, encode};
 
-use super::{Continuity, Situation};
+use super::Continuity;
 use crate::audit::{DAY_S, now_s};
 use crate::ledger::Ledger;
 
@@ -31,6 +31,11 @@ pub(crate) struct Decision {
 impl Decision {
     pub(super) async fn read(catalog: &dyn Catalog) -> Result<Option<Self>, StoreError> {
         Ok(catalog.get(DECISION_KEY).await?.as_deref().and_then(decode))
+    }
+
+    /// Whether it accepts the losses of all these `restores`.
+    pub(super) fn covers(&self, restores: &BTreeSet<Digest>) -> bool {
+        restores.is_subset(&self.restores)
     }
 
     /// The coordinator acts on it within seconds, or when it starts.
@@ -66,7 +71,7 @@ impl Continuity {
         let (mut silent, mut leaving, mut obstacle) = (Vec::new(), Vec::new(), None);
         for hospital in ledger.hospitals_to_hear() {
             let now = ledger.situation_of(hospital);
-            let now = if asks_hospitals { now } else { Situation { restores: BTreeSet::new(), ..now } };
+            let now = if asks_hospitals { now } else { now.without_restores() };
             if self.record_of(hospital).dues(&now).is_empty() {
                 continue;
             }
