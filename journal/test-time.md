@@ -82,3 +82,55 @@ All ran beside other builds and tests, at load averages of 100 to 390 on 32 core
 
 That traffic test failed 15 runs of 30, since the checks of a refresh's two batches begin in either order. To compare only from the merge on failed 3 of 30, by messages at that boundary.
 It now compares the whole refresh, with the two checks in the order of their traffic and without the question `HasLostSnapshot`, and passed 60 of 60.
+
+# Tests on overloaded cores
+
+**The problem.** A test that had passed 30 calm runs failed in CI, and then in 2 of 48 copies that ran at once. Calm runs say little about a race.
+
+So the tests were run in random order on eight cores, which other builds shared. Each had its own process and the deadlines that it has in CI. In the larger sets a test took about five times its processor time.
+Every such run is below. The code was ec261563, and in the last five rows that with the next changes to the scheduler, the planner and the coordinator.
+
+| tests | at once | runs | failures |
+| --- | --- | --- | --- |
+| 59 that are new or changed since f97a855a | 32 | 505 | none |
+| the 54 cheapest of those, 20 times more | 44 | 1,080 | none |
+| the two of spliced nights on real nodes | 8 | 8 | none |
+| 113 other library tests of nodes that are new or changed since 2fc72f49 | 28 | 452 | 2, [T4760](bugs/T4760-an-offer-raced-a-fenced-write.md) |
+| T4760's test before its repair, and after | 8 | 100 and 100 | 22, and none |
+| 132 other end-to-end tests that are new or changed since 2fc72f49 | 24 | 221 | 1, [T4761](bugs/T4761-a-batch-was-pending-again-after-a-fork.md) |
+| T4761's test before its repair, and after | 12 and 14 | 23 and 42 | 1, and none |
+| 829 older library tests of nodes | 20 | 828 | none. One did not start, since its binary was being built |
+| 392 older end-to-end tests | 20 | 363 | the fifty changes of the schema were ended after 600 s, where CI allows 1,200. They were not run again |
+| the split tests of the judge and the console | 5 and 4 | 86 | one floor, as told below. Two were ended after 600 s, and passed on calmer cores |
+| 14 tests that came with those next changes | 26 and 2 | 233 | none |
+| 11 of the 16 parts of the scheduler's storms, and its test of sorts that wait | 3 | 12 | none |
+| 48 tests of properties, whose seeds are random | 10 | 392 | none |
+| the 113 again | 14 | 678 | none |
+| the older library tests again | 24 | 551 | none |
+
+**What this does not show.** Both faults were in the tests, and both were in sets that had only a few runs each. An end-to-end test that fails once in twenty runs could still be among those that ran once or twice.
+The console's comparison did not run. The tests of properties draw new cases in every run, so a rare case can still appear in CI first.
+
+**Wrong guesses.** From reading, I expected failures of the three tests in `nights.rs`, of the rewrite after an emptied disk, and of the test that counts the coordinator's own reads beside a scrub. Each passed 28 runs or more.
+I had read neither of the two that failed.
+
+## Long tests in parts
+
+A test is split with `#[test_matrix]` of the crate `test-case`, by its seeds, data sets or queries. Eighteen tests became 97, with the same cases. One of them had been six by a module of its own. The parts are listed, since clippy takes the macro's ranges from 0 for octal numbers.
+
+A floor on the share of answered queries then holds for each part, which is stricter. One half of a series in `policy/channels.rs` had 15 of 30 answered, where it needs more than half.
+So the three series that share that floor stay whole, and use several threads.
+
+**The whole run is unlikely to get shorter, and was not timed again.** Before the split it took 722 s, and its last test began at 690 s, so there was no long tail to cut.
+Most long tests were long because they compute at `nice 10` beside the nodes: the scheduler's 480 s are about 180 s of a processor.
+
+Some tests can still take over two minutes in a whole run. The fifty changes of the schema, the faults that aim at commits, the console's comparison and four scenarios of the simulator are each one history, and parts would be another workload.
+Two queries of TPC-H and the long list of codes were slow while they waited for the processors. A quarter of the random cohort queries takes about 260 s of processor time, on eight threads.
+
+## Three tests that had become weaker
+
+| test | now |
+| --- | --- |
+| a send that fails, in the tests of cheating | each message of a shuffle and of an opening fails in turn. Both ends must report a broken link, and no party may raise an alarm. It passed 20 runs |
+| one sort at a time, in `isolation.rs` | the next may begin only when a sort has just its final sum left, and all that wait are told so whenever one has begun. At 2fc72f49 it also waited for that sum |
+| the floor on shown cells in `policy/generated.rs` | the original queries alone must show over a sixth as many cells as they hide. They show 10 and hide 53. The old quarter cannot come back, since [the lost cells are rightly masked](lost-values.md) |
