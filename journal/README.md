@@ -68,6 +68,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 ## SQL and planning
 
 - [weights](weights.md): joins on the patient and another column, and what duplicates cost them.
+- [fewer-wires](fewer-wires.md): compaction by blocks, shared sorts, and tiles by digits.
 - [ranges-from-a-discharge](ranges-from-a-discharge.md): the first row after a computed day, without a sort.
 - [totals-and-quotients](totals-and-quotients.md): shares of groups, and each patient's quotients.
 - [needless-duplicates](needless-duplicates.md): choices between rows, and joins that list no pairs.
@@ -123,6 +124,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [busiest-hour](busiest-hour.md): who gets the processors, links and memory when queries overlap.
 - [the-hour-with-caps](the-hour-with-caps.md): a new set at full size, which asks for more work than the machine has.
 - [the-lane](the-lane.md): memory by promise, and a lane for expensive queries.
+- [who-goes-first](who-goes-first.md): one line for long jobs, and why no order reaches the goal.
 - [the-hour-at-full-size](the-hour-at-full-size.md): fewer checkpoints, no deferrals, and six trials of the runtime.
 - [long-jobs-memory](long-jobs-memory.md): the hour with and without faults, more memory for long jobs, and no fewer turns.
 - [long-jobs](long-jobs.md): checkpoints by time, long stages in pieces, and waiting for an absent party.
