@@ -176,5 +176,6 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [transactions](transactions.md): changes that stay in memory until the commit, and tables that stay readable.
 - [invitations](invitations.md): a registrar, and invitations that are on no disk.
 - [review-of-the-splice-and-proofs](review-of-the-splice-and-proofs.md): what a model tried against the splice, the move's proof and the census of folders.
+- [review-of-blocks-and-claims](review-of-blocks-and-claims.md): what a model tried against compaction by blocks, narrow weights, claims on tables and interrupted refreshes.
 - [review-of-upgrades](review-of-upgrades.md): what a model tried against the switch of releases, also with restores.
 - [review-of-backup](review-of-backup.md): what a model tried against backups and invitations.

@@ -234,7 +234,12 @@ impl HospitalRecord {
         let has_refreshed = matches!(self.answer(now), Answer::RefreshAfter(_));
         for loss in losses.into_iter().take(MAX_LOSSES.saturating_sub(self.losses.len())) {
             let mut report = Report { head: now.head, needs_later_refresh: false };
-            report.needs_later_refresh = !has_refreshed && !self.dues_for(&loss, report, now).is_empty();
+            let is_open = !self.dues_for(&loss, report, now).is_empty();
+            report.needs_later_refresh = is_open && !has_refreshed;
+            if is_open && has_refreshed {
+                // Something is lost after all, so a refresh that has only begun can no longer lapse.
+                self.set(self.answer(now), now);
+            }
             self.losses.entry(loss).or_insert(report);
         }
     }
@@ -308,6 +313,30 @@ mod tests {
         assert!(due_after(&[(begin, &first), (leave_out, &first)]));
         assert!(due_after(&[(leave_out, &first), (begin, &second)]));
         assert!(due_after(&[(begin, &first), (HospitalRecord::note_unnamed_loss, &first)]));
+    }
+
+    /// See journal/bugs/L4881.
+    #[test]
+    fn a_lost_withdrawal_keeps_an_interrupted_refresh_due() {
+        let logged = |name: &str, kind, added| Logged {
+            name: name.into(),
+            kind,
+            time_s: added,
+            added,
+            withdrawn: None,
+        };
+        let batches = vec![logged("rows", Kind::Rows, 1), logged("all", Kind::PresentState, 2)];
+        let mut now =
+            Situation { restores: [Digest([1; 32])].into(), head: 2, batches, ..Situation::default() };
+        let mut record = HospitalRecord::default();
+        record.await_refresh(&now);
+        let snapshot = Position { number: 3, ..Position::default() };
+        record.note_losses(vec![Loss { time_s: 1, change: Lost::Withdrawal("rows".into()), snapshot }], &now);
+        (now.head, now.batches[0].withdrawn) = (3, Some(3));
+        assert_eq!(record.dues(&now.without_restores()), [Due::Refresh].into());
+
+        now.batches.push(logged("again", Kind::PresentState, 4));
+        assert!(record.dues(&now).is_empty());
     }
 
     #[test]

@@ -43,7 +43,7 @@ pub(super) struct Claim {
 }
 
 /// A query claims a folder and then looks at `doomed`, and a sweep does the two the other way round. So no folder that a
-/// query has found whole is deleted under it.
+/// query has found whole is deleted under it, unless its erasure is due or it turns out to be damaged.
 #[derive(Default)]
 pub(super) struct Claims {
     held: Mutex<Vec<Weak<Claim>>>,
