@@ -8,6 +8,7 @@ works out the answers after that night beforehand. A machine with a copy of FILE
 import csv
 import hashlib
 import io
+import itertools
 import math
 import pickle
 import re
@@ -39,11 +40,27 @@ class Plaintext:
     def tables(self, snapshot):
         """Each table's name and its SELECT. The files' integers are all BIGINT, which DuckDB will not add to a date."""
         files, declared = self.files(snapshot), dict(re.findall(r"(\w+) +(SMALLINT|INTEGER)", SCHEMA.read_text()))
-        for table in {file.stem for file in files}:
-            source = f"FROM read_parquet({[str(file) for file in files if file.stem == table]}, union_by_name = true)"
+        for table in {table_of(file) for file in files}:
+            source = f"FROM ({self.current_rows(table, [file for file in files if table_of(file) == table])})"
             names = self.database.sql(source).columns
             columns = (f"{name}::{declared[name]} AS {name}" if name in declared else name for name in names)
             yield table, f"SELECT {', '.join(columns)} {source}"
+
+    def current_rows(self, table, files):
+        """The SELECT of a table's rows. A file TABLE.update.parquet takes out its hospital's earlier rows with the same keys."""
+        def read(some):
+            return f"FROM read_parquet({list(map(str, some))}, union_by_name = true)"
+
+        added = {folder.resolve(): snapshot for folder, snapshot in self.batches.items()}
+        updates = [file for file in files if file.suffixes[0] == ".update"]
+        rows = None
+        for _, group in itertools.groupby(sorted(files, key=lambda file: added[file.parent]), lambda file: added[file.parent]):
+            new = list(group)
+            if rows and (changed := [file for file in new if file in updates]):
+                key = re.search(rf"TABLE {table} +IS 'trefoil: key \((.*)\)'", SCHEMA.read_text())[1]
+                rows = f"FROM ({rows}) ANTI JOIN ({read(changed)}) USING (hospital_id, {key})"
+            rows = f"({rows}) UNION ALL BY NAME ({read(new)})" if rows else read(new)
+        return rows
 
     def answer(self, sql, snapshot):
         question = repr((sql, sorted(folder.parts[-2:] for folder, added in self.batches.items() if added <= snapshot)))
@@ -85,6 +102,10 @@ class Plaintext:
             del unmatched[0 if ordered else place : place + 1]
         values = sum(value not in (None, "") for row in right for value in row)
         return None, sum(cell != "" for row in shown for cell in row) / values if values else 1
+
+
+def table_of(file):
+    return file.name.partition(".")[0]
 
 
 def rows_of(text):

@@ -3,6 +3,7 @@
 
 A region has its own hospitals, patients and encounters, so each can be made on the machine that uploads it. Its files are
 DIR/hospital-H/night-N/TABLE.parquet, as those of `trefoil synth` are. The same arguments give the same rows.
+With --updates, a night's encounters are in encounters.update.parquet, and correct some earlier visits too.
 """
 
 import argparse
@@ -13,6 +14,8 @@ import duckdb
 GENERATOR = Path(__file__).resolve().parent.parent / "workload/analysts/generate.sql"
 # The generator's encounter number k has the id k * ID_STEP % ID_RANGE.
 ID_STEP, ID_RANGE = 84950723417, 1 << 40
+# A night of updates corrects one in so many of the first load's visits.
+CORRECTED = 8000
 
 
 def main() -> None:
@@ -22,6 +25,7 @@ def main() -> None:
     parser.add_argument("--encounters", type=int, required=True, help="in each region")
     parser.add_argument("--hospitals", type=int, default=18, choices=range(1, 19), metavar="N", help="in each region (default 18)")
     parser.add_argument("--nights", type=int, default=1, choices=range(8), metavar="N", help="after the first load (default 1)")
+    parser.add_argument("--updates", action="store_true", help="the nights' encounters are for `upload --update`")
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
     region, first_hospital = options.region, 1 + options.region * options.hospitals
@@ -39,7 +43,12 @@ def main() -> None:
                 folder = options.dir / f"hospital-{number}/night-{night}"
                 folder.mkdir(parents=True, exist_ok=True)
                 batch = rows.filter(f"hospital_id = {number} AND night = {night}").select("* EXCLUDE (night)")
-                batch.write_parquet(str(folder / f"{table}.parquet"), compression="zstd")
+                is_update = options.updates and night > 0 and table == "encounters"
+                if is_update:
+                    earlier = rows.filter(f"hospital_id = {number} AND night = 0 AND hash(encounter_id) % {CORRECTED} = {night}")
+                    changes = "admit_date + (admit_date < DATE '2026-01-01')::INTEGER AS admit_date, (dx_group % 530 + 1)::SMALLINT AS dx_group"
+                    batch = batch.union(earlier.select(f"* EXCLUDE (night) REPLACE ({changes})"))
+                batch.write_parquet(str(folder / f"{table}{'.update' * is_update}.parquet"), compression="zstd")
 
 
 if __name__ == "__main__":

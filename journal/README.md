@@ -131,6 +131,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [scale](scale.md): 300 workers and a billion rows, and the five things that broke.
 - [billion-rows](billion-rows.md): the same again with partitions, the policy and a night.
 - [ten-workers](ten-workers.md): 99 million rows on separate machines with etcd and S3, and what a billion will need.
+- [a-billion-rows](a-billion-rows.md): two loads of a billion rows that did not end, and the goals measured on 24 workers a party.
 - [many-workers](many-workers.md): threads, odd chunks, routes as runs, and checks by workers.
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.

@@ -88,7 +88,7 @@ The answers after the night with cuts and the kill were right. We stopped the ca
 
 ## What a billion rows will need
 
-This is on paper, from the rows above. Each worker has as many rows as here.
+[The run itself](a-billion-rows.md) came later. This is on paper, from the rows above. Each worker has as many rows as here.
 
 | | for each party | in all |
 | --- | --- | --- |
