@@ -157,6 +157,7 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [fault-suite](fault-suite.md): judging clients' records by snapshot numbers, and the hangs that it found.
 - [simulation](simulation.md): whole networks in simulated time, cut at the C library.
 - [test-time](test-time.md): why the checks took half an hour, and what each remedy gained.
+- [promises-of-0.4](promises-of-0.4.md): this release's promises under load and faults, and those that were not exercised.
 - [last-check](last-check.md): a verdict on every promise, the long runs, and what the fixes of 6f922d06's bugs cost.
 - [fault-runs](fault-runs.md): past runs under faults, on one machine and on many; dead links, long jobs, and a year of nights.
 - [outside-check](outside-check.md): the earlier runs of the check of all promises, and what each broke.

@@ -234,3 +234,17 @@ This set was counted at 5595c367 before anybody read it, and no rule has been wr
 The two sets that the planner was tuned on fell further: `held-out-6` to 275 and 1,123, and `held-out-7` to 243 and 980.
 **One model wrote all these sets, from the same request, and it repeats itself.** Several queries of this set have a near twin in `held-out-6` or `held-out-7`, and the same cost. Most of the gain is in those, so a really new author would gain less.
 Two queries that total visits by a column of `patients` are 145 of the 355.
+
+## `held-out-9`
+
+This set was written from another request, which had the model invent its authors first. It was counted twice, and nobody who changed the planner had read it. Gates a row under a study:
+
+| | weighted mean | weighted p95 | worst | weight over 3,000 |
+| --- | --- | --- | --- | --- |
+| 93b05b7f | 226 | 1,114 | 3,974 | 1% |
+| cfddd3a2, with [narrow weights](weights.md#narrow-weights) and [fewer wires](fewer-wires.md) | **201** | **822** | 2,605 | none |
+| the same without caps | 270 | 1,311 | 3,075 | |
+| the same in self-service, which refuses 5% by weight | 276 | 1,117 | 3,324 | 1% |
+
+**The goals of 200 and 600 are missed,** and self-service costs 1.4 times a study. This set is cheaper than `held-out-8`, which was tuned on and now costs 267 and 1,167.
+Its dearest query is again the share of telehealth by race, so the model still repeats itself, and over half of the gain is in that twin.

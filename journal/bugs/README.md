@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-430 are fixed, 22 are open in part, 15 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+430 are fixed, 22 are open in part, 18 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -602,4 +602,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B4861 | fixed | `explain` said "each party sends", and counted only party 0 |
 | T4880 | fixed | A test raced the collector's own census |
 | L4881 | fixed | An interrupted refresh could lapse although a withdrawal was lost |
+| X4821 | open | A large merge waits for a few starved workers |
+| X4862 | open | A finished merge is thrown away |
+| X4863 | open | `status` gave up on a busy network |
 | B4882 | open | An upload can fail just after `finalize` |
