@@ -2,9 +2,9 @@
 
 This round's four stages are over. They had the known losses; memory, caps, stored moves and extracts; the slowest plans and the spliced night; and the last measurements and checks.
 
-**The goal of the hour is missed.** @HOUR
+**The goal of the hour is missed.** On the unseen `held-out-9` its median was 2.7 s, and its p95 27 and 32 s for two sets of arrivals. Under faults the p95 was 35 s, and all 300 answers were right. A night took 206 s, and the first load 500.
 The release 2fc72f49 had a p95 of 483 s on the same data and arrivals. [Where the time goes](where-the-time-goes.md) has the runs, none of which was alternated at full size.
-That set costs a mean of 201 gates a row and a p95 of 822 ([counted](first-sight.md#held-out-9)). It is one of the cheaper sets: the last one had a p95 of 79 and 92 s.
+That set costs a mean of 201 gates a row and a p95 of 822 ([counted](first-sight.md#held-out-9)). It is lighter than the last set, whose p95 was 79 and 92 s, and that explains most of the difference.
 
 **The billion rows were uploaded, and never merged.** [The run](a-billion-rows.md) measured the goals at 238 million rows on 24 workers a party instead, and met only that of the night.
 
@@ -38,10 +38,10 @@ An earlier try of that met [B4882](bugs/B4882-an-upload-just-after-finalize.md).
 
 ## Left
 
-**Losses and wrong answers.** [The list](bugs/README.md) has each open one. All but W4263 concern the programs or data of earlier releases. S4185 is now a stated limit of the policy.
+**Losses and wrong answers.** [The list](bugs/README.md) has each open one. Most concern the programs or data of earlier releases, or errors that PostgreSQL raises and Trefoil does not, or the reverse. W4263 can still store a spreadsheet's guard, and L2103 can need a fourth backup. S4185 is now a stated limit of the policy.
 B4882, X4821, X4862 and X4863 cost only time or a repeat, and have no `known_issue_` test.
 
-**The hour** has not been run beside a night, or with three seeds of data. @PEAK
+**The hour** has not been run beside a night, or with three seeds of data. Its goals for the worst wait and for faults held on that set, and those for the median, the p95 and a bit's time did not. A restore and the console were not timed.
 `held-out-9` has been counted and timed, but not tuned on. Self-service costs 1.4 times a study's mean. Sorts are no nodes of the search, and joins, windows and counts still exist twice.
 [The journal of weights](weights.md#what-is-left) and [that of wires](fewer-wires.md#what-is-left) name the next plans to improve. The new compaction sends fewer bits, and saved no processor time.
 
@@ -53,7 +53,7 @@ Repairs still pass through coordinators. Twenty billion rows cannot run, and `tr
 
 **Extracts.** A cheap saved table is computed again when it is joined to the network's tables. Fifteen of 36 follow-ups sent more than a twentieth of their bytes on the whole network. A study with models was not timed.
 
-**The first hour.** `docs/` has @DOCS KB, of which the two pages of proofs are 47. A histogram is charged for its whole domain, and self-service masks a step of five of the six ATLAS presets on small data.
+**The first hour.** `docs/` has 192 KB, of which the two pages of proofs are 47. A histogram is charged for its whole domain, and self-service masks a step of five of the six ATLAS presets on small data.
 
 **Checks.**
 - [The last runs of `.ci/run`](test-time.md#the-last-whole-runs) are not five in a row within 12 minutes, and a dozen tests take over two minutes beside the others.

@@ -134,3 +134,15 @@ Two queries of TPC-H and the long list of codes were slow while they waited for 
 | a send that fails, in the tests of cheating | each message of a shuffle and of an opening fails in turn. Both ends must report a broken link, and no party may raise an alarm. It passed 20 runs |
 | one sort at a time, in `isolation.rs` | the next may begin only when a sort has just its final sum left, and all that wait are told so whenever one has begun. At 2fc72f49 it also waited for that sum |
 | the floor on shown cells in `policy/generated.rs` | the original queries alone must show over a sixth as many cells as they hide. They show 10 and hide 53. The old quarter cannot come back, since [the lost cells are rightly masked](lost-values.md) |
+
+## The last whole runs
+
+These are all the runs of `.ci/run` since 93b05b7f, on 32 virtual cores. The last commit's own run cannot be listed here.
+
+| commit | what ran beside it | seconds | outcome |
+| --- | --- | --- | --- |
+| 93b05b7f, on another machine, from nothing | | 975 | failed by chance: [T4880](bugs/T4880-a-test-raced-the-collectors-census.md) |
+| ec261563 | little | 738 | passed |
+| cfddd3a2 | an outside check | 837 | failed, as it would every time: the judge's grammar had one name twice |
+| 7f989eb6 | outside checks, and an upgrade of two networks | about 1,040 | passed |
+| 7f989eb6, in a fresh clone | an outside check, and some counts of costs | @FRESH |

@@ -1,6 +1,6 @@
 # Who goes first: the order was not the cause
 
-**Problem.** [At full size](where-the-time-goes.md#after-the-splice-and-the-cheaper-joins) the hour's p95 was 79 s, and that query takes 17 s alone. We expected 25 to 35 s from a true order of least work left.
+**Problem.** [At full size](where-the-time-goes.md#earlier-runs) the hour's p95 was 79 s, and that query takes 17 s alone. We expected 25 to 35 s from a true order of least work left.
 The machine was also 33 to 43% busy for 46 s, while two queries waited for the lane.
 
 **Result.** The idle cores and a near deadlock are repaired. In the simulation that lowers the p95 by 7%, the p90 by 13% and the worst wait by 6%. **The expected p95 is out of reach of any order that we tried:** an ideal server gives 50 s for that hour.
@@ -85,7 +85,7 @@ The last row is a rule by demand, which was our first design. It was more code, 
 
 ## Timed
 
-**The timed runs show that the idle cores are gone, and cannot confirm the gain in the p95.** The new rules have not been timed at full size.
+**The timed runs show that the idle cores are gone, and cannot confirm the gain in the p95.** [At full size](where-the-time-goes.md#three-engines-on-the-same-data-and-queries) a bit later cost the same with the new rules as with the old.
 
 We used 15 million encounters, one worker a party, a quarter of the memory, 5 ms each way, and 8 virtual cores of a Xeon whose other 24 were busy. The arrivals came 1.4 times as fast, since that processor is faster.
 The same work took up to a quarter more processor time from one run to the next, and an overload magnifies that. All runs gave the same answers to the dozen slowest queries. They were not compared with DuckDB.
