@@ -143,7 +143,7 @@ These are seconds at the client, in the hour of seed 9401.
 - **The median is flights and planning as much as bits.** A cheap query that meets no other takes 0.7 to 1.1 s, and keeps the machine about 60% busy.
 - **Memory has little slack.** The machine held 107 GB at the peak, and stalled on memory for 1% of that hour. 93b05b7f held 99 and did not stall.
 - **Workers are suspected without a fault:** 7 times in the load, once in the night, never in the first hour and 7 times in the second. No answer was lost by it.
-- **The night misses 170 s by its bits,** and not by the disk. Its 5,493 core-seconds alone are 172 s of this machine, and the cores are half idle in its first 30 s.
+- **The night misses 170 s by its bits,** and not by the disk. Its 5,493 core-seconds alone are 172 s of this machine, and the cores are half idle in its first 30 s. The goal was set for the release's schema, and this one has three more orders and a stored timeline of stays.
 
 ## The other ways in
 
@@ -156,7 +156,7 @@ These are of 93b05b7f, one after the other on the network of its hour, with noth
 | one patient's withdrawal, with `--wait` | **418 s**; about 5,700 Gbit | | 80 s |
 | an extract of 1% of the patients | 23.5 s | | |
 | a follow-up on it: the median; the worst | **0.73 s**; 6.7 s | 1.5 s | |
-| a query through the proxy and `psql`, beyond the CLI | 0.02 to 0.07 s | | |
+| a query through the proxy and `psql`, beyond the CLI | 0.02 to 0.06 s | | |
 | one party's backup of 8.9 GB; the same again | 8.2 s; 1.9 s | | `cp` and `sync` of it took 20 s |
 
 - **Updates miss their goal by their bits,** which are 1.32 times a plain night's. Their first job sends 125 GB a party, where the plain night's sends 87. Each update changed a stored row, and those of `encounters` changed the date too. The disk's peak was 47.9 GB.
@@ -164,7 +164,7 @@ These are of 93b05b7f, one after the other on the network of its hour, with noth
 - **The extract** held the 713,782 rows of 48,197 patients, with a `max_rows` of 800,000. The 23.5 s include one count on it. The cohort's own query takes 0.3 s.
   The loopback device carried 459 Gbit meanwhile, which would be 2,040 bits for each party and stored row. That is only an upper bound on the gates, whose goal is 1,500, since the device counts everything on the machine. `--stats` covered only the script's last query.
 - **The follow-ups** were 36 of the 60 unseen queries, evenly spread over their costs. They took 51 s together, and sent 137 Gbit where they send 2,718 on the whole network, so a twentieth in all.
-  Fifteen of the 36 sent more than a twentieth, and the worst sent 31%. Three answers were wholly suppressed, so they checked nothing. No model was fitted.
+  Fifteen of the 36 sent more than a twentieth, and the worst sent 31%. Two answers were wholly suppressed, so they checked nothing. No model was fitted.
 - **The proxy** ran four cheap queries, in turn with the CLI and three times each. The figure is the difference of the medians, and includes the start of `psql`.
 - **The backup** went to a folder on the same disk, and probably read from the page cache.
 
