@@ -31,10 +31,10 @@ An earlier try of that met [B4882](bugs/B4882-an-upload-just-after-finalize.md).
 
 ## What stands in the way of the hour
 
-- **The expensive queries are too slow even alone,** and [no order of the queries](who-goes-first.md) makes up for that. On an ideal server, 30% less work would halve the p95.
+- **Sixteen of the hundred requests send two thirds of the bits,** and eight would take over 10 s even alone (paper). So [no order of the queries](who-goes-first.md) reaches the goal. On an ideal server, 30% less work would halve the p95.
 - **Duplicates in `patients`.** A join of visits to that table must be exact however many rows a patient has there, which costs about three times what unique rows would. [We know no public bound](weights.md#what-was-set-aside-on-paper) that the design allows.
 - **A bit costs over three times its limit of 0.45 ns,** and no one part has over a sixth of it.
-- **Flights and planning.** The slow queries take 1,000 to 2,000 flights, or 5 to 10 s. About a tenth of `workload/` plans for over a second.
+- **Flights and planning.** Some slow queries take 1,000 to 1,600 flights, or 5 to 8 s. About a tenth of `workload/` plans for over a second.
 
 ## Left
 
@@ -42,6 +42,7 @@ An earlier try of that met [B4882](bugs/B4882-an-upload-just-after-finalize.md).
 B4882, X4821, X4862 and X4863 cost only time or a repeat, and have no `known_issue_` test.
 
 **The hour** has not been run beside a night, or with three seeds of data. Its goals for the worst wait and for faults held on that set, and those for the median, the p95 and a bit's time did not. A restore and the console were not timed.
+The machine held 107 of its 128 GB in that hour, and healthy workers are sometimes suspected under load.
 `held-out-9` has been counted and timed, but not tuned on. Self-service costs 1.4 times a study's mean. Sorts are no nodes of the search, and joins, windows and counts still exist twice.
 [The journal of weights](weights.md#what-is-left) and [that of wires](fewer-wires.md#what-is-left) name the next plans to improve. The new compaction sends fewer bits, and saved no processor time.
 

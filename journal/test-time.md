@@ -144,5 +144,5 @@ These are all the runs of `.ci/run` since 93b05b7f, on 32 virtual cores. The las
 | 93b05b7f, on another machine, from nothing | | 975 | failed by chance: [T4880](bugs/T4880-a-test-raced-the-collectors-census.md) |
 | ec261563 | little | 738 | passed |
 | cfddd3a2 | an outside check | 837 | failed, as it would every time: the judge's grammar had one name twice |
-| 7f989eb6 | outside checks, and an upgrade of two networks | about 1,040 | passed |
-| 7f989eb6, in a fresh clone | an outside check, and some counts of costs | @FRESH |
+| 7f989eb6 | outside checks, and an upgrade of two networks | 1,040 | passed |
+| 7f989eb6, in a fresh clone | an outside check, and some counts of costs | 1,191 | passed |
