@@ -45,12 +45,19 @@ impl Notes {
 
     /// The value in a JSON file, or the default if there is no such file.
     pub fn read<T: DeserializeOwned + Default>(&self, name: &str) -> io::Result<T> {
+        Ok(self.read_with(name, |bytes| Ok(serde_json::from_slice(bytes)?))?.unwrap_or_default())
+    }
+
+    /// What `decode` makes of a file, if there is one.
+    pub fn read_with<T>(
+        &self,
+        name: &str,
+        decode: impl FnOnce(&[u8]) -> io::Result<T>,
+    ) -> io::Result<Option<T>> {
         let path = self.0.join(name);
         match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
-            read => read
-                .and_then(|bytes| Ok(serde_json::from_slice(&bytes)?))
-                .map_err(|error| about(&path, error)),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            read => read.and_then(|bytes| decode(&bytes)).map(Some).map_err(|error| about(&path, error)),
         }
     }
 
@@ -99,10 +106,15 @@ pub struct Locked<'a> {
 impl Locked<'_> {
     /// Replaces a JSON file, all at once and durably.
     pub fn write(&self, name: &str, value: &impl Serialize) -> io::Result<()> {
+        self.write_bytes(name, &serde_json::to_vec_pretty(value)?)
+    }
+
+    /// The same for any file.
+    pub fn write_bytes(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let (path, draft) = (self.notes.0.join(name), self.notes.0.join("draft"));
         let write = || {
             let mut file = File::create(&draft)?;
-            file.write_all(&serde_json::to_vec_pretty(value)?)?;
+            file.write_all(bytes)?;
             file.sync_all()?;
             fs::rename(&draft, &path)?;
             self.folder.sync_all()

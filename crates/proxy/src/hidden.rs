@@ -33,8 +33,21 @@ pub fn is_hidden(view: &View, views: &[View]) -> bool {
     own_name(&view.name).is_some_and(|name| named(views, name).is_some())
 }
 
+/// The `defined` views as a query names them. As in PostgreSQL, a name means the temporary view, even if another
+/// connection has made the lasting one since.
+pub fn visible(defined: impl IntoIterator<Item = View>) -> Result<Vec<View>, Error> {
+    let mut views = Vec::new();
+    for view in defined {
+        if view.is_temporary {
+            hide(&mut views, &view.name)?;
+        }
+        views.push(view);
+    }
+    Ok(views)
+}
+
 /// Frees `name` for a temporary view that will follow these `views`.
-pub fn hide(views: &mut Vec<View>, name: &str) -> Result<(), Error> {
+fn hide(views: &mut Vec<View>, name: &str) -> Result<(), Error> {
     let Some(place) = views.iter().position(|view| view.name == name) else { return Ok(()) };
     let alias = alias(name);
     if alias.len() > MAX_NAME_BYTES || named(views, &alias).is_some() {

@@ -259,7 +259,7 @@ mod tests {
             let schema = Schema::parse(&format!("CREATE TABLE s (x DECIMAL(9, {scale}))"), 1).unwrap();
             let definition = "v AS (SELECT x AS y FROM s)".to_owned();
             let sources = Sources::of("v", &Text::new(&definition).unwrap(), &schema, &[]);
-            let inner = View { name: "v".into(), definition, columns: Vec::new(), sources, table: None };
+            let inner = View { name: "v".into(), definition, sources, ..View::default() };
             Sources::of("w", &outer, &schema, &[inner])
         });
         assert!(old.change(&new, &outer).is_some());
@@ -274,13 +274,7 @@ mod tests {
         let definition =
             "old AS (SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.id AND age > 60))";
         let sources = Sources::of("old", &Text::new(definition).unwrap(), &schema(""), &[]);
-        let views = [View {
-            name: "old".into(),
-            definition: definition.into(),
-            columns: Vec::new(),
-            sources,
-            table: None,
-        }];
+        let views = [View { name: "old".into(), definition: definition.into(), sources, ..View::default() }];
         let query = Text::new("SELECT COUNT(*) FROM old").unwrap();
         assert!(check(&views, &query, &schema(", weight INT")).is_ok());
         assert!(check(&views, &query, &schema(", age INT")).is_err());
@@ -298,7 +292,7 @@ mod tests {
             let definition = format!("v AS ({query})");
             let sources =
                 Sources::of("v", &Text::new(&definition).unwrap(), &schema("high INT, low INT"), &[]);
-            let views = [View { name: "v".into(), definition, columns: Vec::new(), sources, table: None }];
+            let views = [View { name: "v".into(), definition, sources, ..View::default() }];
             let checked = check(&views, &Text::new("SELECT * FROM v").unwrap(), &schema("low INT, high INT"));
             assert_eq!(checked.is_err(), is_by_place, "{query}");
         }

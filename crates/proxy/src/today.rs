@@ -17,17 +17,12 @@ pub(crate) struct Dates(Vec<(usize, usize)>);
 impl Dates {
     /// The text with today's date in UTC, by this machine's clock.
     pub fn today(text: &str) -> (String, Dates) {
-        Dates::on(day_in(&TimeZone::UTC, Timestamp::now()), text)
+        Dates::on(Some(day_in(&TimeZone::UTC, Timestamp::now())), text)
     }
 
-    /// The same in a session's time zone. Unless that is given by its name, the text stays, and the planner refuses it.
+    /// The same in a session's time zone.
     pub fn in_session(settings: &Settings, text: &str) -> (String, Dates) {
-        let name = settings.show("timezone").unwrap_or_default();
-        match TimeZoneDatabase::bundled().get(&name).ok().filter(|zone| !zone.is_unknown()) {
-            Some(zone) => Dates::on(day_in(&zone, Timestamp::now()), text),
-            None if settings.zone() == Zone::Utc => Dates::today(text),
-            None => (text.to_owned(), Dates(Vec::new())),
-        }
+        Dates::on(day_of(settings), text)
     }
 
     /// An error in the dated text, with its place in the text that was `written`.
@@ -36,8 +31,9 @@ impl Dates {
         error.at(place, written)
     }
 
-    /// A text that cannot be read stays as it is. The planner will say what is wrong with it.
-    fn on(day: i32, text: &str) -> (String, Dates) {
+    /// Without a `day`, or if it cannot be read, the text stays as it is. The planner will say what is wrong with it.
+    pub fn on(day: Option<i32>, text: &str) -> (String, Dates) {
+        let Some(day) = day else { return (text.to_owned(), Dates(Vec::new())) };
         let (mut dated, mut ends, mut copied) = (String::new(), Vec::new(), 0);
         let date = format!("DATE '{}'", Datum::Date(day));
         let mut edits = Vec::new();
@@ -65,6 +61,13 @@ impl Dates {
     }
 }
 
+/// Today in a session's time zone, if that is UTC or is given by its name.
+pub(crate) fn day_of(settings: &Settings) -> Option<i32> {
+    let name = settings.show("timezone").unwrap_or_default();
+    let zone = TimeZoneDatabase::bundled().get(&name).ok().filter(|zone| !zone.is_unknown());
+    Some(day_in(&zone.or((settings.zone() == Zone::Utc).then_some(TimeZone::UTC))?, Timestamp::now()))
+}
+
 /// In days since 1970.
 fn day_in(zone: &TimeZone, time: Timestamp) -> i32 {
     (time.as_second() + i64::from(zone.to_offset(time).seconds())).div_euclid(86_400) as i32
@@ -85,7 +88,7 @@ mod tests {
     #[test]
     fn only_the_keyword_is_replaced_and_places_are_kept() {
         let text = "SELECT 'é', Current_Date - 1 AS current_date, \"current_date\", t.current_date, 'current_date', wrong";
-        let (dated, dates) = Dates::on(1, text);
+        let (dated, dates) = Dates::on(Some(1), text);
         assert_eq!(dated, text.replace("Current_Date", "DATE '1970-01-02'"));
         let place = dated.find("wrong").unwrap();
         assert_eq!(&text[dates.written(place..place + 5)], "wrong");

@@ -1,84 +1,30 @@
-//! The file of the lasting views and tables.
+//! The file of the lasting views and tables, with the versions that those tables refer to.
 //!
-//! After a rollback, the last release's client must read it. That client drops the fields that it does not know when it
-//! writes, so a second file keeps them. Still earlier clients would take a table for a view, and must not read it at all.
+//! It begins with the number of its format, where every earlier client expects a view. So those refuse it, and can
+//! neither misread it nor drop what they do not know. Their own file is read as it is, and is replaced by the first
+//! change, in one rename. By then a copy of it is on the disk, for a rollback.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use trefoil_client::notes::{Locked, Notes};
-use trefoil_operators::Heading;
 
-use crate::sources::{ByTable, Sources};
-use crate::tables::{Table, defines_extract};
+use crate::tables::legacy;
 use crate::views::View;
 
 const NAME: &str = "views.json";
-const COPY: &str = "views-in-full.json";
-
-#[derive(Serialize, Deserialize)]
-#[serde(untagged, expecting = "it is damaged, or a later version of trefoil has written it")]
-enum Entry {
-    /// The fields of the last release's views, by place. A client that knows no tables fails on the fifth.
-    Table(String, String, Vec<Heading>, ByTable, WithSources),
-    View(View),
-}
-
-#[derive(Serialize, Deserialize)]
-struct WithSources {
-    #[serde(flatten)]
-    table: Table,
-    sources: Sources,
-}
-
-impl From<View> for Entry {
-    fn from(view: View) -> Entry {
-        match view {
-            View { name, definition, columns, sources, table: Some(table) } => Entry::Table(
-                name,
-                definition,
-                columns,
-                sources.names().clone(),
-                WithSources { table, sources },
-            ),
-            view => Entry::View(view),
-        }
-    }
-}
-
-impl From<Entry> for View {
-    fn from(entry: Entry) -> View {
-        match entry {
-            Entry::Table(name, definition, columns, _, WithSources { table, sources }) => {
-                View { name, definition, columns, sources, table: Some(table) }
-            }
-            Entry::View(view) => view,
-        }
-    }
-}
+const EARLIER: &str = "views-earlier.json";
+const FORMAT: u32 = 2;
 
 pub fn read(notes: &Notes) -> io::Result<Vec<View>> {
-    in_full(notes, notes.read(NAME)?)
+    let views = |bytes: &[u8]| if is_earlier(bytes) { legacy::views(notes, bytes) } else { decode(bytes) };
+    Ok(notes.read_with(NAME, views)?.unwrap_or_default())
 }
 
-/// Those that an earlier client has written back unchanged get their fields again.
-fn in_full(notes: &Notes, entries: Vec<Entry>) -> io::Result<Vec<View>> {
-    let is_earlier = Vec::from_iter(entries.iter().map(|entry| match entry {
-        Entry::Table(..) => false,
-        Entry::View(view) => view.sources.lacks_types() || view.table.iter().any(Table::lacks_digest),
-    }));
-    let mut views = Vec::from_iter(entries.into_iter().map(View::from));
-    let copies: Vec<View> = if is_earlier.contains(&true) { notes.read(COPY)? } else { Vec::new() };
-    for (view, _) in views.iter_mut().zip(is_earlier).filter(|&(_, is_earlier)| is_earlier) {
-        let is_its = |copy: &&View| view.is_same(copy) && view.sources.names() == copy.sources.names();
-        if let Some(copy) = copies.iter().find(is_its) {
-            *view = copy.clone();
-        }
-    }
-    for View { name, definition, table, .. } in &mut views {
-        table.iter_mut().for_each(|table| table.is_extract = defines_extract(name, definition));
-    }
-    Ok(views)
+fn is_earlier(bytes: &[u8]) -> bool {
+    let first = bytes.trim_ascii_start().strip_prefix(b"[").and_then(|rest| rest.trim_ascii_start().first());
+    !first.is_some_and(u8::is_ascii_digit)
 }
 
 /// Changes the views all at once and durably. A `change` that fails leaves the file as it was.
@@ -87,16 +33,11 @@ pub fn change<E: From<io::Error>>(
     change: impl FnOnce(&mut Vec<View>) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut views = read(notes)?;
-    let before = to_copy(&views);
     change(&mut views)?;
-    let copy = to_copy(&views);
-    notes.write(NAME, &Vec::from_iter(views.into_iter().map(Entry::from)))?;
-    let fields = |view: View| (view.definition, view.sources, view.table);
-    if before.into_iter().map(fields).ne(copy.iter().cloned().map(fields)) {
-        // The change is committed. A view that the copy lacks is later taken for an earlier release's.
-        _ = notes.write(COPY, &copy);
+    if let Some(Some(bytes)) = notes.read_with(NAME, |bytes| Ok(is_earlier(bytes).then(|| bytes.to_vec())))? {
+        notes.write_bytes(EARLIER, &bytes)?;
     }
-    Ok(())
+    Ok(notes.write_bytes(NAME, &encode(&views)?)?)
 }
 
 /// The same for a change that cannot fail.
@@ -107,7 +48,33 @@ pub fn amend(notes: &Notes, amend: impl FnOnce(&mut Vec<View>)) -> io::Result<()
     })
 }
 
-/// A table of constants has nothing to lose, and may be filled row by row.
-fn to_copy(views: &[View]) -> Vec<View> {
-    views.iter().filter(|view| !view.sources.names().is_empty()).cloned().collect()
+/// The format, then each version that is referred to, with its id and after those that it refers to, and then the `views`.
+pub fn encode(views: &[View]) -> io::Result<Vec<u8>> {
+    fn collect<'a>(view: &'a View, seen: &mut BTreeSet<&'a str>, versions: &mut Vec<(&'a str, &'a View)>) {
+        for link in view.links() {
+            if seen.insert(link.id()) {
+                collect(link, seen, versions);
+                versions.push((link.id(), link));
+            }
+        }
+    }
+    let (mut seen, mut versions) = Default::default();
+    views.iter().for_each(|view| collect(view, &mut seen, &mut versions));
+    Ok(serde_json::to_vec(&(FORMAT, versions, views))?)
+}
+
+pub fn decode(bytes: &[u8]) -> io::Result<Vec<View>> {
+    let unreadable = || io::Error::other("it is damaged, or a later version of trefoil has written it");
+    let (format, listed, mut views): (u32, Vec<(String, View)>, Vec<View>) =
+        serde_json::from_slice(bytes).map_err(|_| unreadable())?;
+    if format != FORMAT {
+        return Err(unreadable());
+    }
+    let mut versions = BTreeMap::new();
+    for (id, mut version) in listed {
+        version.resolve_links(&versions).ok_or_else(unreadable)?;
+        versions.insert(id, Arc::new(version));
+    }
+    views.iter_mut().try_for_each(|view| view.resolve_links(&versions)).ok_or_else(unreadable)?;
+    Ok(views)
 }

@@ -27,11 +27,14 @@ pub const MAX_NAME_BYTES: usize = 63;
 pub const AFTER_QUERY: &str = "\n)";
 
 /// A named query.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct View {
     /// Folded to lower case unless it was quoted.
     pub name: String,
-    /// As a common table expression.
+    /// Whether it ends with its session.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_temporary: bool,
+    /// As a common table expression. A table's is printed from its statements.
     pub definition: String,
     /// What it gives.
     pub columns: Vec<Heading>,
@@ -49,14 +52,9 @@ impl View {
         view_file::read(notes)
     }
 
-    pub(crate) fn of_table(
-        name: &str,
-        definition: String,
-        table: Table,
-        schema: &Schema,
-    ) -> Result<View, Error> {
-        let sources = Sources::of(name, &Text::new(&definition)?, schema, &[]);
-        Ok(View { name: name.to_owned(), definition, columns: Vec::new(), sources, table: Some(table) })
+    /// Whether both have one name, and are both lasting or both temporary.
+    pub(crate) fn is_named_as(&self, other: &View) -> bool {
+        (&self.name, self.is_temporary) == (&other.name, other.is_temporary)
     }
 
     /// The snapshot that it is of, if it is a saved table.
@@ -157,14 +155,15 @@ impl Views {
     }
 
     /// The lasting views and then the temporary ones. Each may use those before it.
-    pub fn all(&self) -> Result<Vec<View>, Error> {
-        let (draft, mut views) = (self.draft(), self.lasting()?);
-        // Another connection may have taken a name since. As in PostgreSQL, the temporary view is the one meant.
-        for temporary in &draft.temporary {
-            hidden::hide(&mut views, &temporary.name)?;
-            views.push(temporary.clone());
-        }
+    pub fn defined(&self) -> Result<Vec<View>, Error> {
+        let mut views = self.lasting()?;
+        views.extend(self.draft().temporary.iter().cloned());
         Ok(views)
+    }
+
+    /// The same as a query names them.
+    pub fn all(&self) -> Result<Vec<View>, Error> {
+        hidden::visible(self.defined()?)
     }
 
     pub fn create(&self, view: NewView<'_>, schema: &Arc<Schema>) -> Result<(), Error> {
@@ -179,7 +178,7 @@ impl Views {
         let exists = named(&all, &name).is_some();
         let sources = Sources::of(&name, &Text::new(&definition)?, schema, &all);
         self.change(is_temporary, &name, Some(schema), |views| {
-            let view = View { name: name.clone(), definition, columns: Vec::new(), sources, table: None };
+            let view = View { name: name.clone(), is_temporary, definition, sources, ..View::default() };
             match views.iter_mut().find(|view| view.name == name) {
                 Some(old) if replaces && old.table.is_none() => *old = view,
                 None if !exists => views.push(view),
@@ -194,8 +193,8 @@ impl Views {
         if self.all()?.iter().any(|view| view.name == name) { Err(taken(name)) } else { Ok(()) }
     }
 
-    pub fn add_table(&self, table: View, is_temporary: bool) -> Result<(), Error> {
-        self.change(is_temporary, &table.name.clone(), None, |views| {
+    pub fn add_table(&self, table: View) -> Result<(), Error> {
+        self.change(table.is_temporary, &table.name.clone(), None, |views| {
             if views.iter().any(|view| view.name == table.name) {
                 return Err(taken(&table.name));
             }
@@ -206,7 +205,7 @@ impl Views {
 
     /// With a `schema`, the `new` one may have other columns, and must break no view.
     pub fn replace_table(&self, old: &View, new: View, schema: Option<&Arc<Schema>>) -> Result<(), Error> {
-        self.change(self.is_temporary(&old.name), &old.name, schema, |views| {
+        self.change(old.is_temporary, &old.name, schema, |views| {
             *views.iter_mut().find(|view| view.is_same(old)).ok_or_else(|| conflict(&old.name))? = new;
             Ok(())
         })
@@ -354,7 +353,8 @@ fn names(columns: &[Heading]) -> Vec<String> {
     columns.iter().map(|column| column.name.clone()).collect()
 }
 
-/// Those of the `views` that a query may use, in their order. An extract is used only if it is set, whatever the query names.
+/// Those of the `views` whose names are words of a query, in their order. [`crate::names`] tells which of them it reads.
+/// An extract is used only if it is set, whatever the query names.
 pub fn used_by<'a>(views: &'a [View], query: &Text<'_>) -> Vec<&'a View> {
     let (mut words, mut used) = (query.words(), Vec::new());
     words.extend(hidden::aliases_in(query));
@@ -390,7 +390,7 @@ fn unqualified(views: &[View], query: &Text<'_>) -> String {
 }
 
 /// The query, with the names that its views have as common table expressions.
-fn with_own_names(views: &[View], query: &Text<'_>) -> String {
+pub fn with_own_names(views: &[View], query: &Text<'_>) -> String {
     hidden::with_aliases(views, unqualified(views, query))
 }
 

@@ -11,8 +11,7 @@ use crate::support::{Ended, Network, eventually};
 
 const DESK: &str = "researcher";
 const LAPTOP: &str = "laptop";
-const AS_EARLIER: &str =
-    "cd profiles/researcher.notes; rm claims.json views-in-full.json; sed -i s/digest/unknown/ views.json";
+const AS_EARLIER: &str = "cd profiles/researcher.notes; rm claims.json; sed -i s/digest/unknown/g views.json";
 
 fn sql(network: &Network, machine: &str, text: &str) -> Ended {
     Ended::of(network.client("query --format csv", machine).arg(text))
@@ -244,7 +243,7 @@ fn any_query_gives_an_earlier_release_s_table_its_lease() {
 #[test]
 fn an_earlier_release_s_table_gets_its_lease_though_a_view_is_made_first() {
     let network = with_an_earlier_table();
-    shell(&network, "sed -i s/column_types/unnoted/ profiles/researcher.notes/views.json");
+    shell(&network, "sed -i s/column_types/unnoted/g profiles/researcher.notes/views.json");
     sql(&network, DESK, "CREATE VIEW v AS SELECT * FROM visits").succeeds();
     count(&network, DESK, "cohort").succeeds();
     snapshots(&network, LAPTOP, "release 2").succeeds();

@@ -35,6 +35,11 @@ impl Proxy {
         Ended::of(self.client("java").args(["-cp", "/usr/share/java/postgresql.jar", file]))
     }
 
+    pub fn connect(&self) -> ::postgres::Client {
+        let address = format!("host=127.0.0.1 port={} user=ada password='{PASSWORD}'", self.port);
+        ::postgres::Client::connect(&address, ::postgres::NoTls).unwrap()
+    }
+
     pub fn psql(&self, command: &str) -> Ended {
         Ended::of(self.client("psql").args(["-XAt", "-c", command]))
     }

@@ -1,7 +1,5 @@
 //! `REFRESH TABLE` keeps a table's types, and reads its sources as they are now.
 
-use std::process::Command;
-
 use crate::support::{Ended, Network, eventually};
 
 const ROWS: &str = "id,days\n1,1\n2,2\n3,4\n4,8\n";
@@ -187,14 +185,13 @@ fn a_refresh_after_a_withdrawal_takes_no_other_source_unasked() {
 }
 
 #[test]
-fn the_command_line_minds_a_table_s_zone_and_takes_an_earlier_release_s_for_utc() {
+fn the_command_line_minds_a_table_s_zone() {
     let network = Network::loaded(&[]);
     let (months, in_new_york) = (
         "AS SELECT DATE_TRUNC('month', day) AS m, day::timestamp AS plain FROM visits",
         "SET TIME ZONE 'America/New_York'",
     );
     run(&network, &format!("CREATE TABLE earlier {months}")).succeeds();
-    rewrite_without_zones(&network);
     run(&network, &format!("{in_new_york}; CREATE TABLE eastern {months}")).succeeds();
     let first = value(&network, "SELECT MIN(m) FROM earlier");
     assert_eq!(value(&network, &format!("{in_new_york}; SELECT MIN(m) FROM eastern")), first);
@@ -281,54 +278,152 @@ fn no_source_comes_back_that_a_change_of_the_schema_has_given_another_meaning() 
     assert_eq!(value(&network, "REVERT TABLE ids; SELECT SUM(n) FROM ids"), "10");
 }
 
-/// Leaves the notes as release 0.3.0 writes them.
-fn rewrite_without_zones(network: &Network) {
-    let forget = r#"sed -i -E 's/"(is_zoned|zone|is_blank|marks_temporary_sources)":/"unread":/; s/"timestamptz"/"timestamp"/' profiles/researcher.notes/views*.json"#;
-    Ended::of(Command::new("sh").args(["-c", forget]).current_dir(network.path())).succeeds();
-}
-
-/// See journal/bugs/W4166.
-#[test]
-#[should_panic(expected = "New York's midnight is read as that of UTC")]
-fn known_issue_an_earlier_release_s_table_of_another_zone_is_read_as_utc() {
-    let network = Network::loaded(&[]);
-    let months = "CREATE TABLE t AS SELECT DATE_TRUNC('month', day) AS m FROM visits";
-    run(&network, &format!("SET TIME ZONE 'America/New_York'; {months}")).succeeds();
-    rewrite_without_zones(&network);
-    let read = run(&network, "SELECT MIN(m) FROM t");
-    assert!(!read.stdout.contains("00:00:00"), "New York's midnight is read as that of UTC");
-}
-
-#[test]
-fn an_earlier_release_s_table_takes_no_changed_source() {
-    let network = usual();
-    run(&network, "CREATE TEMP TABLE x AS SELECT days FROM s; CREATE TABLE t AS SELECT * FROM x").succeeds();
-    let unmark = r"sed -i 's|/\* TEMPORARY \*/\\n||g' profiles/researcher.notes/views*.json";
-    Ended::of(Command::new("sh").args(["-c", unmark]).current_dir(network.path())).succeeds();
-    rewrite_without_zones(&network);
-    run(&network, "REFRESH TABLE t; CREATE TABLE x AS SELECT 100 AS days").succeeds();
-    for _ in 0..2 {
-        run(&network, "REFRESH TABLE t").fails(2, &["earlier release", "KEEP SOURCES"]);
-        assert_eq!(value(&network, "REFRESH TABLE t KEEP SOURCES; SELECT SUM(days) FROM t"), "15");
-    }
-}
-
-/// See journal/bugs/L4168.
-#[test]
-#[should_panic(expected = "the dropped table is gone")]
-fn known_issue_a_blank_table_that_an_earlier_release_has_noted_replaces_a_dropped_one() {
-    let network = usual();
-    run(&network, "CREATE TABLE t AS SELECT days FROM s; DROP TABLE t; CREATE TABLE t (days INT)").succeeds();
-    rewrite_without_zones(&network);
-    let count = value(&network, "DROP TABLE t; REVERT TABLE t; SELECT COUNT(*) FROM t");
-    assert_eq!(count, "4", "the dropped table is gone");
-}
-
 /// See journal/bugs/B4169.
 #[test]
-#[should_panic(expected = "has the times of the time zone UTC")]
-fn known_issue_a_table_with_the_name_of_its_zoned_column_is_not_counted_in_another_zone() {
+fn a_word_that_only_has_the_name_of_a_zoned_column_does_not_read_it() {
+    let (network, in_new_york) = (Network::loaded(&[]), "SET TIME ZONE 'America/New_York'");
+    let months = "AS SELECT DATE_TRUNC('month', day) AS m FROM visits";
+    run(&network, &format!("CREATE TABLE m {months}")).succeeds();
+    assert_eq!(
+        value(&network, &format!("{in_new_york}; CREATE TABLE east {months}; SELECT COUNT(*) AS m FROM m")),
+        "4"
+    );
+    run(&network, &format!("{in_new_york}; SELECT MIN(m) FROM east")).succeeds();
+    run(&network, &format!("{in_new_york}; SELECT MIN(m) FROM m")).fails(2, &["time zone UTC"]);
+}
+
+/// See journal/bugs/W5151.
+#[test]
+fn a_refresh_repeats_a_deletion_that_its_earlier_sources_or_its_day_decided() {
+    let network = usual();
+    let script = "CREATE VIEW v AS SELECT id, 1 AS wave FROM s;
+        CREATE TABLE none AS SELECT * FROM v; DELETE FROM none WHERE wave = 2;
+        CREATE TABLE every AS SELECT * FROM v; DELETE FROM every WHERE wave = 1;
+        CREATE OR REPLACE VIEW v AS SELECT id, CASE WHEN id > 1 THEN 2 ELSE 1 END AS wave FROM s;
+        REFRESH TABLE none, every; SELECT (SELECT SUM(id) FROM none), (SELECT SUM(id) FROM every)";
+    assert_eq!(value(&network, script), "1,9");
+    // These two zones never share a date.
+    let first = value(&network, "SET TIME ZONE 'Pacific/Pago_Pago'; SELECT CURRENT_DATE");
+    let script = format!(
+        "SET TIME ZONE 'Pacific/Pago_Pago'; CREATE TABLE t AS SELECT id, CURRENT_DATE AS made FROM s;
+         DELETE FROM t WHERE made > DATE '{first}'; CREATE TABLE u AS SELECT * FROM t;
+         SET TIME ZONE 'Pacific/Kiritimati'; REFRESH TABLE u; SELECT COUNT(*) FROM u"
+    );
+    assert_eq!(value(&network, &script), "0");
+}
+
+#[test]
+fn a_script_that_deletes_what_it_inserted_last_time_leaves_the_notes_no_longer() {
+    let network = usual();
+    run(&network, "CREATE TABLE t (list INT, n INT); INSERT INTO t SELECT 0, 100").succeeds();
+    let night = "CREATE TEMP TABLE step AS SELECT 5 AS n; DELETE FROM t WHERE list = 1; INSERT INTO t SELECT 1, n FROM step;
+        DELETE FROM t WHERE list = 2; INSERT INTO t VALUES (2, 1), (2, 2); SELECT SUM(n) FROM t";
+    let bytes = [(); 3].map(|()| {
+        assert_eq!(value(&network, night), "108");
+        network.path().join("profiles/researcher.notes/views.json").metadata().unwrap().len()
+    });
+    assert_eq!(bytes, [bytes[0]; 3]);
+}
+
+/// See journal/bugs/W5152.
+#[test]
+fn a_chain_is_refreshed_in_the_order_in_which_it_now_reads() {
+    let network = usual();
+    let script = "CREATE VIEW v AS SELECT id FROM s; CREATE TABLE analytic AS SELECT id FROM v;
+        CREATE TABLE codes AS SELECT 1 AS id; CREATE TABLE exposed AS SELECT id FROM s JOIN codes USING (id);
+        DROP VIEW v; CREATE VIEW v AS SELECT id FROM exposed; INSERT INTO codes VALUES (2);
+        REFRESH TABLE analytic, exposed; SELECT SUM(id) FROM analytic";
+    assert_eq!(value(&network, script), "3");
+}
+
+/// See journal/bugs/W5153.
+#[test]
+fn a_refresh_reads_no_view_that_is_refused() {
+    let network = usual();
+    let script = "CREATE TABLE a AS SELECT id, days::bigint FROM s; CREATE TABLE b AS SELECT * FROM a;
+        CREATE VIEW v AS SELECT * FROM a UNION ALL SELECT * FROM b; CREATE TABLE t AS SELECT id, days FROM v;
+        CREATE OR REPLACE TABLE b AS SELECT days, id FROM a; REFRESH TABLE t";
+    run(&network, script).fails(2, &["takes all columns of b", "KEEP SOURCES"]);
+    assert_eq!(value(&network, "REFRESH TABLE t KEEP SOURCES; SELECT SUM(id) FROM t"), "20");
+}
+
+/// See journal/bugs/W5160.
+#[test]
+fn a_table_that_was_made_under_an_extract_reads_no_other_patient() {
     let network = Network::loaded(&[]);
-    run(&network, "CREATE TABLE m AS SELECT DATE_TRUNC('month', day) AS m FROM visits").succeeds();
-    run(&network, "SET TIME ZONE 'America/New_York'; SELECT COUNT(*) FROM m").succeeds();
+    let script = "CREATE TABLE pilot AS SELECT 1 AS person; CREATE VIEW v AS SELECT person FROM pilot;
+        CREATE EXTRACT e WITH (max_rows = 9) AS SELECT 3; SET extract = 'e'; CREATE TABLE t AS SELECT person FROM v;
+        RESET extract; CREATE OR REPLACE VIEW v AS SELECT person FROM visits; REFRESH TABLE t;
+        SET extract = 'e'; INSERT INTO t VALUES ((SELECT 10 * COUNT(*) FROM visits)); SELECT SUM(person) FROM t";
+    assert_eq!(value(&network, script), "13");
+}
+
+/// See journal/bugs/B5154.
+#[test]
+fn a_table_keeps_no_table_that_it_only_mentions() {
+    let network = usual();
+    let both = "CREATE OR REPLACE TABLE cohort AS WITH cohort AS (SELECT id FROM s) SELECT id, 0 AS outcome FROM cohort;
+        CREATE OR REPLACE TABLE outcome AS SELECT id, 1 AS outcome FROM s JOIN cohort USING (id);";
+    let edit = "DELETE FROM cohort WHERE id = 4; REFRESH TABLE outcome; SELECT SUM(id) FROM outcome";
+    assert_eq!(value(&network, &(both.repeat(12) + edit)), "6");
+}
+
+/// See journal/bugs/B5155.
+#[test]
+fn the_snapshots_that_a_statement_leaves_do_not_count_against_the_limit() {
+    let network = usual();
+    let night = |id: u32| {
+        network.upload_files(1, &format!("n{id}"), &[("s", &format!("id,days\n{id},0\n"))]).succeeds()
+    };
+    for (table, id) in [("a", 5), ("b", 6)] {
+        run(&network, &format!("CREATE TABLE {table} AS SELECT id FROM s")).succeeds();
+        night(id);
+    }
+    assert_eq!(value(&network, "REFRESH TABLE a, b; SELECT COUNT(*) FROM a JOIN b USING (id)"), "6");
+    night(7);
+    run(&network, "REFRESH TABLE a").succeeds();
+    night(8);
+    assert_eq!(value(&network, "CREATE OR REPLACE TABLE a AS SELECT id FROM s; SELECT COUNT(*) FROM a"), "8");
+    night(9);
+    run(&network, "CREATE TABLE c AS SELECT id FROM s").fails(2, &["cannot be kept"]);
+}
+
+/// See journal/bugs/B5157.
+#[test]
+fn a_repair_reaches_a_table_that_a_temporary_one_hides() {
+    let network = usual();
+    run(&network, "CREATE TABLE t AS SELECT days FROM s").succeeds();
+    let list = network.write("list.csv", "id\n1\n");
+    Ended::of(network.client("withdraw --wait", "hospital-1").arg("--patients").arg(list)).succeeds();
+    let script = "CREATE TEMP TABLE t AS SELECT 100 AS days; REPAIR TABLES;
+        SELECT SUM(days) FROM (SELECT * FROM t UNION ALL SELECT * FROM public.t) both_tables";
+    assert_eq!(value(&network, script), "114");
+}
+
+#[test]
+fn a_replacement_that_cannot_be_read_is_taken_back() {
+    let network = usual();
+    run(&network, "CREATE TABLE t AS SELECT days FROM s; INSERT INTO t VALUES (100)").succeeds();
+    for (rows, why) in [
+        ("WITH (max_rows = 9) AS SELECT days FROM s, generate_series(1, 300)", "more than 1024 rows"),
+        ("AS SELECT 1 / (days - 1) AS days FROM s", "division by zero"),
+    ] {
+        run(&network, &format!("CREATE OR REPLACE TABLE t {rows}")).succeeds();
+        run(&network, "SELECT SUM(days) FROM t").fails(2, &[why]);
+    }
+    assert_eq!(value(&network, "REVERT TABLE t; REVERT TABLE t; SELECT SUM(days) FROM t"), "115");
+    assert_eq!(value(&network, "REVERT TABLE t; SELECT SUM(days) FROM t"), "15");
+}
+
+/// See journal/bugs/B5156.
+#[test]
+fn an_extract_is_not_replaced_under_itself() {
+    let network = Network::loaded(&[]);
+    let create =
+        |rows| format!("CREATE OR REPLACE EXTRACT e WITH (max_rows = {rows}) AS SELECT person FROM visits");
+    run(&network, &format!("{}; SET extract = 'e'; {}", create(1), create(9))).fails(2, &["RESET extract"]);
+    assert_eq!(
+        value(&network, &format!("{}; SET extract = 'e'; SELECT COUNT(*) FROM visits", create(9))),
+        "4"
+    );
 }

@@ -4,7 +4,6 @@ use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
-use serde_json::Value;
 
 use crate::support::{Ended, Network};
 
@@ -260,7 +259,7 @@ fn an_earlier_release_s_view_reads_no_column_as_another_type() {
     network.upload_files(1, "first", &[("people", "id,age\n1,64\n")]).succeeds();
     run(&network, "CREATE VIEW v AS SELECT id FROM people WHERE age / 10 = 6").succeeds();
     // An earlier release noted no types.
-    let forget = "sed -i s/column_types/unread/ $(grep -rl --include='*.json' column_types .)";
+    let forget = "sed -i s/column_types/unread/g $(grep -rl --include='*.json' column_types .)";
     Ended::of(Command::new("sh").args(["-c", forget]).current_dir(network.path())).succeeds();
     let count = || run(&network, "SELECT COUNT(*) AS n FROM v");
     assert_eq!(count().succeeds(), "n\n1\n");
@@ -337,51 +336,6 @@ fn a_refresh_takes_the_new_date_unless_it_names_the_table_s_snapshot() {
 }
 
 #[test]
-fn an_earlier_release_s_notes_are_read_and_stay_open_to_the_last_release() {
-    let network = Network::loaded(&[]);
-    run(
-        &network,
-        "CREATE TABLE stripped AS SELECT * FROM visits; CREATE TABLE whole AS SELECT * FROM visits",
-    )
-    .succeeds();
-    let file = network.path().join("profiles/researcher.notes/views.json");
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct LastView {
-        name: String,
-        definition: String,
-        columns: Value,
-        table_columns: Value,
-        table: Option<serde_json::Map<String, Value>>,
-    }
-    let as_last_release = || {
-        let mut views: Vec<LastView> = serde_json::from_slice(&std::fs::read(&file).unwrap()).unwrap();
-        let known = ["snapshot", "max_rows", "join_rows", "columns", "is_declared", "parts"];
-        views
-            .iter_mut()
-            .flat_map(|it| &mut it.table)
-            .for_each(|it| it.retain(|key, _| known.contains(&&**key)));
-        views
-    };
-    let write = |views: Vec<LastView>| std::fs::write(&file, serde_json::to_vec(&views).unwrap()).unwrap();
-    let whole = std::fs::read_to_string(&file).unwrap();
-    write(as_last_release());
-    run(&network, "CREATE VIEW v AS SELECT 1; DROP VIEW v").succeeds();
-    assert_eq!(std::fs::read_to_string(&file).unwrap(), whole);
-
-    std::fs::remove_file(file.with_file_name("views-in-full.json")).unwrap();
-    let mut views = as_last_release();
-    views[0].table = None;
-    write(views);
-    for sql in ["SELECT COUNT(*) FROM stripped", "INSERT INTO whole SELECT * FROM stripped"] {
-        run(&network, sql).fails(2, &["was a saved table"]);
-    }
-    let counted = run(&network, "DROP VIEW stripped; REFRESH TABLE whole; SELECT COUNT(*) AS n FROM whole");
-    assert_eq!(counted.succeeds(), "n\n4\n");
-    // A release that knows no tables takes at most four fields by their places.
-    serde_json::from_slice::<Vec<[Value; 5]>>(&std::fs::read(&file).unwrap()).unwrap();
-}
-
-#[test]
 fn a_temporary_table_hides_one_of_the_schema_but_not_from_what_was_made_before() {
     let network = Network::loaded(&[]);
     run(&network, "CREATE VIEW v AS SELECT * FROM visits").succeeds();
@@ -428,18 +382,6 @@ fn known_issue_a_smallint_column_takes_a_larger_number_from_a_query() {
 #[should_panic(expected = "underflow")]
 fn known_issue_a_tiny_exponential_is_an_error() {
     run(&Network::loaded(&[]), "SELECT EXP(-740::float8)").succeeds();
-}
-
-#[test]
-#[should_panic(expected = "it has kept its day")]
-fn known_issue_a_refresh_leaves_the_current_date_of_an_earlier_release_s_table() {
-    let network = Network::loaded(&[]);
-    run(&network, "CREATE TABLE t AS SELECT person, CURRENT_DATE AS made FROM visits").succeeds();
-    // An earlier release wrote its day with no mark.
-    let age = r#"sed -i -E "s|/\* CURRENT_DATE \*/DATE '[0-9-]+'|DATE '2020-01-01'|g" $(grep -rl --include='*.json' '/\* CURRENT_DATE' .)"#;
-    Ended::of(Command::new("sh").args(["-c", age]).current_dir(network.path())).succeeds();
-    let days = run(&network, "REFRESH TABLE t; SELECT MAX(made) FROM t").succeeds();
-    assert!(!days.contains("2020-01-01"), "it has kept its day");
 }
 
 #[test]

@@ -7,24 +7,21 @@ use tokio::task::block_in_place;
 use trefoil_client::query::Progress;
 use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::Failure;
-use trefoil_operators::{Heading, Kind};
-use trefoil_sandbox::planning::TableColumn;
 use trefoil_schema::Schema;
 
+use super::assignment::{cells, check_distinct, is_list};
+use super::bind::Basis;
+use super::refresh::Refresh;
 use super::statement::{Create, Statement};
-use super::{
-    Leases, Part, Reading, Shares, Table, assignment, cast, dropped, leases, legacy, lineage, listed,
-    readable, refresh, type_of, under_extract, zoned,
-};
-use crate::error::{
-    BAD_QUERY, DUPLICATE_TABLE, Error, NOT_NULL_VIOLATION, NOT_SUPPORTED, UNDEFINED_OBJECT, UNDEFINED_TABLE,
-};
+use super::version::{Action, Change, Link, Rows, Source};
+use super::{Leases, Reading, Shares, Table, dropped, leases, legacy, under_extract};
+use crate::error::{BAD_QUERY, DUPLICATE_TABLE, Error, NOT_SUPPORTED, UNDEFINED_OBJECT, UNDEFINED_TABLE};
 use crate::session::{Network, Outcome, read_only, schema_of};
 use crate::settings::Settings;
-use crate::sources;
+use crate::sources::Sources;
 use crate::text::Text;
-use crate::today::Dates;
 use crate::views::{self, View, Views};
+use crate::{names, today};
 
 /// One session's saved tables.
 pub struct Tables<'a> {
@@ -68,7 +65,12 @@ impl Tables<'_> {
                 self.delete(&name, condition).await.map(|()| "DELETE")
             }
             Statement::Refresh { names, keeps_sources, tag } => {
-                self.refresh(names, keeps_sources).await.map(|()| tag)
+                let mut seen = BTreeSet::new();
+                let named = names.iter().filter(|name| seen.insert(*name));
+                let tables =
+                    named.map(|name| Ok(self.own_or_extract(name)?.0)).collect::<Result<_, Error>>()?;
+                let kind = if keeps_sources { Refresh::KeepingSources } else { Refresh::OnPresentSources };
+                self.refresh(tables, kind).await.map(|()| tag)
             }
             Statement::Repair => return self.repair().await,
             Statement::DropExtract { names, is_optional } => {
@@ -102,10 +104,9 @@ impl Tables<'_> {
                         Err(error) if is_optional && error.code == UNDEFINED_TABLE => {}
                         own => {
                             let (old, _) = own?;
-                            let is_lasting = !self.views.is_temporary(name);
                             block_in_place(|| self.views.remove(name, &self.schema))?;
                             self.shares.doubt(&old);
-                            if is_lasting {
+                            if !old.is_temporary {
                                 self.views.in_draft(|draft| dropped::add(&mut draft.dropped, old));
                             }
                         }
@@ -121,9 +122,14 @@ impl Tables<'_> {
         dropped::with_way_back(&self.network.notes, self.views, name, error)
     }
 
-    pub(super) async fn truncate(&self, (old, table): (View, Table)) -> Result<(), Error> {
-        let empty = self.view_of(&old.name, Table { parts: Vec::new(), ..table.without_snapshot() }).await?;
-        self.replace(&old, View { columns: old.columns.clone(), ..empty })
+    async fn truncate(&self, (old, table): (View, Table)) -> Result<(), Error> {
+        self.empty(&old, Table { changes: Vec::new(), ..table }).await
+    }
+
+    /// Replaces the `old` table by one that visibly has no rows. It needs no snapshot, and so has no way back.
+    async fn empty(&self, old: &View, table: Table) -> Result<(), Error> {
+        let empty = self.view_of(old, Table { way_back: Vec::new(), ..table.without_snapshot() }).await?;
+        self.replace(old, View { columns: old.columns.clone(), ..empty })
     }
 
     /// Fails unless the table is still the `old` one that the statement has read.
@@ -152,7 +158,7 @@ impl Tables<'_> {
     }
 
     /// The same for a statement that changes its definition, which must keep each column's type.
-    pub(super) async fn own_with_zones(&self, name: &str) -> Result<(View, Table), Error> {
+    async fn own_with_zones(&self, name: &str) -> Result<(View, Table), Error> {
         let (view, table) = self.own(name)?;
         Ok((view, legacy::with_zones(&self.network.profile, name, table).await?))
     }
@@ -194,46 +200,38 @@ impl Tables<'_> {
             }
             checked => checked?,
         }
-        let (snapshot, digest, join_rows, parts, steps) = Default::default();
+        let subject = View { name, is_temporary, ..View::default() };
         let mut table = Table {
-            snapshot,
-            digest,
             max_rows,
             is_extract,
-            is_set: false,
-            join_rows,
             columns,
             is_declared: query.is_none(),
             is_hiding,
             zone: Some(self.settings.zone_name()),
-            parts,
-            steps,
             is_blank: true,
-            marks_temporary_sources: true,
-            predecessor: None,
+            ..Table::default()
         };
         let mut is_on_newest = false;
         if let Some(query) = query {
-            let reading = self.read(query).await?;
-            is_on_newest = reading.snapshot.or(self.settings.snapshot()).is_none();
-            if table.columns.len() > reading.found.columns.len() {
-                return Err(Error::new(BAD_QUERY, "too many column names were specified"));
+            let mut change = self.written(None, &table, Action::Create { query: query.to_owned() }).await?;
+            if is_extract && change.reads_extract && self.settings.extract() == Some(&subject.name) {
+                let why = format!("the extract \"{}\" cannot be replaced while it is set", subject.name);
+                return Err(Error::new(NOT_SUPPORTED, why).with_hint(
+                    "write RESET extract first, or the query would read only its earlier patients",
+                ));
             }
-            let mut names = std::mem::take(&mut table.columns).into_iter().map(|column| column.name);
-            table.columns = Vec::from_iter(reading.found.columns.iter().cloned().map(|given| TableColumn {
-                name: names.next().unwrap_or(given.name),
-                is_never_null: false,
-                ..given
-            }));
-            let reading = if is_extract { self.of_extract(reading, &mut table).await? } else { reading };
             if with_data {
-                let targets = table.own_targets();
-                self.add(&mut table, reading, targets, is_temporary).await?;
+                let reading = self.add(&subject, &mut table, change).await?;
+                is_on_newest = reading.snapshot.or(self.settings.snapshot()).is_none();
+            } else {
+                let reading = self.read(&subject, &table, &mut change, Basis::Session).await?;
+                table.take_columns(&reading.found.columns)?;
             }
         }
         check_distinct(&Vec::from_iter(table.columns.iter().map(|column| column.name.clone())))?;
         let chosen = table.snapshot.filter(|_| is_on_newest);
-        match (self.stored(&name, table, progress).await, chosen) {
+        old.iter().for_each(|old| table.note_replacement(old));
+        match (self.stored(&subject, table, progress).await, chosen) {
             // A withdrawal has erased it since, which is no fault of the statement's.
             (Err(error), Some(number))
                 if error.code == BAD_QUERY
@@ -248,7 +246,7 @@ impl Tables<'_> {
             }
             (view, _) => match old {
                 Some(old) => self.supersede(old, view?),
-                None => self.views.add_table(view?, is_temporary),
+                None => self.views.add_table(view?),
             },
         }
     }
@@ -256,15 +254,20 @@ impl Tables<'_> {
     /// As to drop the `old` table and make a `new` one, but the views that read it stay.
     fn supersede(&self, old: View, new: View) -> Result<(), Error> {
         block_in_place(|| self.views.replace_table(&old, new, Some(&self.schema)))?;
-        if !old.is_extract() && !self.views.is_temporary(&old.name) {
+        if !old.is_extract() && !old.is_temporary {
             self.views.in_draft(|draft| dropped::add(&mut draft.dropped, old));
         }
         Ok(())
     }
 
     /// A new table, which is in shares if it has `max_rows`.
-    async fn stored(&self, name: &str, table: Table, progress: impl FnMut(Progress)) -> Result<View, Error> {
-        let view = self.view_of(name, table).await?;
+    async fn stored(
+        &self,
+        subject: &View,
+        table: Table,
+        progress: impl FnMut(Progress),
+    ) -> Result<View, Error> {
+        let view = self.view_of(subject, table).await?;
         if let Some(sql) = view.storing().filter(|_| !self.views.is_rehearsal()) {
             self.shares.doubt(&view);
             let stored =
@@ -274,133 +277,81 @@ impl Tables<'_> {
         Ok(view)
     }
 
+    /// Puts the `table` on a snapshot, and has that kept. It is the first of those that the statement is `moving`.
     pub(super) async fn keep(
         &self,
         table: &mut Table,
         number: u64,
         may_be_later: bool,
-        is_temporary: bool,
+        moving: &[View],
     ) -> Result<(), Error> {
         match self.views.is_rehearsal() {
             true => leases::rehearse(&self.network.profile, table, number).await,
-            false => {
-                self.leases.keep(self.network, self.views, table, number, may_be_later, is_temporary).await
-            }
+            false => self.leases.keep(self.network, self.views, table, number, may_be_later, moving).await,
         }
     }
 
-    async fn insert(&self, name: &str, names: &[String], query: &str) -> Result<(), Error> {
+    async fn insert(&self, name: &str, columns: &[String], query: &str) -> Result<(), Error> {
         let (old, mut table) = self.own_with_zones(name).await?;
-        let reading = match with_typed_cells(&table, names, query)? {
-            Some(typed) => self.read(&typed).await.map_err(Error::without_place)?,
-            None => self.read_to_change(name, query).await?,
-        };
-        let places = places_of(&table, names, reading.found.columns.len())?;
-        assignment::check_cells(&table, &places, query, &reading).await?;
-        let mut left_out = table.columns.iter().enumerate().filter(|(place, _)| !places.contains(place));
-        if let Some((_, TableColumn { name, .. })) = left_out.find(|(_, column)| column.is_never_null) {
-            return Err(Error::new(
-                NOT_NULL_VIOLATION,
-                format!("the column \"{name}\" is NOT NULL, and is given no value"),
-            ));
-        }
-        let mut targets = Vec::new();
-        for (source, &place) in reading.found.columns.iter().zip(&places) {
-            let TableColumn { name, is_never_null, .. } = &table.columns[place];
-            assignment::check_assignable(&table.columns[place], source)?;
-            if *is_never_null && !source.is_never_null {
-                let why =
-                    format!("the column \"{name}\" is NOT NULL, and the query does not rule out a NULL");
-                return Err(
-                    Error::new(NOT_SUPPORTED, why).with_hint("add IS NOT NULL to its WHERE, or use COALESCE")
-                );
-            }
-            targets.push((place, type_of(source)));
-        }
-        zoned::check_insertion(name, &table, &places, &reading, &self.settings.zone_name())?;
-        if !table.is_declared {
-            let (given, _) =
-                views::describe(&[], &Text::new(&reading.sql)?, reading.schema.clone(), false).await?;
-            places
-                .iter()
-                .zip(&given)
-                .try_for_each(|(&place, given)| check_scale(&old.columns[place], given))?;
-        }
-        let before = table.clone();
-        self.add(&mut table, reading, targets, self.views.is_temporary(name)).await?;
-        table.note_insertion(&before);
+        let action = Action::Insert { columns: columns.to_vec(), query: query.to_owned() };
+        let change = self.written(Some(&old), &table, action).await?;
+        let (had_snapshot, parts) = (table.snapshot.is_some(), table.parts().len());
+        self.add(&old, &mut table, change).await?;
+        let list_bytes = table.join_last_lists();
+        table.note_insertion(had_snapshot, list_bytes);
         // To plan all rows again for each one more would take quadratic time.
-        let new = match table.parts.len() == before.parts.len()
-            && cells(query).is_some_and(|rows| rows.len() == 1)
-        {
-            true => View {
-                definition: readable::sendable(table.definition(name))?,
-                table: Some(table),
-                ..old.clone()
-            },
-            false => self.view_of(name, table).await?,
+        let new = match table.parts().len() == parts && cells(query).is_some_and(|rows| rows.len() == 1) {
+            true => old.with_table(table)?,
+            false => self.view_of(&old, table).await?,
         };
         self.replace(&old, new)
     }
 
-    async fn read(&self, query: &str) -> Result<Reading, Error> {
-        self.read_among(self.views.all()?, query).await
-    }
-
-    /// A query that will be a part of the table `name`. The table's earlier rows are then no stored table of their own:
-    /// they have no shares, and need not fit `max_rows`.
-    pub(super) async fn read_to_change(&self, name: &str, query: &str) -> Result<Reading, Error> {
-        let mut views = self.views.all()?;
-        if let Some(View { definition, table: Some(table), .. }) =
-            views.iter_mut().find(|view| view.name == name)
-        {
-            table.max_rows = None;
-            *definition = table.definition(name);
+    async fn delete(&self, name: &str, condition: &str) -> Result<(), Error> {
+        let (old, mut table) = self.own_with_zones(name).await?;
+        let change =
+            self.written(Some(&old), &table, Action::Delete { condition: condition.to_owned() }).await?;
+        self.add(&old, &mut table, change).await.map_err(Error::without_place)?;
+        table.forget_deleted(&old);
+        if table.is_empty() {
+            return self.empty(&old, table).await;
         }
-        self.read_among(views, query).await
+        table.note_deletion(&old);
+        self.replace(&old, self.view_of(&old, table).await?)
     }
 
-    /// The session's extract becomes a part of the query only if that reads a table under it. A list of codes has no snapshot.
-    async fn read_among(&self, views: Vec<View>, query: &str) -> Result<Reading, Error> {
-        if let Some(extract) = self.settings.extract().filter(|_| cells(query).is_none()) {
-            let reading = self.read_dated(under_extract(views.clone(), Some(extract))?, query).await?;
-            if reading.found.saved.iter().any(|name| name == extract) {
-                return Ok(reading);
-            }
+    /// A statement on the `table`, with what its names, its day, its zone and its extract are in this session. The name of
+    /// an `old` table means its rows so far.
+    async fn written(&self, old: Option<&View>, table: &Table, action: Action) -> Result<Change, Error> {
+        let mut change = Change::new(action, Some(self.settings.zone_name()));
+        let query = change.action.query(old.map_or("", |old| &old.name), table)?.into_owned();
+        let query = Text::new(&query)?;
+        change.day = query.current_dates().next().and_then(|_| today::day_of(&self.settings));
+        if is_list(query.text) {
+            return Ok(change);
         }
-        self.read_dated(views, query).await
+        let views = self.views.defined()?;
+        let read = names::read_among(&views, &query).await?;
+        let source = |view: &View| match old {
+            Some(old) if view.is_named_as(old) => Source::Own,
+            _ => Source::Version(Link::to(view)),
+        };
+        change.sources = read.views.into_iter().map(source).collect();
+        if let Some(name) = self.settings.extract() {
+            let extract =
+                under_extract(self.views.all()?, Some(name))?.into_iter().find(View::is_set_extract);
+            (change.extract, change.reads_extract) = (extract.as_ref().map(Link::to), read.has_schema_table);
+        }
+        Ok(change)
     }
 
-    /// A table has the date of the day on which it was filled.
-    async fn read_dated(&self, views: Vec<View>, query: &str) -> Result<Reading, Error> {
-        let views = lineage::marked(views, self.views);
-        // A list of constants needs no word from the parties.
-        let known = cells(query).map(|_| &self.schema);
-        let marked = refresh::with_dates_marked(&lineage::unlike_copies(query)?)?;
-        let dated = Dates::in_session(&self.settings, &marked).0;
-        let reading = Reading::of(
-            &self.network.profile,
-            &views,
-            &Text::new(&dated)?,
-            (self.settings.snapshot(), known),
-        )
-        .await;
-        let reading = reading.map_err(|error| if dated == query { error } else { error.without_place() })?;
-        sources::check(&views, &Text::new(&dated)?, &reading.schema)?;
-        let (profile, zone) = (&self.network.profile, self.settings.zone_name());
-        let zone_use = zoned::check_query(profile, &views, &Text::new(&dated)?, &reading.schema, &zone).await;
-        Ok(Reading { zone_use: zone_use.map_err(Error::without_place)?, ..reading })
-    }
-
-    /// Adds a query's rows, and has their snapshot kept.
-    pub(super) async fn add(
-        &self,
-        table: &mut Table,
-        reading: Reading,
-        targets: Vec<(usize, String)>,
-        is_temporary: bool,
-    ) -> Result<(), Error> {
-        if reading.found.has_schema_table || reading.snapshot.is_some() {
+    /// Adds a statement of this session to the `table`, and has the snapshot of its rows kept.
+    async fn add(&self, subject: &View, table: &mut Table, change: Change) -> Result<Reading, Error> {
+        let reading = self.bind(subject, table, change, Basis::Session).await?;
+        let Some(added) = table.changes.last().filter(|change| change.rows == Rows::Own) else {
+            return Ok(reading);
+        };
+        if added.reads_network {
             let chosen = reading.snapshot.or(self.settings.snapshot());
             let wanted = match chosen {
                 Some(number) => number,
@@ -413,99 +364,21 @@ impl Tables<'_> {
             }
             let may_be_later = chosen.or(table.snapshot).is_none();
             leases::verify_table(&self.network.profile, "the table", table).await?;
-            self.keep(table, wanted, may_be_later, is_temporary).await?;
-        } else {
-            let part = Part { query: reading.sql.clone(), targets: targets.clone(), is_list: false };
-            readable::check_constants(reading.schema.clone(), table.operand(&part)).await?;
-            assignment::check_ranges(table, &targets, &reading).await?;
+            self.keep(table, wanted, may_be_later, std::slice::from_ref(subject)).await?;
         }
-        (table.is_blank, table.predecessor) = (false, None);
-        table.zone = Some(self.settings.zone_name());
+        table.is_blank = false;
         table.join_rows =
             table.join_rows.max(self.settings.show("join_rows").ok().and_then(|it| it.parse().ok()));
-        // A driver may insert a code list row by row.
-        let is_alike = |part: &&mut Part| part.targets == targets && part.is_list;
-        match (table.parts.iter_mut().find(is_alike), cells(&reading.sql)) {
-            (Some(part), Some(_)) => part.query += &format!(", {}", Text::new(&reading.sql)?.from(1)),
-            (_, rows) => table.parts.push(Part { is_list: rows.is_some(), query: reading.sql, targets }),
-        }
-        Ok(())
+        Ok(reading)
     }
 
-    pub(super) async fn view_of(&self, name: &str, table: Table) -> Result<View, Error> {
+    /// The `table` under the name of the `subject`, as its snapshot's schema describes it.
+    pub(super) async fn view_of(&self, subject: &View, table: Table) -> Result<View, Error> {
         let schema = schema_of(&self.network.profile, table.snapshot).await?;
-        let view = View::of_table(name, readable::sendable(table.definition(name))?, table, &schema)?;
-        let (views, select) =
-            (under_extract(vec![view.clone()], view.is_extract().then_some(name))?, view.select("*"));
-        let described = views::describe(&views, &Text::new(&select)?, schema, false).await;
-        Ok(View { columns: described.map_err(Error::without_place)?.0, ..view })
+        let view = subject.with_table(table)?;
+        let sources = Sources::of(&view.name, &Text::new(&view.definition)?, &schema, &[]);
+        let views = under_extract(vec![view.clone()], view.is_extract().then_some(&view.name))?;
+        let described = views::describe(&views, &Text::new(&view.select("*"))?, schema, false).await;
+        Ok(View { columns: described.map_err(Error::without_place)?.0, sources, ..view })
     }
-}
-
-fn check_distinct(names: &[String]) -> Result<(), Error> {
-    match (0..names.len()).find(|&at| names[..at].contains(&names[at])) {
-        Some(at) => Err(Error::new(BAD_QUERY, format!("column \"{}\" specified more than once", names[at]))),
-        None => Ok(()),
-    }
-}
-
-/// The places of the columns that so many values go to.
-fn places_of(table: &Table, names: &[String], values: usize) -> Result<Vec<usize>, Error> {
-    check_distinct(names)?;
-    let place_of = |name: &String| {
-        let place = table.columns.iter().position(|column| column.name == *name);
-        place.ok_or_else(|| Error::new(BAD_QUERY, format!("the table has no column \"{name}\"")))
-    };
-    let places: Vec<usize> = match names {
-        [] => (0..values.min(table.columns.len())).collect(),
-        _ => names.iter().map(place_of).collect::<Result<_, _>>()?,
-    };
-    if places.len() != values {
-        return Err(Error::new(
-            BAD_QUERY,
-            format!("INSERT has {values} values for {} columns", places.len()),
-        ));
-    }
-    Ok(places)
-}
-
-/// PostgreSQL would round, or not, by where the table's column has come from.
-fn check_scale(own: &Heading, given: &Heading) -> Result<(), Error> {
-    let is_exact = match (own.kind, given.kind) {
-        (Kind::Decimal { scale }, Kind::Decimal { scale: theirs }) => theirs == scale,
-        (Kind::Decimal { .. }, _) => false,
-        _ => true,
-    };
-    let why =
-        || format!("the column \"{}\" takes only numbers with as many decimal places as it has", own.name);
-    is_exact.then_some(()).ok_or_else(|| {
-        Error::new(NOT_SUPPORTED, why()).with_hint("cast them, or declare the table's columns")
-    })
-}
-
-/// A list of `VALUES` with each cast to its column's type, since a quoted literal has none of its own.
-pub(crate) fn with_typed_cells(
-    table: &Table,
-    names: &[String],
-    query: &str,
-) -> Result<Option<String>, Error> {
-    let Some(rows) = cells(query) else { return Ok(None) };
-    let typed = |row: Vec<&str>| {
-        let places = places_of(table, names, row.len())?;
-        let cells = row.into_iter().zip(places).map(|(cell, place)| cast(cell, &table.columns[place]));
-        Ok(format!("({})", listed(cells)))
-    };
-    Ok(Some(format!("VALUES {}", rows.into_iter().map(typed).collect::<Result<Vec<_>, Error>>()?.join(", "))))
-}
-
-/// The rows of a query that is `VALUES` and no more.
-pub(super) fn cells(sql: &str) -> Option<Vec<Vec<&str>>> {
-    let text = Text::new(sql).ok().filter(|text| text.word(0) == "values")?;
-    let (mut rows, mut end) = (Vec::new(), 0);
-    while end == 0 || text.from(end).starts_with(',') {
-        let row;
-        (row, end) = text.list(end + 1)?;
-        rows.push(row);
-    }
-    text.from(end).is_empty().then_some(rows)
 }

@@ -9,27 +9,44 @@ use std::time::Duration;
 
 use trefoil_client::notes::{Locked, Notes};
 
-use super::{legacy, quoted};
+use super::quoted;
 use crate::error::Error;
+use crate::view_file;
 use crate::views::{View, Views, named};
 
 const PREFIX: &str = "dropped-";
 /// The parties keep a dropped table's snapshot for as long.
 const TERM: Duration = Duration::from_secs(2 * 24 * 3600);
 
-/// A table's name may have any character.
-fn file_of(name: &str) -> String {
-    format!("{PREFIX}{}.json", String::from_iter(name.bytes().map(|byte| format!("{byte:02x}"))))
+/// The table's file, and the one that an earlier release would have written. A table's name may have any character.
+fn files_of(name: &str) -> [String; 2] {
+    let name = String::from_iter(name.bytes().map(|byte| format!("{byte:02x}")));
+    [format!("{PREFIX}table-{name}.json"), format!("{PREFIX}{name}.json")]
+}
+
+/// The table in the later of those files.
+fn read(notes: &Notes, name: &str) -> io::Result<Option<View>> {
+    let [own, earlier] = files_of(name);
+    let age = |file: &str| notes.age(file).map(|age| age.unwrap_or(Duration::MAX));
+    Ok(match age(&earlier)? < age(&own)? {
+        true => notes.read_with(&earlier, super::legacy::dropped_table)?,
+        false => notes.read_with(&own, view_file::decode)?.and_then(|mut tables| tables.pop()),
+    })
 }
 
 /// Whether it is a table that has never had rows, as a driver's overwrite leaves one when it fails.
 pub(super) fn is_blank(view: &View) -> bool {
-    view.table.as_ref().is_some_and(|table| table.is_blank || table.predecessor.is_some())
+    view.table.as_ref().is_some_and(|table| table.is_blank)
+}
+
+/// The table whose place a blank one has taken.
+fn replaced_by_blank(view: &View) -> Option<View> {
+    view.table.as_ref().filter(|table| table.is_blank)?.replaced()
 }
 
 /// Adds a table to those that a transaction has `dropped`.
 pub(super) fn add(dropped: &mut Vec<View>, table: View) {
-    let table = legacy::predecessor(&table).unwrap_or(table);
+    let table = replaced_by_blank(&table).unwrap_or(table);
     if !is_blank(&table) || named(dropped, &table.name).is_none() {
         dropped.retain(|earlier| earlier.name != table.name);
         dropped.push(table);
@@ -43,11 +60,14 @@ pub(crate) fn keep(notes: &Locked<'_>, dropped: &[View], standing: &[View]) -> i
         return Ok(());
     }
     for table in dropped {
-        let file = file_of(&table.name);
-        let earlier: Option<View> = if is_blank(table) { notes.read(&file)? } else { None };
-        notes.write(&file, earlier.as_ref().unwrap_or(table))?;
+        let earlier = if is_blank(table) { read(notes, &table.name)? } else { None };
+        let [file, _] = files_of(&table.name);
+        notes.write_bytes(
+            &file,
+            &view_file::encode(std::slice::from_ref(earlier.as_ref().unwrap_or(table)))?,
+        )?;
     }
-    let awaited = Vec::from_iter(standing.iter().filter(|it| is_blank(it)).map(|it| file_of(&it.name)));
+    let awaited = Vec::from_iter(standing.iter().filter(|it| is_blank(it)).flat_map(|it| files_of(&it.name)));
     for file in notes.names(PREFIX)? {
         if !awaited.contains(&file) && notes.age(&file)?.is_some_and(|age| age > TERM) {
             notes.remove(&file)?;
@@ -59,10 +79,10 @@ pub(crate) fn keep(notes: &Locked<'_>, dropped: &[View], standing: &[View]) -> i
 /// The table that was last dropped under this name, as one session sees it.
 pub(super) fn last(notes: &Notes, views: &Views, name: &str) -> Result<Option<View>, Error> {
     let own = named(&views.draft().dropped, name).cloned();
-    let own = named(&views.lasting()?, name).and_then(legacy::predecessor).or(own);
+    let own = named(&views.lasting()?, name).and_then(replaced_by_blank).or(own);
     Ok(match own {
         Some(table) if !is_blank(&table) => Some(table),
-        blank => notes.read::<Option<View>>(&file_of(name))?.or(blank),
+        blank => read(notes, name)?.or(blank),
     })
 }
 

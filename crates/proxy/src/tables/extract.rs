@@ -1,18 +1,12 @@
 //! Extracts. Each is kept as a saved table of its cohort's patients, which no query can name. A query has it among its
 //! definitions only under `SET extract`, and the parties then read every table of patients for those patients alone.
 
-use super::{Reading, Table, Tables, common_snapshot, quoted};
+use super::Tables;
 use crate::error::{BAD_QUERY, Error, UNDEFINED_OBJECT};
 use crate::views::View;
 
 /// What follows an extract's name in its definition.
 pub(super) const HEAD: &str = "(\"patient\") AS EXTRACT ";
-
-/// Whether this is the `definition` of an extract with that `name`. An earlier client that rewrites the file of the views
-/// drops the fields that it does not know, so only the text is trusted to say.
-pub(crate) fn defines_extract(name: &str, definition: &str) -> bool {
-    definition.strip_prefix(&quoted(name)).is_some_and(|rest| rest.trim_start().starts_with(HEAD))
-}
 
 impl View {
     /// Whether it is an extract.
@@ -47,20 +41,5 @@ impl Tables<'_> {
             view if view.is_extract() => Ok(view),
             _ => Err(Error::new(BAD_QUERY, format!("\"{name}\" is not an extract"))),
         }
-    }
-
-    /// The `reading` of an extract's query. The extract reads the network's tables even if that query does not.
-    pub(super) async fn of_extract(&self, mut reading: Reading, table: &mut Table) -> Result<Reading, Error> {
-        let [patient] = &mut table.columns[..] else {
-            return Err(Error::new(BAD_QUERY, "an extract's query must give one column, the patient"));
-        };
-        "patient".clone_into(&mut patient.name);
-        let views = self.views.all()?;
-        let read = Vec::from_iter(views.iter().filter(|view| reading.found.saved.contains(&view.name)));
-        if !read.iter().any(|view| view.is_extract()) {
-            common_snapshot(&self.network.profile, &read, self.settings.snapshot(), true).await?;
-        }
-        reading.found.has_schema_table = true;
-        Ok(reading)
     }
 }

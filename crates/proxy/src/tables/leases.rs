@@ -24,7 +24,8 @@ const UNKNOWN_DIGEST: [u8; 32] = [0; 32];
 pub struct Leases(Mutex<BTreeMap<(u64, Term), InUse>>);
 
 impl Leases {
-    /// Puts the table on a snapshot, and has that kept.
+    /// Puts the table on a snapshot, and has that kept. It is the first of those that its statement is `moving`, whose
+    /// earlier snapshots do not count against the limit.
     pub async fn keep(
         &self,
         network: &Network,
@@ -32,13 +33,15 @@ impl Leases {
         table: &mut Table,
         number: u64,
         may_be_later: bool,
-        is_temporary: bool,
+        moving: &[View],
     ) -> Result<(), Error> {
         let (Network { profile, notes, .. }, term) =
-            (network, if is_temporary { Term::TwoDays } else { Term::Year });
+            (network, if moving[0].is_temporary { Term::TwoDays } else { Term::Year });
         // The new lease must not pass for that of an earlier release's table.
         note_digests(profile, notes).await?;
-        let staying = snapshots_of(views.lasting()?);
+        let mut staying = views.lasting()?;
+        staying.retain(|view| !moving.iter().any(|moved| moved.is_named_as(view)));
+        let staying = snapshots_of(staying);
         let (snapshot, in_use) =
             match Claims::new(profile, notes, needed)?.take(number, may_be_later, term, &staying).await {
                 Err(Failure::Refused(why)) => return Err(refusal(&why, &tables_by_snapshot(notes)?)),

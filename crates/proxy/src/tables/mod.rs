@@ -1,20 +1,25 @@
-//! Saved tables. Each is a view that names no other, and that is read on the snapshot on which it was made.
+//! Saved tables. Each is a [`version`]: its statements as they were written, and what each of their names meant.
+//! A query has it as a view that names no other, and that is read on the table's snapshot.
 
 mod assignment;
+mod bind;
 mod change;
 mod delete;
 pub(crate) mod dropped;
 mod extract;
 mod leases;
-mod legacy;
-mod lineage;
+pub(crate) mod legacy;
 mod meaning;
+mod print;
 mod readable;
 mod refresh;
+mod renewal;
 mod repair;
+mod replay;
 mod revert;
 mod shares;
 mod statement;
+mod version;
 pub(crate) mod zoned;
 
 use std::collections::BTreeSet;
@@ -32,10 +37,10 @@ use trefoil_wire::Profile;
 use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::schema_of;
 use crate::text::Text;
-use crate::views::{self, AFTER_QUERY, View};
-pub(crate) use assignment::{needs_cast, with_typed_parameters};
-pub(crate) use change::{Tables, with_typed_cells};
-pub(crate) use extract::{defines_extract, under_extract};
+use crate::views::{self, View};
+pub(crate) use assignment::{needs_cast, with_typed_cells, with_typed_parameters};
+pub(crate) use change::Tables;
+pub(crate) use extract::under_extract;
 pub(crate) use leases::{Leases, adopt};
 pub use leases::{settled_claims, tables_by_snapshot};
 pub use meaning::MeansTheSame;
@@ -44,57 +49,42 @@ pub(crate) use shares::Shares;
 pub(crate) use statement::Statement;
 
 /// What a saved table has beside its [`View`].
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Table {
     /// A table of constants has none.
     pub snapshot: Option<u64>,
     /// That snapshot's, since a log that goes back uses its numbers again. An earlier release noted none.
-    #[serde(default)]
     digest: Option<[u8; 32]>,
     /// Its room in shares, if it is stored.
     pub max_rows: Option<usize>,
-    /// Whether it is the cohort of an [`extract`]. Its definition says so.
-    #[serde(skip)]
+    /// Whether it is the cohort of an [`extract`].
     pub(crate) is_extract: bool,
     /// Whether it is the extract under which a query is being read.
     #[serde(skip)]
     is_set: bool,
-    /// As it was set when the table was last filled.
+    /// The most that was set when the table was filled.
     join_rows: Option<usize>,
     /// `is_never_null` stands for `NOT NULL`.
     columns: Vec<TableColumn>,
     /// Whether the types were declared. If not, the precision that a `numeric` has in PostgreSQL is not known.
     is_declared: bool,
     /// Whether it is temporary, and was made with the name of a lasting one, or of one of the schema's.
-    #[serde(skip)]
     pub(crate) is_hiding: bool,
     /// The session's time zone when it was last filled, which is that of its [`zoned`] columns. An earlier release noted none.
-    #[serde(default)]
     zone: Option<String>,
-    parts: Vec<Part>,
+    /// Its statements since it was made or truncated.
+    changes: Vec<version::Change>,
+    /// A hash of those, and of their sources' recipes. Snapshots and days have no part in it.
+    recipe: String,
+    /// Whether one of them, or a source, has `CURRENT_DATE`.
+    is_dated: bool,
+    /// The day that a refresh has last given them.
+    refreshed_on: Option<i32>,
     /// For `REVERT TABLE`, oldest first.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    steps: Vec<revert::Step>,
+    way_back: Vec<revert::Undo>,
     /// Whether it has had no rows since it was made. It then does not take the place of a [`dropped`] table.
-    #[serde(default)]
     is_blank: bool,
-    /// Whether its text tells the copy of a temporary source from that of a lasting one. An earlier release's does not.
-    #[serde(default)]
-    marks_temporary_sources: bool,
-    #[serde(default, rename = "dropped", skip_serializing_if = "Option::is_none")]
-    predecessor: Option<legacy::Predecessor>,
-}
-
-/// The rows that one statement has added.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-struct Part {
-    /// With its views and tables spelled out.
-    query: String,
-    /// For each of its columns, the place of the table's, and its own [`type_of`].
-    targets: Vec<(usize, String)>,
-    /// Whether the query is `VALUES` and no more.
-    #[serde(default)]
-    is_list: bool,
 }
 
 /// A name in double quotes.
@@ -122,8 +112,8 @@ fn cast(value: &str, column: &TableColumn) -> String {
 
 impl Table {
     /// What its definition does not say.
-    pub(crate) fn terms(&self) -> (Option<u64>, Option<usize>, &[TableColumn], bool) {
-        (self.snapshot, self.max_rows, &self.columns, self.is_declared)
+    pub(crate) fn terms(&self) -> (Option<u64>, &str, usize) {
+        (self.snapshot, &self.recipe, self.way_back.len())
     }
 
     /// Whether an earlier release has put it on its snapshot.
@@ -132,56 +122,7 @@ impl Table {
     }
 
     fn without_snapshot(self) -> Table {
-        Table { snapshot: None, digest: None, steps: Vec::new(), ..self }
-    }
-
-    /// As a common table expression.
-    fn definition(&self, name: &str) -> String {
-        let query = match &self.parts[..] {
-            [] => format!("SELECT {} WHERE false", self.select_list(&[])),
-            [only] if only.targets == self.own_targets() && !self.is_declared => only.query.clone(),
-            parts => Vec::from_iter(parts.iter().map(|part| self.operand(part))).join(" UNION ALL "),
-        };
-        let options = self.max_rows.filter(|_| self.snapshot.is_some()).map_or(String::new(), |rows| {
-            let joins = self.join_rows.map_or(String::new(), |rows| format!(", join_rows = {rows}"));
-            format!("WITH (max_rows = {rows}{joins}) ")
-        });
-        let columns = listed(self.columns.iter().map(|column| quoted(&column.name)));
-        let head = if self.is_extract { extract::HEAD.to_owned() } else { format!("({columns}) AS TABLE ") };
-        format!("{}{head}{options}({query}{AFTER_QUERY}", quoted(name))
-    }
-
-    fn own_targets(&self) -> Vec<(usize, String)> {
-        self.columns.iter().map(type_of).enumerate().collect()
-    }
-
-    /// A part is a table by itself, so that no later one changes how its ties are broken.
-    fn operand(&self, Part { query, targets, .. }: &Part) -> String {
-        let columns = listed(targets.iter().map(|(place, _)| format!("c{place}")));
-        format!(
-            "(WITH part({columns}) AS TABLE ({query}{AFTER_QUERY} SELECT {} FROM part)",
-            self.select_list(targets)
-        )
-    }
-
-    fn select_list(&self, targets: &[(usize, String)]) -> String {
-        listed(self.columns.iter().enumerate().map(|(place, column)| {
-            match targets.iter().find(|target| target.0 == place) {
-                Some((_, own)) if *own == type_of(column) => format!("c{place}"),
-                Some(_) => cast(&format!("c{place}"), column),
-                None => cast("NULL", column),
-            }
-        }))
-    }
-
-    /// A query of all its rows.
-    fn rows(&self, name: &str) -> String {
-        format!("WITH {} SELECT * FROM {}", self.definition(name), quoted(name))
-    }
-
-    /// Its parts, and after them those that `REVERT TABLE` may bring back.
-    fn all_parts(&mut self) -> Vec<&mut Part> {
-        self.parts.iter_mut().chain(self.steps.iter_mut().flat_map(|step| step.parts_mut())).collect()
+        Table { snapshot: None, digest: None, ..self }
     }
 }
 
@@ -232,6 +173,14 @@ struct Reading {
 }
 
 impl Reading {
+    /// Under this `schema`, whichever snapshots its saved tables are of.
+    async fn under(schema: &Arc<Schema>, views: &[View], query: &Text<'_>) -> Result<Reading, Error> {
+        let (sql, prefix_len) = views::spelled_out(views, query, "");
+        let found = sandbox::run(&Survey { schema: schema.clone(), sql: sql.clone() }).await;
+        let found = found.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))?;
+        Ok(Reading { found, sql, schema: schema.clone(), zone_use: ZoneUse::default(), snapshot: None })
+    }
+
     /// The schema of the `pinned` snapshot, or else of the newest, may be `known`.
     async fn of(
         profile: &Profile,
@@ -239,31 +188,23 @@ impl Reading {
         query: &Text<'_>,
         (pinned, known): (Option<u64>, Option<&Arc<Schema>>),
     ) -> Result<Reading, Error> {
-        let (sql, prefix_len) = views::spelled_out(views, query, "");
-        let survey = async |snapshot| {
-            let schema = match known.filter(|_| snapshot == pinned) {
-                Some(schema) => schema.clone(),
-                None => schema_of(profile, snapshot).await?,
-            };
-            let found = sandbox::run(&Survey { schema: schema.clone(), sql: sql.clone() }).await;
-            let found = found.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))?;
-            Ok::<_, Error>((found, schema))
+        let survey = async |snapshot| match known.filter(|_| snapshot == pinned) {
+            Some(schema) => Reading::under(schema, views, query).await,
+            None => Reading::under(&schema_of(profile, snapshot).await?, views, query).await,
         };
         // A column or a CTE may have a table's name, and only a schema tells.
         let named = BTreeSet::from_iter(views::used_by(views, query).into_iter().filter_map(View::snapshot));
         let likely = pinned.or(named.last().copied());
-        let (found, schema, tried) = match survey(likely).await {
-            Err(error) if likely != pinned => {
-                survey(pinned).await.map(|it| (it.0, it.1, pinned)).or(Err(error))?
-            }
-            surveyed => surveyed.map(|it| (it.0, it.1, likely))?,
+        let (reading, tried) = match survey(likely).await {
+            Err(error) if likely != pinned => (survey(pinned).await.or(Err(error))?, pinned),
+            surveyed => (surveyed?, likely),
         };
-        let read = Vec::from_iter(views.iter().filter(|view| found.saved.contains(&view.name)));
+        let read = Vec::from_iter(views.iter().filter(|view| reading.found.saved.contains(&view.name)));
         leases::verify(profile, &read).await?;
-        let snapshot = common_snapshot(profile, &read, pinned, found.has_schema_table).await?;
-        let (found, schema) =
-            if snapshot.or(pinned) == tried { (found, schema) } else { survey(snapshot.or(pinned)).await? };
-        Ok(Reading { found, sql, schema, zone_use: ZoneUse::default(), snapshot })
+        let snapshot = common_snapshot(profile, &read, pinned, reading.found.has_schema_table).await?;
+        let reading =
+            if snapshot.or(pinned) == tried { reading } else { survey(snapshot.or(pinned)).await? };
+        Ok(Reading { snapshot, ..reading })
     }
 }
 

@@ -7,6 +7,7 @@ use tokio::time::{Instant, sleep};
 use trefoil_client::retention::RetentionClient;
 use trefoil_client::upload::Failure;
 
+use super::refresh::Refresh;
 use super::{Tables, leases, quoted};
 use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::Outcome;
@@ -22,7 +23,7 @@ impl Tables<'_> {
     /// the others.
     pub(super) async fn repair(&self) -> Result<Outcome, Error> {
         let (profile, mut successors, mut warnings) = (&self.network.profile, BTreeMap::new(), Vec::new());
-        for view in self.views.all()? {
+        for view in self.views.defined()? {
             let Some(number) = view.snapshot() else { continue };
             let present = match (leases::verify(profile, &[&view]).await, successors.get(&number)) {
                 (Err(lost), _) if lost.code == NOT_SUPPORTED => None,
@@ -40,7 +41,7 @@ impl Tables<'_> {
                     let mut settings = self.settings.clone();
                     settings.start_on(successor);
                     Tables { settings, schema: self.schema.clone(), ..*self }
-                        .refresh(vec![view.name], true)
+                        .refresh(vec![view], Refresh::Repair)
                         .await?;
                 }
             }

@@ -1,168 +1,179 @@
-//! Takes back an `INSERT` or a `DELETE`. Whether one fails on the secret rows shows only when its table is read.
+//! `REVERT TABLE` points a name at its previous version. Whether a statement fails on the secret rows, or gives too many,
+//! shows only when its table is read.
 //!
-//! It also takes back the sources that a refresh has changed, and brings back a [`dropped`] table.
-
-use std::sync::Arc;
+//! It also brings back a [`dropped`] table.
 
 use serde::{Deserialize, Serialize};
+use tokio::task::block_in_place;
 use trefoil_client::retention::RetentionClient;
-use trefoil_schema::Schema;
-use trefoil_wire::Profile;
 
-use super::{Part, Table, Tables, dropped, leases, meaning};
+use super::replay::Day;
+use super::version::Link;
+use super::{Table, Tables, dropped, leases};
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
-use crate::sources::Sources;
-use crate::text::Text;
 use crate::views::View;
 
-/// Of one table's steps. The oldest are forgotten. A table's whole text fits twice.
+/// Of the SQL in one table's way back. The oldest is forgotten. A table's whole text fits twice.
 const MAX_BYTES: usize = 2_000_000;
+/// A script may replace a table every night, and every query reads the notes.
+const MAX_REPLACEMENTS: usize = 4;
 
 /// What gives a table the rows that it had before one statement.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) struct Step {
-    had_snapshot: bool,
-    parts: Earlier,
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Undo {
+    /// The table without its last statement. If that has joined a list, the list was so long.
+    Insertion { had_snapshot: bool, list_bytes: Option<usize> },
+    /// The version before a `DELETE` or a change of sources, which comes back on the table's present snapshot and day.
+    Version(Link),
+    /// The table that was replaced, which comes back on its own snapshot.
+    Replacement(Link),
 }
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-enum Earlier {
-    Same,
-    WithoutLast,
-    /// The list in this place was so long.
-    Shorter {
-        place: usize,
-        bytes: usize,
-    },
-    Others(Vec<Part>),
-}
+impl Undo {
+    pub fn version(&self) -> Option<&Link> {
+        if let Undo::Version(link) | Undo::Replacement(link) = self { Some(link) } else { None }
+    }
 
-impl Step {
-    pub(super) fn parts_mut(&mut self) -> &mut [Part] {
-        if let Earlier::Others(parts) = &mut self.parts { parts } else { &mut [] }
+    pub fn version_mut(&mut self) -> Option<&mut Link> {
+        if let Undo::Version(link) | Undo::Replacement(link) = self { Some(link) } else { None }
     }
 
     fn bytes(&self) -> usize {
-        let Earlier::Others(parts) = &self.parts else { return size_of::<Step>() };
-        size_of::<Step>() + parts.iter().map(|part| part.query.len()).sum::<usize>()
+        size_of::<Undo>() + self.version().map_or(0, |earlier| size_of::<View>() + earlier.definition.len())
     }
 }
 
 impl Table {
-    /// Gives it the `parts` with which a refresh has read a changed source, and notes the way back. The earlier parts may
-    /// be the only copy of what that source was.
-    pub(super) fn take_renewed(&mut self, parts: Vec<Part>, had_snapshot: bool) {
-        let earlier = std::mem::replace(&mut self.parts, parts);
-        self.push_step(Step { had_snapshot, parts: Earlier::Others(earlier) });
-    }
-
-    /// Forgets the steps that would bring back parts which mean something else under `schema` than on the snapshot of `old`.
-    pub(super) async fn forget_changed_steps(
-        &mut self,
-        profile: &Profile,
-        old: &View,
-        (earlier, schema): (Option<&Arc<Schema>>, &Arc<Schema>),
-    ) -> Result<(), Error> {
-        if earlier == Some(schema) {
-            return Ok(());
-        }
-        let bare = Table { steps: Vec::new(), ..self.clone() };
-        for place in (0..self.steps.len()).rev() {
-            let Earlier::Others(parts) = &self.steps[place].parts else { continue };
-            let definition = Table { parts: parts.clone(), ..bare.clone() }.definition(&old.name);
-            let sources = match earlier {
-                Some(earlier) => Sources::of(&old.name, &Text::new(&definition)?, earlier, &[]),
-                None => old.sources.clone(),
-            };
-            match meaning::check(profile, &View { definition, sources, ..old.clone() }, schema).await {
-                Err(changed) if changed.code == NOT_SUPPORTED => {
-                    self.steps.drain(..=place);
-                    break;
-                }
-                checked => checked?,
-            }
-        }
-        Ok(())
-    }
-
-    /// Notes the way back to the table as it was `before` an `INSERT`.
-    pub(super) fn note_insertion(&mut self, before: &Table) {
-        let grown =
-            before.parts.iter().zip(&self.parts).position(|(old, new)| old.query.len() != new.query.len());
-        let shorter = |place: usize| Earlier::Shorter { place, bytes: before.parts[place].query.len() };
-        self.note(before, grown.map_or(Earlier::WithoutLast, shorter));
-    }
-
-    /// The same for a `DELETE`.
-    pub(super) fn note_deletion(&mut self, before: &Table) {
-        let is_same = self.parts == before.parts;
-        self.note(before, if is_same { Earlier::Same } else { Earlier::Others(before.parts.clone()) });
-    }
-
-    fn note(&mut self, before: &Table, parts: Earlier) {
-        // A table of constants is computed before its statement is confirmed. But the way back to a refresh has no gaps.
-        if self.snapshot.is_some() || !self.steps.is_empty() {
-            self.push_step(Step { had_snapshot: before.snapshot.is_some(), parts });
+    pub(super) fn note_insertion(&mut self, had_snapshot: bool, list_bytes: Option<usize>) {
+        if self.needs_way_back() {
+            self.note(Undo::Insertion { had_snapshot, list_bytes });
         }
     }
 
-    fn push_step(&mut self, step: Step) {
-        self.steps.push(step);
-        while self.steps.iter().map(Step::bytes).sum::<usize>() > MAX_BYTES {
-            self.steps.remove(0);
+    pub(super) fn note_deletion(&mut self, old: &View) {
+        if self.needs_way_back() {
+            self.note(Undo::Version(Link::to(old)));
         }
+    }
+
+    /// The `old` version may be all that is left of what its sources were.
+    pub(super) fn note_new_sources(&mut self, old: &View) {
+        if !self.is_extract {
+            self.note(Undo::Version(Link::to(old)));
+        }
+    }
+
+    /// For a new table that takes the place of an `old` one. To a table that never had rows, no way leads back.
+    pub(super) fn note_replacement(&mut self, old: &View) {
+        let Some(earlier) = old.table.as_ref().filter(|table| !table.is_extract) else { return };
+        self.way_back.clone_from(&earlier.way_back);
+        if !earlier.is_blank {
+            self.note(Undo::Replacement(Link::to(old)));
+        }
+    }
+
+    /// A table of constants is computed before its statement is confirmed. But a way back has no gaps.
+    fn needs_way_back(&self) -> bool {
+        self.snapshot.is_some() || !self.way_back.is_empty()
+    }
+
+    fn note(&mut self, undo: Undo) {
+        self.way_back.push(undo);
+        let (mut bytes, mut replacements) = (0, 0);
+        let forgotten = self.way_back.iter().rposition(|undo| {
+            bytes += undo.bytes();
+            replacements += usize::from(matches!(undo, Undo::Replacement(_)));
+            bytes > MAX_BYTES || replacements > MAX_REPLACEMENTS
+        });
+        self.way_back.drain(..forgotten.map_or(0, |place| place + 1));
+    }
+
+    /// The table that it has replaced, with the rest of the way back, if no statement has followed.
+    pub(super) fn replaced(&self) -> Option<View> {
+        let (Undo::Replacement(link), rest) = self.way_back.split_last()? else { return None };
+        Some(View {
+            table: Some(Table { way_back: rest.to_vec(), ..link.table.clone()? }),
+            ..View::clone(link)
+        })
     }
 }
 
 impl Tables<'_> {
     /// A table whose snapshot is gone comes back without a lease, so that `REFRESH TABLE` can make it again.
-    async fn brought_back(&self, dropped: View) -> Result<View, Error> {
-        let Some(mut table) = dropped.table.clone() else { return Ok(dropped) };
+    async fn brought_back(&self, earlier: View) -> Result<View, Error> {
+        let Some(mut table) = earlier.table.clone() else { return Ok(earlier) };
         if let Some(number) = table.snapshot {
             let profile = &self.network.profile;
-            let has_its_snapshot = match leases::verify_table(profile, "the dropped table", &table).await {
+            let has_its_snapshot = match leases::verify_table(profile, "the earlier table", &table).await {
                 Err(lost) if lost.code == NOT_SUPPORTED => false,
                 verified => verified.and(Ok(RetentionClient::new(profile)?.is_retained(number).await?))?,
             };
             if has_its_snapshot {
-                self.keep(&mut table, number, false, false).await?;
-            } else if !dropped.columns.is_empty() {
-                return Ok(dropped);
+                self.keep(&mut table, number, false, std::slice::from_ref(&earlier)).await?;
+            } else if !earlier.columns.is_empty() {
+                return Ok(earlier);
             }
         }
-        self.view_of(&dropped.name, table).await
+        self.view_of(&earlier, table).await
     }
 
     pub(super) async fn revert(&self, name: &str) -> Result<(), Error> {
         let standing = self.own(name);
-        let is_vacant = match &standing {
-            Ok((view, _)) => dropped::is_blank(view) && !self.views.is_temporary(name),
-            Err(error) => error.code == UNDEFINED_TABLE,
+        let earlier = match &standing {
+            Ok((_, table)) if let Some(replaced) = table.replaced() => Some(replaced),
+            Ok((view, _)) if !dropped::is_blank(view) || view.is_temporary => None,
+            Err(error) if error.code != UNDEFINED_TABLE => None,
+            _ => dropped::last(&self.network.notes, self.views, name)?,
         };
-        if is_vacant && let Some(dropped) = dropped::last(&self.network.notes, self.views, name)? {
-            let table = self.brought_back(dropped).await?;
-            return match standing {
-                Ok((blank, _)) => self.replace(&blank, table),
-                Err(_) => self.views.add_table(table, false),
-            };
+        if let Some(earlier) = earlier {
+            let earlier = self.brought_back(earlier).await?;
+            let Ok((old, _)) = standing else { return self.views.add_table(earlier) };
+            // It may have other columns than the views on it need.
+            block_in_place(|| self.views.replace_table(&old, earlier, Some(&self.schema)))?;
+            self.shares.doubt(&old);
+            return Ok(());
         }
         let (old, mut table) = standing?;
-        let none = || {
-            Error::new(
-                BAD_QUERY,
-                format!("\"{name}\" has no INSERT, DELETE or change of sources that can be taken back"),
-            )
-        };
-        let Step { had_snapshot, parts } = table.steps.pop().ok_or_else(none)?;
-        match parts {
-            Earlier::Same => {}
-            Earlier::WithoutLast => drop(table.parts.pop()),
-            Earlier::Shorter { place, bytes } => {
-                table.parts.get_mut(place).ok_or_else(none)?.query.truncate(bytes)
+        let new = match table.way_back.pop() {
+            Some(Undo::Insertion { had_snapshot, list_bytes }) => {
+                match table.changes.last_mut().zip(list_bytes) {
+                    Some((list, bytes)) => list.part.query.truncate(bytes),
+                    None => drop(table.changes.pop()),
+                }
+                let has_snapshot = had_snapshot || table.reads_network();
+                self.view_of(&old, if has_snapshot { table } else { table.without_snapshot() }).await?
             }
-            Earlier::Others(parts) => table.parts = parts,
+            Some(Undo::Version(earlier)) => self.caught_up(&earlier, table).await?,
+            _ => {
+                let why = "has no INSERT, DELETE, replacement or change of sources that can be taken back";
+                return Err(Error::new(BAD_QUERY, format!("\"{name}\" {why}")));
+            }
+        };
+        self.replace(&old, new)
+    }
+
+    /// An `earlier` version on the snapshot and the day to which refreshes have since moved the `present` one.
+    async fn caught_up(&self, earlier: &View, present: Table) -> Result<View, Error> {
+        let own = earlier.table.clone().unwrap_or_default();
+        let Table { way_back, refreshed_on, snapshot, digest, .. } = present;
+        let day = if own.refreshed_on == refreshed_on { Day::Stays } else { Day::MovesTo(refreshed_on) };
+        let mut table = Table { way_back, refreshed_on, ..own };
+        if table.snapshot.is_some() && snapshot.is_none() {
+            return self.brought_back(View { table: Some(table), ..earlier.clone() }).await;
+        } else if table.snapshot.is_some() {
+            (table.snapshot, table.digest) = (snapshot, digest);
         }
-        let table = if had_snapshot { table } else { Table { snapshot: None, digest: None, ..table } };
-        self.replace(&old, self.view_of(name, table).await?)
+        if table.snapshot != earlier.snapshot() || table.is_dated && !matches!(day, Day::Stays) {
+            let mut repeated = self.repeat(earlier, table, day, None).await;
+            if let Err(error @ Error { code: NOT_SUPPORTED, .. }) = &mut repeated {
+                error.message = format!("the statement cannot be taken back: {}", error.message);
+            }
+            table = repeated?;
+            // On another day, rows of the network may stay that were all deleted.
+            if table.snapshot.is_none() && table.reads_network() {
+                (table.snapshot, table.digest) = (snapshot, digest);
+            }
+        }
+        self.view_of(earlier, table).await
     }
 }

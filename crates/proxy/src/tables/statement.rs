@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use trefoil_sandbox::planning::TableColumn;
 use trefoil_sql::{MAX_EXTRACT_ROWS, MAX_ROWS};
 
-use super::change::cells;
+use super::assignment::cells;
 use super::delete::rows_left;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::text::Text;

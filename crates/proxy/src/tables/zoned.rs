@@ -9,8 +9,9 @@ use trefoil_sandbox::planning::{TableColumn, ZoneUse};
 use trefoil_schema::Schema;
 use trefoil_wire::Profile;
 
-use super::{Reading, Table, legacy};
+use super::{Reading, Table, legacy, quoted};
 use crate::error::{BAD_QUERY, Error};
+use crate::names;
 use crate::text::Text;
 use crate::views::{self, View};
 use crate::zone::Zone;
@@ -19,9 +20,10 @@ fn is_utc(zone: &str) -> bool {
     zone == "UTC"
 }
 
-/// Whether the table's zone or the session's `zone` is not UTC.
+/// Whether the table's zone or the session's `zone` may not be UTC.
 fn involves_a_zone(table: &Table, zone: &str) -> bool {
-    !is_utc(zone) || !table.zone.as_deref().is_none_or(is_utc)
+    let has_times = table.columns.iter().any(|column| column.is_zoned || column.ty == "timestamp");
+    has_times && !(is_utc(zone) && table.zone.as_deref().is_some_and(is_utc))
 }
 
 /// Whether [`check_query`] could find anything. It costs no planning.
@@ -47,7 +49,7 @@ pub(crate) async fn check_query(
 }
 
 /// The same, once it is known whether the query `reads_zoned_time` from a table.
-pub(super) async fn check_use(
+async fn check_use(
     views: &[View],
     query: &Text<'_>,
     schema: &Arc<Schema>,
@@ -69,17 +71,18 @@ pub(crate) async fn check_reading(
     query: &Text<'_>,
     zone: &str,
 ) -> Result<bool, Error> {
-    let (used, mut reads_any) = (views::used_by(views, query), false);
-    for View { name, table, .. } in &used {
-        let Some(table) = table.as_ref().filter(|table| involves_a_zone(table, zone)) else { continue };
-        let between = used.iter().filter(|view| view.table.is_none()).map(|view| Text::new(&view.definition));
-        let between = between.collect::<Result<Vec<_>, _>>()?;
-        let may_read = |column: &TableColumn| {
-            between
-                .iter()
-                .chain([query])
-                .any(|text| text.takes_all_columns(name) || text.words().contains(&column.name))
-        };
+    let is_concerned = |view: &&View| view.table.as_ref().is_some_and(|table| involves_a_zone(table, zone));
+    if !views::used_by(views, query).iter().any(is_concerned) {
+        return Ok(false);
+    }
+    let (read, mut reads_any) = (names::read_by(views, query).await?, false);
+    let between =
+        read.views.iter().filter(|view| view.table.is_none()).map(|view| Text::new(&view.definition));
+    let between = between.collect::<Result<Vec<_>, _>>()?;
+    for View { name, table, .. } in read.views.iter().copied().filter(is_concerned) {
+        let Some(table) = table else { continue };
+        let takes_all = between.iter().chain([query]).any(|text| text.takes_all_columns(name));
+        let may_read = |column: &TableColumn| takes_all || read.columns.contains(&column.name);
         let table = legacy::with_zones(profile, name, table.clone()).await?;
         for column in table.columns.iter().filter(|column| column.is_zoned && may_read(column)) {
             check_column(name, &table, column, zone)?;
@@ -87,6 +90,26 @@ pub(crate) async fn check_reading(
         }
     }
     Ok(reads_any)
+}
+
+/// Fills a table of an unknown zone again in the session's `zone`, as a refresh does.
+pub(super) async fn adopt(
+    name: &str,
+    table: &mut Table,
+    schema: &Arc<Schema>,
+    zone: &str,
+) -> Result<(), Error> {
+    *table = legacy::with_zoned_columns(name, table.clone(), schema).await?;
+    if table.columns.iter().any(|column| column.is_zoned) {
+        for change in table.changes.iter_mut().filter(|change| change.zone.is_none()) {
+            check_use(&[], &Text::new(&change.part.query)?, schema, zone, false)
+                .await
+                .map_err(Error::without_place)?;
+            change.zone = Some(zone.to_owned());
+        }
+    }
+    table.zone = Some(zone.to_owned());
+    Ok(())
 }
 
 /// Refuses rows for these `places` of a table, if it would mix two zones, or if giving or taking a zone could move a time.
@@ -112,10 +135,18 @@ pub(super) fn check_insertion(
 }
 
 fn check_column(name: &str, table: &Table, column: &TableColumn, zone: &str) -> Result<(), Error> {
-    let Some(own) =
-        table.zone.as_ref().filter(|own| !own.eq_ignore_ascii_case(zone) && !table.parts.is_empty())
-    else {
-        return Ok(());
+    let own = match &table.zone {
+        _ if table.is_empty() => return Ok(()),
+        Some(own) if own.eq_ignore_ascii_case(zone) => return Ok(()),
+        Some(own) => own,
+        None => {
+            let why = "has the times of a time zone that an earlier release did not note";
+            let pin = table.snapshot.map_or(String::new(), |number| format!("SET snapshot = {number}; "));
+            return Err(Error::new(BAD_QUERY, format!("the column \"{}\" of \"{name}\" {why}", column.name)).with_hint(format!(
+                "SET TIME ZONE to the zone in which it was filled, and then write {pin}REFRESH TABLE {} KEEP SOURCES",
+                quoted(name)
+            )));
+        }
     };
     let why = format!(
         "the column \"{}\" of \"{name}\" has the times of the time zone {own}, and the session's zone is {zone}",

@@ -40,7 +40,8 @@ use expr::{bare, call, number};
 pub(crate) use function::plain_argument;
 pub use keywords::is_reserved;
 pub(crate) use parameters::{ELEMENT_OF, SERIES_OF};
-use scope::{Scope, fold, quoted};
+pub(crate) use scope::fold;
+use scope::{Scope, quoted};
 pub(crate) use syntax::check_syntax;
 
 type Result<T> = std::result::Result<T, SqlError>;

@@ -75,7 +75,7 @@ impl Visible {
 }
 
 /// A name as PostgreSQL reads it: in lower case, unless it is quoted.
-pub(super) fn fold(ident: &Ident) -> String {
+pub(crate) fn fold(ident: &Ident) -> String {
     let name = if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_lowercase() };
     shortened(&name).to_owned()
 }
