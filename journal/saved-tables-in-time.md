@@ -1,6 +1,7 @@
 # Saved tables through drops, zones and refreshes
 
 A saved table is a text. Twelve bugs of 2fc72f49 came from what that text, or the memory beside it, did not keep.
+[Versions](tables-as-versions.md) have since replaced that text, and what this page says of sources.
 
 ## A dropped table
 

@@ -13,4 +13,4 @@
 **Why no fix is possible.** With 6f922d06, one table was made with `CURRENT_DATE`, and again with that day written out. The two notes were the same to the byte, and the parties are sent only what the note has.
 A refresh must move the first date and keep the second, so any rule is wrong for one of them. To refuse both would keep every such table from ever being refreshed.
 
-**Test.** `transactions::an_earlier_release_s_view_reads_no_column_as_another_type`, and `known_issue_a_refresh_leaves_the_current_date_of_an_earlier_release_s_table`.
+**Test.** `transactions::an_earlier_release_s_view_reads_no_column_as_another_type`, and `earlier_notes::known_issue_a_refresh_leaves_the_current_date_of_an_earlier_release_s_table`.

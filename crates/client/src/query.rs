@@ -35,9 +35,8 @@ use crate::vocabulary::{fetched, look_up};
 const MAX_SUBMISSIONS: usize = 20;
 /// How often that is done because the parties may have chosen different shares of a saved table.
 const MAX_RESENDS_FOR_TABLES: usize = 3;
-/// How often one query has a saved table stored again, and all its tables together. A party may lie about a loss.
+/// How often one query has a saved table stored again. A party may lie about a loss.
 const MAX_STORINGS: usize = 2;
-const MAX_STORINGS_IN_ALL: usize = 16;
 /// A party has one result for each attempt at the last task that it has verified.
 const MAX_OUTCOMES: usize = 64;
 /// Of a party's words on a text.
@@ -158,6 +157,11 @@ fn request(nonce: Digest, sql: &str, pinned: Option<u64>) -> Request {
         sql: sql.into(),
         reading: pinned.map_or(Reading::Newest { at_least: 0 }, Reading::Retained),
     }
+}
+
+/// How often the query `sql` has any of its tables stored again. Each table in shares has this option in its text.
+pub(crate) fn most_storings(sql: &str) -> usize {
+    MAX_STORINGS * sql.to_lowercase().matches("max_rows").count()
 }
 
 /// The text that stores the saved table with this `place` in `sql`. Its answer has no columns.
@@ -292,7 +296,7 @@ async fn submit(
         match admitted {
             Err(QueryError::TableMissing(place))
                 if missed.iter().filter(|&&it| it == place).count() < MAX_STORINGS
-                    && missed.len() < MAX_STORINGS_IN_ALL =>
+                    && missed.len() < most_storings(&request.sql) =>
             {
                 missed.push(place);
                 pending.push(place);

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use trefoil_operators::Kind;
+use trefoil_sandbox as sandbox;
 use trefoil_schema::{Column, Schema, Type};
 
 use crate::error::{DUPLICATE_TABLE, Error, NOT_SUPPORTED};
+use crate::tables::{MeansTheSame, quoted};
 use crate::text::Text;
-use crate::views::{View, used_by};
+use crate::views::{View, spelled_out, used_by};
 
 const BIGINT: &str = "bigint";
 
@@ -66,15 +68,21 @@ impl Sources {
         {
             sources.declared_types.extend(view.sources.declared_types.clone());
         }
+        // An earlier release's view has not noted the integers that it reads.
+        let inner =
+            used_by(views, definition).into_iter().filter(|view| view.name != name && view.table.is_none());
+        let inner = Vec::from_iter(inner.filter_map(|view| Text::new(&view.definition).ok()));
+        let texts = Vec::from_iter(inner.iter().chain([definition]).map(|text| (text, text.words())));
         for table in schema.all_tables() {
-            let is_named = words.contains(&table.name);
-            let takes_all = is_named && definition.takes_all_columns(&table.name);
+            let readers = texts.iter().filter(|(_, words)| words.contains(&table.name));
+            let readers =
+                Vec::from_iter(readers.map(|(text, words)| (text.takes_all_columns(&table.name), words)));
             for column in &table.columns {
                 let key = format!("{}.{}", table.name, column.name);
                 // A view without a sum outlasts a change of width, so its own note may be old.
-                let is_read = takes_all
-                    || is_named && words.contains(&column.name)
-                    || sources.declared_types.contains_key(&key);
+                let is_read =
+                    readers.iter().any(|(takes_all, words)| *takes_all || words.contains(&column.name))
+                        || sources.declared_types.contains_key(&key);
                 let ty = match column.ty {
                     _ if !is_read => continue,
                     Type::BigInt => BIGINT.to_owned(),
@@ -210,7 +218,14 @@ pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Er
                 "the shell's \\d NAME shows its SQL, and `trefoil snapshots list` the snapshots. DROP VIEW it, SET snapshot, and make it again",
             ));
         }
-        if let Some(why) = sources.change(&Sources::of(name, &definition, schema, views), &definition) {
+        let present = Sources::of(name, &definition, schema, views);
+        let why = match sources.change(&present, &definition) {
+            None if definition.words().iter().any(|word| word == "sum") => {
+                unnoted_width(view, &present, views, schema)?
+            }
+            why => why,
+        };
+        if let Some(why) = why {
             return Err(Error::new(
                 NOT_SUPPORTED,
                 format!("the view \"{name}\" {why}; CREATE OR REPLACE it"),
@@ -218,6 +233,43 @@ pub fn check(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<(), Er
         }
     }
     Ok(())
+}
+
+/// Why a `view` is in doubt, if it reads a `BIGINT` whose width it has not noted, and an `INTEGER` there would give it
+/// another meaning. Release 0.3.0 noted no widths.
+fn unnoted_width(
+    view: &View,
+    present: &Sources,
+    views: &[View],
+    schema: &Schema,
+) -> Result<Option<String>, Error> {
+    let is_unnoted = |key: &String| {
+        present.declared_types.get(key).is_some_and(|ty| ty == BIGINT)
+            && !view.sources.declared_types.contains_key(key)
+    };
+    let unnoted = Vec::from_iter(present.declared_types.keys().filter(|key| is_unnoted(key)).cloned());
+    if unnoted.is_empty() {
+        return Ok(None);
+    }
+    let mut narrow = schema.clone();
+    for table in narrow.tables.iter_mut().chain(narrow.references.iter_mut().map(|public| &mut public.table))
+    {
+        let name = &table.name;
+        let columns =
+            table.columns.iter_mut().filter(|column| is_unnoted(&format!("{name}.{}", column.name)));
+        columns.for_each(|column| column.ty = Type::Integer);
+    }
+    let select = format!("SELECT * FROM {}", quoted(&view.name));
+    let sql = spelled_out(views, &Text::new(&select)?, "").0;
+    let is_same =
+        sandbox::run_blocking(&MeansTheSame { schemas: [narrow.into(), schema.clone().into()], sql });
+    let is_same = is_same.map_err(|refusal| Error::of_query(refusal.into(), usize::MAX, ""))?;
+    Ok((!is_same).then(|| {
+        format!(
+            "has not noted whether {} was a bigint when it was made, and that shows in its sums",
+            unnoted.join(" or ")
+        )
+    }))
 }
 
 #[cfg(test)]

@@ -381,10 +381,10 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
     (format!("{settings}{open}{}{close}", with_own_names(views, query)), settings.len() + open.len())
 }
 
-/// A view becomes a common table expression, which has no schema. With one, a name means the table that is hidden.
+/// A view becomes a common table expression, which has no schema. With one, a name means no temporary view.
 fn unqualified(views: &[View], query: &Text<'_>) -> String {
     query.without_schema(|name| {
-        named(views, name).is_some_and(|view| !view.is_hiding() && !view.is_extract())
+        named(views, name).is_some_and(|view| !view.is_temporary && !view.is_extract())
             && named(views, &hidden::alias(name)).is_none()
     })
 }

@@ -46,8 +46,14 @@ impl Script<'_> {
         sql: &'t str,
     ) -> Result<Option<(&'t str, WithViews)>, Failure> {
         let (script, mut interrupts) = (Statements::new(session, sql)?, Interrupts::listen()?);
+        let (format, mut is_whole) = (self.format.unwrap_or(Format::Table), true);
         for statement in &script.statements {
-            execute(session, statement, self.format.unwrap_or(Format::Table), &mut interrupts).await?;
+            is_whole &= execute(session, statement, format, &mut interrupts).await?;
+        }
+        if !is_whole && script.last_query.is_none() {
+            return Err(Failure::bad_input(
+                "every statement has run, but the tables in the warnings were not repaired",
+            ));
         }
         let last = script.last_query.unwrap_or_default();
         let whole = script.ending().await.map_err(|error| explain_failure(error, last))?;
@@ -122,14 +128,15 @@ pub async fn close(session: &Session) {
     session.close().await;
 }
 
-/// Runs one statement with a progress line, and writes its answer.
+/// Runs one statement with a progress line, and writes its answer. Returns whether it has left nothing undone.
 pub async fn execute(
     session: &Session,
     statement: &str,
     format: Format,
     interrupts: &mut Interrupts,
-) -> Result<(), Failure> {
+) -> Result<bool, Failure> {
     interrupts.check(session).await?;
+    let mut is_whole = true;
     let started = Instant::now();
     let execute = async |show: Show<'_>| session.confirm(statement, show).await;
     match watch(CANCELLED, execute).await?.map_err(|error| failure_in(statement, error))? {
@@ -139,13 +146,14 @@ pub async fn execute(
             eprintln!("Time: {:.2} s", started.elapsed().as_secs_f64());
         }
         Outcome::Warned(tag, warnings) => {
+            is_whole = warnings.is_empty();
             warnings.iter().for_each(|warning| eprintln!("Warning: {warning}"));
             eprintln!("{tag}");
         }
         Outcome::Done(tag) | Outcome::Ended(tag) => eprintln!("{tag}"),
     }
     tokio::select! {
-        () = session.settle() => Ok(()),
+        () = session.settle() => Ok(is_whole),
         _ = interrupts.0.recv() => {
             session.fail();
             Err(Failure::new(Exit::Interrupted, REST_CANCELLED))

@@ -187,7 +187,7 @@ fn a_repair_names_the_tables_and_extracts_that_stay_unreadable() {
     let repaired = study(&network, "REPAIR TABLES");
     assert!(steps.iter().all(|step| repaired.stderr.contains(step)), "{repaired:?}");
     assert!(!repaired.stderr.contains("\"ill\""), "{repaired:?}");
-    repaired.succeeds();
+    repaired.fails(2, &["not repaired"]);
     assert_eq!(value(&network, COUNT), "58");
     let repaired = proxy.psql("REPAIR TABLES");
     assert!(repaired.stderr.starts_with("WARNING:") && repaired.stderr.contains(steps[1]), "{repaired:?}");

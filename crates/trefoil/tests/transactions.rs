@@ -267,6 +267,24 @@ fn an_earlier_release_s_view_reads_no_column_as_another_type() {
     count().fails(2, &[".age"]);
 }
 
+/// See journal/bugs/U15.
+#[test]
+fn a_view_that_has_noted_no_widths_is_refused_where_a_bigint_would_show() {
+    let ddl = |ty| format!("CREATE TABLE s (id BIGINT NOT NULL, days {ty});");
+    let network = Network::with_schema(&ddl("INT"), &["--hospitals", "1"]);
+    network.upload_files(1, "first", &[("s", "id,days\n1,1\n2,2\n")]).succeeds();
+    let mean = "CREATE OR REPLACE VIEW mean AS SELECT SUM(n) / COUNT(id) AS n FROM plain";
+    let script = "CREATE VIEW plain AS SELECT id, days AS n FROM s; CREATE VIEW sums AS SELECT id, SUM(days) FROM s GROUP BY 1";
+    run(&network, &format!("{script}; {mean}")).succeeds();
+    // As 0.3.0 has noted them.
+    let forget = "sed -i s/text_types/unread/g profiles/researcher.notes/views.json";
+    Ended::of(Command::new("sh").args(["-c", forget]).current_dir(network.path())).succeeds();
+    assert_eq!(run(&network, "SELECT * FROM mean").succeeds(), "n\n1\n");
+    alter(&network, &ddl("BIGINT"));
+    run(&network, "SELECT * FROM mean").fails(2, &["s.days", "CREATE OR REPLACE"]);
+    run(&network, &format!("SELECT * FROM sums; {mean}; SELECT * FROM mean")).succeeds();
+}
+
 #[test]
 fn an_integer_column_takes_no_boolean() {
     run(&Network::loaded(&[]), "CREATE TABLE t (n INT); INSERT INTO t VALUES (true)").fails(2, &[]);

@@ -3,6 +3,7 @@
 mod certify;
 mod claims;
 mod leases;
+mod revision;
 mod tables;
 
 use std::sync::atomic::{AtomicBool, Ordering};

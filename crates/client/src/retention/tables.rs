@@ -11,10 +11,7 @@ use trefoil_wire::PARTIES;
 
 use super::RetentionClient;
 use super::certify::ALL_THERE;
-use crate::query::{Progress, QueryError, run, storing};
-
-/// A party may lie about a loss.
-const MAX_TABLES_STORED: usize = 16;
+use crate::query::{Progress, QueryError, most_storings, run, storing};
 
 impl RetentionClient {
     /// Has all three certify the table that the query with this ticket has just stored. The query must still be attached.
@@ -49,7 +46,7 @@ impl RetentionClient {
         progress: impl Fn(Progress),
     ) -> Result<(), QueryError> {
         let mut stored = BTreeSet::new();
-        while stored.len() < MAX_TABLES_STORED {
+        loop {
             let said = self.all::<Option<Prerequisites>>(&RetentionRequest::Prerequisites(ticket)).await?;
             if said.iter().flatten().all(|it| it.has_result) {
                 break;
@@ -60,7 +57,11 @@ impl RetentionClient {
                     > 1
             };
             let lack = said.iter().flatten().filter(is_seconded).find_map(|it| Some((it, it.missing_table?)));
-            let Some((query, place)) = lack.filter(|&(_, place)| stored.insert(place)) else { break };
+            let Some((query, place)) = lack
+                .filter(|&(query, place)| stored.len() < most_storings(&query.sql) && stored.insert(place))
+            else {
+                break;
+            };
             run(&self.profile, &storing(place, &query.sql), Some(query.snapshot), &progress).await?;
         }
         Ok(())

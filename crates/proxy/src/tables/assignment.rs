@@ -231,7 +231,7 @@ pub(super) fn cells(sql: &str) -> Option<Vec<Vec<&str>>> {
     text.from(end).is_empty().then_some(rows)
 }
 
-/// Whether a query is `VALUES` and no more, and has no subquery.
+/// Whether a query is `VALUES` and no more. The planner takes only constants there.
 pub(super) fn is_list(sql: &str) -> bool {
-    cells(sql).is_some() && Text::new(sql).is_ok_and(|text| !text.words().iter().any(|word| word == "select"))
+    cells(sql).is_some()
 }

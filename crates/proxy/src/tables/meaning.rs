@@ -18,8 +18,8 @@ use crate::views::View;
 /// Finds whether a query computes the same under two schemas.
 #[derive(Serialize, Deserialize)]
 pub struct MeansTheSame {
-    schemas: [Arc<Schema>; 2],
-    sql: String,
+    pub(crate) schemas: [Arc<Schema>; 2],
+    pub(crate) sql: String,
 }
 
 impl Work for MeansTheSame {

@@ -1,21 +1,14 @@
 //! `REPAIR TABLES`: after patients have withdrawn, every table and extract moves to what is left of its own snapshot.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
 use trefoil_client::retention::RetentionClient;
-use trefoil_client::upload::Failure;
 
 use super::refresh::Refresh;
 use super::{Tables, leases, quoted};
 use crate::error::{Error, NOT_SUPPORTED};
 use crate::session::Outcome;
 use crate::views::View;
-
-/// The parties merge a kept snapshot again when it is first asked for, which takes as long as a first load.
-const LONGEST_REVISION: Duration = Duration::from_secs(3600);
-const POLL_PERIOD: Duration = Duration::from_secs(1);
 
 impl Tables<'_> {
     /// Each keeps its SQL, with its sources and its dates. The next query that reads one has it stored, after those that it
@@ -30,7 +23,7 @@ impl Tables<'_> {
                 (Err(error), _) => return Err(error),
                 (Ok(()), Some(&known)) => known,
                 (Ok(()), None) => {
-                    let present = present_number(&RetentionClient::new(profile)?, number).await?;
+                    let present = RetentionClient::new(profile)?.await_present_number(number).await?;
                     *successors.entry(number).or_insert(present)
                 }
             };
@@ -56,23 +49,4 @@ fn unreadable(view: &View, snapshot: u64) -> String {
         "the {kind} {name} still cannot be read, since its snapshot {snapshot} is gone. REFRESH {} {name} makes it again on the newest snapshot",
         kind.to_uppercase()
     )
-}
-
-/// The number under which this snapshot, or what is left of it, can be read now. There is none if it is gone.
-async fn present_number(parties: &RetentionClient, number: u64) -> Result<Option<u64>, Failure> {
-    let deadline = Instant::now() + LONGEST_REVISION;
-    loop {
-        // Only a snapshot that is being revised is waited for. While a party is away, this fails too.
-        let present = parties.identify(number).await?.map_or(number, |identity| identity.present_number);
-        match parties.is_retained(present).await {
-            Ok(true) => return Ok(Some(present)),
-            Ok(false) if parties.identify(present).await?.is_none_or(|it| it.present_number == present) => {
-                return Ok(None);
-            }
-            Err(failure) if !matches!(failure, Failure::Unavailable(_)) || Instant::now() > deadline => {
-                return Err(failure);
-            }
-            Ok(false) | Err(_) => sleep(POLL_PERIOD).await,
-        }
-    }
 }

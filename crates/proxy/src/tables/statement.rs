@@ -135,7 +135,7 @@ impl<'a> Statement<'a> {
         places.filter(|&at| text.after_schema(at) > at).map(|at| text.word(at + 2))
     }
 
-    /// `public.name` does not find a temporary table in `DROP TABLE`, `TRUNCATE` or `DELETE`.
+    /// `public.name` does not find a temporary table.
     pub fn spare_temporary(
         &mut self,
         text: &Text<'_>,
@@ -147,13 +147,12 @@ impl<'a> Statement<'a> {
                 Statement::Drop { names, is_optional: true } => {
                     names.iter().position(|it| *it == name).map(|place| names.remove(place));
                 }
-                Statement::Drop { .. } | Statement::Truncate(_) | Statement::Delete { .. } => {
+                _ => {
                     return Err(Error::new(
                         UNDEFINED_TABLE,
                         format!("table \"public.{name}\" does not exist"),
                     ));
                 }
-                _ => {}
             }
         }
         Ok(())

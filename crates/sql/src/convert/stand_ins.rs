@@ -82,6 +82,7 @@ pub(super) fn evaluate(name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         "grouping" | "ntile" => all_as(&arguments, "int4").and(stand_in("int4")),
         "percent_rank" | "cume_dist" => stand_in("float8"),
         "joined interval" => stand_in("interval"),
+        "mode" | "arg_min" | "arg_max" if !arguments.is_empty() => Ok(arguments.swap_remove(0).settled()),
         "percentile_disc" => all_as(&arguments[..1], "float8").map(|()| arguments.swap_remove(1)),
         _ if name == "percentile_cont" || statistics::handles(name) => {
             all_as(&arguments, "float8").and(stand_in(if name == "regr_count" { "int8" } else { "float8" }))

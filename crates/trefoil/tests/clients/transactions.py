@@ -201,7 +201,7 @@ def public_names() -> None:
     for db in [proxy, judge]:
         db.execute("CREATE TEMP VIEW v AS SELECT 1 AS n; CREATE TEMP TABLE u AS SELECT 1 AS n")
         db.execute("DROP VIEW IF EXISTS public.v")
-        for sql in ["DROP VIEW public.v", "TRUNCATE public.u", "DELETE FROM public.u"]:
+        for sql in ["DROP VIEW public.v", "TRUNCATE public.u", "DELETE FROM public.u", "INSERT INTO public.u VALUES (2)", "SELECT * FROM public.u", "SELECT * FROM public.v"]:
             assert last_answer(db, sql) == "refused", (sql, db is judge)
     compare("SELECT * FROM u, v")
 
