@@ -6,7 +6,11 @@ use trefoil_schema::Schema;
 use trefoil_sql::{SqlError, Statement};
 
 fn parse(sql: &str) -> Result<Statement, SqlError> {
-    trefoil_sql::parse(&Schema::parse(include_str!("../../../workload/schema.sql"), 18).unwrap(), sql)
+    let schema = Schema::parse(include_str!("../../../workload/schema.sql"), 18).unwrap();
+    let parsed = trefoil_sql::parse(&schema, sql)?;
+    // The checks before a text runs refuse nothing that can be answered.
+    trefoil_sql::check_syntax(&schema, sql).expect(sql);
+    Ok(parsed)
 }
 
 /// The tree as text, with its columns numbered in order of appearance.
@@ -133,6 +137,7 @@ fn the_workload_and_tpch_parse_alike_every_time() {
             let sql = std::fs::read_to_string(file.unwrap().path()).unwrap();
             let [first, second] = [(); 2].map(|()| trefoil_sql::parse(&schema, &sql).unwrap().rel);
             assert_eq!(first, second);
+            trefoil_sql::check_syntax(&schema, &sql).expect(&sql);
         }
     }
 }
@@ -258,5 +263,20 @@ fn a_parameter_is_typed_beside_an_unused_cte_and_in_one() {
     ] {
         let parameters = trefoil_sql::parameters(&schema, sql, &Default::default()).unwrap();
         assert_eq!(parameters[&1].ty.as_deref(), Some("int4"), "{sql}");
+    }
+}
+
+/// See journal/bugs/B5161.
+#[test]
+fn a_parameter_beside_a_picked_value_has_its_type() {
+    let schema = Schema::parse("CREATE TABLE t (code SMALLINT, day DATE)", 1).unwrap();
+    for (pick, ty) in [
+        ("MODE() WITHIN GROUP (ORDER BY code)", "int2"),
+        ("ARG_MIN(code, day)", "int2"),
+        ("ARG_MAX(day, code)", "date"),
+    ] {
+        let found =
+            trefoil_sql::parameters(&schema, &format!("SELECT 1 FROM t HAVING {pick} = $1"), &[].into());
+        assert_eq!(found.unwrap()[&1].ty.as_deref(), Some(ty), "{pick}");
     }
 }

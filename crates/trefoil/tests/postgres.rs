@@ -465,8 +465,7 @@ fn another_dialect_s_clause_stops_all_of_its_text() {
 
 /// See journal/bugs/W3343.
 #[test]
-#[should_panic(expected = "a part has run")]
-fn known_issue_another_dialect_s_type_fails_only_in_its_turn() {
+fn another_dialect_s_type_stops_all_of_its_text() {
     assert_nothing_runs_before("SELECT CAST(n AS INT UNSIGNED) FROM t");
 }
 

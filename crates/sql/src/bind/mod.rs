@@ -18,6 +18,7 @@ mod function;
 mod group_by_all;
 mod heading;
 mod keywords;
+mod known;
 mod make_interval;
 mod parameters;
 mod scope;

@@ -1,4 +1,7 @@
 //! The checks that need no table, for a query whose tables may not have been made yet.
+//!
+//! The parser serves many dialects. Only the nodes that [`super::known`] lists pass, so a form that nobody has thought of
+//! is refused before any statement of its text runs.
 
 use super::*;
 
@@ -26,21 +29,16 @@ impl Checks<'_> {
     }
 
     fn set_operations(&self, body: &SetExpr) -> ControlFlow<SqlError> {
-        use SetQuantifier::{AllByName, ByName, DistinctByName};
+        use SetOperator::{Except, Intersect, Union};
+        use SetQuantifier::{All, Distinct, None};
         match body {
             SetExpr::SetOperation { left, op, set_quantifier, right } => {
-                self.foreign_if(*op == SetOperator::Minus, "MINUS", &**right)?;
-                self.foreign_if(
-                    matches!(set_quantifier, ByName | AllByName | DistinctByName),
-                    "BY NAME",
-                    &**right,
-                )?;
+                self.foreign_if(!matches!(op, Union | Intersect | Except), "MINUS", &**right)?;
+                self.foreign_if(!matches!(set_quantifier, None | All | Distinct), "BY NAME", &**right)?;
                 [left, right].into_iter().try_for_each(|side| self.set_operations(side))
             }
-            SetExpr::Values(list) => {
-                self.foreign_if(list.explicit_row || list.value_keyword, "this kind of query", body)
-            }
-            _ => ControlFlow::Continue(()),
+            SetExpr::Select(_) | SetExpr::Query(_) => ControlFlow::Continue(()),
+            other => self.foreign_if(!known::is_list(other), "this kind of query", body),
         }
     }
 
@@ -86,44 +84,6 @@ fn single_clauses(query: &Query) -> [(usize, &'static str); 3] {
     ]
 }
 
-fn is_foreign_table(factor: &TableFactor) -> bool {
-    use TableFactor::*;
-    match factor {
-        Table { with_hints, .. } => !with_hints.is_empty(),
-        Derived { sample, .. } => sample.is_some(),
-        UNNEST { with_offset, .. } => *with_offset,
-        NestedJoin { .. } | Function { .. } | XmlTable { .. } => false,
-        _ => true,
-    }
-}
-
-fn is_foreign_expr(expr: &Expr) -> bool {
-    use BinaryOperator::{Assignment, Xor};
-    use Expr::*;
-    match expr {
-        Function(call) => is_foreign_call(call),
-        Cast { kind, format, .. } => {
-            !matches!(kind, CastKind::Cast | CastKind::DoubleColon) || format.is_some()
-        }
-        Ceil { field: CeilFloorKind::DateTimeField(unit), .. }
-        | Floor { field: CeilFloorKind::DateTimeField(unit), .. } => *unit != DateTimeField::NoDateTime,
-        TypedString(literal) => literal.uses_odbc_syntax,
-        Array(array) => !array.named,
-        BinaryOp { op, .. } => matches!(op, Xor | Assignment),
-        UnaryOp { op, .. } => *op == UnaryOperator::PGPostfixFactorial,
-        _ => matches!(expr, RLike { .. } | InUnnest { .. } | JsonAccess { .. } | IsJson { .. } | MemberOf(_)),
-    }
-}
-
-fn is_foreign_call(call: &Function) -> bool {
-    let FunctionArguments::List(list) = &call.args else { return false };
-    let has_star = list.args.contains(&FunctionArg::Unnamed(FunctionArgExpr::Wildcard));
-    call.uses_odbc_syntax
-        || call.null_treatment == Some(NullTreatment::IgnoreNulls)
-        || list.clauses.iter().any(|clause| !matches!(clause, FunctionArgumentClause::OrderBy(_)))
-        || has_star && (list.duplicate_treatment.is_some() || list.args.len() + list.clauses.len() > 1)
-}
-
 fn flow(checked: Result<()>) -> ControlFlow<SqlError> {
     checked.map_or_else(ControlFlow::Break, ControlFlow::Continue)
 }
@@ -134,7 +94,7 @@ impl Visitor for Checks<'_> {
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<SqlError> {
         let has_comma = matches!(query.limit_clause, Some(LimitClause::OffsetCommaLimit { .. }));
         self.reject_if(has_comma, "LIMIT takes one number", query)?;
-        self.foreign_if(query.for_clause.is_some(), "this clause", query)?;
+        self.foreign_if(!known::has_clauses_of_query(query), "this clause", query)?;
         self.foreign_if(query.fetch.as_ref().is_some_and(|it| it.percent), "FETCH ... PERCENT", query)?;
         single_clauses(query)
             .into_iter()
@@ -149,6 +109,7 @@ impl Visitor for Checks<'_> {
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<SqlError> {
         self.reject_if(select.top.is_some(), "write LIMIT for TOP", select)?;
         flow(self.0.check_select(select))?;
+        self.foreign_if(!known::has_clauses_of_select(select), "this clause", select)?;
         select.from.iter().try_for_each(|from| self.joins(from))?;
         for item in &select.projection {
             flow(match item {
@@ -156,7 +117,8 @@ impl Visitor for Checks<'_> {
                 SelectItem::Wildcard(options) | SelectItem::QualifiedWildcard(_, options) => {
                     self.0.check_star(options)
                 }
-                _ => Ok(()),
+                SelectItem::UnnamedExpr(_) => Ok(()),
+                other => self.0.refuse("this kind of output", other.span()),
             })?;
         }
         flow(select.named_window.iter().try_for_each(|window| self.0.check_name(&window.0)))
@@ -164,7 +126,7 @@ impl Visitor for Checks<'_> {
 
     fn pre_visit_table_factor(&mut self, factor: &TableFactor) -> ControlFlow<SqlError> {
         use TableFactor::{Derived, NestedJoin, Table, UNNEST};
-        self.foreign_if(is_foreign_table(factor), "this form of a table", factor)?;
+        self.foreign_if(!known::is_table(factor), "this form of a table", factor)?;
         if let Table { name, args: None, .. } = factor {
             flow(
                 name.0.iter().take(1).filter_map(|it| it.as_ident()).try_for_each(|it| self.0.check_name(it)),
@@ -183,7 +145,7 @@ impl Visitor for Checks<'_> {
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<SqlError> {
         self.reject_if(compared(expr).and_then(compared).is_some(), "one comparison follows another", expr)?;
         flow(match expr {
-            _ if is_foreign_expr(expr) => self.0.refuse(expr::describe(expr), expr.span()),
+            _ if !known::is_expr(expr) => self.0.refuse(expr::describe(expr), expr.span()),
             Expr::Identifier(name) => self.0.check_name(name),
             Expr::CompoundIdentifier(parts) => parts.iter().take(1).try_for_each(|it| self.0.check_name(it)),
             other => self.0.check_form(other),
