@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::digest::digest;
-use crate::{Cost, Label, Piece, Program, Route};
+use crate::{Cost, Label, Piece, Program, Route, Shape};
 
 /// One chunk of one stage: the unit that is placed, proved, and tried again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -132,6 +132,19 @@ impl Graph {
     pub fn exchanging_pairs(&self) -> u64 {
         let pairs = |stage: &Stage| stage.routes.iter().map(Route::pairs).max();
         self.stages.iter().filter_map(pairs).fold(0, u64::saturating_add)
+    }
+
+    /// The dataset, the plane and the shape of each stored plane that a stage reads.
+    pub fn stored_inputs(&self) -> impl Iterator<Item = (usize, usize, Shape)> {
+        let inputs =
+            self.stages.iter().flat_map(|stage| stage.inputs.iter().map(move |input| (stage, input)));
+        inputs.flat_map(|(stage, input)| {
+            input.origins.iter().enumerate().filter_map(|(source, origin)| {
+                let Origin::Stored { dataset, plane } = *origin else { return None };
+                let routed = input.route.map(|route| stage.routes[route].sources()[source]);
+                Some((dataset, plane, routed.unwrap_or(Shape::new(stage.chunks, input.len))))
+            })
+        })
     }
 
     /// Every task, each after all that it reads from.

@@ -460,3 +460,50 @@ fn a_saved_table_is_computed_again_only_where_that_costs_less_than_to_merge_its_
         cox(format!("WITH t AS TABLE WITH (max_rows = 65536) (WITH {tables} {join}) SELECT * FROM t"));
     assert!(joined < 2 * saved, "{joined} and {saved}");
 }
+
+/// See journal/bugs/X5150.
+#[test]
+fn an_extract_beside_the_network_answers_on_any_set_and_still_fails_with_too_many_rows() {
+    let mut plain = patients(400, 2);
+    let inner = under_extract("SELECT id FROM w WHERE id < 200", 1100, "SELECT id FROM w WHERE id < 100");
+    let sql = "SELECT COUNT(*) FROM w JOIN sites ON id % 3 = site";
+    for disclosure in [plain.options.disclosure, None] {
+        plain.options.disclosure = disclosure;
+        for sets in ["none", "stored", "working", "cheapest"] {
+            let ask = |cohort, max_rows| {
+                value(&plain, &format!("SET row_sets = '{sets}'; {}", under_extract(cohort, max_rows, sql)))
+            };
+            assert_eq!(ask("SELECT id FROM w WHERE id < 100", 1100), "100", "{sets}");
+            assert_eq!(ask(&inner, 1100), "100", "{sets}");
+            assert!(
+                ask("SELECT id FROM w", 1199).contains("the extract e has more than 1199 rows"),
+                "{sets}"
+            );
+            let overflowed = inner.replace("1100", "599");
+            assert!(ask(&overflowed, 1100).contains("the extract e has more than 599 rows"), "{sets}");
+        }
+    }
+}
+
+#[test]
+fn so_do_generated_queries() {
+    let (schema, mut right) = (Schema::parse(SCHEMA, 18).unwrap(), 0);
+    let cohort = "SELECT patient_id FROM medications";
+    for seed in 0..16 {
+        let data = Data::hostile(&schema, seed, 1);
+        let (whole, part) = (Plain::new(&schema, &data).unwrap(), restricted(&schema, &data, cohort));
+        let rows: usize = part.tables.iter().map(Vec::len).sum();
+        // The table was saved outside the extract, and is computed again from the network's rows.
+        let sql = format!(
+            "WITH anybody AS TABLE (SELECT 1 AS one FROM patients LIMIT 1) SELECT * FROM anybody, ({}\n) AS answer",
+            query(&mut Choices::random(seed), Class::Cohort)
+        );
+        let Ok(expected) = sorted(&Plain::new(&schema, &part).unwrap(), &sql) else { continue };
+        let sets = ["working", "stored", "working", "cheapest"][seed as usize % 4];
+        let text = |max_rows| format!("SET row_sets = '{sets}'; {}", under_extract(cohort, max_rows, &sql));
+        assert_eq!(sorted(&whole, &text(rows)), Ok(expected), "seed {seed}: {sql}");
+        assert!(value(&whole, &text(rows - 1)).contains("the extract e has more than"), "seed {seed}: {sql}");
+        right += 1;
+    }
+    assert!(right >= 10, "{right}");
+}

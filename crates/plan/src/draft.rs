@@ -1,6 +1,6 @@
 //! A guarded query to its graph: the search finds the rows of its trees, and an *ending* makes the outputs of those.
 
-use trefoil_gates::{Shape, Wire};
+use trefoil_gates::{Graph, Shape, Wire};
 use trefoil_operators::{CellChecks, Finished, OnSmall, Page, Room, Tariff, finish};
 use trefoil_policy::{Guarded, SparseKeys};
 use trefoil_schema::{Schema, Sizes};
@@ -90,6 +90,7 @@ impl Drafter<'_> {
         };
         steps.extend(lowering.steps.go_on_with(Default::default()));
         let graph = lowering.circuit.finish(&[(shape, wires)]);
+        check_inputs(&graph, schema, sizes, options)?;
         let query = Query {
             operators: lowering.steps.in_graph(&steps, &graph, &sorted_rows, sizes.table_rows.iter().sum()),
             graph,
@@ -101,6 +102,22 @@ impl Drafter<'_> {
             parts: if options.prints_plans { root.printed() } else { Vec::new() },
         };
         Ok((query, made))
+    }
+}
+
+/// Refuses a graph that reads a plane which is not stored, or not in that shape. Workers would panic, or misread it.
+fn check_inputs(graph: &Graph, schema: &Schema, sizes: &Sizes, options: &Options) -> Result<(), PlanError> {
+    let shapes = Vec::from_iter(sizes.extents().map(|extent| Shape::new(extent.chunks, extent.len)));
+    let is_stored = |&(dataset, plane, shape): &(usize, usize, Shape)| {
+        let is_in_layout = schema.table_groups.get(dataset).is_none_or(|group| plane < group.layout.planes);
+        shapes.get(dataset) == Some(&shape) && (is_in_layout || options.tables.is_flag(dataset, plane))
+    };
+    match graph.stored_inputs().find(|input| !is_stored(input)) {
+        None => Ok(()),
+        Some((dataset, plane, _)) => {
+            let message = format!("the plan reads plane {plane} of dataset {dataset}, which is not stored");
+            Err(PlanError::new(message).help("this is a bug in the planner, so please report the query"))
+        }
     }
 }
 

@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::Rc;
 
 use trefoil_gates::{Shape, Wire};
-use trefoil_operators::Table;
+use trefoil_operators::{Faults, Table};
 use trefoil_policy::Guarded;
 use trefoil_sql::{ColumnSet, Rel};
 
@@ -64,6 +64,8 @@ impl Wanted {
 pub(crate) struct Search<'a> {
     /// The query's circuit, as it reads the present basis.
     pub lowering: Lowering<'a>,
+    /// The flags of the stored tables and extracts. They are read before any set stands in for their datasets.
+    stored_faults: Faults,
     /// The first is the snapshot's whole timelines.
     bases: Vec<Basis<'a>>,
     /// The place of the basis that goals are now planned on.
@@ -111,8 +113,9 @@ pub(crate) struct Chosen<'a, T> {
 
 impl<'a> Search<'a> {
     /// A search that builds in the empty circuit of `lowering`.
-    pub fn new(lowering: Lowering<'a>) -> Search<'a> {
+    pub fn new(mut lowering: Lowering<'a>) -> Search<'a> {
         Search {
+            stored_faults: lowering.options.tables.faults(&mut lowering.circuit),
             bases: vec![Basis::new(Vec::new(), lowering.sizes.clone())],
             lowering,
             at: 0,
@@ -156,8 +159,7 @@ impl<'a> Search<'a> {
     fn ending<T>(&mut self, ending: impl Fn(&mut Search<'a>) -> (Vec<Wire>, T)) -> (Rc<Part>, T) {
         self.read = Default::default();
         let ((wires, made), effects, steps) = self.apart(|search| {
-            let Lowering { circuit, faults, options, .. } = &mut search.lowering;
-            *faults = options.tables.faults(circuit);
+            search.lowering.faults = search.stored_faults.clone();
             let overflows = search.overflows(search.at);
             search.lowering.faults.add(overflows);
             ending(search)

@@ -67,6 +67,11 @@ impl TableOptions {
         self.first_timeline.is_some_and(|first| first <= table_group)
     }
 
+    /// Whether this plane is a flag, which follows the planes of its table's layout.
+    pub(crate) fn is_flag(&self, dataset: usize, plane: usize) -> bool {
+        self.flags.iter().any(|flag| (flag.0, flag.1) == (dataset, plane))
+    }
+
     /// The ways in which the making of the stored tables can have failed.
     pub(crate) fn failures(&self) -> impl ExactSizeIterator<Item = &str> {
         self.flags.iter().map(|(.., message)| message.as_str())
