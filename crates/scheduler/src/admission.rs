@@ -3,6 +3,8 @@
 //! Outputs wait in the workers' memory, and only those that do not fit there go to the store. A job is *promised* the most
 //! that it will yet hold. A promise binds the jobs that are later in line, and no earlier one: that may take any room which
 //! is not in use. So the first job in line can always finish, and then the next, and nobody waits for a large job's later peak.
+//!
+//! **The invariant.** A job that has begun waits only for room that running jobs hold. Every other rule applies before admission.
 
 use std::time::Duration;
 
@@ -85,7 +87,7 @@ pub struct Grant {
     max_waiting_bytes: u64,
     /// Whether its peak fits beside the others.
     pub fits: bool,
-    /// Whether it needs more than the lane has, and waits until nobody else needs that.
+    /// Whether it needs more than the lane has, and may not begin until nobody else needs that.
     pub awaits_lull: bool,
 }
 
@@ -125,18 +127,13 @@ impl Grant {
             // Nothing would come of waiting. A coordinator refuses a query that could never fit.
             room_bytes = u64::MAX;
         }
-        // One that has already been lent more than its own is best got over with.
-        let lane_bytes = own_bytes.saturating_add(in_the_end.store);
-        let awaits_lull = !job.is_background()
-            && !job.is_overdue
-            && peak_bytes > lane_bytes
-            && job.held.total() <= lane_bytes;
-        let max_waiting_bytes = if awaits_lull { room_bytes.min(lane_bytes) } else { room_bytes };
+        let is_beyond_lane = peak_bytes > own_bytes.saturating_add(in_the_end.store);
+        let awaits_lull = is_beyond_lane && !job.has_begun() && !job.is_background() && !job.is_overdue;
         Self {
             memory_bytes,
             checkpoints_all,
             spare_bytes: now.memory.min(own_bytes).saturating_sub(job.held.memory),
-            max_waiting_bytes: max_waiting_bytes.max(job.held.total()),
+            max_waiting_bytes: room_bytes.max(job.held.total()),
             fits: peak_bytes <= room_bytes,
             awaits_lull,
         }

@@ -385,6 +385,12 @@ impl Job {
         self.attempts.values().filter(works).count()
     }
 
+    /// Whether a task that has failed waits for its next try.
+    #[cfg(test)]
+    pub fn backs_off(&self, now: Time) -> bool {
+        self.tasks.iter().any(|task| task.not_before > now)
+    }
+
     pub fn is_untried(&self, task: TaskIndex) -> bool {
         self.tasks[task].tries == 0
     }

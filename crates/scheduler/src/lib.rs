@@ -187,8 +187,9 @@ impl Scheduler {
         self.jobs.values_mut().for_each(|job| job.tick(now));
         if self.is_ready() {
             self.fleet.begin_pass(now);
+            let is_any_new = self.jobs.values().any(|job| job.can_run() && job.kind.is_none());
             self.welcome_new_jobs();
-            self.contention.review(&mut self.jobs, now);
+            self.contention.review(&mut self.jobs, is_any_new, now);
             let mut order = priority::order(&mut self.jobs, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
             priority::mark_those_behind(&mut self.jobs, &order);

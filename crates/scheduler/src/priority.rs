@@ -24,7 +24,7 @@ const MIN_LONG: (Duration, u64) = (Duration::from_secs(4), 500);
 const MIN_EXPENSIVE: (Duration, u64) = (Duration::from_secs(20), 3000);
 /// The workers count as contended for this long after a query last had to share them. A coordinator minds a job that
 /// waits for longer while nothing runs.
-const CONTENTION_LASTS: Duration = Duration::from_secs(20);
+pub const CONTENTION_LASTS: Duration = Duration::from_secs(20);
 /// A job of less work, such as a probe, contends with nobody.
 const MIN_TELLING_WORK: u64 = 1 << 24;
 /// Waiting counts a short job's work as less, by up to this factor.
@@ -73,9 +73,11 @@ pub struct Contention {
 
 impl Contention {
     /// Confines the lane, and takes back what was lent, while a query outside the lane has lately met another job.
-    pub fn review(&mut self, jobs: &mut BTreeMap<JobId, Job>, now: Time) {
+    /// Jobs that have all been told to wait contend for nothing, and must not put off the lull in which one of them could begin.
+    pub fn review(&mut self, jobs: &mut BTreeMap<JobId, Job>, is_any_new: bool, now: Time) {
         let mut open = jobs.values().filter(|job| job.can_run() && job.size.work >= MIN_TELLING_WORK);
-        if open.clone().count() > 1 && open.any(|job| !job.is_background() && !job.is_in_lane()) {
+        let have_met = open.clone().count() > 1 && (is_any_new || open.clone().any(Job::has_begun));
+        if have_met && open.any(|job| !job.is_background() && !job.is_in_lane()) {
             self.last_seen = Some(now);
         }
         let is_contended = self.last_seen.is_some_and(|seen| now - seen < CONTENTION_LASTS);

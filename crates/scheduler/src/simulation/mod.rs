@@ -6,6 +6,7 @@ mod hour;
 mod isolation;
 mod large;
 mod links;
+mod liveness;
 mod overload;
 mod world;
 

@@ -71,6 +71,8 @@ pub struct World {
     /// The dead links, each in both directions, and for how many steps they have been.
     cuts: BTreeMap<[Node; 2], u32>,
     serial: u64,
+    /// Since when no attempt has run although a job could.
+    idle_since: Option<Duration>,
 }
 
 impl World {
@@ -90,6 +92,7 @@ impl World {
             away,
             cuts: BTreeMap::new(),
             serial,
+            idle_since: None,
         };
         for (party, count) in workers.into_iter().enumerate() {
             world.start_coordinator(party);
@@ -223,7 +226,6 @@ impl World {
         id
     }
 
-    /// The open jobs that the scheduler has put last, the oldest first.
     pub fn run_for(&mut self, time: Duration) {
         (0..time.div_duration_f64(STEP) as u64).for_each(|_| self.step());
     }
@@ -256,6 +258,34 @@ impl World {
         self.miss_heartbeats();
         self.probe_links();
         self.work();
+        self.assert_no_standstill();
+    }
+
+    /// Idle workers and an open job mean that a task is placed, or that a known timer runs. A job that has begun waits only
+    /// for its next review or try. If none has, the first may also wait until the contention has ended.
+    fn assert_no_standstill(&mut self) {
+        let runs = self.attempts.values().any(|real| real.progress < Progress::Settled);
+        let open = || self.scheduler.jobs.values().filter(|job| job.can_run());
+        let is_placing = self.commands.iter().any(|command| matches!(command, SchedulerCommand::Place(..)));
+        if runs
+            || is_placing
+            || !self.scheduler.is_ready()
+            || !self.away.is_empty()
+            || open().next().is_none()
+        {
+            self.idle_since = None;
+            return;
+        }
+        let lull = if open().any(Job::has_begun) { Duration::ZERO } else { priority::CONTENTION_LASTS };
+        let idle = self.now - *self.idle_since.get_or_insert(self.now);
+        assert!(
+            idle <= lull + Duration::from_secs(1),
+            "the workers idle at {:?}, beside open jobs",
+            self.now
+        );
+        if open().any(|job| job.backs_off(self.now)) {
+            self.idle_since = None;
+        }
     }
 
     fn apply(&mut self, order: SchedulerCommand) {
