@@ -92,3 +92,24 @@ fn every_party_finds_the_same_plan() {
         assert_eq!(digests, [digests[0]; 3]);
     }
 }
+
+/// See journal/bugs/X5052.
+#[test]
+fn a_low_bound_on_a_join_makes_no_more_tasks_than_a_high_one() {
+    let schema = Schema::parse(PLAIN, 18).unwrap();
+    let sizes = Sizes::new(&schema, vec![30_000, 310_000, 47_000]);
+    for sql in [
+        "SELECT e.encounter_id, m.drug_id FROM encounters e JOIN medications m USING (patient_id)",
+        "SELECT MEDIAN(m.start_date - e.admit_date) FROM encounters e JOIN medications m USING (patient_id)",
+        "SELECT e.charge, m.drug_id FROM encounters e JOIN medications m ON e.dx_group = m.days_supply",
+        "SELECT e.charge, m.drug_id FROM encounters e LEFT JOIN medications m ON e.patient_id = m.patient_id
+         AND m.start_date BETWEEN e.admit_date AND e.admit_date + 30",
+    ] {
+        let [high, low @ ..] = [100_000, 1000, 100, 4, 1].map(|rows| {
+            let query =
+                compile(&schema, &sizes, &format!("SET join_rows = {rows}; {sql}"), &Options::default());
+            query.unwrap().graph.tasks().count()
+        });
+        assert!(low.iter().all(|&tasks| tasks <= 2 * high), "{low:?} against {high}: {sql}");
+    }
+}

@@ -113,4 +113,12 @@ impl Extent {
         let whole = rows.next_power_of_two();
         (whole / 16).clamp(1 << 14, 1 << 20).min(whole.max(64))
     }
+
+    /// The chunk length for so many `rows` that meet a table with chunks of `len`. It is that table's too, unless this
+    /// would cut them into far more chunks than they have by themselves. Tasks, and the slots of a shuffle, go by chunks.
+    pub fn len_beside(rows: usize, len: usize) -> usize {
+        const FEW_CHUNKS: usize = 64;
+        let usual = Extent::usual_len(rows);
+        if rows.div_ceil(len) <= FEW_CHUNKS || 2 * len >= usual { len } else { usual }
+    }
 }

@@ -281,8 +281,9 @@ impl<'a> Purge<'a> {
         runs.extend((!self.lists.is_empty()).then(|| self.tombstones(c, &wide)));
 
         let rows: usize = runs.iter().map(|run| run.rows).sum();
-        let (chunks, len) = (rows.div_ceil(extent.len), extent.len);
-        let (all, shape) = (Extent { rows, chunks, ..extent }, Shape::new(chunks, len));
+        let len = Extent::len_beside(rows, extent.len);
+        let shape = Shape::new(rows.div_ceil(len), len);
+        let all = Extent { rows, chunks: shape.chunks, len, ..extent };
         let merged = Merged::new(c, &wide, &runs, base, all, true);
         let planes = merged.planes(c, &Vec::from_iter(0..planes), Wire::ZERO);
         let (planes, stamp) = planes.split_at(own);

@@ -115,7 +115,13 @@ pub fn in_the_clear(schema: &Schema, batches: &[&Sent]) -> Tables {
     (0..schema.tables.len()).map(table).collect()
 }
 
-fn merge(snapshot: &mut Snapshot, schema: &Schema, batches: &[&Sent], lists: &[&Sent], leaving: &[&Sent]) {
+pub fn merge(
+    snapshot: &mut Snapshot,
+    schema: &Schema,
+    batches: &[&Sent],
+    lists: &[&Sent],
+    leaving: &[&Sent],
+) {
     let corrections = Corrections {
         stamps: batches.iter().map(|sent| Some(sent.stamp)).collect(),
         lists: lists.iter().map(|sent| sent.stamped()).collect(),

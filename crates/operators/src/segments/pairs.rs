@@ -11,6 +11,7 @@ use trefoil_circuits::scan::{Direction, latest};
 use trefoil_circuits::sort::{placement, places_at_front};
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Route, Shape, Wire};
+use trefoil_schema::Extent;
 
 use super::{Op, Regrouped, Segments};
 use crate::Table;
@@ -72,7 +73,8 @@ impl Line {
         to: Shape,
     ) -> Line {
         let from = segments.shape;
-        let shape = Shape::new(to.chunks + from.rows().div_ceil(to.len), to.len);
+        let len = Extent::len_beside(from.rows(), to.len);
+        let shape = Shape::new((to.rows() + from.rows()).div_ceil(len), len);
         let (width, fetched) = (bits_for(shape.rows() as u128 - 1), sources.payload());
         let boundaries = segments.boundaries(c, class);
         let moving = [&[probes.valid, sources.valid], boundaries.wires(), &fetched].concat();
