@@ -68,7 +68,8 @@ impl WireError {
 impl From<io::Error> for WireError {
     fn from(error: io::Error) -> Self {
         use rustls::AlertDescription::{
-            AccessDenied, BadCertificateStatusResponse, CertificateExpired, CertificateRevoked,
+            AccessDenied, BadCertificateStatusResponse, BadRecordMac, CertificateExpired, CertificateRevoked,
+            DecodeError, RecordOverflow, UnexpectedMessage,
         };
         use rustls::Error::{AlertReceived, InvalidCertificate};
         match error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>()) {
@@ -82,6 +83,8 @@ impl From<io::Error> for WireError {
             ),
             Some(AlertReceived(CertificateRevoked)) => Self::Refused("our key has been revoked".into()),
             Some(AlertReceived(BadCertificateStatusResponse)) => Self::revocations_unreadable(),
+            // A record was damaged on its way, which says nothing of either end.
+            Some(AlertReceived(BadRecordMac | DecodeError | RecordOverflow | UnexpectedMessage)) => Self::Io(error),
             Some(tls @ (AlertReceived(_) | InvalidCertificate(_))) => Self::Refused(tls.to_string()),
             _ if error.kind() == io::ErrorKind::UnexpectedEof => Self::Closed,
             _ => Self::Io(error),
@@ -98,5 +101,22 @@ impl From<postcard::Error> for WireError {
 impl From<tokio::time::error::Elapsed> for WireError {
     fn from(_: tokio::time::error::Elapsed) -> Self {
         Self::Timeout
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::AlertDescription::{BadRecordMac, RecordOverflow, UnknownCA};
+
+    use super::*;
+
+    /// See journal/bugs/B5305.
+    #[test]
+    fn a_damaged_record_is_tried_again_and_a_wrong_certificate_is_not() {
+        let after = |alert| WireError::from(io::Error::other(rustls::Error::AlertReceived(alert)));
+        assert_eq!(
+            [BadRecordMac, RecordOverflow, UnknownCA].map(|it| after(it).is_transient()),
+            [true, true, false]
+        );
     }
 }
