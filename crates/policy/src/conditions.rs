@@ -10,6 +10,7 @@ use trefoil_sql::{
 
 use crate::Guard;
 use crate::constants::StandIn;
+use crate::filters::fails;
 
 impl Guard<'_> {
     /// For each condition within an aggregate below some `rows`, rows of just the patients who lose a row to it.
@@ -148,10 +149,27 @@ impl Guard<'_> {
         ];
         let counted = match node {
             Rel::Join { left, right, on, .. } => left.join(JoinKind::Group(counts), *right, on),
+            Rel::Aggregate { input, .. }
+                if self.has_pairs(&input) && self.holds_of_pairs(&input, condition) =>
+            {
+                return input.filter(simplify(fails(condition)));
+            }
             Rel::Aggregate { input, keys, .. } if self.has_pairs(&input) => input.aggregate(keys, counts),
             node => return self.failing(node.inputs()[0], condition),
         };
         counted.filter(Scalar::from(all).compare(Comparison::Gt, kept.into()))
+    }
+
+    /// Whether only the unmatched rows of an outer join can fail a `condition`. They are found without counting any pairs.
+    fn holds_of_pairs(&self, rows: &Rel, condition: &Scalar) -> bool {
+        fn assuming(value: Scalar, not_null: &ColumnSet) -> Scalar {
+            match value {
+                Scalar::IsNull(tested) if tested.never_null(not_null) => Scalar::FALSE,
+                value => value.map_children(&mut |child| assuming(child, not_null)),
+            }
+        }
+        let not_null = without_unmatched(rows.clone(), &condition.columns()).not_null(self.schema);
+        simplify(assuming(condition.clone(), &not_null)) == Scalar::TRUE
     }
 }
 

@@ -41,6 +41,7 @@ mod support;
 pub mod template;
 mod terms;
 mod unions;
+mod ways;
 
 use serde::{Deserialize, Serialize};
 use trefoil_schema::Schema;

@@ -6,18 +6,17 @@
 //! A cell less the same cell without one condition is just those lost values. So the rule names no spelling of SQL: it takes
 //! apart every kind of node and of join, and a new kind does not compile until it says what it can lose.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, Function, JoinKind, Rel,
-    Scalar, WindowFunction, simplify,
+    Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar, WindowFunction,
+    simplify,
 };
 
-use crate::constants::StandIn;
 use crate::filters::{Counted, fails};
 use crate::joins::can_repeat;
 use crate::support::Set;
-use crate::{Dropped, Guard, coalesce};
+use crate::{Dropped, Guard};
 
 /// What a row must have to add something to a cell.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,12 +63,8 @@ impl Guard<'_> {
     pub(crate) fn lost_in_cell(&self, rows: &Rel, cell: &Aggregate) -> BTreeSet<Scalar> {
         let not_null = rows.not_null(self.schema);
         let flows = self.flows_into(cell, true, &not_null).into_iter();
-        let lost = flows.filter_map(|(load, passes)| {
-            // If every row has the load, the cell's other counts have these rows already.
-            let lacks = self.lacks(load, &not_null);
-            (lacks != Scalar::FALSE && passes != Scalar::TRUE)
-                .then(|| simplify(fails(&Scalar::any([lacks, passes]))))
-        });
+        let lost =
+            flows.map(|(load, passes)| simplify(fails(&Scalar::any([self.lacks(load, &not_null), passes]))));
         lost.filter(|it| *it != Scalar::FALSE).collect()
     }
 
@@ -171,7 +166,8 @@ impl Guard<'_> {
             Rel::Filter { predicate, .. } => {
                 let implied = implied_values(predicate, not_null);
                 let numbers = numbers_known_by(predicate).chain(&implied).filter(|_| load == Load::Row);
-                let counted = numbers.flat_map(|it| self.sources(it, not_null).into_keys()).map(Load::Known);
+                let counted =
+                    numbers.flat_map(|it| self.ways_into(it, not_null)).map(|way| Load::Known(way.column));
                 Some(counted.chain([load]).map(|it| (it, predicate.clone())).collect())
             }
             Rel::Sort { .. } => None,
@@ -226,58 +222,8 @@ impl Guard<'_> {
         if value.columns().is_empty() {
             return [(Load::Row, Scalar::TRUE)].into();
         }
-        let sources = self.sources(value, not_null).into_iter();
-        sources.map(|(id, passes)| (kind.moved_to(id), simplify(passes))).collect()
-    }
-
-    /// The columns that a `value` is computed from, and not merely chosen by, each with the condition under which it is.
-    fn sources(&self, value: &Scalar, not_null: &ColumnSet) -> BTreeMap<ColumnId, Scalar> {
-        let is_known =
-            |it: &Scalar| if it.never_null(not_null) { Scalar::TRUE } else { !it.clone().is_null() };
-        let is_number = value.ty().is_number();
-        // Each operand, and the condition under which it bears on the value.
-        let operands: Vec<(&Scalar, Scalar)> = match value {
-            // A flag is a condition on its row, and an identifier only names it.
-            _ if self.is_flag(value) || self.identifier_in(value).is_some() => Vec::new(),
-            Scalar::Column(id) => return [(*id, Scalar::TRUE)].into(),
-            Scalar::Case { branches, otherwise } => {
-                let is_chosen = |at: usize| {
-                    let before =
-                        branches[..at].iter().map(|(when, _)| !coalesce(when.clone(), Scalar::FALSE));
-                    Scalar::all(before.chain(branches.get(at).map(|(when, _)| when.clone())))
-                };
-                let values = branches.iter().map(|(_, then)| then).chain([&**otherwise]);
-                values.zip(0..).map(|(it, at)| (it, is_chosen(at))).collect()
-            }
-            Scalar::Call(Function::Tagged | Function::WithScale, operands) => {
-                vec![(&operands[0], Scalar::TRUE)]
-            }
-            Scalar::Call(Function::Coalesce, choices) if is_number => {
-                let is_reached = |at: usize| Scalar::all(choices[..at].iter().map(|it| it.clone().is_null()));
-                choices.iter().zip(0..).map(|(it, at)| (it, is_reached(at))).collect()
-            }
-            Scalar::Call(Function::Least | Function::Greatest, choices) if is_number => {
-                choices.iter().map(|it| (it, it.clone().compare(Comparison::Eq, value.clone()))).collect()
-            }
-            _ => {
-                let operands = value.arguments();
-                let admits = |other: &Scalar| match value {
-                    _ if !other.ty().is_number() || other.columns().is_empty() => Scalar::TRUE,
-                    Scalar::Arithmetic(Arithmetic::Multiply, ..) => StandIn::Zero.is_own(other),
-                    _ => is_known(other),
-                };
-                let others = |at| operands.iter().enumerate().filter(move |(place, _)| *place != at);
-                let bears = |at| Scalar::all(others(at).map(|(_, other)| admits(other)));
-                operands.iter().enumerate().map(|(at, it)| (*it, bears(at))).collect()
-            }
-        };
-        let mut ways = BTreeMap::<ColumnId, Vec<Scalar>>::new();
-        for (operand, bears) in operands {
-            for (id, passes) in self.sources(operand, not_null) {
-                ways.entry(id).or_default().push(Scalar::all([bears.clone(), passes]));
-            }
-        }
-        ways.into_iter().map(|(id, ways)| (id, Scalar::any(ways))).collect()
+        let ways = self.ways_into(value, not_null).into_iter();
+        ways.map(|way| (kind.moved_to(way.column), simplify(way.passes))).collect()
     }
 
     /// That a row does not have the `load`. It is never NULL.

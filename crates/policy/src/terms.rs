@@ -1,9 +1,11 @@
 //! A sum of values that are themselves added up is the sum of their terms' sums. So in self-service, each term that a
 //! condition can leave out must have enough patients, or none.
 
+use std::collections::BTreeSet;
+
 use trefoil_sql::{
-    Aggregate, AggregateFunction, Arithmetic, ColumnId, Comparison, JoinKind, Rel, Scalar, Type,
-    WindowFunction,
+    Aggregate, AggregateFunction, Arithmetic, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar, Type,
+    WindowFunction, simplify,
 };
 
 use crate::Guard;
@@ -13,9 +15,22 @@ use crate::lineage::Gaps;
 impl Guard<'_> {
     /// For each such term in `value`, whether a row has it.
     pub(crate) fn terms(&self, value: &Scalar) -> Vec<Scalar> {
+        let ways = self.ways_into(value, &ColumnSet::new());
+        // The patients who take a value's only way are its contributors.
+        let optional = ways.iter().filter(|way| way.is_optional && ways.len() > 1).flat_map(|way| {
+            let column = Scalar::from(way.column);
+            let is_own = Scalar::all([!column.clone().is_null(), self.stand_in(&column).is_own(&column)]);
+            let inner = self.addends(&column).into_iter().chain([is_own]);
+            inner.map(|it| simplify(Scalar::all([way.passes.clone(), it])))
+        });
+        Vec::from_iter(BTreeSet::from_iter(optional.chain(self.addends(value))))
+    }
+
+    /// The same for the terms that are added up or weighed, and for those that its columns have brought with them.
+    fn addends(&self, value: &Scalar) -> Vec<Scalar> {
         let varies = |value: &Scalar| !value.columns().is_empty();
         match value {
-            _ if !value.ty().is_number() => Vec::new(),
+            _ if value.ty() == Type::Boolean => Vec::new(),
             Scalar::Column(id) => {
                 self.known.terms.get(id).into_iter().flatten().map(|&flag| flag.into()).collect()
             }
@@ -38,7 +53,7 @@ impl Guard<'_> {
                 let inner = values
                     .iter()
                     .zip(0..)
-                    .flat_map(|(it, at)| self.terms(it).into_iter().map(move |term| (at, term)));
+                    .flat_map(|(it, at)| self.addends(it).into_iter().map(move |term| (at, term)));
                 // A choice among weights has a term for each.
                 let chosen = weights.iter().filter(|_| weights.iter().any(|it| *it != weights[0]));
                 let chosen = chosen.map(|&&weight| value.clone().compare(Comparison::Eq, weight.clone()));
@@ -52,9 +67,9 @@ impl Guard<'_> {
                     .into_iter()
                     .filter(|it| self.known.lineage.gaps(it) == Gaps::Anywhere)
                     .map(|it| is_there(it));
-                own.chain(self.terms(a)).chain(self.terms(b)).collect()
+                own.chain(self.addends(a)).chain(self.addends(b)).collect()
             }
-            _ => value.arguments().into_iter().flat_map(|it| self.terms(it)).collect(),
+            _ => value.arguments().into_iter().flat_map(|it| self.addends(it)).collect(),
         }
     }
 

@@ -143,6 +143,9 @@ fn check_at(
 
 fn is_instance(template: &str, sql: &str, time_s: u64) -> bool {
     let today = (time_s != WHEN_ADMITTED).then_some(time_s / DAY_S);
+    // Whether a join passes a bound of the researcher's own choice would tell its number of pairs, which may be masked.
+    let [approved, asked] = [template, sql].map(trefoil_plan::join_rows_of);
     let [template, sql] = [template, sql].map(trefoil_plan::without_settings);
-    template.zip(sql).is_some_and(|(template, sql)| template::matches(&template, &sql, today))
+    (asked.is_none() || asked == approved)
+        && template.zip(sql).is_some_and(|(template, sql)| template::matches(&template, &sql, today))
 }

@@ -99,6 +99,21 @@ fn a_template_allows_its_own_query_until_it_is_withdrawn() {
     assert!(run(&network, "audit", "auditor", &[]).succeeds().contains("costs"));
 }
 
+/// See journal/bugs/S5304.
+#[test]
+fn a_template_allows_no_other_bound_on_a_join_than_its_own() {
+    let network = loaded();
+    let bounded = |rows: u32| format!("SET join_rows = {rows}; {MOST}");
+    for (study, template, allowed) in
+        [("plain", MOST.to_owned(), MOST.to_owned()), ("bounded", bounded(900), bounded(900))]
+    {
+        network.write("template.sql", &template);
+        approve(&network, study, &["--query", "template.sql"]);
+        assert_eq!(ask(&network, "researcher", &allowed).succeeds(), "most\n30.00\n");
+        ask(&network, "researcher", &bounded(2)).fails(2, &NOT_SELF_SERVICE);
+    }
+}
+
 #[test]
 fn output_is_bounded_for_each_query_and_each_day() {
     let network = loaded();

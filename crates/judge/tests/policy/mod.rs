@@ -22,6 +22,7 @@ mod routine;
 mod scales;
 mod self_service;
 mod suppression;
+mod weights;
 
 use std::path::Path;
 

@@ -44,6 +44,8 @@ pub(crate) struct Bound {
     pub is_mixed: bool,
     /// Whether it is a stored date, or its month or year, that no filter can have confined to the data's years.
     pub is_open_period: bool,
+    /// Whether it is one stored column, at most shifted and divided by constants, as the day of a timestamp is.
+    is_stored: bool,
 }
 
 impl Bound {
@@ -57,6 +59,7 @@ impl Bound {
         is_score: false,
         is_mixed: false,
         is_open_period: false,
+        is_stored: false,
     };
     const NULL: Bound = Bound {
         low: f64::MAX,
@@ -68,11 +71,23 @@ impl Bound {
         is_score: true,
         is_mixed: false,
         is_open_period: false,
+        is_stored: false,
     };
     const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
 
     fn whole(low: f64, high: f64) -> Bound {
         Bound { low, high, values: high - low + 1.0, terms: Some(1), ..Bound::UNKNOWN }
+    }
+
+    /// The same range, for a part of a date or a date of such `parts`. It has all their weights and choices.
+    fn made_of(self, parts: &[Bound]) -> Bound {
+        let terms = parts.iter().map(|part| if part.is_stored { Some(1) } else { part.terms });
+        Bound {
+            terms: terms.reduce(|a, b| Some(a?.saturating_add(b?))).flatten(),
+            is_weighed: parts.iter().any(|part| part.is_weighed && !part.is_stored),
+            is_mixed: parts.iter().any(|part| part.is_mixed),
+            ..self
+        }
     }
 
     fn either(self, other: Bound) -> Bound {
@@ -88,6 +103,7 @@ impl Bound {
             is_mixed: self.is_mixed || other.is_mixed || self.terms != Some(0) && other.terms != Some(0),
             is_open_period: [self, other].iter().all(|it| it.is_open_period || it.values == 0.0)
                 && (self.is_open_period || other.is_open_period),
+            is_stored: self.is_stored && other.values == 0.0 || other.is_stored && self.values == 0.0,
             // `terms` does not count the sides of any other choice.
             is_score: [self, other].iter().all(|it| it.is_score && it.low >= 0.0 && it.high <= 1.0),
         }
@@ -316,6 +332,13 @@ impl Bounds {
             values: (a.values * b.values).min(f64::MAX),
             terms,
             is_mixed: a.is_mixed || b.is_mixed,
+            is_stored: match operator {
+                Arithmetic::Add | Arithmetic::Subtract => {
+                    a.is_stored && is_constant(right) || b.is_stored && is_constant(left)
+                }
+                Arithmetic::Divide => a.is_stored && is_constant(right) && b.low >= 1.0,
+                Arithmetic::Multiply | Arithmetic::Remainder => false,
+            },
             // A difference, such as an age, fills more of its range.
             is_open_period: (a.is_open_period || b.is_open_period)
                 && matches!(operator, Arithmetic::Add | Arithmetic::Multiply),
@@ -359,15 +382,16 @@ impl Bounds {
             Function::Extract(DatePart::Year | DatePart::AstronomicalYear) => {
                 let years =
                     Bound::whole(1969.0 + first.low / DAYS_IN_YEAR, 1971.0 + first.high / DAYS_IN_YEAR);
-                Bound { is_open_period: first.is_open_period, ..years }
+                Bound { is_open_period: first.is_open_period, ..years.made_of(&bounds) }
             }
-            Function::Extract(DatePart::DayOfYear) => Bound::whole(1.0, 366.0),
-            Function::Extract(_) => Bound::whole(0.0, 31.0),
+            Function::Extract(DatePart::DayOfYear) => Bound::whole(1.0, 366.0).made_of(&bounds),
+            Function::Extract(_) => Bound::whole(0.0, 31.0).made_of(&bounds),
             Function::DateTrunc(DatePart::Year) => per(365.0),
             Function::DateTrunc(DatePart::Quarter) => per(90.0),
             Function::DateTrunc(_) => per(28.0),
             Function::MakeDate => {
                 Bound::whole((first.low - 1971.0) * DAYS_IN_YEAR, (first.high - 1968.0) * DAYS_IN_YEAR)
+                    .made_of(&bounds)
             }
             Function::AddMonths(months) => {
                 let days = f64::from(months) * 31.0;
@@ -405,7 +429,13 @@ impl Bounds {
                 divisor: argument.weighed().divisor.or(Some(1.0)),
                 ..Bound::COUNT
             },
-            Sum => Bound { low: f64::MIN, high: f64::MAX, values: f64::MAX, ..argument.weighed() },
+            Sum => Bound {
+                low: f64::MIN,
+                high: f64::MAX,
+                values: f64::MAX,
+                is_stored: false,
+                ..argument.weighed()
+            },
             _ => Bound::UNKNOWN,
         }
     }
@@ -460,6 +490,7 @@ fn stored(column: &Column) -> Bound {
         high: high / unit,
         values,
         terms: (high - low < MAX_MEASURE_VALUES).then_some(1),
+        is_stored: true,
         ..Bound::UNKNOWN
     }
 }
