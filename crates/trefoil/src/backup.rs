@@ -150,6 +150,10 @@ pub async fn reopen(given: Reopen) -> Result<(), Failure> {
              answered. Those rows come back only with a refresh."
         ),
     };
+    let awaited = match &*awaited(&standing, &given) {
+        "" => String::new(),
+        numbers => format!(" It first waits for these hospitals to answer: {numbers}."),
+    };
     let said = match standing.gap {
         Some(gap) => match objection_to(gap, &standing, &given) {
             Some(objection) => return Err(Failure::bad_input(objection)),
@@ -163,7 +167,7 @@ pub async fn reopen(given: Reopen) -> Result<(), Failure> {
     if given.accept_loss {
         operator.reopen(standing, &given.without_hospitals, given.others_kept_their_disks).await?;
     }
-    println!("{said}{left_out}");
+    println!("{said}{awaited}{left_out}");
     Ok(())
 }
 
@@ -171,10 +175,16 @@ fn numbers<'a>(hospitals: impl IntoIterator<Item = &'a u32>) -> String {
     Vec::from_iter(hospitals.into_iter().map(u32::to_string)).join(",")
 }
 
-fn objection_to(gap: Gap, standing: &Standing, given: &Reopen) -> Option<String> {
+/// The hospitals that have yet to answer, and that the operator has not named.
+fn awaited(standing: &Standing, given: &Reopen) -> String {
     let awaited = if given.others_kept_their_disks { &standing.with_losses } else { &standing.silent };
-    let awaited = numbers(awaited.iter().filter(|hospital| !given.without_hospitals.contains(hospital)));
-    if !given.accept_loss || !awaited.is_empty() {
+    numbers(awaited.iter().filter(|hospital| !given.without_hospitals.contains(hospital)))
+}
+
+fn objection_to(gap: Gap, standing: &Standing, given: &Reopen) -> Option<String> {
+    let awaited = awaited(standing, given);
+    // The other hospitals' refreshes may wait for the named ones' lost batches to be left out.
+    if !given.accept_loss || !awaited.is_empty() && given.without_hospitals.is_empty() {
         let hospitals = match &*awaited {
             "" => "No hospital is awaited".into(),
             numbers => format!(

@@ -1,8 +1,10 @@
 //! All three parties go back to their backups, and hospitals and operators do only what the commands print.
 
+mod leaving_out;
+
 use crate::restores::{DISKS, shell};
-use crate::support::eventually;
 use crate::support::site::{Site, stop};
+use crate::support::{Ended, eventually};
 
 const VISITS: &str = "CREATE TABLE visits (person BIGINT NOT NULL, hospital_id INT NOT NULL, x INT);
     CREATE INDEX ON visits (person);
@@ -127,6 +129,14 @@ impl Hospital {
         shell(&self.site, &format!("rm -r {DISKS}"));
         (0..3).for_each(|p| _ = self.site.ok(&format!("restore --config coordinator-{p} --from backup-{p}")));
         crate::restores::offline(&mut self.site, script);
+    }
+
+    /// Party 2 keeps its disks, and so has the log of what the other two have lost.
+    fn two_go_back(&mut self) {
+        self.site.nodes.values_mut().for_each(stop);
+        shell(&self.site, "rm -r store-[01] catalog-[01]");
+        (0..2).for_each(|p| _ = self.site.ok(&format!("restore --config coordinator-{p} --from backup-{p}")));
+        crate::restores::offline(&mut self.site, "true");
     }
 
     fn go_back(&mut self) {
@@ -348,7 +358,7 @@ fn a_refresh_that_needs_a_lost_list_says_how_to_end_it_and_holds_up_no_other() {
     let mut it = with_a_list_s_shares_lost();
     it.advice("1");
     let early = it.filled_in(REFRESH);
-    let early = crate::support::Ended::of(&mut it.site.command(&it.line("1", &early)));
+    let early = Ended::of(&mut it.site.command(&it.line("1", &early)));
     it.take("1", &format!("{REFRESH} --end-list out"));
     assert!(early.code == Some(3) && unwrapped(&early.stderr).contains("--end-list"), "{early:?}");
     it.reopen();
@@ -497,7 +507,7 @@ fn a_refresh_waits_for_the_move_of_a_patient_column_that_the_restore_has_undone(
     present_claims(&mut it);
     assert_eq!(it.advice("1"), [REFRESH]);
     let early = it.filled_in(REFRESH);
-    let early = crate::support::Ended::of(&mut it.site.command(&it.line("1", &early)));
+    let early = Ended::of(&mut it.site.command(&it.line("1", &early)));
     assert!(early.code == Some(3) && unwrapped(&early.stderr).contains("claims.payer"), "{early:?}");
 
     assert_eq!(it.advice("2"), ["withdraw --batch=theirs", REFRESH]);
@@ -580,7 +590,7 @@ fn no_row_of_a_silent_hospital_is_in_any_answer_until_it_has_refreshed() {
     (0..2)
         .for_each(|p| _ = it.site.ok(&format!("{REOPEN} --without-hospitals 1,2 --config coordinator-{p}")));
     eventually(|| {
-        let status = crate::support::Ended::of(&mut it.site.command("status --profile ada"));
+        let status = Ended::of(&mut it.site.command("status --profile ada"));
         status.stdout.matches("still has the rows of hospitals 1.").count() == 2
     });
     it.reopen_with("--without-hospitals 1,2");

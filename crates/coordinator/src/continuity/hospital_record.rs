@@ -277,6 +277,19 @@ impl HospitalRecord {
         Ok(())
     }
 
+    /// Whether the hospital has yet to answer. One that has only withdrawals left has answered.
+    pub(crate) fn is_awaited(&self, now: &Situation) -> bool {
+        self.dues(now).iter().any(|it| matches!(it, Due::Refresh | Due::ConfirmOrRefresh))
+    }
+
+    /// Returns whether the hospital is awaited. If so, the party signs its leaving out, and only a refresh answers.
+    pub(crate) fn leave_out(&mut self, now: &Situation) -> bool {
+        if self.answer(now) == Answer::Awaited {
+            self.set(Answer::RefreshAfter(now.head), now);
+        }
+        self.is_awaited(now)
+    }
+
     /// The party is about to be reopened. A hospital that has not answered is still asked afterwards.
     pub(crate) fn outlast_restores(&mut self, now: &Situation) {
         self.set(self.answer(now), now);

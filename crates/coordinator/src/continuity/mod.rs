@@ -177,7 +177,7 @@ impl Continuity {
     pub(crate) async fn keep_tracking(
         &self,
         ledger: &Arc<Ledger>,
-        repair: &Repair,
+        repair: &Arc<Repair>,
         is_caught_up: impl Fn() -> bool,
     ) -> Infallible {
         let peers = [0, 1].map(|index| ledger.records().peer(index));
@@ -201,7 +201,7 @@ impl Continuity {
         &self,
         ledger: &Arc<Ledger>,
         peers: &[Peer; 2],
-        repair: &Repair,
+        repair: &Arc<Repair>,
         is_caught_up: bool,
     ) -> Result<bool, StoreError> {
         let Some(mut record) = self.stored.get("") else {
@@ -214,7 +214,7 @@ impl Continuity {
         let mut turn = None;
         if open.is_empty() {
             if let Some(decision) = decision.filter(|_| is_caught_up) {
-                decision.consent(ledger).await;
+                self.leave_out_named(ledger, repair, &decision).await?;
             }
         } else if let Some(awaited) = lineages.awaited(told, is_caught_up) {
             turn = Some(self.changing.lock().await);
@@ -246,11 +246,12 @@ impl Continuity {
     async fn carry_out(
         &self,
         ledger: &Arc<Ledger>,
-        repair: &Repair,
+        repair: &Arc<Repair>,
         decision: &Decision,
         asks_hospitals: bool,
     ) -> Result<Option<Awaited>, StoreError> {
-        if let Some(why) = self.hospitals_awaited(ledger, decision, asks_hospitals).await {
+        let leaving = self.leave_out_named(ledger, repair, decision).await?;
+        if let Some(why) = self.hospitals_awaited(ledger, decision, asks_hospitals).or(leaving) {
             return Ok(Some(Awaited::Hospitals(why)));
         }
         // Backups of different snapshots have no timeline in common.

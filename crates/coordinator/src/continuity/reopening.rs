@@ -5,17 +5,18 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_store::catalog::Catalog;
+use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, StoreError, decode, encode};
 
-use super::Continuity;
+use super::{Continuity, Situation};
 use crate::audit::{DAY_S, now_s};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, Repair};
 
 /// The cell with the last [`Decision`]. It is written without a term.
 pub(crate) const DECISION_KEY: &str = "reopening";
 
 /// One run of `trefoil reopen`.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Decision {
     /// The restores whose losses the operator accepts. A party that was not restored has none.
     pub(crate) restores: BTreeSet<Digest>,
@@ -43,48 +44,49 @@ impl Decision {
         catalog.swap(&[], &[(DECISION_KEY, Some(&encode(self)))]).await.map(drop)
     }
 
-    /// For a party that was not restored, and so cannot tell who has answered. Its consent ends after a day, or with the
-    /// hospital's next change.
-    pub(super) async fn consent(&self, ledger: &Arc<Ledger>) {
-        for &hospital in
-            self.without.iter().filter(|_| self.restores.is_empty() && now_s() < self.time_s + DAY_S)
-        {
-            let now = ledger.situation_of(hospital);
-            if now.has_rows()
-                && now.last_change() <= self.head
-                && let Err(failure) = ledger.leave_out(hospital).await
-            {
-                tracing::warn!(hospital, %failure, "cannot leave a hospital's rows out");
+    /// Whether the operator's word to leave this hospital out still holds at `time_s`. At a party without a gap it ends
+    /// after a day, or with the hospital's next change.
+    pub(super) fn names(&self, hospital: u32, now: &Situation, time_s: u64) -> bool {
+        self.without.contains(&hospital)
+            && match now.restores.is_empty() {
+                true => time_s < self.time_s + DAY_S && now.last_change() <= self.head,
+                false => self.covers(&now.restores),
             }
-        }
     }
 }
 
 impl Continuity {
-    /// What the `decision` waits for, if anything. It has the rows of silent hospitals left out.
-    pub(super) async fn hospitals_awaited(
+    /// Asks for the rows of the named hospitals to be left out while any party awaits them, and calls off the rest.
+    /// Returns what it has yet to bring about. A name lapses once all three parties say that its hospital has answered.
+    pub(super) async fn leave_out_named(
         &self,
         ledger: &Arc<Ledger>,
+        repair: &Arc<Repair>,
         decision: &Decision,
-        asks_hospitals: bool,
-    ) -> Option<String> {
-        let (mut silent, mut leaving, mut obstacle) = (Vec::new(), Vec::new(), None);
-        for hospital in ledger.hospitals_to_hear() {
-            let now = ledger.situation_of(hospital);
-            let now = if asks_hospitals { now } else { now.without_restores() };
-            if self.record_of(hospital).dues(&now).is_empty() {
-                continue;
-            }
-            if !decision.without.contains(&hospital) {
-                silent.push(hospital.to_string());
-            } else if now.has_rows() {
-                leaving.push(hospital.to_string());
-                obstacle = ledger.leave_out(hospital).await.err().or(obstacle);
-            }
+    ) -> Result<Option<String>, StoreError> {
+        let (mut left, mut leaving, mut obstacle) = (decision.clone(), Vec::new(), None);
+        for &hospital in &decision.without {
+            let is_named = decision.names(hospital, &ledger.situation_of(hospital), now_s());
+            let asked = match if is_named { ledger.is_awaited_anywhere(hospital).await } else { Ok(false) } {
+                Ok(true) => repair.leave_out(hospital).await,
+                Ok(false) if !self.open_restores().is_empty() => Ok(None),
+                Ok(false) => {
+                    tracing::info!(hospital, "the word to leave a hospital out has lapsed");
+                    left.without.remove(&hospital);
+                    Ok(None)
+                }
+                Err(failure) => Err(failure),
+            };
+            asked.iter().for_each(|&wanted| ledger.call_off_leaving_out(hospital, wanted));
+            leaving.extend((asked != Ok(None)).then(|| hospital.to_string()));
+            obstacle = asked.err().or(obstacle);
         }
-        let [silent, leaving] = [silent, leaving].map(|numbers| numbers.join(","));
-        match obstacle {
-            _ if !silent.is_empty() => Some(format!("awaits these hospitals, which must run `trefoil batches`: {silent}")),
+        if left != *decision {
+            let [old, new] = [decision, &left].map(encode);
+            self.term.catalog().swap(&[(DECISION_KEY, Some(&old))], &[(DECISION_KEY, Some(&new))]).await?;
+        }
+        let leaving = leaving.join(",");
+        Ok(match obstacle {
             Some(failure) => Some(format!("cannot leave out the rows of hospitals {leaving}: {failure}")),
             None => (!leaving.is_empty()).then(|| {
                 format!(
@@ -92,6 +94,42 @@ impl Continuity {
                      named them in --without-hospitals"
                 )
             }),
+        })
+    }
+
+    /// Must return `Ok` before this party signs an entry that leaves the hospital out. No statement counts afterwards.
+    pub(crate) async fn agree_to_leave_out(
+        &self,
+        ledger: &Arc<Ledger>,
+        hospital: u32,
+    ) -> Result<(), Failure> {
+        let decision = Decision::read(self.term.catalog()).await?;
+        if !decision.is_some_and(|it| it.names(hospital, &ledger.situation_of(hospital), now_s())) {
+            return Err(Failure::Unavailable(format!("its operator has not named hospital {hospital}")));
         }
+        let is_awaited_here =
+            self.change_record(hospital, |record| record.leave_out(&ledger.situation_of(hospital))).await?;
+        if is_awaited_here || ledger.is_awaited_anywhere(hospital).await? {
+            return Ok(());
+        }
+        Err(Failure::Unavailable(format!("no party awaits hospital {hospital}, so it keeps its rows")))
+    }
+
+    /// The hospitals that the `decision` waits for, since it does not name them.
+    pub(super) fn hospitals_awaited(
+        &self,
+        ledger: &Ledger,
+        decision: &Decision,
+        asks_hospitals: bool,
+    ) -> Option<String> {
+        let has_dues = |&hospital: &u32| {
+            let now = ledger.situation_of(hospital);
+            let now = if asks_hospitals { now } else { now.without_restores() };
+            !self.record_of(hospital).dues(&now).is_empty()
+        };
+        let silent = (&ledger.hospitals_to_hear() - &decision.without).into_iter().filter(has_dues);
+        let silent = Vec::from_iter(silent.map(|it| it.to_string())).join(",");
+        (!silent.is_empty())
+            .then(|| format!("awaits these hospitals, which must run `trefoil batches`: {silent}"))
     }
 }

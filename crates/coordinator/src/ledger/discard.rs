@@ -54,16 +54,26 @@ impl Ledger {
 
 impl Commit {
     /// The batches that this party would discard now. A lost one helps no backup, and would keep each from being whole.
+    /// Nor does one help whose patients a lost list has yet to take out.
     pub(super) async fn discardable(self: &Arc<Self>) -> Result<BTreeSet<BatchName>, Failure> {
         self.ledger.await_caught_up().await?;
         self.ledger.records().await_caught_up().await?;
-        let mut unneeded = self.ledger.unneeded_batches();
-        if !unneeded.is_empty() {
-            let backed_up = self.ledger.backed_up(unneeded.values().copied().collect()).await;
-            let lost = self.repair.batches_lost_anywhere().await;
-            unneeded.retain(|name, refresh| backed_up.contains(refresh) || lost.contains(name));
+        let unneeded = self.ledger.unneeded_batches();
+        if unneeded.is_empty() {
+            return Ok(BTreeSet::new());
         }
-        Ok(unneeded.into_keys().collect())
+        let backed_up = self.ledger.backed_up(unneeded.values().copied().collect()).await;
+        let lost = self.repair.batches_lost_anywhere().await;
+        let history = self.ledger.log.history();
+        let has_lost_list = |name: &BatchName| {
+            let mut lists =
+                history.batch(name).into_iter().flat_map(|(it, _)| history.lists_to_erase_from(it));
+            lists.any(|list| lost.contains(&list.name))
+        };
+        let may_go = |(name, refresh): &(&BatchName, &u64)| {
+            backed_up.contains(refresh) || lost.contains(name) || has_lost_list(name)
+        };
+        Ok(unneeded.iter().filter(may_go).map(|(name, _)| name.clone()).collect())
     }
 
     /// For the proposer: as many as one entry takes, of those that all three parties would discard.

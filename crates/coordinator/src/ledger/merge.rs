@@ -490,6 +490,7 @@ impl Commit {
         if !self.ledger.intake.not_passed(order.pending_changes.clone()).is_empty() {
             return Err(unavailable("a hospital has abandoned what that merge was for"));
         }
+        self.ledger.check_leaving_out(&snapshot.change).await?;
         let raw = snapshot.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
         let new = raw.chain(snapshot.datasets_at(&draft.written));
         // Before the look at the shares, so that none of them can be deleted after it.

@@ -26,6 +26,7 @@ mod erasure;
 pub(crate) mod hospital;
 mod intake;
 mod leases;
+mod leaving_out;
 mod losses;
 pub(crate) mod merge;
 mod pacing;

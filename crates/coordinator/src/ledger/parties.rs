@@ -74,6 +74,8 @@ pub(crate) enum Request {
     HasLostSnapshot(u64),
     /// To the proposer: a researcher asks for this kept snapshot, which patients have left.
     Revise(u64),
+    /// Does this party wait for that hospital's answer to a restore or a loss?
+    Awaits(u32),
     /// Which sharings does this party's last backup have?
     Backup,
     /// Run the check of the keys that a merge adds, and give the shares of its bits.
@@ -159,6 +161,7 @@ impl Storage {
                 Request::NewestHeld => reply(self.repair.poll_newest_held().await),
                 Request::Clock => reply(Ok(self.ledger.clock_s())),
                 Request::Backup => reply(self.last_backup().await),
+                Request::Awaits(hospital) => reply(self.ledger.awaits(hospital)),
                 Request::LostBatches => reply(Ok(self.repair.lost_batches())),
                 Request::HasLostSnapshot(number) => reply(Ok(self.repair.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {

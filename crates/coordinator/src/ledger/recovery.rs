@@ -1,23 +1,15 @@
-//! What this party asks of each hospital after a restore, and how it goes on without one. `continuity` has the rules.
+//! What this party asks of each hospital after a restore. `continuity` has the rules.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use trefoil_records::LeaseStatus;
 use trefoil_store::recovery::{Due, Loss, StatedChange, Step};
 use trefoil_store::upload::Failure;
-use trefoil_store::{
-    Batch, BatchKind, BatchName, ChunkSize, Dataset, Digest, History, Manifest, OptOuts, RecordedSchema,
-    Refresh,
-};
+use trefoil_store::{Batch, BatchKind, Digest, History, OptOuts, RecordedSchema, Refresh};
 
 use super::Ledger;
-use super::intake::{PendingChange, Stage};
-use super::sequence::Rank;
+use super::leaving_out::LEFT_OUT;
 use crate::continuity::{HospitalRecord, Kind, Logged, Situation, Unconfirmed};
-
-/// The content of the empty refresh that leaves a hospital's rows out.
-const LEFT_OUT: Digest = Digest(*b"trefoil: the hospital was silent");
 
 fn kind_of(batch: &Batch, refresh: Option<&Refresh>) -> Kind {
     match refresh.map(|it| it.opt_outs) {
@@ -181,32 +173,5 @@ impl Ledger {
                  read again once that hospital has taken the steps that `trefoil batches` shows it"
             )))
         })
-    }
-
-    /// Asks for an empty refresh of this hospital. All three parties make the same one, each on its own operator's word.
-    pub(crate) async fn leave_out(self: &Arc<Self>, hospital: u32) -> Result<(), Failure> {
-        self.check_can_refresh().await?;
-        let recorded = self.schema_of(&self.newest_known().manifest).await?;
-        let (schema, after) = (&recorded.version.schema, self.log.history().last_change_by(hospital));
-        let name = BatchName { hospital, name: format!("left-out-{:.16}", after.digest.to_string()) };
-        let sizes = trefoil_ingest::batch_sizes(schema, &vec![0; schema.tables.len()]);
-        let sizes = sizes.map_err(|error| Failure::Unavailable(error.to_string()))?;
-        let datasets =
-            schema.table_groups.iter().zip(&sizes.table_groups).map(|(table_group, extent)| Dataset {
-                folder: name.folder(&LEFT_OUT),
-                size: ChunkSize { planes: table_group.layout.batch_planes, rows: extent.len },
-                chunks: Vec::new(),
-            });
-        let manifest = Manifest::new(recorded.id, sizes.clone(), datasets.collect());
-        let refresh = Refresh {
-            name: name.name.clone(),
-            after,
-            contents: LEFT_OUT,
-            opt_outs: OptOuts::Unstated,
-            ends: BTreeSet::new(),
-        };
-        let batch = Batch { refresh: Some(refresh), ..Batch::new(name, LEFT_OUT, LEFT_OUT, manifest) };
-        let _claimed = self.claim(batch.folder()).await?;
-        self.intake.enter_at(PendingChange::Add(batch.into()), Stage::Arrived, Rank::default()).map(drop)
     }
 }

@@ -160,9 +160,10 @@ impl Inventory {
             last = last.min((1..=self.head.number).rfind(|number| !snapshots[0].contains(number))?);
         }
         let at_risk = common + 1..=last;
-        let mut live =
-            history.batches().filter(|(it, _)| it.kind != BatchKind::Patients && history.is_live(&it.name));
-        live.find(|(_, fate)| at_risk.contains(&fate.added.number)).map(|(batch, _)| batch)
+        // A superseded batch counts too, since retained snapshots are made again from it.
+        let mut stored =
+            history.batches().filter(|(it, _)| it.kind != BatchKind::Patients && history.is_stored(&it.name));
+        stored.find(|(_, fate)| at_risk.contains(&fate.added.number)).map(|(batch, _)| batch)
     }
 
     /// The [`superseded`] sharings that this backup must not drop, for the sake of the `peer`'s.

@@ -240,6 +240,17 @@ fn the_third_backup_of_a_new_batch_succeeds_only_if_two_have_the_same_shares() {
     scene.check();
 }
 
+/// See journal/bugs/L5108.
+#[test]
+fn the_third_backup_of_a_retained_batch_does_not_succeed_because_a_refresh_has_superseded_it() {
+    let (mut scene, _) = rewritten_between_first_backups();
+    scene.keep();
+    scene.network.write("all.csv", "person,hospital_id\n5,1\n");
+    run(&scene.network, "hospital-1", "upload --batch all --refresh visits=all.csv", &[]).succeeds();
+    let third = operate(&scene.network, 2, "backup --to backup-2");
+    assert!(third.code == Some(3) && third.stderr.contains("batch-0"), "{third:?}");
+}
+
 /// See journal/bugs/L2103.
 #[test]
 fn the_third_backup_of_a_new_batch_does_not_succeed_because_a_party_is_silent() {
