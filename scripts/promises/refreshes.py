@@ -23,7 +23,9 @@ def refresh(recorder: Any, dice: random.Random, hospital: int, name: str) -> boo
     content = recorder.batch(hospital, name, recorder.history_of(hospital), recorder.version)
     named = [f"{path.stem}={path}" for path in sorted((recorder.work / "files" / content).iterdir())]
     has_list = recorder.options.combined and dice.random() < 0.4
-    opt_outs = corrections.write_opt_outs(recorder, dice, content + OWN_LIST, []) if has_list else "/dev/null"
+    nobody = recorder.work / f"nobody-{content}.csv"
+    nobody.write_text("patient_id\n")
+    opt_outs = corrections.write_opt_outs(recorder, dice, content + OWN_LIST, []) if has_list else nobody
     arguments = ["upload", "--batch", name, "--refresh", "--opt-outs", opt_outs, "--work-dir", recorder.work / "spool", *named]
     facts = {"hospital": hospital, "batch": name, "content": content, "bad": False, "repeats": None, "is_meant": False, "refreshes": True,
              "has_list": has_list}

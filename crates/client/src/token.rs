@@ -3,37 +3,16 @@
 use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::str::FromStr;
-use std::sync::LazyLock;
 
 use aws_lc_rs::{hmac, pbkdf2};
-use regex::Regex;
 use trefoil_schema::TokenCheck;
 use trefoil_wire::random_bytes;
-use unicode_normalization::is_nfkc;
 
-use crate::files::may_mark_null;
+use crate::files::{Doubt, may_mark_null};
 
 const KEY_BYTES: usize = 32;
 /// Each guess at a key costs so many HMACs, if it is tested against the check value.
 const CHECK_ROUNDS: NonZero<u32> = NonZero::new(600_000).unwrap();
-
-/// Control and format characters, any space, dash or quote but the plain one, and what a decoder leaves for bad bytes.
-static UNSEEN: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r#"(?x) [\p{Cc} \p{Cf} \p{Default_Ignorable_Code_Point} \x{FFFD}]
-        | [\s \p{Dash} \p{Quotation_Mark} \x{2B9}-\x{2BD} \x{2032} -- \x20 \x2d " ']"#;
-    Regex::new(pattern).expect("the pattern is sound")
-});
-static FORMATTED_NUMBER: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?x-u) ^[-+]? (
-          \d+ [.,] 0*                                  # decimals
-        | [1-9]\d{0,2} (,\d{3})+ (\.0*)?               # thousands
-        | [1-9]\d{0,2} (\.\d{3})+ (,0*)?
-        | [1-9]\d{0,2} (['\x20]\d{3})+ ([.,]0*)?
-        | [1-9]\d? (,\d\d)+ ,\d{3} (\.0*)?             # lakhs
-        | (\d+ [.,] \d* | [.,] \d+) [eE] [-+]? \d+ | \d+ [eE] \+ \d+  # an exponent
-    )$";
-    Regex::new(pattern).expect("the pattern is sound")
-});
 
 /// The secret that the hospitals share, and that no party or researcher has.
 #[derive(Clone)]
@@ -62,48 +41,8 @@ pub enum NoIdentifier {
     #[error("is a mark for NULL, and no identifier; leave it blank, or name it with --null in an upload")]
     Null,
     /// It would link nobody, or the wrong people.
-    #[error(
-        "{0}. Only if it has always been sent so, and all hospitals spell it so, give --exact-identifiers"
-    )]
+    #[error("{}", .0.with_advice())]
     InDoubt(Doubt),
-}
-
-/// Why an identifier may be another spelling of some other.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Doubt {
-    /// Such as a no-break space.
-    #[error("has the character U+{:04X}, which is invisible or looks like another; remove or replace it", u32::from(*.0))]
-    Unseen(char),
-    /// Such as `1234.00`, `1,234` or `1.23457E+11`.
-    #[error("has been through a float or a format for numbers; export it as text")]
-    Number,
-    /// Such as a spreadsheet's `="007"` or `'007`.
-    #[error("begins with a quote or an equals sign; remove that")]
-    Quoted,
-    /// Such as `U` and U+0308 for `Ü`, or a digit of full width.
-    #[error("has a character that Unicode also spells more plainly; export it as NFKC")]
-    Unnormalized,
-    /// Such as `#REF!`, which would make one patient of many.
-    #[error("looks like a spreadsheet's error; repair the cell")]
-    ErrorCell,
-}
-
-impl Doubt {
-    fn of(identifier: &str) -> Option<Doubt> {
-        if identifier.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
-            None
-        } else if let Some(unseen) = UNSEEN.find(identifier) {
-            unseen.as_str().chars().next().map(Doubt::Unseen)
-        } else if FORMATTED_NUMBER.is_match(identifier) {
-            Some(Doubt::Number)
-        } else if identifier.starts_with(['"', '\'', '=']) {
-            Some(Doubt::Quoted)
-        } else if identifier.starts_with('#') && identifier.ends_with(['!', '?', '#']) {
-            Some(Doubt::ErrorCell)
-        } else {
-            (!is_nfkc(identifier)).then_some(Doubt::Unnormalized)
-        }
-    }
 }
 
 impl FromStr for TokenKey {

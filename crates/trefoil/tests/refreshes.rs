@@ -93,11 +93,15 @@ fn a_refresh_leaves_exactly_its_rows_less_the_patients_of_lists_in_force() {
     assert_eq!(Vec::from_iter(superseded), ["a", "fix"]);
 
     // Unchanged files are taken, and an empty list ends no earlier one.
-    for (name, nobody) in [("q2", None), ("q3", Some("")), ("q4", Some("person"))] {
+    for (name, nobody) in [("q2", None), ("q4", Some("person"))] {
         refresh(&network, name, &[2, 3, 4, 5], nobody).succeeds();
         assert_eq!(rows(&network, "people"), "2,1 5,1");
     }
-    refresh(&network, "q5 --end-list nothing", &[3], Some("")).fails(2, &["no opt-out list \"nothing\""]);
+    // See journal/bugs/S5355.
+    refresh(&network, "q5 --end-list q1.opt-outs", &[3], Some(""))
+        .fails(2, &["opt-outs.csv", "needs a header"]);
+    refresh(&network, "q5 --end-list nothing", &[3], Some("person"))
+        .fails(2, &["no opt-out list \"nothing\""]);
     refresh(&network, "q5 --end-list early", &[2, 3, 4, 5], Some("person 5")).succeeds();
     assert_holds(&network, "people", "2,1 3,1");
 }
@@ -227,7 +231,7 @@ fn a_kept_snapshot_outlives_a_refresh_and_loses_only_withdrawn_patients() {
 
     // The patient consents again, and stays out of the kept snapshot, also under a later schema.
     alter(&network, &SCHEMA.replace("cost INT", "cost BIGINT")).succeeds();
-    refresh(&network, "q3 --end-list q2.opt-outs", &[2, 5], Some("")).succeeds();
+    refresh(&network, "q3 --end-list q2.opt-outs", &[2, 5], Some("person")).succeeds();
     withdraw(&network, "--name late --wait", "person 3").succeeds();
     run(&network, "hospital-1", "withdraw --batch late").succeeds();
     assert_eq!(people_in(&network, &revision_of(&network, "3")).succeeds(), "person\n1\n4\n");

@@ -104,6 +104,7 @@ fn an_upload_stores_what_copy_stores_or_is_refused() {
         keeps_spaces: Some(true),
         not_nulls,
         keeps_guards: true,
+        has_quoting: Some(true),
         escapes: Some(Escapes::Nowhere),
         ..Dialect::default()
     };

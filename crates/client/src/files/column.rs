@@ -3,9 +3,10 @@
 use trefoil_schema::{Column, Datum, Domain, Privacy, Type};
 
 use super::dialect::{is_among, is_null_mark, may_mark_null, settles_empty_texts};
+use super::identifiers::Identifiers;
 use super::padding::Padding;
 use super::problem::quoted;
-use super::{Dialect, RowPlace, guards, numbers, times};
+use super::{Dialect, Guard, RowPlace, guards, numbers, times};
 use crate::token::TokenKey;
 
 /// Reads one column of one file.
@@ -17,22 +18,25 @@ pub(super) struct ColumnReader<'a> {
     /// Whether the file may come from where `1.250` is over a thousand.
     pub(super) doubts_points: bool,
     /// Whether its values are matched with others, so that none is prose.
-    pub(super) is_key: bool,
+    is_key: bool,
+    /// Of a key, unless the hospital vouches for its spelling.
+    pub(super) identifiers: Option<Identifiers>,
     /// The ordinals of the numbers or dates that stand for NULL.
     nulls: Vec<i128>,
     padding: Padding,
-    apostrophes: guards::Apostrophes,
 }
 
 impl<'a> ColumnReader<'a> {
-    pub(super) fn new(column: &'a Column, dialect: &'a Dialect) -> Self {
+    pub(super) fn new(column: &'a Column, dialect: &'a Dialect, is_in_key: bool) -> Self {
         let is_hashed = column.privacy == Privacy::Patient
             || column.is_tied_to_patient && dialect.hashes_references == Some(true);
         let token_key = dialect.token_key.as_ref().filter(|_| is_hashed);
         let nulls = dialect.nulls.iter().filter(|_| column.ty != Type::Boolean);
         let nulls = nulls.filter_map(|null| column.ty.ordinal(&spelled(column.ty, null, dialect)?)).collect();
-        let (is_key, (padding, apostrophes)) = (column.names_patients(), Default::default());
-        Self { column, dialect, token_key, doubts_points: false, is_key, nulls, padding, apostrophes }
+        let (is_key, padding) = (is_in_key || column.names_patients(), Padding::default());
+        let identifiers =
+            (is_key && !dialect.has_exact_identifiers).then(|| Identifiers::new(column.names_patients()));
+        Self { column, dialect, token_key, doubts_points: false, is_key, identifiers, nulls, padding }
     }
 
     /// Why it is not known whether the column's values are to be hashed.
@@ -55,29 +59,29 @@ impl<'a> ColumnReader<'a> {
     /// The value that `text` spells, or why it is in doubt. It `is_literal` if quotes set it apart from a mark for NULL.
     /// A text that spells no value of the column's type is passed on as text, to be refused with the row.
     pub(super) fn read(&mut self, row: RowPlace, text: &str, is_literal: bool) -> Result<Datum, String> {
-        let dialect = self.dialect;
-        match guards::removed(text, dialect) {
-            Some(within) if within.is_empty() && self.is_text() && !settles_empty_texts(dialect) => {
+        let (within, guard) = guards::removed(text, self.dialect);
+        match guard.and_then(|guard| self.doubt_of_guard(&within, guard)) {
+            Some(doubt) => Err(doubt),
+            None if within.len() == text.len() => self.read_unguarded(row, text, is_literal),
+            None if within.is_empty() && self.is_text() && !settles_empty_texts(self.dialect) => {
                 Err(format!("within a guard, {}", null_or_text("")))
             }
             // An exporter that guards all values guards its marks for NULL too.
-            Some(within) => self.read_unguarded(row, &within, false),
-            None => match self.doubt_of_guard(text, self.is_text() && !self.is_key) {
-                Some(doubt) => Err(doubt),
-                None => self.read_unguarded(row, text, is_literal),
-            },
+            None => self.read_unguarded(row, &within, false),
         }
     }
 
-    fn doubt_of_guard(&self, text: &str, may_be_prose: bool) -> Option<String> {
-        let doubt = guards::doubt(text, may_be_prose, self.dialect)?;
+    fn doubt_of_guard(&self, text: &str, guard: Guard) -> Option<String> {
+        let doubt = guard.doubt(text, self.dialect)?;
         // White space around a number, a date or an identifier never counts.
-        let is_dropped = !self.is_text() && text.starts_with('\t');
-        let is_meant = match (&self.token_key, &self.column.domain) {
-            (Some(_), _) => self.dialect.has_exact_identifiers,
-            (None, domain) => matches!(domain, Domain::Strings(_)) && domain.has_text(text),
+        let is_dropped = !self.is_text() && Guard::around(text.trim()).is_none();
+        let is_quotation =
+            guard == Guard::Apostrophe && text.ends_with('\'') && self.is_text() && !self.is_key;
+        let is_meant = match self.token_key {
+            Some(_) => self.dialect.has_exact_identifiers,
+            None => self.is_declared(text),
         };
-        (!is_dropped && !is_meant && !is_among(&self.dialect.nulls, text)).then_some(doubt)
+        (!is_dropped && !is_quotation && !is_meant && !is_among(&self.dialect.nulls, text)).then_some(doubt)
     }
 
     fn read_unguarded(&mut self, row: RowPlace, text: &str, is_literal: bool) -> Result<Datum, String> {
@@ -88,9 +92,8 @@ impl<'a> ColumnReader<'a> {
             return Ok(Datum::Null);
         }
         if let Some(key) = self.token_key {
-            let token =
-                if dialect.has_exact_identifiers { key.token_as_spelled(text) } else { key.token(text) };
-            let token = token.map_err(|why| format!("{} {why}", quoted(text)))?;
+            self.note_identifier(row, text)?;
+            let token = key.token_as_spelled(text).map_err(|why| format!("{} {why}", quoted(text)))?;
             return Ok(token.map_or(Datum::Null, Datum::Integer));
         }
         let text = match dialect.keeps_spaces {
@@ -108,8 +111,31 @@ impl<'a> ColumnReader<'a> {
             let ignores_end = self.column.is_padded && !bare.is_empty();
             self.padding.note(row, if ignores_end { text.trim_end_matches(' ') } else { text }, bare);
         }
-        self.apostrophes.note(row, text);
+        if !self.is_declared(text) {
+            self.note_identifier(row, text)?;
+        }
         Ok(Datum::Text(text.to_owned()))
+    }
+
+    /// Whether the schema lists this text among the column's values.
+    fn is_declared(&self, text: &str) -> bool {
+        matches!(self.column.domain, Domain::Strings(_)) && self.column.domain.has_text(text)
+    }
+
+    fn note_identifier(&mut self, row: RowPlace, text: &str) -> Result<(), String> {
+        self.identifiers.as_mut().map_or(Ok(()), |identifiers| identifiers.note_text(row, text))
+    }
+
+    /// Notes the value that a row has got, whether it was read from a text or came with a type.
+    pub(super) fn note_value(&mut self, row: RowPlace, value: &Datum) {
+        let ty = self.column.ty;
+        if let Some(identifiers) = &mut self.identifiers
+            && self.token_key.is_none()
+            && ty.scale() == Some(0)
+            && let Some(integer) = ty.ordinal(value)
+        {
+            identifiers.note_integer(row, integer);
+        }
     }
 
     fn other_than_text(&self, text: &str) -> Datum {
@@ -179,15 +205,11 @@ impl<'a> ColumnReader<'a> {
 
     /// What only the whole file puts in doubt, with the first row that shows it.
     pub(super) fn doubt(&self) -> Option<(RowPlace, String)> {
-        let guarded = self
-            .apostrophes
-            .suspect()
-            .and_then(|(row, text)| Some((*row, self.doubt_of_guard(text, false)?)));
-        guarded.or_else(|| self.doubt_of_padding())
+        self.identifiers.as_ref().and_then(Identifiers::doubt).or_else(|| self.doubt_of_padding())
     }
 
     fn doubt_of_padding(&self) -> Option<(RowPlace, String)> {
-        let (row, text) = self.padding.suspect()?;
+        let (row, text) = self.padding.suspect(!self.is_key)?;
         let advice =
             "give --spaces trim to drop the spaces around texts, or --spaces keep if they belong to them";
         Some((
@@ -205,12 +227,16 @@ pub(super) fn null_or_text(mark: &str) -> String {
 
 /// The value that a text with no spaces around it spells, in a column that is not of text.
 fn spelled(ty: Type, bare: &str, dialect: &Dialect) -> Option<Datum> {
+    // Data frames turn a column of flags or of dates such as 20270131 into floats if it has gaps.
+    let is_digits = |digits: &&str| digits.bytes().all(|byte| byte.is_ascii_digit());
+    let whole = || bare.strip_suffix(".0").filter(is_digits).unwrap_or(bare);
+    let micros = || times::micros(bare, dialect).or_else(|| times::micros(whole(), dialect));
     match ty {
         Type::Text { .. } => None,
-        Type::Boolean => bare.bytes().all(|byte| byte.is_ascii_graphic()).then(|| ty.parse(bare))?,
-        Type::Timestamp => times::micros(bare, dialect).map(Datum::Timestamp),
+        Type::Boolean => bare.bytes().all(|byte| byte.is_ascii_graphic()).then(|| ty.parse(whole()))?,
+        Type::Timestamp => micros().map(Datum::Timestamp),
         Type::Date => {
-            let time = Datum::Timestamp(times::micros(bare, dialect)?);
+            let time = Datum::Timestamp(micros()?);
             ty.ordinal(&time).map_or(Some(time), |day| ty.datum(day))
         }
         _ => numbers::number(ty, bare, dialect),

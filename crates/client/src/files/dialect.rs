@@ -1,22 +1,21 @@
 //! What a hospital says about its export. Whatever can mean two things, and is not settled here, is refused.
 
-pub use encoding_rs::Encoding;
 use trefoil_schema::Schema;
 
-use super::{DateFormat, Guard, TimeZone};
+use super::{DateFormat, Encoding, Guard, TimeZone};
 use crate::token::TokenKey;
 
 /// How an export is spelled. Each field is an option of `trefoil upload`.
 #[derive(Clone, Default)]
 pub struct Dialect {
     /// Of a text file with no byte order mark. With none, it is UTF-8.
-    pub encoding: Option<&'static Encoding>,
+    pub encoding: Option<Encoding>,
     /// The lines before the header.
     pub skipped_lines: u64,
     /// With none, it is the first comma, tab, pipe or semicolon in the header.
     pub delimiter: Option<u8>,
-    /// Whether a double quote is a character like any other.
-    pub has_no_quoting: bool,
+    /// Whether double quotes enclose fields, or are characters like any other.
+    pub has_quoting: Option<bool>,
     /// Where a backslash begins an escape, such as `\t`.
     pub escapes: Option<Escapes>,
     /// Whether each row begins with a field that the header lacks.
@@ -49,11 +48,13 @@ pub struct Dialect {
     pub ignores_extra_columns: bool,
     /// Whether a column that may be NULL, and has no `DEFAULT`, may be left out.
     pub allows_missing_columns: bool,
+    /// Whether a database's policies may hide rows from the queries.
+    pub allows_row_security: bool,
     /// With a key, each patient column holds an identifier, and its token is what is uploaded.
     pub token_key: Option<TokenKey>,
     /// The key under which the hospital has made the tokens in its files. It is checked, and hashes nothing.
     pub key_of_tokens: Option<TokenKey>,
-    /// Whether an identifier that looks like another spelling of some other is meant.
+    /// Whether the values of patient and key columns are meant even if a program seems to have changed them.
     pub has_exact_identifiers: bool,
     /// Whether the columns that `REFERENCES` tie to a patient column hold identifiers too.
     pub hashes_references: Option<bool>,

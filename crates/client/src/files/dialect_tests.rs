@@ -1,6 +1,8 @@
 //! Exports as programs write them. Each gives the rows of a clean file, at once or with the option that its refusal names.
 
+mod identifiers;
 mod readings;
+mod short_reads;
 mod spreadsheets;
 
 use std::io::Write;
@@ -124,7 +126,7 @@ fn a_refusal_names_the_option_that_settles_it() {
     let zoned = CLEAN.replace(" 08:30:00", "T12:30:00Z").replace(" 17:05:00", " 23:35:00+01:30");
     let cases: [(Vec<u8>, &str, Options); 13] = [
         (CLEAN.chars().map(|it| it as u8).collect(), "--encoding", |it| {
-            it.encoding = Some(encoding_rs::WINDOWS_1252)
+            it.encoding = "windows-1252".parse().ok()
         }),
         (CLEAN.replacen('\n', "\r", 1).into(), "--mixed-line-ends", |it| it.has_mixed_line_ends = true),
         (format!("Visits; \"all\r\n\n{CLEAN}").into(), "line 1 must be the header", |it| {
@@ -155,7 +157,7 @@ fn a_refusal_names_the_option_that_settles_it() {
     assert_eq!(read(CODES, "id\n1\n", |it| it.allows_missing_columns = true).unwrap(), ["1,~"]);
     assert_refused(read(CODES, "id|code\n1|5\"\n2|\"a\n", NONE), "--no-quoting");
     assert_eq!(
-        read(CODES, "id|code\n1|5\"\n2|\"a\n", |it| it.has_no_quoting = true).unwrap(),
+        read(CODES, "id|code\n1|5\"\n2|\"a\n", |it| it.has_quoting = Some(false)).unwrap(),
         ["1,5\"", "2,\"a"]
     );
 }
@@ -266,7 +268,7 @@ fn a_damaged_archive_or_encoding_is_refused() {
     let whole = gzip(CLEAN);
     (2..whole.len()).for_each(|bytes| assert!(read(VISITS, &whole[..bytes], NONE).is_err(), "{bytes}"));
     assert_refused(
-        read(CODES, b"id,code\n1,\x81\n", |it| it.encoding = Some(encoding_rs::SHIFT_JIS)),
+        read(CODES, b"id,code\n1,\x81\n", |it| it.encoding = "Shift_JIS".parse().ok()),
         "must be Shift_JIS",
     );
     assert_refused(read(CODES, "id,code,\n1,a,b\n", NONE), "field 3 has a value");

@@ -59,6 +59,15 @@ struct Commit {
 fn listed_parts<'a>(folder: &Path, marks: &'a [String]) -> Outcome<Option<(&'a str, BTreeSet<OsString>)>> {
     let (mut list, mut added, mut removed) = (None, BTreeSet::new(), BTreeSet::new());
     for name in marks {
+        if let Some(job) = name.strip_prefix("_started_")
+            && !marks.contains(&format!("_committed_{job}"))
+        {
+            let why = format!(
+                "it has {name} and no _committed_{job}, so that job has failed or still runs; export into an empty \
+                 folder, and wait for the end"
+            );
+            return Err(why.into());
+        }
         if ["_SUCCESS", "_common_metadata", "_started_"].iter().any(|start| name.starts_with(start)) {
             continue;
         }

@@ -10,8 +10,10 @@ mod csv;
 mod dialect;
 #[cfg(test)]
 mod dialect_tests;
+mod encoding;
 mod folder;
 mod guards;
+mod identifiers;
 mod keys;
 mod numbers;
 mod padding;
@@ -31,9 +33,11 @@ use std::sync::Arc;
 
 pub use csv::vocabulary::build_vocabulary;
 pub(crate) use dialect::may_mark_null;
-pub use dialect::{Dialect, Encoding, Escapes};
+pub use dialect::{Dialect, Escapes};
+pub use encoding::Encoding;
 use flate2::read::MultiGzDecoder;
 pub use guards::Guard;
+pub use identifiers::Doubt;
 pub(crate) use keys::Keys;
 pub(crate) use portion::Portion;
 pub use postgresql::Database;

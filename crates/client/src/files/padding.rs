@@ -34,9 +34,9 @@ impl Padding {
     }
 
     /// A text that looks padded: one among single words, among texts of one width, or among texts that all have a space
-    /// at the same end.
-    pub(super) fn suspect(&self) -> Option<&(RowPlace, String)> {
+    /// at the same end. Any counts unless the column `may_be_prose`.
+    pub(super) fn suspect(&self, may_be_prose: bool) -> Option<&(RowPlace, String)> {
         let is_ragged = self.bytes_vary && self.characters_vary && self.has_bare_start && self.has_bare_end;
-        self.first.as_ref().filter(|_| !(self.has_phrase && is_ragged))
+        self.first.as_ref().filter(|_| !(may_be_prose && self.has_phrase && is_ragged))
     }
 }

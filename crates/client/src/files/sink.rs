@@ -1,18 +1,20 @@
 //! Takes rows from the readers, matches their columns with a table's, and passes them to the batch's builder.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use trefoil_ingest::{BatchBuilder, Violation};
 use trefoil_schema::{Column, Datum, HOSPITAL_COLUMN, Privacy, Schema, Table};
 
 use super::column::ColumnReader;
+use super::identifiers::Rounding;
 use super::problem::quoted;
 use super::{Action, Dialect, Keys, OnProblem, Portion, Problem, Relief, RowPlace, STRIDE_ROWS, guards};
 
 /// One pass over all the sources of an export.
 pub(super) struct Reading<'a, 'schema> {
     schema: &'a Schema,
-    dialect: &'a Dialect,
+    pub(super) dialect: &'a Dialect,
     builder: &'a mut BatchBuilder<'schema>,
     keys: &'a mut Keys,
     relief: Relief<'a, 'schema>,
@@ -21,6 +23,8 @@ pub(super) struct Reading<'a, 'schema> {
     pub(super) good_rows: u64,
     /// One for each source so far.
     pub(super) portions: Vec<Portion>,
+    /// What earlier sources have shown, by the numbers of a table and its column.
+    roundings: BTreeMap<(usize, usize), Rounding>,
 }
 
 impl<'a, 'schema> Reading<'a, 'schema> {
@@ -42,6 +46,7 @@ impl<'a, 'schema> Reading<'a, 'schema> {
             pushed_rows: 0,
             good_rows: 0,
             portions: Vec::new(),
+            roundings: BTreeMap::new(),
         }
     }
 
@@ -96,12 +101,16 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
         let portion = Portion::empty(schema, action, table, &source);
         reading.keys.begin(&source, table, &portion.action);
         reading.portions.push(portion);
-        let mut columns =
-            Vec::from_iter(table.columns.iter().map(|column| ColumnReader::new(column, dialect)));
         let keys = table.unique_keys.iter().flat_map(|key| &key.columns).chain(&table.row_key);
-        for (number, reader) in columns.iter_mut().enumerate() {
-            reader.is_key |= matches!(action, Action::Delete(_)) || keys.clone().any(|&key| key == number);
-        }
+        let reader = |(number, column)| {
+            let is_in_key = matches!(action, Action::Delete(_)) || keys.clone().any(|&key| key == number);
+            let mut reader = ColumnReader::new(column, dialect, is_in_key);
+            if let Some(identifiers) = &mut reader.identifiers {
+                identifiers.rounding = reading.roundings.remove(&(table_number, number)).unwrap_or_default();
+            }
+            reader
+        };
+        let columns = table.columns.iter().enumerate().map(reader).collect();
         let (row, values) = (RowPlace::default(), vec![Datum::Null; table.columns.len()]);
         Ok(Sink { reading, source, table, table_number, list, columns, row, values, faulty: Vec::new() })
     }
@@ -129,13 +138,13 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
         let successor = |name| Some(&self.table.former_names[former_names[find_name(&former_names, name)?]]);
         let number_of =
             |name| find_name(&names, name).or_else(|| self.table.column_number(successor(name)?.as_ref()?));
-        let unguarded = |name: &str| guards::removed(name, self.dialect()).unwrap_or_else(|| name.to_owned());
-        let unguarded = Vec::from_iter(header.iter().map(|name| unguarded(name)));
-        let numbers: Vec<_> = unguarded.iter().map(|name| number_of(name.trim())).collect();
+        let unguarded = Vec::from_iter(header.iter().map(|name| guards::removed(name, self.dialect())));
+        let numbers: Vec<_> = unguarded.iter().map(|(name, _)| number_of(name.trim())).collect();
         let is_header = numbers.iter().any(Option::is_some);
         for (place, (name, number)) in header.iter().zip(&numbers).enumerate() {
             let unknown = || {
-                let guarded = guards::doubt(name, false, self.dialect());
+                let (within, guard) = &unguarded[place];
+                let guarded = guard.and_then(|guard| guard.doubt(within, self.dialect()));
                 guarded.unwrap_or_else(|| format!("it has an unknown column {}", quoted(name)))
             };
             match number {
@@ -195,6 +204,10 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
     }
 
     pub(super) fn end_row(&mut self) -> Result<(), Problem> {
+        self.columns
+            .iter_mut()
+            .zip(&self.values)
+            .for_each(|(reader, value)| reader.note_value(self.row, value));
         let Err(violations) = self.reading.builder.push(self.table_number, &self.values) else {
             return self.count_row().map_err(|error| self.problem(error.to_string()));
         };
@@ -250,6 +263,9 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
             if let Some((row, doubt)) = self.columns[column].doubt() {
                 self.row = row;
                 self.report(Some(column), doubt)?;
+            }
+            if let Some(identifiers) = self.columns[column].identifiers.take() {
+                self.reading.roundings.insert((self.table_number, column), identifiers.rounding.carried_on());
             }
         }
         Ok(())

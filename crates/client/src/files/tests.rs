@@ -132,7 +132,7 @@ fn every_bad_row_is_named() {
             "f, row 2 (line 4), column s: must be at most 4 bytes long, with no zero byte, but found 'hello'",
             "f, row 2 (line 4), column d: must be of type DATE, but found '2023-02-29'",
             "f, row 3 (line 5): it has 2 fields, but the header has 3",
-            "f, row 4 (line 6), column s: must be UTF-8; or name another encoding, as in --encoding windows-1252",
+            "f, row 4 (line 6), column s: must be UTF-8; or name another encoding, as in --encoding windows-1252, or cp850 for a console program of Windows",
             "f, row 5 (line 7): a field starts with a quote but does not end with one",
             "f, row 6 (line 8): a field starts with a quote but does not end with one",
         ]

@@ -18,8 +18,8 @@ pub(super) const NAME_THE_ZONE: &str =
 const FIRST_YEAR: i32 = 1000;
 
 /// The forms beside ISO 8601 that have only one reading.
-static EVIDENT: LazyLock<[DateFormat; 6]> = LazyLock::new(|| {
-    ["%Y%m%d", "%d-%b-%Y", "%d%b%Y", "%Y/%m/%d", "%d %B %Y", "%B %d, %Y"]
+static EVIDENT: LazyLock<[DateFormat; 7]> = LazyLock::new(|| {
+    ["%Y%m%d", "%Y%m%d%H%M%S%.f", "%d-%b-%Y", "%d%b%Y", "%Y/%m/%d", "%d %B %Y", "%B %d, %Y"]
         .map(|pattern| pattern.parse().expect("the pattern is sound"))
 });
 
@@ -76,11 +76,17 @@ pub(super) fn micros(text: &str, dialect: &Dialect) -> Option<i64> {
 /// A zone may follow a time of any form.
 pub(super) fn read(text: &str, dialect: &Dialect) -> Option<Written> {
     read_whole(text, dialect).or_else(|| {
-        let start = text.rfind(['Z', 'U', 'G', '+', '-']).filter(|&at| text[..at].contains(':'))?;
+        let start = text.rfind(['Z', 'U', 'G', '+', '-']).filter(|&at| has_clock(&text[..at]))?;
         let time =
             read_whole(text[..start].trim_ascii_end(), dialect).filter(|it| it.offset_micros.is_none())?;
         Some(Written { offset_micros: Some(offset_micros(&text[start..])?), ..time })
     })
+}
+
+/// Whether it has a time of day, so that no `-06` after it is a part of its date. HL7 writes `202701311305`.
+fn has_clock(text: &str) -> bool {
+    let is_packed = text.bytes().all(|byte| byte.is_ascii_digit() || b"T.".contains(&byte));
+    text.contains(':') || is_packed && text.len() >= "202701311305".len()
 }
 
 /// Whether a `--date-format` takes ISO's spelling for another time, as `%Y-%d-%m` does.

@@ -21,7 +21,7 @@ use super::{
     AGREEMENT_PAUSE, AGREEMENT_TIMEOUT, Done, Duplicates, Failure, Hospital, Progress, Workspace, macs,
     token_key, verdict,
 };
-use crate::files::{Action, Export, Sources};
+use crate::files::{Action, Export};
 use crate::notes::Notes;
 
 /// All that a hospital has now.
@@ -52,18 +52,6 @@ impl FullExport {
                 names.join(", ")
             ))),
         }
-    }
-
-    /// Its opt-outs, unless they are a file without a single byte, which has no header either.
-    pub fn opt_outs_to_read(&self) -> Option<&Export> {
-        let is_empty = |path: &std::path::Path| {
-            use std::os::unix::fs::FileTypeExt;
-            path.metadata().is_ok_and(|it| it.len() == 0 && (it.is_file() || it.file_type().is_char_device()))
-        };
-        self.opt_outs.as_ref().filter(|list| match &list.sources {
-            Sources::Files(files) => !files.iter().all(|(_, path)| is_empty(path)),
-            Sources::Queries(..) => true,
-        })
     }
 }
 
@@ -125,7 +113,7 @@ pub async fn refresh(
         };
         let mut rows = prepare(name, &export.tables).await?;
         // The list is read last, so it has whoever withdraws while the tables are read.
-        let mut list = match export.opt_outs_to_read() {
+        let mut list = match &export.opt_outs {
             Some(opt_outs) => {
                 Some(prepare(&list_name, opt_outs).await.inspect_err(|_| rows.shared.resume_token.spend())?)
             }

@@ -16,15 +16,18 @@ use crate::failure::{Blame, Failure};
 pub struct ExportOptions {
     /// Read from this database, and take each FILE for the text of a query. PGPASSWORD, PGSSLMODE and the like apply
     #[arg(long, value_name = "URL")]
-    #[arg(conflicts_with_all = ["encoding", "skip_lines", "delimiter", "no_quoting", "mixed_line_ends"])]
+    #[arg(conflicts_with_all = ["encoding", "skip_lines", "delimiter", "no_quoting", "quoting", "mixed_line_ends"])]
     #[arg(conflicts_with_all = ["empty_rows", "decimal_mark", "backslashes", "row_names", "quoted_marks"])]
     postgresql: Option<String>,
     /// Give up on a query that sends nothing for so long
     #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
     database_timeout: u32,
-    /// The encoding of text files that have no byte order mark, such as windows-1252 [default: UTF-8]
-    #[arg(long, value_name = "NAME", value_parser = encoding)]
-    encoding: Option<&'static Encoding>,
+    /// Take only the rows that the database's policies show to your role
+    #[arg(long, requires = "postgresql")]
+    enable_row_security: bool,
+    /// The encoding of text files that have no byte order mark, such as windows-1252 or cp850 [default: UTF-8]
+    #[arg(long, value_name = "NAME")]
+    encoding: Option<Encoding>,
     /// So many lines come before the header
     #[arg(long, value_name = "N", default_value_t = 0)]
     skip_lines: u32,
@@ -34,6 +37,9 @@ pub struct ExportOptions {
     /// Take a double quote for a character like any other
     #[arg(long)]
     no_quoting: bool,
+    /// Take lines between two quotes for one field, even if each looks like a row
+    #[arg(long, conflicts_with = "no_quoting")]
+    quoting: bool,
     /// Whether a backslash begins an escape, as in PostgreSQL's text format, or within quotes in Spark's CSV
     #[arg(long, value_name = "HOW", value_parser = escapes())]
     backslashes: Option<Escapes>,
@@ -49,8 +55,8 @@ pub struct ExportOptions {
     /// Whether white space around a text is a part of it
     #[arg(long, value_name = "HOW", value_parser = either("keep", "trim"))]
     spaces: Option<bool>,
-    /// Remove this from each value that has it for a spreadsheet's sake: ="0389", '0389, or a tab or a character of no
-    /// width at the start. With `keep`, the others are a part of their texts. May be repeated
+    /// Remove this from each value that has it for a spreadsheet's sake: ="0389", '0389, or characters that show nothing
+    /// at either end. With `keep`, the others are a part of their texts. May be repeated
     #[arg(long = "text-guard", value_name = "FORM", value_parser = guard())]
     guards: Vec<Option<Guard>>,
     /// What stands for NULL, such as NA or \N. May be repeated
@@ -86,8 +92,8 @@ pub struct ExportOptions {
     /// The patient column holds tokens already, which were made with this key. It is only checked against the network's
     #[arg(long, value_name = "FILE", conflicts_with = "token_key")]
     tokens_made_with: Option<PathBuf>,
-    /// Hash an identifier such as 1234.00 as it is spelled, though it is then another patient than 1234
-    #[arg(long, requires = "token_key")]
+    /// Take patients and keys as they are spelled, even if they look changed: 1234.00 is then another patient than 1234
+    #[arg(long)]
     exact_identifiers: bool,
     /// What the columns hold that REFERENCES ties to a patient column
     #[arg(long, value_name = "WHAT", requires = "token_key", value_parser = either("identifiers", "tokens"))]
@@ -110,7 +116,8 @@ impl ExportOptions {
             encoding: self.encoding,
             skipped_lines: self.skip_lines.into(),
             delimiter: self.delimiter,
-            has_no_quoting: self.no_quoting,
+            has_quoting: (self.quoting || self.no_quoting).then_some(self.quoting),
+            allows_row_security: self.enable_row_security,
             escapes: self.backslashes,
             has_row_names: self.row_names,
             quotes_marks: self.quoted_marks,
@@ -168,11 +175,6 @@ fn guard() -> impl TypedValueParser<Value = Option<Guard>> {
             _ => None,
         }
     })
-}
-
-fn encoding(name: &str) -> Result<&'static Encoding, &'static str> {
-    Encoding::for_label_no_replacement(name.as_bytes())
-        .ok_or("expected a name such as windows-1252 or utf-16le")
 }
 
 fn delimiter(text: &str) -> Result<u8, &'static str> {

@@ -42,7 +42,7 @@ pub struct Upload {
     /// Make your rows exactly those of these files, which must name every table
     #[arg(long, conflicts_with_all = ["replaces", "update", "delete"])]
     refresh: bool,
-    /// The patients who have withdrawn, as for `withdraw --patients`. The list may be empty, and your earlier lists stay in force
+    /// The patients who have withdrawn, as for `withdraw --patients`. The file may have only its header, and your earlier lists stay in force
     #[arg(long, value_name = "FILE", requires = "refresh")]
     opt_outs: Option<String>,
     /// End this earlier opt-out list with the refresh. Its patients' rows are then taken, unless another list names them. May be repeated

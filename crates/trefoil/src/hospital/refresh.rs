@@ -21,7 +21,7 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
     let schema = schema_of(&profile).await?;
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
         export.check_tables(&schema)?;
-        let exports = Vec::from_iter([&export.tables].into_iter().chain(export.opt_outs_to_read()));
+        let exports = Vec::from_iter([&export.tables].into_iter().chain(&export.opt_outs));
         return check(&profile, &exports, &workspace).await;
     };
     let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };

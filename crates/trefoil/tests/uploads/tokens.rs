@@ -118,10 +118,10 @@ fn a_refresh_under_a_new_key_passes_no_list_and_no_list_passes_old_rows() {
         let opt_outs = network.write("opt-outs.csv", opt_outs);
         send(&format!("upload --refresh --opt-outs {} --batch {options} t=", opt_outs.display()), rows, "b")
     };
-    refresh("q --allow-other-token-key", "", rows).fails(2, &["\"out\"", "--end-list"]);
+    refresh("q --allow-other-token-key", "id\n", rows).fails(2, &["\"out\"", "--end-list"]);
     refresh("q --allow-other-token-key --end-list out", "id\n7\n", rows).fails(2, &["\"old\"", "withdraw"]);
 
-    refresh("q --end-list out", "", "id,visit\n8,2\n").succeeds();
+    refresh("q --end-list out", "id\n", "id,visit\n8,2\n").succeeds();
     send("upload --batch night t=", "id,visit\n9,3\n", "b").succeeds();
     send("withdraw --allow-other-token-key --patients=", "id\n8\n", "b").fails(2, &["\"old\"", "withdraw"]);
     run("withdraw --batch old", "hospital-1");

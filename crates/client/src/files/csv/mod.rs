@@ -5,21 +5,24 @@
 mod backslashes;
 mod marks;
 mod records;
+mod spans;
 pub mod vocabulary;
 
 use std::io::{BufRead, BufReader, Read};
 
 use backslashes::{Backslashes, SAY_WHAT_THEY_ARE};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use marks::Marks;
 use records::{Record, Records};
 use trefoil_schema::{Datum, HOSPITAL_COLUMN, Type};
 
 use super::column::null_or_text;
 use super::dialect::{is_among, settles_empty_texts};
-use super::{Dialect, Encoding, Escapes, Problem, Sink};
+use super::encoding::decoded;
+use super::problem::quoted;
+use super::{Dialect, Encoding, Escapes, Problem, RowPlace, Sink};
 
-const NAME_THE_ENCODING: &str = "name another encoding, as in --encoding windows-1252";
+const NAME_THE_ENCODING: &str =
+    "name another encoding, as in --encoding windows-1252, or cp850 for a console program of Windows";
 const SKIP_ROW_NAMES: &str =
     "; if each row begins with its name or number, as from R's write.table, give --row-names";
 
@@ -31,29 +34,30 @@ pub(super) fn read(
 ) -> Result<(), Problem> {
     let mut start = Vec::new();
     input.take(3).read_to_end(&mut start).map_err(|error| sink.unreadable(error))?;
-    let encoding = Encoding::for_bom(&start).map(|(encoding, _)| encoding).or(dialect.encoding);
-    let encoding = encoding.filter(|&encoding| encoding != encoding_rs::UTF_8);
-    let text = DecodeReaderBytesBuilder::new()
-        .encoding(encoding)
-        .utf8_passthru(true)
-        .strip_bom(true)
-        .build(start.chain(input));
+    let encoding = Encoding::of_file(&start, dialect.encoding);
+    let text = decoded(start.chain(input), encoding);
     let mut records = Records::new(BufReader::with_capacity(1 << 16, text), dialect);
     let mut rows = read_header(&mut records, dialect, encoding, sink)?;
     while let Some(record) = records.next().map_err(|error| sink.unreadable(error))? {
         rows.take(record, sink)?;
     }
+    if let Some(why) = records.spans.doubt().filter(|_| dialect.has_quoting.is_none()) {
+        return Err(sink.problem(why));
+    }
+    let garbled = if let Garbling::Suspect(doubt) = rows.garbling { Some(doubt) } else { None };
     let backslashes = rows.backslashes.doubt(dialect, records.delimiter());
-    backslashes.into_iter().chain(rows.marks.doubt(dialect)).try_for_each(|(row, column, why)| {
-        sink.row = row;
-        sink.report(Some(column), why)
-    })
+    garbled.into_iter().chain(backslashes).chain(rows.marks.doubt(dialect)).try_for_each(
+        |(row, column, why)| {
+            sink.row = row;
+            sink.report(Some(column), why)
+        },
+    )
 }
 
 fn read_header<'d>(
     records: &mut Records<impl BufRead>,
     dialect: &'d Dialect,
-    encoding: Option<&'static Encoding>,
+    encoding: Option<Encoding>,
     sink: &mut Sink<'_, '_, '_>,
 ) -> Result<Rows<'d>, Problem> {
     let header = records.header(dialect.skipped_lines).map_err(|error| sink.unreadable(error))?;
@@ -90,6 +94,12 @@ fn read_header<'d>(
         let is_odd = |scale| columns.len() == 1 || delimiter == b';' || delimiter != b',' && scale < 3;
         reader.doubts_points = dialect.decimal_mark.is_none() && column.ty.scale().is_some_and(is_odd);
     }
+    if let [Some(only)] = columns[..]
+        && let Some(identifiers) = sink.columns[only].identifiers.as_mut()
+        && dialect.delimiter.is_none()
+    {
+        identifiers.watch_fields();
+    }
     // A row that is cut within its last field has all its fields, and the rest may pass for another row.
     let may_end_in_text = columns.last().copied().flatten().is_none_or(|last| sink.columns[last].is_text());
     records.shows_cut_rows =
@@ -99,6 +109,7 @@ fn read_header<'d>(
     Ok(Rows {
         dialect,
         encoding,
+        garbling: Garbling::Unseen,
         columns,
         unnamed,
         keeps_empty_rows,
@@ -114,7 +125,8 @@ fn read_header<'d>(
 struct Rows<'d> {
     dialect: &'d Dialect,
     /// Unless it is UTF-8.
-    encoding: Option<&'static Encoding>,
+    encoding: Option<Encoding>,
+    garbling: Garbling,
     /// For each field, its column in the table.
     columns: Vec<Option<usize>>,
     /// The fields that have no name, and must be empty.
@@ -128,6 +140,37 @@ struct Rows<'d> {
     backslashes: Backslashes,
     /// Unless the hospital has said what `""` is.
     empty_quotes: Option<EmptyQuotes>,
+}
+
+/// Whether a file that is read in another encoding is UTF-8. Text in another is next to never sound as UTF-8.
+enum Garbling {
+    /// All has been ASCII.
+    Unseen,
+    /// All has been UTF-8. It has the row, the column and the message for the first text beyond ASCII.
+    Suspect((RowPlace, usize, String)),
+    Refuted,
+}
+
+impl Garbling {
+    fn note(&mut self, encoding: Encoding, text: &str, row: RowPlace, column: usize) {
+        if matches!(self, Garbling::Refuted) || text.is_ascii() {
+            return;
+        }
+        match (encoding.as_utf_8(text), &self) {
+            (None, _) => *self = Garbling::Refuted,
+            (Some(meant), Garbling::Unseen) => {
+                let why = format!(
+                    "the file seems to be UTF-8, and --encoding {} would turn {} into {}; leave the option out, or save \
+                     each UTF-8 file with a byte order mark, which prevails over it",
+                    encoding.name(),
+                    quoted(&meant),
+                    quoted(text),
+                );
+                *self = Garbling::Suspect((row, column, why));
+            }
+            (Some(_), _) => {}
+        }
+    }
 }
 
 /// What a file has shown of `""`. It is in doubt once both hold.
@@ -157,18 +200,19 @@ impl Rows<'_> {
             record.fields().skip(self.has_row_names.into()).zip(&self.columns)
         {
             let Some(column) = column else { continue };
-            // The decoder puts U+FFFD in the place of what it cannot read.
-            let is_sound =
-                |text: &&str| self.encoding.is_none() || !text.contains(char::REPLACEMENT_CHARACTER);
+            let is_sound = |text: &&str| self.encoding.is_none_or(|encoding| encoding.has_read(text));
             let Some(text) = str::from_utf8(field).ok().filter(is_sound) else {
-                let encoding = self.encoding.map_or("UTF-8", |encoding| encoding.name());
-                let advice = if encoding.starts_with("UTF-16") {
+                let encoding = self.encoding.map_or("UTF-8", Encoding::name);
+                let advice = if self.encoding.is_some_and(Encoding::is_utf_16) {
                     "the file is cut short or damaged".to_owned()
                 } else {
                     format!("or {NAME_THE_ENCODING}")
                 };
                 return sink.report(Some(column), format!("must be {encoding}; {advice}"));
             };
+            if let Some(encoding) = self.encoding {
+                self.garbling.note(encoding, text, sink.row, column);
+            }
             let is_text = sink.columns[column].is_text();
             self.marks.note(self.dialect, text, is_quoted, is_text);
             self.backslashes.note(text, is_quoted, is_text, (sink.row, column));

@@ -3,6 +3,7 @@
 use std::io::{self, BufRead};
 
 use super::backslashes::control;
+use super::spans::Spans;
 use crate::files::{Dialect, Escapes, guards};
 
 /// A quote that is never closed must not pull a whole file into memory.
@@ -84,13 +85,14 @@ pub(super) struct Records<R> {
     pub(super) shows_cut_rows: bool,
     /// Whether a line before the header has named the delimiter.
     pub(super) has_hint: bool,
+    pub(super) spans: Spans,
     record: Record,
 }
 
 impl<R: BufRead> Records<R> {
     pub(super) fn new(input: R, dialect: &Dialect) -> Self {
-        let Dialect { delimiter, has_no_quoting, escapes, has_mixed_line_ends, .. } = *dialect;
-        let (has_quoting, record) = (!has_no_quoting, Record::default());
+        let Dialect { delimiter, has_quoting, escapes, has_mixed_line_ends, .. } = *dialect;
+        let (has_quoting, record) = (has_quoting.unwrap_or(true), Record::default());
         Self {
             input,
             delimiter,
@@ -102,6 +104,7 @@ impl<R: BufRead> Records<R> {
             line_end: None,
             shows_cut_rows: false,
             has_hint: false,
+            spans: Spans::default(),
             record,
         }
     }
@@ -120,6 +123,7 @@ impl<R: BufRead> Records<R> {
             let is_hint = record.bytes == b"sep=" && record.ends == [(4, false); 2];
             if !record.is_empty() && !is_hint {
                 let has_quotes = record.fields().any(|(_, is_quoted)| is_quoted);
+                self.spans = Spans::after_header(record.len(), has_quotes);
                 self.doubts_quotes = self.escapes == Some(Escapes::Anywhere) && !has_quotes;
                 self.delimiter = Some(self.delimiter());
                 return Ok(Some(&self.record));
@@ -145,6 +149,9 @@ impl<R: BufRead> Records<R> {
         while let Some(byte) = self.peek()? {
             self.input.consume(1);
             let is_delimiter = self.delimiter.map_or_else(|| DELIMITERS.contains(&byte), |it| it == byte);
+            if is_delimiter {
+                self.spans.note_delimiter(quoting == Quoting::Open);
+            }
             match byte {
                 _ if is_delimiter && quoting != Quoting::Open => {
                     self.delimiter = Some(byte);
@@ -170,7 +177,10 @@ impl<R: BufRead> Records<R> {
                 }
                 b'"' if matches!(quoting, Quoting::Unknown | Quoting::Open) => quoting = quoting.after(byte),
                 _ => {
-                    self.line += u64::from(byte == b'\n' || byte == b'\r' && self.peek()? != Some(b'\n'));
+                    if byte == b'\n' || byte == b'\r' && self.peek()? != Some(b'\n') {
+                        self.line += 1;
+                        self.spans.end_line(true);
+                    }
                     self.record.bytes.push(byte);
                     quoting = quoting.after(byte);
                 }
@@ -180,6 +190,7 @@ impl<R: BufRead> Records<R> {
             }
         }
         self.record.end_field(quoting);
+        self.spans.end_record(self.record.line);
         Ok(Some(&self.record))
     }
 

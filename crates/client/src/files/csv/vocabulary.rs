@@ -37,8 +37,8 @@ fn add_file(builder: &mut Builder<'_>, table: &str, path: &Path) -> io::Result<u
     }
     let header = input.fill_buf()?.split(|&byte| byte == b'\n').next().unwrap_or_default();
     // A header with tabs and quotes shows an exporter that quotes.
-    let has_no_quoting = header.contains(&b'\t') && !header.contains(&b'"');
-    let mut records = Records::new(input, &Dialect { has_no_quoting, ..Dialect::default() });
+    let has_quoting = Some(!header.contains(&b'\t') || header.contains(&b'"'));
+    let mut records = Records::new(input, &Dialect { has_quoting, ..Dialect::default() });
     let header = fields(records.header(0)?.ok_or_else(|| io::Error::other("it is empty"))?)?;
     let (width, mut count) = (header.len(), 0);
     let mut rows = builder.rows(table, &header).map_err(io::Error::other)?;

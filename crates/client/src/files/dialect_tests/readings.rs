@@ -255,7 +255,7 @@ fn a_two_byte_character_that_is_cut_is_refused() {
     use encoding_rs::{BIG5, EUC_JP, EUC_KR, GBK, SHIFT_JIS};
     for encoding in [SHIFT_JIS, BIG5, EUC_KR, EUC_JP, GBK] {
         let file = encoding.encode("id,code\n1,山田").0;
-        let read = |bytes: &[u8]| read(CODES, bytes, |it| it.encoding = Some(encoding));
+        let read = |bytes: &[u8]| read(CODES, bytes, |it| it.encoding = encoding.name().parse().ok());
         assert_eq!(read(&file).unwrap(), ["1,山田"]);
         assert_refused(read(&file[..file.len() - 1]), encoding.name());
     }
@@ -335,7 +335,7 @@ fn the_text_format_keeps_empty_texts_and_loses_no_quotes() {
     assert_eq!(read(CODES, "id\tcode\n1\t\\N\n2\t\\\\N\n", ESCAPE).unwrap(), ["1,~", "2,\\N"]);
     let file = "id\tcode\n1\t\"a\"\n";
     assert_refused(read(CODES, file, ESCAPE), "--no-quoting");
-    let plain = read(CODES, file, |it| (it.escapes, it.has_no_quoting) = (Some(Escapes::Anywhere), true));
+    let plain = read(CODES, file, |it| (it.escapes, it.has_quoting) = (Some(Escapes::Anywhere), Some(false)));
     assert_eq!(plain.unwrap(), ["1,\"a\""]);
     assert_eq!(read(CODES, "\"id\",\"code\"\n1,\"a\"\n", ESCAPE).unwrap(), ["1,a"]);
 }
@@ -355,4 +355,30 @@ fn an_empty_text_among_escapes_needs_a_sign_of_what_null_is() {
     assert_eq!(read(file, &[], &[""]).unwrap(), ["1,a,b", "2,"]);
     assert_eq!(read(file, &["\\N"], &[]).unwrap(), ["1,a,b", "2,"]);
     assert_eq!(read(&format!("{file}3,\\N\n"), &[], &[]).unwrap(), ["1,a,b", "2,", "3,~"]);
+}
+
+/// See journal/bugs/B5356.
+#[test]
+fn flags_and_dates_that_a_data_frame_has_made_floats_are_read() {
+    let floats = |value| Arc::new(Float64Array::from(vec![value])) as ArrayRef;
+    let read = |file: &[u8]| read("b BOOLEAN, d DATE", file, NONE);
+    for file in
+        [b"b,d\n1.0,20270131.0".into(), parquet(vec![("b", floats(1.0)), ("d", floats(20270131.0))], "{}")]
+    {
+        assert_eq!(read(&file).unwrap(), ["t,2027-01-31"]);
+    }
+    assert_refused(read(b"b,d\n1.5,"), "column b");
+    assert_refused(read(&parquet(vec![("b", floats(0.0)), ("d", floats(20270131.5))], "{}")), "column d");
+}
+
+/// See journal/bugs/B5356.
+#[test]
+fn a_time_of_hl7_is_read_with_its_offset() {
+    let read = |text: &str, options| read("at TIMESTAMP", format!("at\n{text}"), options);
+    assert_eq!(read("20270131130500-0600", NEW_YORK).unwrap(), ["2027-01-31 14:05:00"]);
+    assert_eq!(read("20270131130500.25", NONE).unwrap(), ["2027-01-31 13:05:00.25"]);
+    assert_refused(read("20270131130500-0600", NONE), "--time-zone");
+    for unclear in ["20270131-0600", "2027013113050", "270131130500"] {
+        assert_refused(read(unclear, NEW_YORK), "column at");
+    }
 }

@@ -27,16 +27,14 @@ fn a_code_in_a_guard_is_refused_with_the_option_that_removes_it() {
 
 #[test]
 fn prose_is_taken_for_no_guard() {
-    for text in ["'t Hart", "'90s", "'quoted'", "'", "=", "=5", "-5", "@home", "= \"a\" or b", "5'11"] {
+    for text in ["'quoted'", "ok ❤\u{fe0f}", "'", "=", "=5", "-5", "@home", "= \"a\" or b", "5'11"] {
         let file = format!("id,code\n1,\"{}\"\n", text.replace('"', "\"\""));
         assert_eq!(read(CODES, file, NONE), Ok(vec![format!("1,{text}")]));
     }
 }
 
 #[test]
-fn a_word_has_a_guard_if_it_is_a_key_or_if_all_its_column_has_one() {
-    assert_refused(read(CODES, "id,code\n1,'female\n2,\n3,'male\n", NONE), "--text-guard apostrophe");
-    assert!(read(CODES, "id,code\n1,'t Hart\n2,Smith\n3,'s Jacob\n", NONE).is_ok());
+fn a_key_to_delete_has_no_guard_either() {
     let keyed = "code VARCHAR(9) PRIMARY KEY";
     assert_refused(read(keyed, "code\n'ab\ncd\n", NONE), "--text-guard apostrophe");
     let (schema, folder) =
@@ -80,9 +78,43 @@ fn a_guard_is_found_within_spaces_and_at_the_end() {
 
 /// See journal/bugs/W4263.
 #[test]
-#[should_panic(expected = "stored with its guard")]
-fn known_issue_a_guarded_word_passes_beside_unguarded_texts() {
-    assert!(read(CODES, "id,code\n1,'1a\n2,IV\n", NONE).is_err(), "it is stored with its guard");
+fn a_guarded_word_is_refused_beside_unguarded_texts() {
+    for word in ["'1a", "'female", "'t Hart", "\u{200b}female"] {
+        let file = format!("id,code\n1,{word}\n2,IV\n");
+        assert_refused(read(CODES, &file, NONE), "--text-guard keep");
+        assert_eq!(read(CODES, &file, |it| it.keeps_guards = true).unwrap()[0], format!("1,{word}"));
+    }
+}
+
+/// See journal/bugs/W5362.
+#[test]
+fn no_character_that_shows_nothing_is_stored_with_a_code_unasked() {
+    let controls = ('\u{1}'..' ').chain('\u{7f}'..='\u{a0}').filter(|it| !matches!(it, '\r' | '\n'));
+    for unseen in
+        controls.chain("\u{ad}\u{34f}\u{61c}\u{180e}\u{2007}\u{2063}\u{2800}\u{3164}\u{e0001}".chars())
+    {
+        let after = (!unseen.is_whitespace()).then(|| format!("0389{unseen}"));
+        for code in [format!("{unseen}0389")].into_iter().chain(after) {
+            for file in in_both_formats(&format!("id,code\n1,{code}\n2,not known\n")) {
+                assert_refused(read(CODES, &file, NONE), "looks guarded");
+                assert_eq!(read(CODES, &file, |it| it.guards = vec![Guard::Invisible]).unwrap()[0], "1,0389");
+            }
+        }
+    }
+    let twice = "id,code\n1,'\u{1f}0389\n";
+    assert_refused(read(CODES, twice, |it| it.guards = vec![Guard::Apostrophe]), "--text-guard invisible");
+    let both: Options = |it| it.guards = vec![Guard::Apostrophe, Guard::Invisible];
+    assert_eq!(read(CODES, twice, both).unwrap(), ["1,0389"]);
+}
+
+/// See journal/bugs/W5357.
+#[test]
+fn a_console_s_code_page_is_read_and_not_taken_for_that_of_windows() {
+    let read = |name: &str| read(CODES, b"id,code\n1,Z\x81rich\n", |it| it.encoding = name.parse().ok());
+    assert_refused(read("windows-1252"), "cp850");
+    for name in ["cp850", "IBM850", "cp437"] {
+        assert_eq!(read(name).unwrap(), ["1,Zürich"]);
+    }
 }
 
 #[test]
@@ -114,7 +146,7 @@ fn only_the_guard_that_is_named_is_removed() {
     let formulas = "=\"id\",code\n=\"1\",\"=\"\"0389\"\"\"\n2,\"=\"\"a\"\"\"\"b\"\"\"\n3,'t Hart\n";
     assert_refused(read(CODES, formulas, NONE), "--text-guard formula");
     assert_eq!(
-        read(CODES, formulas, with(&[Guard::Formula], false)).unwrap(),
+        read(CODES, formulas, with(&[Guard::Formula], true)).unwrap(),
         ["1,0389", "2,a\"b", "3,'t Hart"]
     );
     let both = "id,code\n1,'0389\n2,\u{feff}0390\n";

@@ -26,7 +26,9 @@ pub(super) fn values(array: &dyn Array, ty: Type, has_zone: bool) -> Option<Valu
     match (array.data_type(), ty) {
         (DataType::Utf8, _) => Some(Values::Texts(array.as_string())),
         (DataType::Binary, Type::Text { .. }) => Some(Values::Bytes(array.as_binary())),
-        (found, Type::Boolean | Type::Date | Type::Timestamp) if is_whole(found) => digits(array),
+        (found, Type::Boolean | Type::Date | Type::Timestamp) if is_whole(found) || found.is_floating() => {
+            digits(array)
+        }
         (DataType::Timestamp(_, Some(_)), _) => typed(array, ty).filter(|_| has_zone).map(Values::Instants),
         _ => typed(array, ty).map(Values::Typed),
     }

@@ -17,6 +17,8 @@ const MAX_FAILED_PROBES: u32 = 2;
 const TRANSIENT_STATES: [&str; 5] = ["08", "40", "53", "57", "55P03"];
 const TLS_ADVICE: &str = ". The server needs TLS, with a certificate for its host under the roots in sslrootcert. \
                           sslmode=disable would send the rows and the password in the clear";
+const POLICY_ADVICE: &str = ". Read as a role that sees all rows, or give --enable-row-security if the policy is \
+                             meant to choose them";
 
 /// Why the database gave no answer.
 #[derive(Clone, Debug)]
@@ -42,7 +44,9 @@ impl From<tokio_postgres::Error> for Fault {
             || error
                 .code()
                 .is_some_and(|state| TRANSIENT_STATES.iter().any(|it| state.code().starts_with(it)));
-        Fault { message: explain(&error), is_transient }
+        let is_of_policy =
+            error.as_db_error().is_some_and(|error| error.routine() == Some("check_enable_rls"));
+        Fault { message: explain(&error) + if is_of_policy { POLICY_ADVICE } else { "" }, is_transient }
     }
 }
 

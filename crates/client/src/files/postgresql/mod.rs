@@ -4,6 +4,7 @@
 //! or replaced afterwards looks empty to it. So the tables are locked at the start and stay locked, and rows count only if
 //! each locked table, and each function, is still the one that the snapshot has.
 
+mod foreign;
 mod link;
 mod settings;
 #[cfg(test)]
@@ -14,19 +15,21 @@ mod verifier;
 
 use std::io::{self, Read};
 use std::pin::Pin;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
+use foreign::ForeignTables;
 use futures::TryStreamExt;
 use link::{Fault, Link};
 pub use settings::Database;
 use tokio_postgres::CopyOutStream;
 use tokio_postgres::types::Type;
+use trefoil_wire::stretched;
 
 use super::{Action, Dialect, Escapes, Problem, Reading, Sink, csv, times};
 
 /// Values are spelled as the CSV reader expects.
-const BEGIN: &str = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL datestyle = 'ISO';
-    SET LOCAL extra_float_digits = 1";
+const SPELLING: [(&str, &str); 2] = [("datestyle", "ISO"), ("extra_float_digits", "1")];
 /// The locked tables and views whose file, name or definition is not the snapshot's, or that have lost or become a
 /// partition or a child. Then all replaced functions and labels of enums, since no lock tells which were used.
 ///
@@ -59,6 +62,8 @@ const TIES_OF_FUNCTIONS: &str = "UNION ALL SELECT NULL, 'a function', xmax::text
     AND NOT pg_is_other_temp_schema(refobjid)";
 /// A reload that is under way at the start ends before the locks are granted, and after the snapshot.
 const MAX_BEGINNINGS: u32 = 3;
+/// How much longer than the first connection the second may take over a lock.
+const HANDOVER: Duration = Duration::from_secs(10);
 
 /// A fault that may pass ends the reading, even in a check.
 pub(super) fn read(
@@ -67,10 +72,12 @@ pub(super) fn read(
     reading: &mut Reading<'_, '_>,
 ) -> Result<(), Problem> {
     let texts = Vec::from_iter(queries.iter().map(|(_, query)| query.trim().trim_end_matches(';')));
-    let link = begin(database, &texts).map_err(|fault| problem("the database", fault))?;
+    let allows_row_security = reading.dialect.allows_row_security;
+    let transaction = Transaction { database, queries: &texts, allows_row_security };
+    let (link, foreign) = transaction.begin().map_err(|fault| problem("the database", fault))?;
     for ((action, _), query) in queries.iter().zip(texts) {
         let (source, mut is_away) = (format!("the query for {}", action.table()), false);
-        reading.take(action, &source, |sink| match copy(&link, query, sink) {
+        reading.take(action, &source, |sink| match copy(&link, &foreign, query, sink) {
             Ok(read) => read,
             Err(fault) => {
                 is_away = fault.is_transient;
@@ -88,23 +95,59 @@ fn problem(source: &str, fault: Fault) -> Problem {
     Problem { is_transient: fault.is_transient, ..Problem::unreadable(source, fault.message) }
 }
 
-fn begin<'a>(database: &'a Database, queries: &[&str]) -> Result<Link<'a>, Fault> {
-    let (mut link, mut tries) = (Link::open(database)?, 1);
-    loop {
-        link.execute(BEGIN)?;
-        link.backend = Some(link.wait(link.client.query_one("SELECT pg_backend_pid()", &[]))?.try_get(0)?);
-        for query in queries {
-            // Planning locks the tables, behind views too, and needs no right beyond the query's own. A wrong query is
-            // reported in its turn.
-            let planned =
-                in_savepoint(&link, || link.wait(link.client.execute(&format!("EXPLAIN ({query}\n)"), &[])));
-            planned.err().filter(|fault| fault.is_transient).map_or(Ok(()), Err)?;
+/// The transaction in which all queries run.
+struct Transaction<'a, 'q> {
+    database: &'a Database,
+    queries: &'q [&'q str],
+    allows_row_security: bool,
+}
+
+impl<'a> Transaction<'a, '_> {
+    /// Returns once all tables that the plans read are locked, here and on other servers.
+    fn begin(&self) -> Result<(Link<'a>, ForeignTables), Fault> {
+        let first = self.lock_local_tables(None)?;
+        let foreign = ForeignTables::of(&first)?;
+        if foreign.is_empty() {
+            return Ok((first, foreign));
         }
-        match check_tables(&link) {
-            Err(_) if tries < MAX_BEGINNINGS => tries += 1,
-            verdict => return verdict.map(|()| link),
+        let started = Instant::now();
+        foreign.lock(&first)?;
+        // A reload that queues behind the first connection's locks would hold up the second, and nobody would go on.
+        let second = self.lock_local_tables(Some(stretched(HANDOVER) + 2 * started.elapsed()))?;
+        foreign.lock(&second)?;
+        second.execute("SET LOCAL statement_timeout TO DEFAULT")?;
+        Ok((second, foreign))
+    }
+
+    fn lock_local_tables(&self, patience: Option<Duration>) -> Result<Link<'a>, Fault> {
+        let (mut link, mut tries) = (Link::open(self.database)?, 1);
+        let patience = patience.map(|limit| limit.as_millis().to_string());
+        let session = self.database.session.iter().map(|(key, value)| (*key, value.as_str()));
+        // A query then fails if a policy applies to it, and does not just lack rows.
+        let row_security = (!self.allows_row_security).then_some(("row_security", "off"));
+        let timeout = patience.as_deref().map(|limit| ("statement_timeout", limit));
+        let settings = Vec::from_iter(session.chain(SPELLING).chain(row_security).chain(timeout));
+        loop {
+            link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")?;
+            for (key, value) in &settings {
+                link.wait(link.client.execute("SELECT set_config($1, $2, true)", &[key, value]))?;
+            }
+            link.backend =
+                Some(link.wait(link.client.query_one("SELECT pg_backend_pid()", &[]))?.try_get(0)?);
+            for query in self.queries {
+                // Planning locks the tables, behind views too, and needs no right beyond the query's own. A wrong query
+                // is reported in its turn.
+                let planned = in_savepoint(&link, || {
+                    link.wait(link.client.execute(&format!("EXPLAIN ({query}\n)"), &[]))
+                });
+                planned.err().filter(|fault| fault.is_transient).map_or(Ok(()), Err)?;
+            }
+            match check_tables(&link) {
+                Err(_) if tries < MAX_BEGINNINGS => tries += 1,
+                verdict => return verdict.map(|()| link),
+            }
+            link.execute("ROLLBACK")?;
         }
-        link.execute("ROLLBACK")?;
     }
 }
 
@@ -153,11 +196,17 @@ fn check_date_formats(link: &Link<'_>, query: &str, dialect: &Dialect) -> Result
 }
 
 /// The inner error is one of the rows, and the outer one of the database.
-fn copy(link: &Link<'_>, query: &str, sink: &mut Sink<'_, '_, '_>) -> Result<Result<(), Problem>, Fault> {
+fn copy(
+    link: &Link<'_>,
+    foreign: &ForeignTables,
+    query: &str,
+    sink: &mut Sink<'_, '_, '_>,
+) -> Result<Result<(), Problem>, Fault> {
     let dialect = Dialect {
         delimiter: Some(b','),
         keeps_empty_rows: Some(true),
         escapes: Some(Escapes::Nowhere),
+        has_quoting: Some(true),
         quotes_marks: Some(true),
         ..sink.dialect().clone()
     };
@@ -170,7 +219,7 @@ fn copy(link: &Link<'_>, query: &str, sink: &mut Sink<'_, '_, '_>) -> Result<Res
         rows.fault.map_or(Ok(read), Err)
     })?;
     // A function may have read tables that no plan shows.
-    check_tables(link).map(|()| read)
+    check_tables(link).and_then(|()| foreign.check_no_other(link)).map(|()| read)
 }
 
 struct Rows<'a> {

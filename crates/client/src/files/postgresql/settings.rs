@@ -71,6 +71,8 @@ pub struct Database {
     /// For the whole greeting, with all hosts.
     pub(super) connect_timeout: Duration,
     pub(super) longest_silence: Duration,
+    /// Settings of the server, with their values. They are made in the transaction, which a pooler passes on whole.
+    pub(super) session: Vec<(&'static str, String)>,
 }
 
 impl Database {
@@ -86,7 +88,10 @@ impl Database {
             None => of_pairs(text),
         };
         let database = settings.and_then(|settings| Self::of(completed(settings, variable), longest_silence));
-        database.map_err(|error| explain(&*error))
+        let given =
+            |(key, name)| Some((key, variable(name).filter(|it| !it.eq_ignore_ascii_case("default"))?));
+        let session = SESSION_VARIABLES.into_iter().filter_map(given).collect();
+        Ok(Database { session, ..database.map_err(|error| explain(&*error))? })
     }
 
     fn of(mut settings: Settings, longest_silence: Duration) -> Outcome<Self> {
@@ -126,7 +131,7 @@ impl Database {
         let each = config.get_connect_timeout().copied().unwrap_or(CONNECT_TIMEOUT);
         let connect_timeout = each.saturating_mul(config.get_hosts().len().max(1) as u32);
         config.connect_timeout(each);
-        Ok(Database { config, tls, connect_timeout, longest_silence })
+        Ok(Database { config, tls, connect_timeout, longest_silence, session: Vec::new() })
     }
 }
 
@@ -197,12 +202,6 @@ fn completed(given: Settings, variable: impl Fn(&str) -> Option<String>) -> Sett
     let mut settings = Settings::new();
     // Of two values the later counts.
     settings.extend(defaults.filter_map(|(key, value)| Some((key.to_owned(), value?))).chain(given));
-    for (key, name) in SESSION_VARIABLES {
-        if let Some(value) = variable(name).filter(|it| !it.eq_ignore_ascii_case("default")) {
-            let option = format!(" -c {key}={}", value.replace('\\', r"\\").replace(' ', r"\ "));
-            settings.entry("options".to_owned()).or_default().push_str(&option);
-        }
-    }
     settings
 }
 

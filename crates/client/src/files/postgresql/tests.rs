@@ -224,7 +224,10 @@ fn the_zone_and_the_order_of_dates_are_those_of_psql() {
         "SELECT 1 AS n WHERE timestamptz '2027-01-06 02:00Z'::date = '2027-01-05'",
         "SELECT 1 AS n WHERE date '01/02/2027' = '2027-02-01'",
     ];
-    assert_eq!(read(Database::new(server.address(), variable, HOUR).unwrap(), queries), Ok(vec![1, 1]));
+    let database = Database::new(server.address(), variable, HOUR).unwrap();
+    // A pooler refuses or drops `options`. See journal/bugs/W5354.
+    assert_eq!(database.config.get_options(), Some("-c timezone=UTC"));
+    assert_eq!(read(database, queries), Ok(vec![1, 1]));
     assert!(Database::new("host=h", |it| (it == "PGREQUIREPEER").then(|| "u".into()), HOUR).is_err());
 }
 
@@ -246,4 +249,76 @@ fn a_swap_of_a_view_or_a_partition_is_awaited() {
             assert_eq!(upload.join().unwrap(), Ok(vec![rows; 2]), "{swap}; {end}");
         }
     }
+}
+
+/// A server whose foreign tables `far_a` and `far_b` are its own `a` and `b`, each with one row.
+fn with_foreign_tables() -> Postgres {
+    let mut server = Postgres::start().unwrap();
+    let foreign = "INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); CREATE EXTENSION postgres_fdw;
+        DO $$ BEGIN EXECUTE format('CREATE SERVER far FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host %L, port %L, dbname %L)',
+            current_setting('unix_socket_directories'), current_setting('port'), current_database());
+            EXECUTE format('CREATE USER MAPPING FOR CURRENT_USER SERVER far OPTIONS (user %L)', current_user); END $$;
+        CREATE FOREIGN TABLE far_a (n INT) SERVER far OPTIONS (table_name 'a');
+        CREATE FOREIGN TABLE far_b (n INT) SERVER far OPTIONS (table_name 'b')";
+    server.load(&format!("{TABLES} {foreign}")).unwrap();
+    server
+}
+
+/// See journal/bugs/L5359.
+#[test]
+fn a_foreign_table_that_is_reloaded_meanwhile_is_read_whole() {
+    let mut server = with_foreign_tables();
+    server.execute("SELECT pg_advisory_lock(1)").unwrap();
+    let database = at(server.address());
+    let queries = ["SELECT n FROM far_a WHERE pg_advisory_lock(n)::text = ''", "TABLE far_b"];
+    let rows = thread::scope(|scope| {
+        let upload = scope.spawn(|| read(database.clone(), queries));
+        while waiting(&mut server) < 1 && !upload.is_finished() {}
+        let reload = "TRUNCATE b; INSERT INTO b VALUES (2)";
+        let reload = scope.spawn(|| super::Link::open(&database).unwrap().execute(reload).unwrap());
+        while waiting(&mut server) < 2 && !reload.is_finished() {}
+        server.execute("SELECT pg_advisory_unlock(1)").unwrap();
+        upload.join().unwrap()
+    });
+    assert_eq!(rows, Ok(vec![1, 1]));
+}
+
+#[test]
+fn a_reload_of_a_foreign_table_that_is_under_way_is_awaited() {
+    let mut server = with_foreign_tables();
+    server.execute("BEGIN; TRUNCATE b; INSERT INTO b VALUES (2), (3)").unwrap();
+    let database = at(server.address());
+    let upload = thread::spawn(|| read(database, ["TABLE far_a", "TABLE far_b"]));
+    while waiting(&mut server) < 1 && !upload.is_finished() {}
+    server.execute("COMMIT").unwrap();
+    assert_eq!(upload.join().unwrap(), Ok(vec![1, 2]));
+}
+
+#[test]
+fn a_foreign_table_that_cannot_be_locked_is_refused() {
+    let mut server = with_foreign_tables();
+    let others =
+        "CREATE FUNCTION f() RETURNS SETOF INT LANGUAGE plpgsql AS 'BEGIN RETURN QUERY TABLE far_b; END';
+        CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+        CREATE FOREIGN TABLE file (n INT) SERVER files OPTIONS (filename '/dev/null')";
+    server.execute(others).unwrap();
+    for (query, why) in [("SELECT * FROM f() n", "only a function"), ("TABLE file", "only postgres_fdw")] {
+        let problem = read(at(server.address()), ["TABLE far_a", query]).unwrap_err();
+        assert!(problem.message.contains(why) && !problem.is_transient, "{problem}");
+    }
+}
+
+/// See journal/bugs/L5640.
+#[test]
+fn no_policy_hides_rows_unasked() {
+    let mut server = Postgres::start().unwrap();
+    let policy = "INSERT INTO b VALUES (1), (2); ALTER TABLE b ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY first ON b USING (n = 1);
+        CREATE ROLE tenant LOGIN; GRANT USAGE ON SCHEMA public TO tenant; GRANT SELECT ON a, b TO tenant";
+    server.load(&format!("{TABLES} {policy}")).unwrap();
+    let (database, queries) = (at(&format!("{} user=tenant", server.address())), ["TABLE a", "TABLE b"]);
+    let problem = read(database.clone(), queries).unwrap_err();
+    assert!(problem.message.contains("--enable-row-security") && !problem.is_transient, "{problem}");
+    let dialect = Dialect { allows_row_security: true, ..Dialect::default() };
+    assert_eq!(read_as(dialect, database, queries), Ok(vec![0, 1]));
 }
