@@ -222,7 +222,11 @@ fn escapes_are_never_stored_as_they_are_spelled_unasked() {
         let rows = format!("SELECT 1 AS id, '{text}' AS code UNION ALL SELECT 2, NULL");
         database.execute(&format!("COPY ({rows}) TO '{folder}/rows' (HEADER)")).unwrap();
         let file = std::fs::read(format!("{folder}/rows")).unwrap();
-        let read = |escapes| read(CODES, &file, |it| (it.nulls, it.escapes) = (vec!["\\N".into()], escapes));
+        let read = |escapes| {
+            read(CODES, &file, |it| {
+                (it.nulls, it.escapes, it.keeps_guards) = (vec!["\\N".into()], escapes, true)
+            })
+        };
         assert_refused(read(None), "--backslashes");
         assert_eq!(read(Some(Escapes::Anywhere)).unwrap(), [&format!("1,{text}"), "2,~"]);
     }
