@@ -44,7 +44,7 @@ pub(crate) struct Bound {
     pub is_mixed: bool,
     /// Whether it is a stored date, or its month or year, that no filter can have confined to the data's years.
     pub is_open_period: bool,
-    /// Whether it is one stored column, at most shifted and divided by constants, as the day of a timestamp is.
+    /// Whether it is one stored or listed column, at most shifted and divided by constants, as the day of a timestamp is.
     is_stored: bool,
 }
 
@@ -85,7 +85,7 @@ impl Bound {
         Bound {
             terms: terms.reduce(|a, b| Some(a?.saturating_add(b?))).flatten(),
             is_weighed: parts.iter().any(|part| part.is_weighed && !part.is_stored),
-            is_mixed: parts.iter().any(|part| part.is_mixed),
+            is_mixed: parts.iter().any(|part| part.is_mixed && !part.is_stored),
             ..self
         }
     }
@@ -186,7 +186,7 @@ impl Bounds {
                         if is_date {
                             Bound { values: bound.values, ..Bound::whole(bound.low, bound.high) }
                         } else {
-                            Bound { is_score: false, ..bound }
+                            Bound { is_score: false, is_stored: true, ..bound }
                         },
                     )
                 };
