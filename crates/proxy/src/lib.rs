@@ -23,6 +23,7 @@ mod request;
 mod script;
 mod session;
 mod settings;
+mod socket;
 mod sources;
 mod syntax;
 mod tables;
@@ -95,7 +96,7 @@ impl Proxy {
                 connections: connections.clone(),
             };
             tokio::spawn(async move {
-                _ = pgwire::tokio::process_socket(socket, None, handlers).await;
+                _ = socket::serve(socket, handlers).await;
                 session.close().await;
             });
         }

@@ -214,6 +214,7 @@ impl Settings {
             }
             Setting::Value { name, value, is_local } => (name, value, is_local),
         };
+        value.iter().try_for_each(|value| check_interval_style(&name, value))?;
         if is_local && name == TIMEOUT {
             let mut local = self.clone();
             local.apply(Setting::Value { name, value, is_local: false })?;
@@ -274,6 +275,7 @@ impl Settings {
     }
 
     fn assign(&mut self, name: &str, value: &str) -> Result<(), Error> {
+        check_interval_style(name, value)?;
         if name == SNAPSHOT && value.parse::<u64>().is_err() {
             return Err(Error::new(BAD_QUERY, "write SET snapshot = N, or RESET snapshot"));
         }
@@ -343,6 +345,19 @@ fn is_honoured(name: &str) -> bool {
 
 pub fn is_harmless(name: &str) -> bool {
     HARMLESS.iter().any(|known| name == *known || known.ends_with('_') && name.starts_with(known))
+}
+
+/// Under `sql_standard`, PostgreSQL reads a leading minus as that of all an interval's fields.
+pub fn check_interval_style(name: &str, value: &str) -> Result<(), Error> {
+    if name == "intervalstyle"
+        && !["postgres", "postgres_verbose", "iso_8601"].contains(&&*value.to_lowercase())
+    {
+        return Err(Error::new(
+            NOT_SUPPORTED,
+            "intervalstyle can only be postgres, postgres_verbose or iso_8601",
+        ));
+    }
+    Ok(())
 }
 
 fn unknown(name: &str) -> Error {

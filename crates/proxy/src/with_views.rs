@@ -139,6 +139,13 @@ impl WithViews {
         Ok(answer)
     }
 
+    /// Refuses to leave a query to the parties if its script's time zone could change the answer. Whoever fetches that
+    /// knows no zone, so any time that the query could show counts.
+    pub fn check_detachable(&self) -> Result<(), QueryError> {
+        let Some((zone, zone_use)) = &self.zone else { return Ok(()) };
+        Ok(zone.check_query(&ZoneUse { reads_hours: true, ..zone_use.clone() })?)
+    }
+
     /// An error in [`WithViews::sql`], with its place in the text as it was written.
     pub fn locate(&self, mut error: QueryError) -> QueryError {
         let Range { start, end } = self.inserted;

@@ -117,6 +117,7 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
         let answer = async { watch(CANCELLED, run).await?.map_err(failure) };
         return arguments.destination.write_with_note(answer, whole.note.as_deref()).await;
     }
+    whole.check_detachable().map_err(failure)?;
     let detach = async |_: Show<'_>| match arguments.for_release {
         true => query::for_release(&profile, &whole.sql, whole.snapshot).await,
         false => query::detach(&profile, &whole.sql, whole.snapshot).await,

@@ -761,6 +761,30 @@ fn cursors_and_copy_send_postgresqls_messages() {
     beside_postgresql("wire.py", "cursors", false);
 }
 
+/// See journal/bugs/L5523.
+#[test]
+fn the_statements_after_a_copy_of_the_extended_protocol_are_run() {
+    beside_postgresql("wire.py", "after_a_copy", false);
+}
+
+/// See journal/bugs/W5521.
+#[test]
+fn the_style_that_reads_intervals_otherwise_is_refused() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    for setting in [
+        "SET intervalstyle = {}",
+        "BEGIN; SET LOCAL IntervalStyle TO {}",
+        "SELECT set_config('intervalstyle', {}, false)",
+    ] {
+        proxy.psql(&setting.replace("{}", "'iso_8601'")).succeeds();
+        proxy.psql(&setting.replace("{}", "'SQL_standard'")).fails(1, &["can only be"]);
+    }
+    let mut connecting = proxy.client("psql");
+    Ended::of(connecting.env("PGOPTIONS", "-c intervalstyle=sql_standard").args(["-Xc", "SELECT 1"]))
+        .fails(2, &["can only be"]);
+}
+
 #[test]
 fn a_parameter_may_be_binary_or_an_array() {
     beside_postgresql("wire.py", "values", false);

@@ -79,6 +79,20 @@ fn a_scripts_last_query_has_its_snapshot_and_its_time_zone() {
     run(&network, "ANALYZE; SET statement_timeout = 1; SELECT COUNT(*) FROM visits").fails(2, &["timeout"]);
 }
 
+/// See journal/bugs/W5522.
+#[test]
+fn no_ticket_shows_a_midnight_that_its_script_s_zone_skips() {
+    let network = Network::loaded(&[]);
+    let detach = |option: &str, zone: &str| {
+        let script = format!("SET TIME ZONE '{zone}'; SELECT MIN(DATE_TRUNC('month', day)) FROM visits");
+        Ended::of(network.client(&format!("query {option}"), "researcher").arg(script))
+    };
+    for option in ["--detach", "--for-release"] {
+        detach(option, "America/Asuncion").fails(2, &["time zone"]);
+    }
+    detach("--detach", "America/New_York").succeeds();
+}
+
 #[test]
 fn a_lasting_table_is_read_while_it_is_hidden() {
     let network = Network::loaded(&[]);

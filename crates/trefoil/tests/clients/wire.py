@@ -121,6 +121,19 @@ def settings():
     same(query("SET application_name = 'a'"), query("SHOW application_name"), query("RESET ALL"), query("CLOSE ALL; UNLISTEN *"))
 
 
+def after_a_copy():
+    def run(sql):
+        return [parse(sql), bind(), execute()]
+
+    def load(rows):
+        return [*run("COPY codes FROM STDIN"), message("d", rows), message("c")]
+
+    made, rows = query("CREATE TEMP TABLE codes (code INT)"), query("SELECT code::bigint FROM codes ORDER BY 1")
+    same(made, *load(b"7\n"), *run("TRUNCATE codes"), *load(b"8\n"), SYNC, rows)
+    same(made, *run("BEGIN"), *load(b"7\n"), *run("ROLLBACK"), SYNC, rows)
+    same(made, *load(b"6\n"), *load(b"7\t8\n"), *load(b"9\n"), SYNC, rows)
+
+
 def cursors():
     declare = f"DECLARE c NO SCROLL CURSOR {{}} FOR {ROWS}".format
     same(query(declare("")))
