@@ -774,7 +774,7 @@ fn the_style_that_reads_intervals_otherwise_is_refused() {
     let proxy = Proxy::start(&network);
     for setting in [
         "SET intervalstyle = {}",
-        "BEGIN; SET LOCAL IntervalStyle TO {}",
+        "SET LOCAL IntervalStyle TO {}",
         "SELECT set_config('intervalstyle', {}, false)",
     ] {
         proxy.psql(&setting.replace("{}", "'iso_8601'")).succeeds();

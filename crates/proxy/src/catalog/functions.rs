@@ -144,7 +144,7 @@ fn current_setting(contents: &Contents, arguments: &[Value]) -> Result<Value> {
 fn set_config(_: &Contents, arguments: &[Value]) -> Result<Value> {
     let name = arguments[0].text().to_lowercase();
     refuse_if(!settings::is_harmless(&name), format_args!("set_config; write SET {name}"))?;
-    settings::check_interval_style(&name, &arguments[1].text()).map_err(|error| error.message)?;
+    settings::check_interval_style(&name, arguments[1].text()).map_err(|error| error.message)?;
     Ok(arguments[1].clone())
 }
 
