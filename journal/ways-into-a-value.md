@@ -27,7 +27,12 @@ Each way must be missed by no patient or by 11, and if it is one of several and 
 
 These are counted by `costs --self-service` on all 1,668 queries of `workload/`, in gates a stored row at full size.
 
-COSTS
+| | refused | weighted mean | weighted 95th percentile | geometric mean |
+| --- | --- | --- | --- | --- |
+| 295a1301 | 134 (8.0%) | 242.0 | 939 | 134.9 |
+| with this rule | 134 (8.0%) | 243.3 | 940 | 135.4 |
+
+About 50 queries cost more, most of them sums of person-time or of eras, and one of those twice as much. Queries under a study do not change.
 
 The share of cells that are masked was not measured, since it depends on the data. Person-time is now masked in a group in which 1 to 10 patients have the event, as their count already was.
 

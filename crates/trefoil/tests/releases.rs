@@ -40,6 +40,11 @@ fn a_network_of_2fc72f49_opens_whole() {
 }
 
 #[test]
+fn a_network_of_295a1301_opens_whole() {
+    opens_whole("295a1301");
+}
+
+#[test]
 fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     let mut site = unpack("6f922d06");
     start_all(&mut site);

@@ -29,7 +29,7 @@ fn files_of(manifest: &Manifest) -> BTreeSet<String> {
 
 #[test]
 fn a_night_before_finalize_stores_no_structure() {
-    let site = started();
+    let site = started("2fc72f49");
     site.write("night.csv", "person,day,ward,code,cost\n4,2024-01-14,icu,1,7\n");
     site.ok("upload --profile 1 --work-dir work-1 --batch night visits=night.csv");
     let Manifest { sizes, datasets, .. } = newest(&site);
@@ -40,7 +40,7 @@ fn a_night_before_finalize_stores_no_structure() {
 
 #[test]
 fn finalize_alone_brings_structures_which_are_repaired_and_erased_like_any_timeline() {
-    let site = started();
+    let site = started("2fc72f49");
     assert_ne!(newest(&site).sizes.unread, Default::default());
     finalize(&site);
     eventually(|| !newest(&site).sizes.structures.is_empty());
