@@ -39,7 +39,6 @@ These were found by reading, while the code was written.
 
 - A network that began before stored format 3, or in which a party has lost its catalog, keeps superseded batches until every such party has taken a backup. It cannot tell that there is none.
 - Superseded batches are rewritten for each new list of patients, although the next backup may free them.
-- An interrupted refresh keeps its start in its resume token (L4261), for two days. Repeated from another work folder, or after an interruption while it read its files, it begins anew.
-- The same holds for an upload that is repeated after a refresh (W4265).
+- The start of an interrupted refresh was first kept in its resume token (L4261, W4265). [It now has a place](places-from-the-start.md).
 
 A model that had not written the code found L4261, W4265, S4260, S4269, B4266 and B4267, which have their files in `bugs`.

@@ -116,7 +116,7 @@ fn to_researcher(reply: Reply) {
 fn from_hospital((_, request): (u64, upload::Request)) {
     static SCHEMA: LazyLock<Schema> =
         LazyLock::new(|| Schema::parse("CREATE TABLE t (a INT); CREATE TABLE u (b DATE)", 1).expect("DDL"));
-    if let upload::Request::SubmitAt(batch, _) = request {
+    if let upload::Request::SubmitAt(batch, ..) = request {
         _ = (upload::check_name(&batch.name.name), hospital::check_manifest(&SCHEMA, &batch));
     }
 }

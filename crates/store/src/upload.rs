@@ -19,6 +19,11 @@ pub const OBJECTS_IN_FLIGHT: usize = 2;
 /// The longest name of a batch.
 const NAME_BYTES: usize = 200;
 
+/// So many of a hospital's unfinished commands keep their places. Of more, the oldest is forgotten.
+pub const MAX_STARTS: usize = 1000;
+/// A [`Begin`] that has taken longer than this is sent again, since its age was out of date when it arrived.
+pub const START_PRECISION: std::time::Duration = std::time::Duration::from_secs(1);
+
 const RECEIPT_CONTEXT: &str = "trefoil receipt";
 
 /// Checks the name that a hospital gives a batch.
@@ -66,9 +71,10 @@ pub enum Request {
     /// Asks what the hospital's next [`Stamp`] is made from.
     #[n(9)]
     Places,
-    /// Asks for a batch to be added at this place among the hospital's changes, and how that stands.
+    /// Asks for a batch to be added at this place among the hospital's changes, and how that stands. If the rows were
+    /// [compared](comparison_of) with earlier batches, the party takes them only while it lists just those.
     #[n(10)]
-    SubmitAt(#[n(0)] Batch, #[n(1)] Stamp),
+    SubmitAt(#[n(0)] Batch, #[n(1)] Stamp, #[n(2)] Option<Digest>),
     /// Asks for the batch of this name to be taken out and erased at this place, and how that stands.
     #[n(11)]
     WithdrawAt(#[n(0)] String, #[n(1)] Stamp),
@@ -93,12 +99,21 @@ pub enum Request {
     /// Passes a person's statement on. It is refused unless that is the hospital's last change in the log.
     #[n(41)]
     Confirm(#[n(0)] StatedChange),
-    /// Asks for the hospital's [last change](crate::History::last_change_by).
+    /// Only client 30 sends this. It asks for the hospital's [last change](crate::History::last_change_by).
     #[n(50)]
     LastChange,
     /// Asks which of the hospital's batches a refresh has superseded, of those whose names come after this one.
     #[n(51)]
     Superseded(#[n(0)] Option<String>),
+    /// Says that an upload or a refresh has started, and asks for its place.
+    #[n(60)]
+    Begin(#[n(0)] Begin),
+    /// Says that the only try at the batch of this name, from this [origin](Begin::origin), has been refused.
+    #[n(61)]
+    Cancel(#[n(0)] String, #[n(1)] u64),
+    /// Fails if a batch with this stamp has been overtaken. It asks for no change.
+    #[n(62)]
+    CheckPlace(#[n(0)] Batch, #[n(1)] Stamp),
 }
 
 trefoil_wire::message!(from_client Request);
@@ -107,12 +122,46 @@ trefoil_wire::message!(from_client Request);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 pub struct Stamp {
-    /// Changes take effect in the order of these. It is the `sent` of the change's first try that still waits.
+    /// Changes take effect in the order of these. Rows have it from their command's first start, and a list or a
+    /// withdrawal from its first try that still waits.
     #[n(0)]
     pub place: u64,
     /// Higher than that of each earlier try, at any change.
     #[n(1)]
     pub sent: u64,
+}
+
+/// The start of an upload or a refresh.
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Begin {
+    /// The batch's name.
+    #[n(0)]
+    pub name: String,
+    /// A random number, which is the same for all tries at that name on one machine.
+    #[n(1)]
+    pub origin: u64,
+    /// How long ago the first of those started, in microseconds.
+    #[n(2)]
+    pub age_us: u64,
+}
+
+/// What one party has kept of the first start under a name.
+#[derive(Clone, Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Begun {
+    /// The place that it proposes.
+    #[n(0)]
+    pub place: u64,
+    /// The place that it would propose for a command that starts now.
+    #[n(1)]
+    pub now: u64,
+    /// The hospital's [last change](crate::History::last_change_by) when it heard of the start.
+    #[n(2)]
+    pub after: crate::Position,
+    /// True if it has first heard of that from another [origin](Begin::origin).
+    #[n(3)]
+    pub is_from_elsewhere: bool,
 }
 
 /// What one party knows of a hospital's stamps.
@@ -147,6 +196,11 @@ pub const SPARE_MACS: usize = 17;
 
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
 pub type TableMacs = BTreeMap<String, (Digest, Vec<Digest>)>;
+
+/// Stands for the batches that one party has listed, in an offer that was compared with them.
+pub fn comparison_of(listed: &TableMacs) -> Digest {
+    Digest::of("trefoil comparison", &Vec::from_iter(listed.iter().map(|(name, (nonce, _))| (name, nonce))))
+}
 
 /// What a hospital could undo by mistake with a new batch.
 #[derive(Debug, Default, Serialize, Deserialize, Encode, Decode)]
@@ -185,7 +239,7 @@ pub struct AtStake {
     /// Those that are opt-out lists in force.
     #[n(51)]
     pub lists_in_force: Option<Vec<String>>,
-    /// The number of the snapshot with the hospital's last refresh.
+    /// The number of the snapshot with the hospital's last refresh. Only client 30 reads it.
     #[n(52)]
     pub last_refresh: Option<u64>,
 }
@@ -261,6 +315,12 @@ pub enum Reply {
     /// The next few superseded batches; none at the end.
     #[n(51)]
     Superseded(#[n(0)] Vec<Superseded>),
+    /// The answer to [`Request::Begin`].
+    #[n(60)]
+    Begun(#[n(0)] Begun),
+    /// The party has all the shares, but lists other batches than those that the offer was compared with.
+    #[n(61)]
+    CompareAgain,
 }
 
 trefoil_wire::message!(to_client Reply);

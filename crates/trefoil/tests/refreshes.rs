@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -130,22 +130,19 @@ fn a_bad_or_partial_refresh_changes_nothing() {
     let said = String::from_utf8_lossy(&ended.stderr);
     assert!(ended.status.code() == Some(2) && said.contains("went in after the refresh began"), "{said}");
     assert_holds(&network, "people", "1,1 2,1 9,1");
+    // Its only try was refused, so its name is free.
     refresh(&network, "q", &[1, 3], None).succeeds();
     assert_eq!(rows(&network, "people"), "1,1 3,1");
 }
 
-/// Kills a command once its resume token says where it began. Without workers its batch passes no check, so the parties
-/// forget it at their restart.
+/// Kills a command once it has shared its rows. Without workers its batch passes no check, so the parties forget it at their
+/// restart.
 fn interrupt(network: &Network, interrupted: &mut Command) {
     network.kill(|node| node["role"] == "worker");
     let mut interrupted = interrupted.spawn().unwrap();
-    // The token is first written under another name.
-    let has_start = |file: fs::DirEntry| {
-        file.path().extension().is_some_and(|it| it == "ticket")
-            && file.metadata().is_ok_and(|it| it.len() > 64)
-    };
+    let is_token = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "ticket");
     eventually(|| {
-        fs::read_dir(network.path().join("uploads-work")).into_iter().flatten().flatten().any(has_start)
+        fs::read_dir(network.path().join("uploads-work")).into_iter().flatten().flatten().any(is_token)
     });
     interrupted.kill().and_then(|()| interrupted.wait()).unwrap();
     network.kill(|_| true);
@@ -182,7 +179,65 @@ fn the_repeat_of_an_interrupted_refresh_undoes_no_change_that_came_between() {
     upload(&network, 1, "night", &[("", "people", "person,hospital_id 9,1")]).succeeds();
     refresh(&network, "q", &[1, 2], None).fails(2, &["went in after the refresh began"]);
     assert_eq!(rows(&network, "people"), "1,1 2,1 9,1");
-    refresh(&network, "q", &[1, 2, 9], None).succeeds();
+    refresh(&network, "q", &[1, 2], None).fails(2, &["under a new name"]);
+    refresh(&network, "q2", &[1, 2, 9], None).succeeds();
+}
+
+/// See journal/bugs/L5000 and W5001.
+#[test]
+fn no_repeat_after_a_party_s_absence_removes_or_doubles_rows_on_any_machine() {
+    let network = loaded();
+    let night = |name: &str| upload(&network, 1, name, &[("", "visits", &visits("3,1,30,7"))]);
+    network.kill(|node| node["party"] == 2);
+    std::thread::scope(|threads| {
+        threads.spawn(|| night("monday").fails(3, &[]));
+        refresh(&network, "q", &[1], None).fails(3, &[]);
+    });
+    Ended::of(&mut network.dev("up")).succeeds();
+    upload(&network, 1, "tuesday", &[("", "people", "person,hospital_id 9,1")]).succeeds();
+
+    let forget_the_machine = || {
+        fs::remove_dir_all(network.path().join("profiles/hospital-1.notes")).unwrap();
+    };
+    refresh(&network, "q", &[1], Some("person 2")).fails(2, &["after the refresh began", "new name"]);
+    forget_the_machine();
+    refresh(&network, "q", &[1], None).fails(2, &["after the refresh began", "new name"]);
+    assert_eq!(rows(&network, "people"), "1,1 2,1 9,1");
+
+    refresh(&network, "q2", &[3, 9], None).succeeds();
+    for _machine in 0..2 {
+        forget_the_machine();
+        night("monday --allow-duplicates").fails(2, &["before your refresh", "new name"]);
+    }
+    assert_eq!(rows(&network, "visits"), "1,2,10,5 3,1,30,7 9,1,90,7");
+}
+
+/// See journal/bugs/W5002.
+#[test]
+fn changes_that_wait_for_a_party_keep_the_order_of_their_starts() {
+    let network = loaded();
+    let start = |name: &str, file: PathBuf| {
+        let mut command = network.client(&format!("upload --patience-s 900 --batch {name}"), "hospital-1");
+        command.arg("--update").arg(format!("visits={}", file.display()));
+        let mut waiting = command.stderr(Stdio::piped()).spawn().unwrap();
+        let mut said = BufReader::new(waiting.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+        assert!(said.any(|line| line.contains("Waiting for up to")));
+        waiting
+    };
+    let (pipe, header) = (network.path().join("pipe"), "person,hospital_id,id,cost\n");
+    Ended::of(Command::new("mkfifo").arg(&pipe)).succeeds();
+    network.kill(|node| node["party"] == 2);
+    let night = start("night", pipe.clone());
+    let fix = start("fix", network.write("fix.csv", &format!("{header}1,1,10,99\n")));
+    Ended::of(&mut network.dev("up")).succeeds();
+    // The night's file is read only once the correction's shares have come.
+    let uploads = || network.path().join("party-2/store/uploads").read_dir().unwrap().count();
+    eventually(|| uploads() > 2);
+    fs::write(pipe, format!("{header}1,1,10,9999\n2,1,11,9999\n")).unwrap();
+    for ended in [night, fix].map(|it| it.wait_with_output().unwrap()) {
+        assert!(ended.status.success(), "{ended:?}");
+    }
+    assert_eq!(rows(&network, "visits"), "1,1,10,99 1,2,10,5 2,1,11,9999");
 }
 
 #[test]

@@ -33,7 +33,7 @@ pub(crate) const ENGINE: u32 = 40;
 /// Changes whenever this release can store something that the one before could not read.
 pub(crate) const STORED: u32 = 4;
 /// Changes whenever something does that a client sends, reads or checks.
-pub const CLIENT: u32 = 30;
+pub const CLIENT: u32 = 31;
 /// A coordinator serves clients from this version to its own [`CLIENT`].
 pub const OLDEST_CLIENT: u32 = 29;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);

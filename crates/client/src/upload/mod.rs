@@ -13,6 +13,7 @@ mod sharing;
 pub(crate) mod sorting;
 pub(crate) mod spool;
 mod stale;
+mod start;
 #[cfg(test)]
 mod tests;
 mod token_key;
@@ -24,7 +25,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{OptionFuture, try_join, try_join_all};
 pub use new_keys::unchecked_keys;
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};
@@ -34,6 +35,7 @@ pub use refresh::{FullExport, Refreshed, refresh, superseded};
 use resume_token::ResumeToken;
 use serde::{Deserialize, Serialize};
 use sharing::{Input, SharedBatch};
+use start::{Place, Start};
 use turn::Turn;
 
 use crate::files::{Action, Export};
@@ -184,25 +186,31 @@ pub async fn upload_after(
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
     let hospital = Hospital::new(profile).map_err(verdict::undecided)?;
+    let (name, is_list) = (hospital.batch_name(name)?, export.kind() == BatchKind::Patients);
+    // A list reaches the same rows at any place, so it keeps none, and is never refused for one.
+    let mut start = (!is_list).then(|| Start::note(saved, &name)).transpose()?;
     let uploaded = async {
-        let name = hospital.batch_name(name)?;
+        let place =
+            OptionFuture::from(start.as_mut().map(|it| it.take_place(&hospital))).await.transpose()?;
         let schema = hospital.schema_for(&name, &export).await?;
-        let is_list = export.kind() == BatchKind::Patients;
         hospital.admit(saved, &name.name, if is_list { Step::List } else { Step::Rows }).await?;
         let input = Input::new(profile, name.clone(), export, workspace, &schema);
-        let done = send(&hospital, saved, input, duplicates, progress).await?;
+        let done = send(&hospital, saved, input, place, duplicates, progress).await?;
         if is_list {
             hospital.check_reach(&name, &schema).await?;
         }
         Ok(done)
     };
-    hospital.parties[PROPOSER].announcing(uploaded).await.map_err(verdict::undecided)
+    let uploaded = hospital.parties[PROPOSER].announcing(uploaded).await;
+    OptionFuture::from(start.map(|it| it.end(&hospital, &uploaded))).await;
+    uploaded.map_err(verdict::undecided)
 }
 
 async fn send(
     hospital: &Hospital,
     saved: Option<&Notes>,
     input: Input,
+    place: Option<Place>,
     duplicates: Duplicates,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
@@ -225,17 +233,16 @@ async fn send(
         // Another batch may have come meanwhile. One that is in adds nothing, and blocked uploads may be waiting for it.
         let is_compared = duplicates == Duplicates::Refuse && !earlier.has(&name.name);
         let turn = if is_compared { Turn::take(&input.workspace.folder).await? } else { None };
-        let recheck = Recheck::begin(hospital, &input, &shared).await?;
-        check_new(&input, &shared, duplicates, &recheck.earlier)?;
-        Ok((turn, is_compared.then_some(recheck)))
+        let latest = hospital.earlier(&input).await?;
+        check_new(&input, &shared, duplicates, &latest)?;
+        Ok((turn, hospital.stamp_for(&shared, &input, place, &latest).await?, is_compared.then_some(latest)))
     };
     let admitted = admitted.await;
     if matches!(admitted, Err(Failure::Refused(_))) {
         shared.resume_token.spend();
     }
-    let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
-    let commands = Vec::from_iter(keys.map(|key| macs::command(key, &input, &shared.portions)));
-    let ((turn, recheck), stamp) = (admitted?, hospital.stamp(&commands).await?);
+    let (turn, stamp, compared) = admitted?;
+    let recheck = compared.as_ref().map(|it| Recheck::new(&input, &shared, it)).transpose()?;
 
     let outcomes = hospital.submit(&shared, Offer::At(stamp), turn, recheck, &progress).await;
     let effect = outcomes.as_deref().ok().and_then(verdict::effect);
@@ -259,7 +266,6 @@ fn check_new(
     if earlier.has(&input.name.name) {
         return Ok(());
     }
-    stale::check_not_refreshed(input, shared, earlier)?;
     token_key::check(input, &shared.tallies, earlier, None)?;
     let verdict = match (&shared.bad_keys, duplicates) {
         (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
@@ -539,6 +545,21 @@ impl Hospital {
     async fn stamp(&self, commands: &[Digest]) -> Result<Stamp, Failure> {
         let places = try_join_all(self.parties.iter().map(Conversation::places)).await;
         Ok(verdict::stamp(&places.map_err(verdict::turned_away)?, commands))
+    }
+
+    /// The stamp for this try at a batch, unless it has been overtaken.
+    async fn stamp_for(
+        &self,
+        shared: &SharedBatch,
+        input: &Input,
+        place: Option<Place>,
+        earlier: &stale::Earlier,
+    ) -> Result<Stamp, Failure> {
+        let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
+        let commands = Vec::from_iter(keys.map(|key| macs::command(key, input, &shared.portions)));
+        let unplaced = self.stamp(&commands).await?;
+        let Some(stamp) = place.map(|it| it.stamp(unplaced)) else { return Ok(unplaced) };
+        self.check_place(&shared.batch, stamp, earlier).await.map(|()| stamp)
     }
 
     async fn earlier(&self, input: &Input) -> Result<stale::Earlier, Failure> {

@@ -3,17 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
 use trefoil_store::recovery::{Due, Loss, StatedChange};
 use trefoil_store::upload::{
-    AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Places, Receipt, Reply,
-    Request, SignedReceipt, Stamp, Statement, Superseded, TableMacs, Wait,
+    AtStake, Begin, Begun, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Places,
+    Receipt, Reply, Request, START_PRECISION, SignedReceipt, Stamp, Statement, Superseded, TableMacs, Wait,
 };
-use trefoil_store::{Folder, ObjectId, Position, encode};
+use trefoil_store::{Batch, Folder, ObjectId, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
 use super::recheck::Recheck;
@@ -24,6 +24,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for one part at 1 Mbit/s.
 const PART_TIMEOUT: Duration = Duration::from_secs(90);
 const ANNOUNCE_PERIOD: Duration = Duration::from_millis(500);
+/// On some links no call is prompt.
+const MAX_SLOW_BEGINS: u64 = 2;
 /// Of one party's list. Either is enough for a quarter of a million batches.
 const MAX_LIST_PAGES: usize = 256;
 const MAX_LIST_BYTES: usize = 256 << 20;
@@ -87,14 +89,37 @@ impl Conversation {
         persist(ask).await
     }
 
-    pub(super) async fn last_change(&self) -> Result<Position, Failure> {
+    /// Says that a command has started. `age` says how long ago, and is told whether this is the first call.
+    pub(super) async fn begin(
+        &self,
+        name: &str,
+        origin: u64,
+        age: &(impl Fn(bool) -> Duration + Sync),
+    ) -> Result<Begun, Failure> {
+        let (is_first_call, slow_calls) = (AtomicBool::new(true), AtomicU64::new(0));
         let ask = || async {
-            match self.call(&Request::LastChange, CALL_TIMEOUT).await? {
-                Reply::LastChange(position) => Ok(Some(position)),
-                _ => Err(self.cheated("sent something other than the last change")),
+            let (asked, age) = (SystemTime::now(), age(is_first_call.swap(false, Ordering::Relaxed)));
+            let begin = Begin { name: name.into(), origin, age_us: age.as_micros() as u64 };
+            match self.call(&Request::Begin(begin), CALL_TIMEOUT).await? {
+                Reply::Begun(begun) => {
+                    let is_prompt = asked.elapsed().is_ok_and(|it| it < START_PRECISION);
+                    let is_final = is_prompt || slow_calls.fetch_add(1, Ordering::Relaxed) >= MAX_SLOW_BEGINS;
+                    Ok(is_final.then_some(begun))
+                }
+                _ => Err(self.cheated("sent something other than a place")),
             }
         };
         persist(ask).await
+    }
+
+    /// Has the party forget a start. If it does not hear that, the name may be refused later.
+    pub(super) async fn cancel(&self, name: &str, origin: u64) {
+        _ = self.call(&Request::Cancel(name.into(), origin), CALL_TIMEOUT).await;
+    }
+
+    pub(super) async fn check_place(&self, batch: &Batch, stamp: Stamp) -> Result<(), Failure> {
+        let request = Request::CheckPlace(batch.clone(), stamp);
+        persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(|_| Some(())) }).await
     }
 
     /// The hospital's superseded batches.
@@ -161,27 +186,24 @@ impl Conversation {
         on_left: &(impl Fn(u64) + Sync),
         on_wait: &(impl Fn(Wait) + Sync),
     ) -> Result<Outcome, Failure> {
-        let (batch, least_lacked) = (shared.batch.clone(), AtomicU64::new(u64::MAX));
-        let request = match offer {
-            Offer::Instead(lost) => Request::Resend { batch, lost },
-            Offer::At(stamp) => Request::SubmitAt(batch, stamp),
-        };
-        let has_lacked = AtomicBool::new(true);
+        let least_lacked = AtomicU64::new(u64::MAX);
         self.has_submitted.store(true, Ordering::Relaxed);
         let step = || async {
-            if let Some(recheck) = recheck
-                && let Some(overtaken) = recheck.objection(has_lacked.load(Ordering::Relaxed)).await?
-            {
-                return Ok(Some(Err(overtaken)));
-            }
-            let reply = self.call(&request, CALL_TIMEOUT).await?;
-            has_lacked.store(matches!(reply, Reply::Missing(_)), Ordering::Relaxed);
-            let missing = match reply {
+            let batch = shared.batch.clone();
+            let request = match offer {
+                Offer::Instead(lost) => Request::Resend { batch, lost },
+                Offer::At(stamp) => {
+                    Request::SubmitAt(batch, stamp, recheck.map(|it| it.compared_at(self.party)))
+                }
+            };
+            let missing = match self.call(&request, CALL_TIMEOUT).await? {
+                Reply::CompareAgain if let Some(recheck) = recheck => {
+                    return Ok(recheck.objection().await?.map(Err));
+                }
                 Reply::Missing(missing) => missing,
                 Reply::Lost(sharing) => return Ok(Some(Ok(Outcome::Lost(sharing)))),
                 reply => {
                     if let Reply::Waiting(wait) = reply {
-                        recheck.inspect(|it| it.note_admitted());
                         on_wait(wait);
                     }
                     on_left(0);
@@ -307,7 +329,7 @@ impl Conversation {
             Request::Announce
             | Request::Places
             | Request::Report(_)
-            | Request::LastChange
+            | Request::Begin(_)
             | Request::Superseded(_)
             | Request::Logged(_)
             | Request::List(_)

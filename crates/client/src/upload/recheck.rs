@@ -1,19 +1,15 @@
-//! A later upload is not compared with one whose shares have stopped coming, since that may never go in. So if it goes on
-//! after all, it compares itself with the batches that have come meanwhile.
-//!
-//! A party takes a batch only when it is offered after its last share. No such offer follows an old comparison.
+//! Other batches may come while an upload sends its shares, or is paused. So each offer says which batches the upload was
+//! compared with, and a party takes it only if it has no others. Otherwise the upload compares itself with the new ones.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, SystemTime};
+use std::sync::Mutex;
 
-use tokio::sync::Mutex;
+use trefoil_store::Digest;
+use trefoil_store::upload::comparison_of;
+use trefoil_wire::Party;
 
 use super::sharing::{Input, SharedBatch};
 use super::stale::{self, Earlier};
 use super::{Failure, Hospital};
-
-/// Well within the 20 s for which the parties list a silent upload.
-const VALIDITY: Duration = Duration::from_secs(5);
 
 /// An upload that has been found fresh.
 pub(super) struct Recheck<'a> {
@@ -22,51 +18,38 @@ pub(super) struct Recheck<'a> {
     input: &'a Input,
     shared: &'a SharedBatch,
     /// What it was compared with at first.
-    pub(super) earlier: Earlier,
-    /// When the parties were last asked. This clock also runs while the machine sleeps.
-    asked: Mutex<SystemTime>,
-    /// Whether the proposer has said that all three parties have the batch. They then list it however long it waits.
-    is_admitted: AtomicBool,
+    earlier: &'a Earlier,
+    /// What each party has listed for the last comparison that the upload has passed.
+    compared: Mutex<Vec<Digest>>,
 }
 
 impl<'a> Recheck<'a> {
-    pub(super) async fn begin(
-        hospital: &Hospital,
+    pub(super) fn new(
         input: &'a Input,
         shared: &'a SharedBatch,
+        earlier: &'a Earlier,
     ) -> Result<Self, Failure> {
-        let (asked, earlier) = (Mutex::new(SystemTime::now()), hospital.earlier(input).await?);
-        Ok(Self {
-            hospital: Hospital::new(&input.profile)?,
-            input,
-            shared,
-            earlier,
-            asked,
-            is_admitted: false.into(),
-        })
+        let compared = Mutex::new(earlier.macs.iter().map(comparison_of).collect());
+        Ok(Self { hospital: Hospital::new(&input.profile)?, input, shared, earlier, compared })
     }
 
-    pub(super) fn note_admitted(&self) {
-        self.is_admitted.store(true, Ordering::Relaxed);
+    pub(super) fn compared_at(&self, party: Party) -> Digest {
+        self.compared.lock().expect("nothing panics under this lock")[party]
     }
 
-    /// Why the batch must not be offered now, to a party that `has_lacked` shares at the last offer or has not.
+    /// Compares the upload with the batches that have come meanwhile, and returns why it must not be offered again.
     ///
     /// No failure is a refusal, since an offer whose reply was lost may have been taken.
-    pub(super) async fn objection(&self, has_lacked: bool) -> Result<Option<Failure>, Failure> {
-        let mut asked = self.asked.lock().await;
-        let is_listed = !has_lacked && self.is_admitted.load(Ordering::Relaxed);
-        if is_listed || asked.elapsed().is_ok_and(|age| age < VALIDITY) {
-            return Ok(None);
-        }
-        let (now, latest) = (SystemTime::now(), self.hospital.ask_for_earlier(self.input).await);
+    pub(super) async fn objection(&self) -> Result<Option<Failure>, Failure> {
+        let latest = self.hospital.ask_for_earlier(self.input).await;
         let latest = latest.map_err(|failure| Failure::Unavailable(failure.to_string()))?;
-        if let Some(name) = stale::overtaker(self.input, self.shared, &self.earlier, latest) {
+        let compared = latest.macs.iter().map(comparison_of).collect();
+        if let Some(name) = stale::overtaker(self.input, self.shared, self.earlier, latest) {
             return Ok(Some(Failure::Unavailable(format!(
                 "batch {name:?} has come meanwhile with the same rows, so the export looks stale; run the same command again"
             ))));
         }
-        *asked = now;
+        *self.compared.lock().expect("nothing panics under this lock") = compared;
         Ok(None)
     }
 }

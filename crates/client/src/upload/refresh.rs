@@ -4,12 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
-use tokio::time::{Instant, sleep};
 use trefoil_schema::Schema;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::recovery::Step;
 use trefoil_store::upload::{Stamp, Superseded, check_name};
-use trefoil_store::{BatchKind, Digest, OptOuts, Position, Refresh};
+use trefoil_store::{BatchKind, Digest, OptOuts, Refresh};
 use trefoil_wire::Profile;
 
 use super::party::{Conversation, Offer};
@@ -17,10 +16,8 @@ use super::receipts::Details;
 use super::resume_token::ResumeToken;
 use super::sharing::{Input, SharedBatch};
 use super::stale::{self, Earlier};
-use super::{
-    AGREEMENT_PAUSE, AGREEMENT_TIMEOUT, Done, Duplicates, Failure, Hospital, Progress, Workspace, macs,
-    token_key, verdict,
-};
+use super::start::Start;
+use super::{Done, Duplicates, Failure, Hospital, Progress, Workspace, token_key, verdict};
 use crate::files::{Action, Export, Sources};
 use crate::notes::Notes;
 
@@ -94,15 +91,16 @@ pub async fn refresh(
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Refreshed, Failure> {
+    let hospital = Hospital::new(profile).map_err(verdict::undecided)?;
+    let mut start = Start::note(saved, &hospital.batch_name(name)?)?;
     let refreshed = async {
-        let hospital = Hospital::new(profile)?;
+        let place = start.take_place(&hospital).await?;
         let step = if export.opt_outs.is_some() { Step::PresentState } else { Step::Rows };
         let advice = hospital.admit(saved, name, step).await?;
         for list in export.ends.iter().filter(|list| advice.ends_list(list)) {
             // The restore may have undone its erasure too.
             super::await_erasure(profile, list).await?;
         }
-        let after = hospital.last_change().await?;
         let schema = hospital.schema_for(&hospital.batch_name(name)?, &export.tables).await?;
         if let Err(refusal) = export.check_tables(&schema.version.schema) {
             // A refresh that is in adds nothing, and may be older than a table.
@@ -140,7 +138,7 @@ pub async fn refresh(
 
         let refresh = Refresh {
             name: name.to_owned(),
-            after: rows.shared.resume_token.first_start(after),
+            after: place.after,
             contents: Digest::of(
                 "trefoil refresh",
                 &Vec::from_iter(parts().map(|it| it.shared.batch.content)),
@@ -158,16 +156,18 @@ pub async fn refresh(
         let kept_lists = rows.earlier.standing_lists().map(|count| count.saturating_sub(refresh.ends.len()));
         progress(Progress::StandingLists(kept_lists));
 
-        let keys = [&profile.key].into_iter().chain(&profile.earlier_keys);
-        let commands = Vec::from_iter(keys.map(|key| macs::command(key, &rows.input, &rows.shared.portions)));
-        let stamp = hospital.stamp(&commands).await?;
         let tokens =
             Vec::from_iter([&rows].into_iter().chain(&list).map(|it| it.shared.resume_token.clone()));
-        let send_list = async {
-            let Some(list) = list else { return Ok(None) };
-            list.send(stamp, saved, &|_| ()).await.map(Some)
+        let sent = async {
+            let latest = hospital.earlier(&rows.input).await?;
+            let stamp = hospital.stamp_for(&rows.shared, &rows.input, Some(place), &latest).await?;
+            let send_list = async {
+                let Some(list) = list else { return Ok(None) };
+                list.send(stamp, saved, &|_| ()).await.map(Some)
+            };
+            try_join(rows.send(stamp, saved, &progress), send_list).await
         };
-        let sent = try_join(rows.send(stamp, saved, &progress), send_list).await;
+        let sent = sent.await;
         if !matches!(sent, Err(Failure::Unavailable(_))) {
             tokens.iter().for_each(ResumeToken::spend);
         }
@@ -177,7 +177,9 @@ pub async fn refresh(
         }
         Ok(Refreshed { rows, list })
     };
-    refreshed.await.map_err(verdict::undecided)
+    let refreshed = refreshed.await;
+    start.end(&hospital, &refreshed).await;
+    refreshed.map_err(verdict::undecided)
 }
 
 impl Part {
@@ -208,28 +210,6 @@ impl Part {
         let receipts = hospital.receipts_after(outcomes, &shared, &input, progress).await?;
         let acknowledgment = hospital.acknowledgment_of(receipts, shared, input).await?;
         Ok(Done::new(acknowledgment, details, saved))
-    }
-}
-
-impl Hospital {
-    /// The hospital's last change, once all three parties name the same. They store an entry in turn.
-    async fn last_change(&self) -> Result<Position, Failure> {
-        let deadline = Instant::now() + trefoil_wire::stretched(AGREEMENT_TIMEOUT);
-        loop {
-            let named = try_join_all(self.parties.iter().map(Conversation::last_change)).await;
-            let named = named.map_err(verdict::turned_away)?;
-            if named.iter().all(|it| *it == named[0]) {
-                return Ok(named[0]);
-            }
-            if Instant::now() > deadline {
-                let numbers = Vec::from_iter(named.iter().map(|it| it.number));
-                return Err(Failure::Unavailable(format!(
-                    "the parties differ on your last change, and name the snapshots {numbers:?}. If that lasts, tell the \
-                     three operators"
-                )));
-            }
-            sleep(AGREEMENT_PAUSE).await;
-        }
     }
 }
 

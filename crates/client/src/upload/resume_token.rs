@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::Serialize;
-use trefoil_store::{BatchName, Digest, Position, decode, encode};
+use trefoil_store::{BatchName, Digest, encode};
 use trefoil_wire::{Profile, random_bytes};
 
 const EXTENSION: &str = "ticket";
@@ -48,19 +48,6 @@ impl ResumeToken {
     /// Random bytes for one `purpose`, which tell nothing of those for any other.
     pub(super) fn derive(&self, purpose: &impl Serialize) -> [u8; 32] {
         blake3::keyed_hash(&self.secret, &encode(purpose)).into()
-    }
-
-    /// Where the first try at these rows began, which is `now` unless an interrupted one has left this token.
-    pub(super) fn first_start(&self, now: Position) -> Position {
-        let kept = fs::read(&self.path).unwrap_or_default();
-        let (Some((random, rest)), Some(folder)) = (kept.split_first_chunk::<32>(), self.path.parent())
-        else {
-            return now;
-        };
-        rest.strip_suffix(&self.name_mac).and_then(decode).unwrap_or_else(|| {
-            _ = keep(folder, &self.path, &[&random[..], &encode(&now), &self.name_mac].concat());
-            now
-        })
     }
 
     /// The try is over, and the next gets fresh randomness.

@@ -3,8 +3,8 @@
 //! The hospital keeps no state for this: each batch has [MACs](super::macs) of its rows, and the parties give those back.
 //! No [portion](Portion) of an export may repeat one of an earlier batch, unless that can change no row.
 
+use trefoil_store::Digest;
 use trefoil_store::upload::{AtStake, Failure, Receipt, TableMacs};
-use trefoil_store::{BatchKind, Digest, Position};
 
 use super::macs::Macs;
 use super::sharing::{Input, SharedBatch};
@@ -22,6 +22,12 @@ impl Earlier {
         self.macs.iter().filter(|list| list.contains_key(name)).count() >= 2
     }
 
+    /// Whether any party has a batch of this name, in its log or waiting.
+    pub fn may_have(&self, name: &str) -> bool {
+        let mut waiting = self.at_stake.iter().flat_map(|it| it.waiting.iter().flatten());
+        self.macs.iter().any(|list| list.contains_key(name)) || waiting.any(|it| it == name)
+    }
+
     /// Whether an earlier release has sent it. Its one MAC for each table then depends on the columns' types.
     pub fn has_typed_macs(&self, batch: &Receipt) -> bool {
         let lists = self.macs.iter().filter_map(|list| list.get(&batch.name.name));
@@ -33,13 +39,6 @@ impl Earlier {
         let mut counts = Vec::from_iter(self.at_stake.iter().map(|it| it.standing_lists));
         counts.sort_unstable();
         *counts.get(counts.len() / 2)?
-    }
-
-    /// The middle one of the parties' words on [`AtStake::last_refresh`], or 0.
-    pub fn last_refresh(&self) -> u64 {
-        let mut numbers = Vec::from_iter(self.at_stake.iter().map(|it| it.last_refresh.unwrap_or(0)));
-        numbers.sort_unstable();
-        numbers.get(numbers.len() / 2).copied().unwrap_or(0)
     }
 
     /// See [`AtStake::outdated_lists`].
@@ -116,25 +115,6 @@ pub(super) fn check_replacement(input: &Input, earlier: &Earlier) -> Result<(), 
         }
     }
     Ok(())
-}
-
-/// Fails if a refresh has gone in since an interrupted try at this batch. Its export may have these rows, or newer ones.
-pub(super) fn check_not_refreshed(
-    input: &Input,
-    shared: &SharedBatch,
-    earlier: &Earlier,
-) -> Result<(), Failure> {
-    let number = earlier.last_refresh();
-    if input.export.kind() == BatchKind::Patients
-        || shared.resume_token.first_start(Position { number, ..Position::default() }).number >= number
-    {
-        return Ok(());
-    }
-    Err(Failure::Refused(format!(
-        "{} was begun before your refresh in snapshot {number}, so nothing was sent. Send it again only if that \
-         refresh lacks it",
-        input.name
-    )))
 }
 
 /// Fails if two sources bring just the same rows, as a file and its compressed copy do.

@@ -137,11 +137,16 @@ pub(super) fn disagreement(names: &[BatchName], listed: &Listed) -> Failure {
 
 /// The stamp for a try with this `intent`. One party alone can neither raise it nor lower it.
 pub(super) fn stamp(places: &[Places], commands: &[Digest]) -> Stamp {
-    let mut last = Vec::from_iter(places.iter().map(|it| it.last));
-    last.sort_unstable();
-    let sent = last[PARTIES / 2].saturating_add(1);
+    let sent = middle(places, |it| it.last).last.saturating_add(1);
     let place_of = |command| said_twice(places.iter().filter_map(|it| it.waiting.get(command)));
     Stamp { place: commands.iter().find_map(place_of).unwrap_or(sent), sent }
+}
+
+/// Of the three parties' replies, the one whose `key` lies between the others'. It so lies between those of the honest two.
+pub(super) fn middle<T, K: Ord>(said: &[T], key: impl Fn(&T) -> K) -> &T {
+    let mut said = Vec::from_iter(said);
+    said.sort_by_key(|it| key(it));
+    said[PARTIES / 2]
 }
 
 /// What two parties say that a batch has done.

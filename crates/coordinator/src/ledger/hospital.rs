@@ -15,8 +15,8 @@ use trefoil_ingest::Padding;
 use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
 use trefoil_store::recovery::{LOSSES_PER_REPORT, Loss, Lost, StatedChange};
 use trefoil_store::upload::{
-    AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply, Request,
-    SPARE_MACS, SignedReceipt, Stamp, Statement, TableMacs, check_name,
+    AtStake, Begin, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Receipt, Reply,
+    Request, SPARE_MACS, SignedReceipt, Stamp, Statement, TableMacs, check_name, comparison_of,
 };
 use trefoil_store::{
     Batch, BatchKind, BatchName, ChunkSize, Dataset, Digest, Fate, Folder, History, Manifest, Object,
@@ -112,8 +112,18 @@ impl UploadSession {
                 self.ledger.intake.announce(self.connection, self.transfer.lock().is_none());
                 Ok(Reply::Noted)
             }
-            Request::SubmitAt(batch, stamp) => {
-                match self.submit(PendingChange::Add(batch.into()), Some(stamp)).await? {
+            Request::Begin(begin) => self.ledger.begin(self.hospital, begin).await.map(Reply::Begun),
+            Request::Cancel(name, origin) => {
+                self.ledger.starts.cancel(&BatchName { hospital: self.hospital, name }, origin).await?;
+                Ok(Reply::Noted)
+            }
+            Request::CheckPlace(batch, stamp) => {
+                let pending = PendingChange::Add(batch.into());
+                let rank = self.rank_of(&pending, Some(stamp)).await?.0;
+                self.ledger.check_place(&pending, rank).await.map(|()| Reply::Noted)
+            }
+            Request::SubmitAt(batch, stamp, compared) => {
+                match self.submit(PendingChange::Add(batch.into()), Some(stamp), compared).await? {
                     Reply::Done(signed) => {
                         let effect = effect_of(&self.ledger.log.history(), &signed.receipt);
                         Ok(effect.map_or(Reply::Noted, |effect| Reply::Added(signed, effect)))
@@ -122,11 +132,11 @@ impl UploadSession {
                 }
             }
             Request::Resend { batch, lost } => {
-                self.submit(PendingChange::Resend { batch: batch.into(), lost }, None).await
+                self.submit(PendingChange::Resend { batch: batch.into(), lost }, None, None).await
             }
             Request::Put(part) => self.put(part).await.map(|()| Reply::Noted),
             Request::WithdrawAt(name, stamp) => self.withdraw(name, stamp).await,
-            Request::Places => Ok(Reply::Places(self.ledger.queue_of(self.hospital).places())),
+            Request::Places => Ok(Reply::Places(self.ledger.places_of(self.hospital).await)),
             Request::Logged(after) => self.logged(after).await.map(Reply::Logged),
             Request::Effects(_) => Ok(Reply::Noted),
             Request::Restores => Ok(Reply::Restores(self.ledger.continuity().open_restores())),
@@ -147,7 +157,12 @@ impl UploadSession {
         }
     }
 
-    async fn submit(&self, pending: PendingChange, stamp: Option<Stamp>) -> Result<Reply, Failure> {
+    /// Where a well-formed batch stands among its hospital's changes, and the schema that it is encoded under.
+    async fn rank_of(
+        &self,
+        pending: &PendingChange,
+        stamp: Option<Stamp>,
+    ) -> Result<(Rank, Arc<RecordedSchema>), Failure> {
         let (ledger, batch) = (&self.ledger, pending.batch().expect("only a withdrawal has no shares"));
         if batch.name.hospital != self.hospital {
             return Err(Failure::Refused(format!("hospital {} can upload only as itself", self.hospital)));
@@ -160,10 +175,10 @@ impl UploadSession {
             ));
         }
         let schema = ledger.schema_of_batch(batch).await?;
-        ledger.check_refresh(&pending).await?;
+        ledger.check_refresh(pending).await?;
         let tables = schema.version.schema.tables.len();
         let has_lists = batch.manifest.sizes.table_rows.iter().skip(tables).any(|&rows| rows > 0);
-        let corrects = has_lists || withdraws_list(&ledger.log.history(), &pending);
+        let corrects = has_lists || withdraws_list(&ledger.log.history(), pending);
         let would_stand = schema.format() >= STANDING_LISTS_FORMAT;
         let reach = match batch.kind {
             // The rows of a refresh keep the place of its list too.
@@ -173,7 +188,17 @@ impl UploadSession {
             _ if corrects => Reach::Corrects,
             _ => Reach::Adds,
         };
-        let rank = Rank::new(stamp, reach)?;
+        Ok((Rank::new(stamp, reach)?, schema))
+    }
+
+    async fn submit(
+        &self,
+        pending: PendingChange,
+        stamp: Option<Stamp>,
+        compared: Option<Digest>,
+    ) -> Result<Reply, Failure> {
+        let (ledger, batch) = (&self.ledger, pending.batch().expect("only a withdrawal has no shares"));
+        let (rank, schema) = self.rank_of(&pending, stamp).await?;
         let is_settled = pending.is_settled_in(&ledger.log.history());
         if !is_settled && ledger.intake.look_up(&pending.digest()).is_none() {
             if !matches!(pending, PendingChange::Resend { .. }) {
@@ -199,6 +224,11 @@ impl UploadSession {
                 Some(Transfer { pending: pending.digest(), wanted, begun: HashMap::new() });
             if !missing.is_empty() {
                 return Ok(Reply::Missing(missing));
+            }
+            // It is listed before it looks, so of two batches at least one meets the other.
+            ledger.intake.touch(&pending.digest());
+            if compared.is_some_and(|it| it != comparison_of(&ledger.table_macs(&batch.name))) {
+                return Ok(Reply::CompareAgain);
             }
             ledger.intake.advance(&pending.digest(), |stage| *stage == Stage::Arriving, Stage::Arrived);
         }
@@ -546,7 +576,7 @@ fn store_refuses() -> Failure {
 /// times as large as it was on its way.
 fn check_size(request: &Request) -> Result<(), Failure> {
     let fits = match request {
-        Request::SubmitAt(batch, _) | Request::Resend { batch, .. } => {
+        Request::SubmitAt(batch, ..) | Request::CheckPlace(batch, _) | Request::Resend { batch, .. } => {
             let Manifest { sizes, datasets, .. } = &batch.manifest;
             datasets.len() == sizes.table_groups.len()
                 && batch.table_macs.len() <= 2 * sizes.table_rows.len() + SPARE_MACS
@@ -563,6 +593,8 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::Upheld(restores) => restores.len() <= LOSSES_PER_REPORT,
         Request::WithdrawAt(name, _)
+        | Request::Begin(Begin { name, .. })
+        | Request::Cancel(name, _)
         | Request::Confirm(StatedChange::Sent(name) | StatedChange::Withdrew(name))
         | Request::Logged(Some(name))
         | Request::Superseded(Some(name))

@@ -44,6 +44,7 @@ mod running;
 mod schemas;
 mod sequence;
 mod sources;
+mod starts;
 mod storage;
 pub(crate) mod sync;
 mod test_query;
@@ -118,6 +119,7 @@ pub struct Ledger {
     log: Log,
     pins: Pins,
     intake: Intake,
+    starts: starts::Starts,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,
     /// Whether the log has been compared with both peers' since the start.

@@ -26,19 +26,24 @@ pub(super) fn obstacle_to_refresh(history: &History, batch: &Batch) -> Option<St
         Some(is_used(&used))
     } else if !history.contains(refresh.after) {
         Some(
-            "the parties have gone back to a backup since the refresh began, so it is not made; run it again"
+            "the parties have gone back to a backup since the refresh began, so it is not made. Export again, and \
+             refresh under a new name"
                 .into(),
         )
     } else if last != refresh.after {
-        Some(format!(
-            "another of your changes went in after the refresh began, in snapshot {}, so the refresh is not made. \
-             Run it again, with an export that has that change",
-            last.number
-        ))
+        Some(refresh_is_overtaken(refresh))
     } else {
         let unknown = refresh.ends.iter().find(|name| !is_in_force(name))?;
         Some(format!("you have no opt-out list {unknown:?} in force, so the refresh is not made"))
     }
+}
+
+pub(super) fn refresh_is_overtaken(refresh: &Refresh) -> String {
+    format!(
+        "another of your changes went in after the refresh began, so {:?} is not made. Export again, so that the export \
+         has that change, and refresh under a new name",
+        refresh.name
+    )
 }
 
 fn is_used(name: &BatchName) -> String {

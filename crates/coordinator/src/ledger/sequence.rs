@@ -1,4 +1,4 @@
-//! A hospital's changes take effect in the order in which it sent them. `crates/store/README.md` has the argument.
+//! A hospital's changes take effect in the order in which their commands first started. `crates/store/README.md` has the argument.
 //!
 //! The hospital gives each change a [`Stamp`], the same at all three parties. Every party sorts an entry by those, and
 //! merges nothing that a later change has overtaken. The proposer holds later changes back, so that overtaking is rare.
@@ -12,6 +12,7 @@ use trefoil_store::{BatchKind, Digest, History, OptOuts, StoreError};
 
 use super::Ledger;
 use super::intake::{PendingChange, Stage};
+use super::refresh::refresh_is_overtaken;
 
 /// Two centuries. No clock is that wrong, and no stamp can use up the numbers.
 const MAX_LEAD_US: u64 = 200 * 365 * 86_400 * 1_000_000;
@@ -161,19 +162,8 @@ impl Queue {
         if self.unsettled.iter().any(|newer| newer.supersedes(change)) {
             // No refusal, since this party may have signed it already.
             Some(Failure::Unavailable(format!("a newer upload of {name} has ended this one")))
-        } else if self.last_places.get(&Reach::Refreshes) > Some(&change.place())
-            && reach.holds_back(Reach::Refreshes)
-        {
-            Some(Failure::Refused(format!(
-                "the change to {name} was held up, and a refresh that you sent later has gone in first, so it is not made. \
-                 Send it again only if that refresh lacks it"
-            )))
-        } else if self.last_places.iter().any(|(it, &place)| place > change.place() && reach.holds_back(*it))
-        {
-            Some(Failure::Refused(format!(
-                "the change to {name} was held up, and one that you sent later has gone in first, so it is not made. \
-                 If you send it again, it takes effect after that one"
-            )))
+        } else if let Some(overtaken) = overtaken(&change.pending, change.rank, &self.last_places) {
+            Some(overtaken)
         } else if self.premature.contains(&change.digest) {
             Some(must_stay(change.pending.withdrawn()?))
         } else if reach == Reach::EndsList {
@@ -243,9 +233,36 @@ impl Queue {
     }
 }
 
-pub(super) fn note_done(last_places: &mut LastPlaces, rank: Rank) {
-    let last = last_places.entry(rank.reach).or_default();
-    *last = rank.stamp.place.max(*last);
+pub(super) fn note_done(last_places: &mut LastPlaces, Rank { stamp, reach }: Rank) {
+    let last = last_places.entry(reach).or_default();
+    // A later try at a refresh may have a newer export, with the rows of any upload that began before that try.
+    *last = (*last).max(if reach == Reach::Refreshes { stamp.sent } else { stamp.place });
+}
+
+/// Why a change must not follow those with these `last_places`, if it must not.
+fn overtaken(pending: &PendingChange, rank: Rank, last_places: &LastPlaces) -> Option<Failure> {
+    let (name, Rank { stamp, reach }) = (pending.name(), rank);
+    let later = Vec::from_iter(last_places.iter().filter(|&(_, &it)| it > stamp.place).map(|(&it, _)| it));
+    let why = if let Some(refresh) = pending.refresh() {
+        (stamp != Stamp::default() && !later.is_empty()).then(|| refresh_is_overtaken(refresh))?
+    } else if !later.iter().any(|&it| reach.holds_back(it)) {
+        return None;
+    } else if matches!(reach, Reach::Stands | Reach::EndsList) {
+        // Only this try ends. The next gets a new place.
+        let why = format!("the change to {name} was held up, and a later one has gone in first");
+        return Some(Failure::Unavailable(why));
+    } else if later.contains(&Reach::Refreshes) {
+        format!(
+            "{name} was begun before your refresh, which has gone in first, so it is not added. Only if that refresh \
+             lacks its rows, export them again, and send them under a new name"
+        )
+    } else {
+        format!(
+            "{name} was held up, and a change that you began later has gone in first, so it is not added. Export its \
+             rows again, and send them under a new name"
+        )
+    };
+    Some(Failure::Refused(why))
 }
 
 pub(super) fn must_stay(list: trefoil_store::BatchName) -> Failure {
@@ -267,6 +284,20 @@ impl Ledger {
     fn queues(&self) -> Vec<Queue> {
         let hospitals = BTreeSet::from_iter(self.intake.hospitals().into_values());
         hospitals.into_iter().map(|hospital| self.queue_of(hospital)).collect()
+    }
+
+    /// Fails if a change that has not been offered would be refused for its place.
+    pub(super) async fn check_place(&self, pending: &PendingChange, mut rank: Rank) -> Result<(), Failure> {
+        let (offered, kept) = (rank.stamp.place, self.starts.place_from_elsewhere(pending.name()).await);
+        let Queue { unsettled, mut last_places, .. } = self.queue_of(pending.name().hospital);
+        // The other two parties may have missed the start, and would then put these changes first.
+        if let Some(kept) = kept.filter(|&it| it < offered) {
+            rank.stamp.place = kept;
+            let between =
+                unsettled.iter().filter(|it| it.place() < offered && it.pending.name() != pending.name());
+            between.for_each(|it| note_done(&mut last_places, it.rank));
+        }
+        overtaken(pending, rank, &last_places).map_or(Ok(()), Err)
     }
 
     /// Ends the changes in `queue` that must never be merged.

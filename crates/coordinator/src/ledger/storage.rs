@@ -35,6 +35,7 @@ impl Storage {
         let log =
             Log::open(LogParts { term: term.clone(), copy: LogCopy::open(store)?, party, key, keys }).await?;
         let intake = Intake::open(term.clone(), seconds(timers.abandon_s), parts.clock.clone()).await?;
+        let starts = super::starts::Starts::open(term.clone()).await?;
         let custodian = Custodian::open(term, store, parts.shares.clone()).await?;
         let storage = Arc::new_cyclic(|storage| {
             let (pins, empty_entries, caught_up, conflict, log_scrub_due) = Default::default();
@@ -49,6 +50,7 @@ impl Storage {
                 log,
                 pins,
                 intake,
+                starts,
                 custodian,
                 empty_entries,
                 caught_up,

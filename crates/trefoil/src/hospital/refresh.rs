@@ -18,9 +18,8 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         opt_outs: opt_outs.transpose()?,
         ends: arguments.end_list.into_iter().collect(),
     };
-    let schema = schema_of(&profile).await?;
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
-        export.check_tables(&schema)?;
+        export.check_tables(&schema_of(&profile).await?)?;
         let exports = Vec::from_iter([&export.tables].into_iter().chain(export.opt_outs_to_read()));
         return check(&profile, &exports, &workspace).await;
     };
@@ -38,7 +37,7 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
     );
     if let Some(list) = &opt_outs {
         warn_if_unsaved(list);
-        warn_of_unreached_tables(&schema, "Leave those patients' rows out of its file.");
+        warn_of_unreached_tables(&schema_of(&profile).await?, "Leave those patients' rows out of its file.");
         text += &format!(" Its opt-out list is {}.", list.acknowledgment.receipt.name.name);
     }
     confirm(&text);

@@ -68,7 +68,7 @@ impl Rows {
         let manifest = Manifest::new(cluster.first_schema, sizes, vec![dataset]);
         let batch = Batch::new(name, Digest(mac.finalize().into()), nonce, manifest);
         let (submit, objects) = (
-            upload::Request::SubmitAt(batch, Default::default()),
+            upload::Request::SubmitAt(batch, Default::default(), None),
             Vec::from_iter(objects.into_iter().flatten()),
         );
         submit_to(&[0, 1, 2], cluster, 1, &submit, &objects).await

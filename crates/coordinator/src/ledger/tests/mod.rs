@@ -18,6 +18,7 @@ mod refreshes;
 mod results;
 mod schemas;
 mod sequence;
+mod starts;
 mod unique_keys;
 
 use std::fs;
@@ -215,6 +216,7 @@ fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Reques
                 ..Batch::default()
             },
             Default::default(),
+            None,
         ),
         objects,
     )

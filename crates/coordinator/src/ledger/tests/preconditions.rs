@@ -64,7 +64,7 @@ async fn no_receipt_is_given_while_the_store_cannot_say_so() {
     let (cluster, batch) = start_with_a_batch(Timers::DEFAULT).await;
     let shelf = cluster.path(1, "store/log-vouched");
     cluster.harm(|| fs::remove_dir_all(&shelf).and_then(|()| fs::write(&shelf, "no folder")).unwrap());
-    for request in [upload::Request::SubmitAt(batch, Default::default()), upload::Request::List(None)] {
+    for request in [upload::Request::SubmitAt(batch, Default::default(), None), upload::Request::List(None)] {
         let answer = answer_to(&cluster, request).await;
         assert!(matches!(answer, Err(Failure::Unavailable(_))), "{answer:?}");
     }
@@ -151,10 +151,15 @@ async fn a_hospital_s_swollen_request_is_not_kept_while_the_party_catches_up() {
     };
     let (_, object) = batch.manifest.datasets[0].objects_of_party(1).next().unwrap();
     let requests = [
-        upload::Request::SubmitAt(swollen(|it| it.sizes.table_rows = vec![0; 1 << 20]), Default::default()),
+        upload::Request::SubmitAt(
+            swollen(|it| it.sizes.table_rows = vec![0; 1 << 20]),
+            Default::default(),
+            None,
+        ),
         upload::Request::SubmitAt(
             swollen(|it| it.datasets = vec![Dataset::empty(); 1 << 12]),
             Default::default(),
+            None,
         ),
         upload::Request::Resend {
             batch: swollen(|it| it.datasets[0].chunks = vec![Default::default(); 1 << 17]),
@@ -271,7 +276,10 @@ async fn a_timeline_that_is_lost_after_it_was_read_gets_no_receipt_and_frees_no_
     eventually(async || ledger.repair.restore(&ledger.newest_known().manifest.datasets).await == Ok(false))
         .await;
     assert_fails(ledger.repair.poll_newest_held().await, "is lost");
-    assert_fails(answer_to(&cluster, upload::Request::SubmitAt(batch, Default::default())).await, "are lost");
+    assert_fails(
+        answer_to(&cluster, upload::Request::SubmitAt(batch, Default::default(), None)).await,
+        "are lost",
+    );
 }
 
 #[tokio::test]

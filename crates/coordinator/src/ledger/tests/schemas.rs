@@ -133,7 +133,7 @@ async fn a_batch_is_taken_only_with_the_manifest_that_the_party_would_give_it() 
         let mut batch = batch.clone();
         forge(&mut batch.manifest);
         let refusal = party
-            .call(&upload::Request::SubmitAt(batch, Default::default()), LONG)
+            .call(&upload::Request::SubmitAt(batch, Default::default(), None), LONG)
             .await
             .unwrap()
             .unwrap_err();

@@ -201,13 +201,14 @@ async fn an_upload_that_a_list_has_overtaken_is_refused_once_the_list_is_withdra
 
 async fn is_refused_behind(overtake: impl AsyncFn(&Cluster)) {
     let cluster = cluster();
-    let (upload::Request::SubmitAt(batch, _), _) = batch_of_ones(&cluster, 1, 1) else { unreachable!() };
+    let (upload::Request::SubmitAt(batch, ..), _) = batch_of_ones(&cluster, 1, 1) else { unreachable!() };
     let sent = cluster.ledger(0).queue_of(1).places().last;
     cluster.upload(1, "first", &[1, 7]).await.unwrap();
     overtake(&cluster).await;
     eventually(async || cluster.ledger(1).intake.hospitals().is_empty()).await;
     (0..PARTIES).for_each(|party| cluster.kill_party(party));
-    let (cluster, late) = (cluster.started(), upload::Request::SubmitAt(batch, Stamp { place: sent, sent }));
+    let (cluster, late) =
+        (cluster.started(), upload::Request::SubmitAt(batch, Stamp { place: sent, sent }, None));
     let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
     for party in 0..PARTIES {
         let client =

@@ -38,10 +38,11 @@ const UNTIMED: [&str; 25] = [
     "to researcher: Progress",
     "to researcher: Refused",
 ];
-/// An upload asks for these before its first offer, and from then on by a timer.
+/// An upload asks for these before its first offer, and again if other batches come.
 const RECHECKS: [&str; 2] = ["to hospital: AtStake", "to hospital: TableMacs"];
 /// Fields that are drawn at random, or count what timing has caused.
-const UNTIMED_FIELDS: [&str; 7] = ["serial", "nonce", "round", "run", "socket", "rounds", "bytes_wasted"];
+const UNTIMED_FIELDS: [&str; 9] =
+    ["origin", "age_us", "serial", "nonce", "round", "run", "socket", "rounds", "bytes_wasted"];
 /// No test takes longer.
 const MAX_AGE_S: u64 = 3600;
 
@@ -118,7 +119,7 @@ fn blanked(field: &str, value: Value) -> Value {
         _ if UNTIMED_FIELDS.contains(&field) => Value::Null,
         time if field == "time_s" && is_now(&time, 1) => "now".into(),
         // A change's stamp comes from the parties' clocks.
-        time if ["last", "place", "sent"].contains(&field) && is_now(&time, 1_000_000) => "now".into(),
+        time if ["last", "now", "place", "sent"].contains(&field) && is_now(&time, 1_000_000) => "now".into(),
         Value::Array(times) if field == "times_s" => {
             times.into_iter().map(|it| blanked("time_s", it)).collect()
         }
