@@ -3,7 +3,7 @@
 ## The problem
 
 A change got its stamp when its shares began to flow. A try that ended earlier left no trace, so its repeat was a new change. L4261 and W4265 were patched by keeping a start in the resume token, which is made just as late.
-L5000, W5001 and W5002 then showed the same cause with nothing more than an absent party. [The store's README](../crates/store/README.md#the-order-of-a-hospital-s-changes) has the invariant and its argument.
+L5000, W5001 and W5002 then showed the same cause with nothing more than an absent party. [The store's README](../crates/store/README.md#the-order-of-a-hospitals-changes) has the invariant and its argument.
 
 ## Options
 
@@ -22,6 +22,7 @@ They were weighed by reading, and only the chosen ones were built.
 
 - A refresh's repeat may have a newer export, as it always has with `--postgresql`. At its first place, it would have let an upload that began between its tries add the same rows again. A refresh that is in therefore counts from its last try.
 - A party that has lost its catalog does not know that a change is overtaken. With two such parties, the third alone would have refused at the offer, which is exit 3 for ever. So each is asked before the offer, where one refusal is enough.
+- The first build told no party anything while one was away, since a hospital connects for an upload only once all three have said which keys are revoked. The random test found that at its first run. A start now also goes over a service of its own, which carries no share and whose replies are not used.
 - A call can lie at a paused party for seconds, and the age in it is then too small. A slow call is made again, and the party takes the earlier date.
 
 ## Costs

@@ -325,7 +325,7 @@ impl Coordinator {
             (Service::Enrol, _) => self.enrolment.clone().serve(channel).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
-            (Service::Storage, _) => self.storage.clone().serve(channel).await,
+            (Service::Storage | Service::Starts, _) => self.storage.clone().serve(channel).await,
             (Service::Work, _) => vital::task(self.jobs.serve_worker(channel)).await,
             (Service::Repair, _) => {
                 let repair = |object: ObjectId| {

@@ -80,6 +80,8 @@ pub enum Service {
     Releases,
     /// An operator invites a client, and a client has its key certified.
     Enrol,
+    /// A hospital says that a command has started, even while another party is away.
+    Starts,
 }
 
 impl Service {
@@ -96,6 +98,7 @@ impl Service {
             Self::Query => peer.role.asker().is_some(),
             Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_) | Role::Coordinator),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
+            Self::Starts => matches!(peer.role, Role::Hospital(_)),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Hospital(_) | Role::Coordinator),
             Self::Releases => peer.role.is_node(),

@@ -49,7 +49,7 @@ use trefoil_store::recovery::Step;
 pub use trefoil_store::upload::{Failure, Receipt, Wait};
 use trefoil_store::upload::{LostSharing, SignedReceipt, Stamp, Statement, check_name};
 use trefoil_store::{BatchKind, BatchName, Digest, RecordedSchema, SchemaId};
-use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Signature, stretched};
+use trefoil_wire::{Endpoint, Network, PARTIES, Profile, Role, Service, Signature, stretched};
 
 /// How long the parties' lists may differ on a batch. They store a snapshot in turn.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -436,6 +436,7 @@ struct Hospital {
     number: u32,
     parties: [Conversation; PARTIES],
     schemas: SchemaClient,
+    endpoint: Endpoint,
 }
 
 impl Hospital {
@@ -444,8 +445,8 @@ impl Hospital {
             return Err(Failure::Refused("this is not a hospital's profile".into()));
         };
         let endpoint = Endpoint::client(profile)?;
-        let parties = std::array::from_fn(|party| Conversation::new(&endpoint, party));
-        Ok(Self { number, parties, schemas: SchemaClient::new(&endpoint) })
+        let parties = std::array::from_fn(|party| Conversation::new(&endpoint, party, Service::Storage));
+        Ok(Self { number, parties, schemas: SchemaClient::new(&endpoint), endpoint })
     }
 
     /// The schema in force, unless the batch cannot be sent.

@@ -54,12 +54,12 @@ pub(super) struct Conversation {
 }
 
 impl Conversation {
-    pub(super) fn new(endpoint: &Endpoint, party: Party) -> Self {
+    pub(super) fn new(endpoint: &Endpoint, party: Party, service: Service) -> Self {
         let keys = endpoint.network().parties[party].signing_keys();
         Self {
             party,
             keys,
-            client: rpc::Client::coordinator(endpoint, party, Service::Storage),
+            client: rpc::Client::coordinator(endpoint, party, service),
             has_submitted: false.into(),
         }
     }

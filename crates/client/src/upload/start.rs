@@ -3,21 +3,28 @@
 //! The command first writes its start into the machine's notes, since it may reach no party. Then it tells the parties,
 //! so that a repeat on another machine finds the place too.
 
+use std::convert::Infallible;
+use std::future::pending;
 use std::io;
 use std::time::{Duration, SystemTime};
 
+use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use trefoil_store::upload::{Begun, Failure, MAX_STARTS, Stamp};
 use trefoil_store::{Batch, BatchName, Position};
-use trefoil_wire::random_bytes;
+use trefoil_wire::{PARTIES, Service, random_bytes};
 
+use super::party::Conversation;
 use super::stale::Earlier;
 use super::verdict::middle;
 use super::{Hospital, verdict};
 use crate::notes::Notes;
 
 const FILE: &str = "starts.json";
+/// If the parties take longer, one may be away.
+const USUAL_ANSWER: Duration = Duration::from_millis(200);
 
 /// One machine's unfinished commands.
 #[derive(Default, Serialize, Deserialize)]
@@ -119,7 +126,16 @@ impl<'a> Start<'a> {
             false => self.command.age(),
         };
         let said = try_join_all(hospital.parties.iter().map(|party| party.begin(&name.name, *origin, &age)));
-        let said = said.await.map_err(verdict::turned_away)?;
+        // Those calls connect only once all three parties have said which keys are revoked. These need no answer.
+        let tell = |party| async move {
+            sleep(USUAL_ANSWER).await;
+            let conversation = Conversation::new(&hospital.endpoint, party, Service::Starts);
+            _ = conversation.begin(&name.name, *origin, &|_| age(false)).await;
+        };
+        let said = tokio::select! {
+            said = said => said.map_err(verdict::turned_away)?,
+            never = join_all((0..PARTIES).map(tell)).then(|_| pending::<Infallible>()) => match never {},
+        };
         let place = |all: &mut Unfinished| all.place(name, &said);
         let noted = self.notes.and_then(|notes| notes.change(FILE, place).ok().flatten());
         let number = noted.or(self.command.place).unwrap_or(middle(&said, |it| it.place).place);

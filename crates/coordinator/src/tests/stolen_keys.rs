@@ -46,7 +46,10 @@ impl Theft {
             (listener.local_addr().unwrap().to_string(), Arc::new(AtomicUsize::new(0)));
         let (endpoint, counted) = (stolen.endpoint().unwrap(), connections.clone());
         let listen_in = move |service, channel: Channel| {
-            counted.fetch_add(usize::from(service != Service::Schema), Ordering::SeqCst);
+            counted.fetch_add(
+                usize::from(![Service::Schema, Service::Starts].contains(&service)),
+                Ordering::SeqCst,
+            );
             async move {
                 let _open = channel;
                 std::future::pending().await

@@ -80,7 +80,10 @@ impl Command {
         let has_heard = async |&party: &usize| cluster.ledger(party).starts.has(&self.name()).await;
         let is_heard = async || join_all(present.iter().map(has_heard)).await.into_iter().all(|it| it);
         tokio::select! {
-            _ = &mut run => None,
+            ending = &mut run => {
+                assert!(ending.is_ok() || present.len() == PARTIES || is_heard().await, "{ending:?}");
+                None
+            }
             () = eventually(async || self.kind == Kind::List || is_heard().await) => Some(run),
         }
     }
