@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
 pub use trefoil_protocol::schema::Description;
 use trefoil_protocol::schema::{Reply, Request, definition_of};
 use trefoil_schema::Schema;
@@ -14,14 +13,13 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{RecordError, RecordedSchema, SchemaId};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc, stretched};
 
-/// How long the parties may be out of reach, or differ. It covers a restart.
-const TIMEOUT: Duration = Duration::from_secs(15);
+use crate::persist::persist;
+
 /// For those who can make do with the profile's schema.
 const SHORT_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enough for a schema with large code lists on a slow link.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(120);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Asks the three parties about the schema. What two of them say is believed, since one of the two is honest.
 pub struct SchemaClient {
@@ -43,12 +41,13 @@ impl SchemaClient {
 
     /// The description and the schema of the snapshot with this number, or of the newest.
     pub async fn snapshot(&self, number: Option<u64>) -> Result<(Description, RecordedSchema), Failure> {
-        persist(|| self.try_snapshot(number.map_or(Request::Newest, Request::Snapshot))).await
+        let request = number.map_or(Request::Newest, Request::Snapshot);
+        persist(|| async { self.try_snapshot(request).await.map(Some) }).await
     }
 
     /// The schema with this name, which some snapshot has had.
     pub async fn record(&self, id: SchemaId) -> Result<RecordedSchema, Failure> {
-        persist(|| self.try_record(id, &[0, 1, 2])).await
+        persist(|| async { self.try_record(id, &[0, 1, 2]).await.map(Some) }).await
     }
 
     async fn try_snapshot(&self, request: Request) -> Result<(Description, RecordedSchema), Failure> {
@@ -110,16 +109,6 @@ async fn read(id: SchemaId, record: Bytes) -> Result<RecordedSchema, RecordError
 
 fn unexpected(party: Party) -> Failure {
     Failure::Unavailable("it answered another question than was asked".into()).at(party)
-}
-
-async fn persist<T, F: Future<Output = Result<T, Failure>>>(step: impl Fn() -> F) -> Result<T, Failure> {
-    let began = Instant::now();
-    loop {
-        match step().await {
-            Err(Failure::Unavailable(_)) if began.elapsed() < stretched(TIMEOUT) => sleep(RETRY_PAUSE).await,
-            ending => return ending,
-        }
-    }
 }
 
 /// The tables that a profile was made with.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -220,8 +220,7 @@ fn changes_that_wait_for_a_party_keep_the_order_of_their_starts() {
         let mut command = network.client(&format!("upload --patience-s 900 --batch {name}"), "hospital-1");
         command.arg("--update").arg(format!("visits={}", file.display()));
         let mut waiting = command.stderr(Stdio::piped()).spawn().unwrap();
-        let mut said = BufReader::new(waiting.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
-        assert!(said.any(|line| line.contains("Waiting for up to")));
+        await_its_wait(&mut waiting);
         waiting
     };
     let (pipe, header) = (network.path().join("pipe"), "person,hospital_id,id,cost\n");
@@ -441,4 +440,24 @@ fn a_refresh_whose_own_shares_are_lost_is_sent_again_and_supersedes_nothing_more
     refresh(&network, "q", &[2, 3], Some("person 3")).succeeds();
     assert_holds(&network, "people", "2,1 9,1");
     up.wait().unwrap();
+}
+
+/// See journal/bugs/B5005. A list asks for the schema first, which only one party can give here.
+#[test]
+fn a_list_waits_for_two_parties_that_are_away() {
+    let network = loaded();
+    network.kill(|node| node["party"] != 0);
+    let mut command = network.client("withdraw --patience-s 900 --patients", "hospital-1");
+    let mut waiting =
+        command.arg(network.write("out.csv", "person\n1\n")).stderr(Stdio::piped()).spawn().unwrap();
+    await_its_wait(&mut waiting);
+    Ended::of(&mut network.dev("up")).succeeds();
+    assert!(waiting.wait_with_output().unwrap().status.success());
+    assert_eq!(rows(&network, "people"), "2,1");
+}
+
+/// Reads what a command says, until it says that it waits for a party.
+fn await_its_wait(command: &mut Child) {
+    let mut said = BufReader::new(command.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("Waiting for up to")));
 }
