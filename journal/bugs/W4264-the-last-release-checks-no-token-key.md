@@ -1,7 +1,7 @@
-# W4264 (open). The uploader of 0.3.0 does not check its token key
+# W4264. The uploader of 0.3.0 did not check its token key
 
 - **Found by** a model's test of the fix of W4140, with the program of 2fc72f49 against new nodes.
-- **Cause.** The uploader compares its key with the signed check value, since no party can. That of 0.3.0 does not know the value, and is still served. Under a wrong key its patients count twice, as before.
-- **The way round.** Every hospital upgrades its program. The changelog says so.
-- **A fix** is for a coordinator to refuse hospitals of client version 29 while the schema has a check value. A test needs a client that can state that version.
-  We did not make it. One upgraded hospital needs the value signed, and that would then lock out every other hospital of 0.3.0, also with the right key and for its withdrawals.
+- **Cause.** The uploader compares its key with the signed check value, since no party can. That of 0.3.0 does not know the value, and was still served. Under a wrong key its patients counted twice.
+- **Why it waited a release.** A refusal in 0.4.0 would have locked out every hospital on the day of the upgrade, also for its withdrawals.
+- **Fix.** Coordinators serve no program older than 0.4.0, and the requests that only 0.3.0 sent are gone. What it has stored is read as before.
+- **Test.** The test of versions in `wire/src/endpoint.rs` has a client from before the oldest version refused.

@@ -81,15 +81,6 @@ pub enum Request {
     /// As [`Request::List`], but no share is read, and nothing is signed.
     #[n(12)]
     Logged(#[n(0)] Option<String>),
-    /// Only client 29 sends this, and does without an answer.
-    #[n(16)]
-    Effects(#[n(0)] Vec<Receipt>),
-    /// Only client 29 sends this. It asks for the names of the restores after which the party has yet to be reopened.
-    #[n(20)]
-    Restores,
-    /// Only client 29 sends this, with no names if it has found a loss. It confirms nothing, and is refused.
-    #[n(21)]
-    Upheld(#[n(0)] BTreeSet<Digest>),
     /// Fails unless the party's store erases what it deletes.
     #[n(37)]
     CheckErasing,
@@ -303,9 +294,6 @@ pub enum Reply {
     /// The answer to [`Request::Logged`].
     #[n(11)]
     Logged(#[n(0)] Vec<Receipt>),
-    /// The answer to [`Request::Restores`].
-    #[n(20)]
-    Restores(#[n(0)] BTreeSet<Digest>),
     /// The answer to [`Request::Report`].
     #[n(40)]
     Dues(#[n(0)] BTreeSet<Due>),

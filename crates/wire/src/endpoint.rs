@@ -35,7 +35,7 @@ pub(crate) const STORED: u32 = 4;
 /// Changes whenever something does that a client sends, reads or checks.
 pub const CLIENT: u32 = 31;
 /// A coordinator serves clients from this version to its own [`CLIENT`].
-pub const OLDEST_CLIENT: u32 = 29;
+pub const OLDEST_CLIENT: u32 = 30;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A control connection on which the peer's machine acknowledges nothing for this long is closed.
 #[cfg(target_os = "linux")]

@@ -244,15 +244,6 @@ impl HospitalRecord {
         }
     }
 
-    /// A machine has found a loss during a restore, and cannot say which. That outweighs a confirmation too.
-    pub(crate) fn note_unnamed_loss(&mut self, now: &Situation) {
-        match self.answer(now) {
-            _ if now.restores.is_empty() => {}
-            answer @ Answer::RefreshAfter(_) => self.set(answer, now),
-            _ => self.set(Answer::RefreshAfter(now.head), now),
-        }
-    }
-
     /// The hospital has begun a refresh. If anything is due, only a refresh answers from now on.
     pub(crate) fn await_refresh(&mut self, now: &Situation) {
         if !self.dues(&now.without_restores()).is_empty() {
@@ -287,15 +278,6 @@ impl HospitalRecord {
 mod tests {
     use super::*;
 
-    #[test]
-    fn an_earlier_program_s_word_of_a_loss_outweighs_a_confirmation() {
-        let now = Situation { restores: [Digest([1; 32])].into(), ..Situation::default() };
-        let mut record = HospitalRecord::default();
-        record.confirm(&StatedChange::Nothing, &now).unwrap();
-        record.note_unnamed_loss(&now);
-        assert_eq!(record.dues(&now), [Due::Refresh].into());
-    }
-
     /// See journal/bugs/B4860.
     #[test]
     fn a_refresh_that_is_only_begun_stays_due_just_if_the_hospitals_are_asked() {
@@ -312,7 +294,6 @@ mod tests {
         assert!(!due_after(&[(begin, &first)]) && !due_after(&[(begin, &first), (begin, &second)]));
         assert!(due_after(&[(begin, &first), (leave_out, &first)]));
         assert!(due_after(&[(leave_out, &first), (begin, &second)]));
-        assert!(due_after(&[(begin, &first), (HospitalRecord::note_unnamed_loss, &first)]));
     }
 
     /// See journal/bugs/L4881.

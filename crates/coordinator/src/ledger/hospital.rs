@@ -138,11 +138,6 @@ impl UploadSession {
             Request::WithdrawAt(name, stamp) => self.withdraw(name, stamp).await,
             Request::Places => Ok(Reply::Places(self.ledger.places_of(self.hospital).await)),
             Request::Logged(after) => self.logged(after).await.map(Reply::Logged),
-            Request::Effects(_) => Ok(Reply::Noted),
-            Request::Restores => Ok(Reply::Restores(self.ledger.continuity().open_restores())),
-            Request::Upheld(restores) => {
-                self.ledger.note_old_listing(self.hospital, restores.is_empty()).await.map(|()| Reply::Noted)
-            }
             Request::Report(losses) => self.ledger.note_losses(self.hospital, losses).await.map(Reply::Dues),
             Request::Confirm(last) => self.ledger.confirm(self.hospital, &last).await.map(|()| Reply::Noted),
             Request::List(after) => self.list(after).await,
@@ -170,9 +165,7 @@ impl UploadSession {
         batch.replaces.iter().chain([&batch.name.name]).try_for_each(|name| check_name(name))?;
         ledger.await_caught_up().await?;
         if batch.spares_later_batches {
-            return Err(Failure::Refused(
-                "a lost list is no longer repeated; upgrade the trefoil program".into(),
-            ));
+            return Err(Failure::Refused("a new list applies to later batches too".into()));
         }
         let schema = ledger.schema_of_batch(batch).await?;
         ledger.check_refresh(pending).await?;
@@ -591,7 +584,6 @@ fn check_size(request: &Request) -> Result<(), Failure> {
             };
             losses.len() <= LOSSES_PER_REPORT && losses.iter().all(is_named_well)
         }
-        Request::Upheld(restores) => restores.len() <= LOSSES_PER_REPORT,
         Request::WithdrawAt(name, _)
         | Request::Begin(Begin { name, .. })
         | Request::Cancel(name, _)
@@ -608,8 +600,6 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::Announce
         | Request::Places
-        | Request::Effects(_)
-        | Request::Restores
         | Request::Confirm(StatedChange::Nothing)
         | Request::CheckErasing
         | Request::LastChange

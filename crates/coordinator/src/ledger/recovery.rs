@@ -99,16 +99,6 @@ impl Ledger {
         self.change_record(hospital, note).await
     }
 
-    /// For a client of 0.3.0, which says only whether it has found some loss. Neither word confirms anything.
-    pub(super) async fn note_old_listing(&self, hospital: u32, has_found_loss: bool) -> Result<(), Failure> {
-        if has_found_loss {
-            self.change_record(hospital, HospitalRecord::note_unnamed_loss).await?;
-        }
-        Err(Failure::Refused(
-            "after a restore, upgrade the trefoil program, and run `trefoil batches` again".into(),
-        ))
-    }
-
     pub(super) async fn confirm(&self, hospital: u32, last: &StatedChange) -> Result<(), Failure> {
         let why = match self.change_record(hospital, |record, now| record.confirm(last, now)).await? {
             Ok(()) => return Ok(()),
@@ -141,8 +131,7 @@ impl Ledger {
             let dues = record.dues(now);
             if !step.is_admitted(&dues) {
                 return Err(Failure::Refused(
-                    "after a restore, other steps come first, and a refresh needs --opt-outs. Run `trefoil batches`, with \
-                     a program later than 0.3.0"
+                    "after a restore, other steps come first, and a refresh needs --opt-outs. Run `trefoil batches`"
                         .into(),
                 ));
             }

@@ -152,9 +152,13 @@ fn outline<'a>(
 /// theirs are still read.
 const OPTIONAL_IN_BATCHES: [&str; 1] = ["store::snapshot::Batch/8"];
 
-/// Client 29 has these variants, but sends neither request, and does without that reply. Their numbers are not used again.
-const RETIRED: [&str; 3] =
-    ["store::upload::Request/#1", "store::upload::Request/#3", "store::upload::Reply/#16"];
+/// Client 30 has these variants, but sends none of the requests. Their numbers are not used again.
+const RETIRED: [&str; 4] = [
+    "store::upload::Request/#16",
+    "store::upload::Request/#20",
+    "store::upload::Request/#21",
+    "store::upload::Reply/#20",
+];
 
 /// The paths at which a client with the `old` messages would not get along with the `new`.
 fn breaks(old: &BTreeMap<String, String>, new: &BTreeMap<String, String>) -> BTreeSet<String> {
