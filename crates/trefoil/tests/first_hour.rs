@@ -74,6 +74,20 @@ fn the_guide_founds_a_network_with_its_steward_in_fifteen_commands() {
     let again = format!("sed -i '{edits}' party-2/*.toml; {start} --keys keys-2.toml --network network.toml");
     let settings = site.shell(&format!("{again}; grep -h '^listen\\|^memory_mib' party-2/*.toml")).succeeds();
     assert!(settings.contains("= 777") && settings.contains("::ffff:"), "{settings}");
+
+    // See journal/bugs/B5104. A member who lacks the next network file notices nothing of a party's new keys.
+    let init = founding.replace("\\\n", "");
+    let init = init.lines().find(|it| it.contains("party init --party 2")).unwrap();
+    let init = init[init.find("trefoil").unwrap()..].trim_end_matches(')').replace("keys-2", "new-2");
+    let replace = format!(
+        "entry=$({init} --replaces keys-2.toml)
+         file=$(trefoil network draft --replaces network.toml --out next.toml party-[012].toml | sed -n 's/^fingerprint //p')
+         for keys in keys-0 keys-1; do trefoil network sign --keys $keys.toml --confirm \"$entry\" --accept \"$file\" next.toml; done
+         trefoil network sign --keys new-2.toml --accept \"$file\" next.toml
+         {start} --keys new-2.toml --network next.toml --with-earlier-keys"
+    );
+    site.shell(&replace).succeeds();
+    assert_eq!(site.shell(most).succeeds(), "n\n50\n");
 }
 
 #[test]

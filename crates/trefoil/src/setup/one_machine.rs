@@ -41,6 +41,9 @@ pub struct Start {
     /// The network file, signed by all three parties
     #[arg(long, value_name = "FILE", requires = "keys")]
     network: Option<PathBuf>,
+    /// Use the keys that are being replaced, because not everybody has the network file with the new ones yet
+    #[arg(long, requires = "keys")]
+    with_earlier_keys: bool,
     /// The worker's address, as the other parties reach it [default: that of the coordinator's name]
     #[arg(long, value_name = "IP", requires = "keys")]
     host: Option<IpAddr>,
@@ -71,7 +74,8 @@ fn applicant<T: FromStr>(text: &str) -> Result<(T, PathBuf), &'static str> {
 }
 
 pub async fn start(arguments: Start) -> Result<(), Failure> {
-    let Start { dir, keys, network, host, hospital, researcher, steward, auditor } = arguments;
+    let Start { dir, keys, network, with_earlier_keys, host, hospital, researcher, steward, auditor } =
+        arguments;
     let Some((keys, network)) = keys.zip(network) else { return Folder::existing(&dir)?.run().await };
     let named =
         [(Role::Researcher as fn(_) -> _, researcher), (Role::Steward, steward), (Role::Auditor, auditor)];
@@ -84,12 +88,8 @@ pub async fn start(arguments: Start) -> Result<(), Failure> {
     let party = own.load()?.party();
     folder.check_is_of(party)?;
     let info = own.put_in_force(&network)?.parties[party].clone();
-    let issue = |out| Issue {
-        keys: KeysOption { path: keys.clone() },
-        with_earlier_keys: false,
-        days: USUAL_DAYS,
-        out,
-    };
+    let issue =
+        |out| Issue { keys: KeysOption { path: keys.clone() }, with_earlier_keys, days: USUAL_DAYS, out };
     for (role, application) in members {
         party::certify(issue(application.with_extension(format!("from-{party}"))), role, &application)?;
     }
