@@ -313,6 +313,7 @@ impl Commit {
                 let pending_changes = pending_changes.borrow_and_update();
                 (admitted(&pending_changes), is_more_to_come(&pending_changes))
             };
+            let withdrawing = self.ledger.withdrawing_among(admitted.iter().map(|(.., pending)| pending));
             let admitted = self.mergeable_first(admitted, called_off).await;
             let (chosen, network) = (self.next_entry(&admitted).await, self.ledger.endpoint().network());
             let changes = || admitted.iter().map(|(.., pending)| pending);
@@ -325,6 +326,8 @@ impl Commit {
                 is_more_under_way,
                 may_linger: has_room
                     && changes().all(|it| matches!(it, PendingChange::Add(_)))
+                    && changes()
+                        .all(|it| it.refresh().is_none() || !withdrawing.contains(&it.name().hospital))
                     && BTreeSet::from_iter(changes().map(|it| it.name().hospital)).len()
                         < network.hospitals.len(),
                 are_more_late: self.are_more_late(changes().map(|it| it.name().hospital).collect()),

@@ -113,6 +113,16 @@ impl Ledger {
         }
     }
 
+    /// The hospitals whose withdrawal of a batch is among these changes. It goes in after their refresh, which must then not linger.
+    pub(super) fn withdrawing_among<'a>(
+        &self,
+        changes: impl Iterator<Item = &'a PendingChange>,
+    ) -> BTreeSet<u32> {
+        let history = self.log.history();
+        let withdrawals = changes.filter(|it| it.batch().is_none() && !it.is_settled_in(&history));
+        withdrawals.map(|it| it.name().hospital).collect()
+    }
+
     /// What a refresh that begins now has to follow.
     pub(super) async fn last_change_by(self: &Arc<Self>, hospital: u32) -> Result<Position, Failure> {
         self.check_can_refresh().await?;

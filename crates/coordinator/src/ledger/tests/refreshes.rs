@@ -178,3 +178,15 @@ async fn a_batch_that_is_no_part_of_the_refresh_that_it_names_is_refused() {
         );
     }
 }
+
+/// See journal/bugs/B5006.
+#[tokio::test]
+async fn a_withdrawal_behind_a_refresh_does_not_wait_for_the_window() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "old", &[1]).await.unwrap();
+    super::histories::change_network(&mut cluster, cluster::SCHEMA.into(), true).await;
+    let refreshing = until_waiting(&cluster, cluster.refresh(1, "all", &[2], &[])).await;
+    let both = futures::future::try_join(refreshing, withdraw(&cluster.hospitals[&1], "old"));
+    tokio::time::timeout(2 * LONG, both).await.expect("they wait for the window").unwrap();
+    assert_eq!(visits(&cluster).await, [2]);
+}
