@@ -12,6 +12,7 @@
 
 **Closed once the operators have signed a check value** ([W4140](W4140-two-token-keys.md)). A list for such batches then needs the network's key: `a_list_for_a_batch_of_6f922d06_needs_the_key_whose_check_value_is_signed`. Before that, a list with any key is refused.
 
-**Open in a network with no check value,** for a list with no key. Take one hospital that gave 6f922d06 identifiers and `--token-key`, and one that sent a linkage service's tokens. Their shares, MACs and receipts say the same.
-A list without a key is a mistake of the first, and right for the second. Nor can anything tell that an old batch had another key than the network's.
-`known_issue_a_list_without_the_token_key_of_a_batch_of_6f922d06_is_taken` in `trefoil/tests/releases.rs` shows it.
+**In a network with no check value,** nothing tells a hospital that gave 6f922d06 identifiers and `--token-key` from one that sent a linkage service's tokens. A list without a key is a mistake of the first, and right for the second.
+So such a list, or such a refresh (U7), exits 2 until the hospital says which it is: `a_list_or_a_refresh_without_a_key_does_not_pass_a_batch_of_6f922d06_unasked`.
+
+**A limit.** Nothing can tell that an old batch had another key than the one that the operators have signed, so a list still warns.

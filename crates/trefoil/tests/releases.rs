@@ -283,10 +283,14 @@ fn after(site: &Site, command: &str) -> (i32, Value) {
 
 /// See journal/bugs/S2301.
 #[test]
-#[should_panic(expected = "the patient stays")]
-fn known_issue_a_list_without_the_token_key_of_a_batch_of_6f922d06_is_taken() {
-    let (code, visits) = after(&with_a_batch_of_6f922d06(false), "withdraw --name out --patients out.csv");
-    assert!(code == 2 || visits == 0, "the patient stays");
+fn a_list_or_a_refresh_without_a_key_does_not_pass_a_batch_of_6f922d06_unasked() {
+    let site = with_a_batch_of_6f922d06(false);
+    assert_eq!(after(&site, "withdraw --name out --patients out.csv"), (2, 1.into()));
+    finalize(&site);
+    let refresh =
+        "upload --profile 1 --work-dir work-1 --refresh --batch all --time-zone UTC visits=first.csv";
+    site.expect(refresh, 2, "does not say whether");
+    site.ok(&format!("{refresh} --allow-other-token-key"));
 }
 
 /// See journal/bugs/S2301.

@@ -28,6 +28,11 @@ impl Earlier {
         self.macs.iter().any(|list| list.contains_key(name)) || waiting.any(|it| it == name)
     }
 
+    /// Whether an uploader has made the batch, and not the parties.
+    pub fn has_macs(&self, name: &str) -> bool {
+        self.macs.iter().filter_map(|list| list.get(name)).filter(|(_, macs)| !macs.is_empty()).count() >= 2
+    }
+
     /// Whether an earlier release has sent it. Its one MAC for each table then depends on the columns' types.
     pub fn has_typed_macs(&self, batch: &Receipt) -> bool {
         let lists = self.macs.iter().filter_map(|list| list.get(&batch.name.name));

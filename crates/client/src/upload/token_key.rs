@@ -5,7 +5,7 @@
 //! hospital. The first says where the batch names patients, and the second how. Both cover the salt, so to the parties the
 //! whole nonce is random. The argument is in `journal/token-keys.md`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use trefoil_ingest::TableTally;
 use trefoil_schema::Table;
@@ -70,7 +70,7 @@ fn patients(input: &Input, tallies: &[TableTally]) -> Patients {
 /// Whether the hospital has a batch that does not say how it names patients.
 pub(super) fn is_unknown(input: &Input, earlier: &Earlier) -> bool {
     let marks = marks(input, earlier);
-    nonces(earlier).any(|(name, _)| marks.iter().all(|it| it.name != name))
+    nonces(earlier).into_keys().any(|name| marks.iter().all(|it| it.name != name))
 }
 
 /// Rows must name patients as some earlier rows do, and as all lists do, which are to keep patients out of them. A list
@@ -99,27 +99,47 @@ pub(super) fn check(
         earlier.two_say(|it| it.lists_in_force.iter().flatten().any(|name| name == mark.name))
             && ends.is_none_or(|ends| !ends.contains(mark.name))
     };
-    let is_superseded = |mark: &Mark<'_>| match ends {
-        Some(_) => !stays_in_force(mark),
-        None => earlier.two_say(|it| it.superseded.iter().flatten().any(|name| name == mark.name)),
-    };
-    let (alike, others): (Vec<_>, Vec<_>) = marks(input, earlier)
-        .into_iter()
+    let was_superseded =
+        |mark: &Mark<'_>| earlier.two_say(|it| it.superseded.iter().flatten().any(|name| name == mark.name));
+    let is_superseded =
+        |mark: &Mark<'_>| if ends.is_some() { !stays_in_force(mark) } else { was_superseded(mark) };
+    let marks = marks(input, earlier);
+    let is_alike = |mark: &Mark<'_>| namings.iter().any(|&it| mark.has(it));
+    let (alike, others): (Vec<_>, Vec<_>) = marks
+        .iter()
         .filter(|mark| match mark.patients {
             // Retained snapshots keep superseded rows, so a list must still reach those.
             Patients::InRows => is_list || !is_superseded(mark),
             Patients::InLists => (lists_count || ends.is_some()) && !is_superseded(mark),
             Patients::Nowhere => false,
         })
-        .partition(|mark| namings.iter().any(|&it| mark.has(it)));
+        .partition(|mark| is_alike(mark));
     // A withdrawal never waits for the operators if it reaches the hospital's rows, whatever their key.
     if patients == Patients::InRows || !alike.iter().any(|mark| mark.patients == Patients::InRows) {
         dialect.check_key(&input.schema).map_err(Failure::Refused)?;
     }
+    if !dialect.allows_other_token_key {
+        // A refresh may follow the network to a new key. To take one up or to drop one is more likely a slip.
+        let rows = || marks.iter().filter(|it| it.patients == Patients::InRows && !was_superseded(it));
+        let switches = |mark: &Mark<'_>| !is_alike(mark) && (fingerprint.is_none() || mark.has(None));
+        if let Some(mark) = rows().next_back().filter(|_| ends.is_some() && !is_list && rows().all(switches))
+        {
+            return Err(differs_from(mark, fingerprint.is_some()));
+        }
+        let is_unmarked = |name: &&String| marks.iter().all(|it| it.name != *name) && earlier.has_macs(name);
+        let unmarked = nonces(earlier).into_keys().find(is_unmarked);
+        if let Some(name) = unmarked.filter(|_| fingerprint.is_none() && (is_list || ends.is_some())) {
+            return Err(Failure::Refused(format!(
+                "batch {name:?} does not say whether it was sent with --token-key, so nothing was sent. If it was, give \
+                 that key, once the operators have signed its check value. If it was not, give --allow-other-token-key"
+            )));
+        }
+    }
     // No option overrides these two, since a withdrawn patient would be in an answer.
     let named =
         |marks: Vec<&Mark<'_>>| Vec::from_iter(marks.iter().map(|it| format!("{:?}", it.name))).join(", ");
-    let (unreached, unmatched): (Vec<_>, Vec<_>) = others.iter().partition(|mark| is_superseded(mark));
+    let (unreached, unmatched): (Vec<_>, Vec<_>) =
+        others.iter().copied().partition(|mark| is_superseded(mark));
     if ends.is_some() && !unmatched.is_empty() {
         return Err(Failure::Refused(format!(
             "these opt-out lists name patients under another token key or in another column, and would keep nobody out, \
@@ -135,26 +155,28 @@ pub(super) fn check(
         )));
     }
     let is_in_the_way = |mark: &&Mark<'_>| is_list || alike.is_empty() || mark.patients == Patients::InLists;
-    let in_the_way = others.iter().rfind(is_in_the_way).filter(|_| !dialect.allows_other_token_key);
-    let Some(mark @ Mark { name, .. }) = in_the_way else {
-        return Ok(());
-    };
-    let (how, remedy) = match fingerprint {
-        None => ("with --token-key", "give that key"),
-        Some(_) if mark.has(None) => (
+    let in_the_way = others.into_iter().rfind(is_in_the_way).filter(|_| !dialect.allows_other_token_key);
+    in_the_way.map_or(Ok(()), |mark| Err(differs_from(mark, fingerprint.is_some())))
+}
+
+/// The refusal of a change that names patients otherwise than the batch with this `mark`.
+fn differs_from(mark @ Mark { name, .. }: &Mark<'_>, has_key: bool) -> Failure {
+    let (how, remedy) = match has_key {
+        false => ("with --token-key", "give that key"),
+        true if mark.has(None) => (
             "without --token-key",
             "if that batch has tokens of this key, make these with `trefoil token` too, and give --tokens-made-with",
         ),
-        Some(_) => (
+        true => (
             "with another --token-key, or while the schema had another column for the patient",
             "give that key, or have that column declared the patient",
         ),
     };
-    Err(Failure::Refused(format!(
+    Failure::Refused(format!(
         "batch {name:?} was sent {how}, so these patients may not match its own, and nothing was sent; {remedy}. \
          If that batch was the mistake, or the network has a new key, withdraw it and send it again under this key, \
          lists of patients before rows. Only if the difference is meant, give --allow-other-token-key"
-    )))
+    ))
 }
 
 /// The salt of `nonce`, and its two MACs.
@@ -172,7 +194,7 @@ fn marked(secret: &[u8; 32], nonce: &Digest, patients: Patients, naming: Naming<
 fn marks<'a>(input: &Input, earlier: &'a Earlier) -> Vec<Mark<'a>> {
     let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
     keys.map(|key| key.secret(KEY_PURPOSE))
-        .flat_map(|secret| nonces(earlier).map(move |(name, nonce)| (name, nonce, secret)))
+        .flat_map(|secret| nonces(earlier).into_iter().map(move |(name, nonce)| (name, nonce, secret)))
         .flat_map(|(name, nonce, secret)| {
             [Patients::InRows, Patients::InLists, Patients::Nowhere].map(|patients| Mark {
                 name,
@@ -188,12 +210,13 @@ fn marks<'a>(input: &Input, earlier: &'a Earlier) -> Vec<Mark<'a>> {
 }
 
 /// Those on which two parties agree, of the batches that are in or may go in.
-fn nonces(earlier: &Earlier) -> impl Iterator<Item = (&String, Digest)> {
+fn nonces(earlier: &Earlier) -> BTreeMap<&String, Digest> {
     let all = earlier.macs.iter().flatten().map(|(name, macs)| (name, macs.0));
     all.filter(|&(name, nonce)| {
         earlier.macs.iter().filter(|list| list.get(name).is_some_and(|macs| macs.0 == nonce)).count() >= 2
             && !earlier.two_say(|word| word.withdrawn.iter().flatten().any(|it| it == name))
     })
+    .collect()
 }
 
 fn fingerprint(input: &Input) -> Option<Vec<u8>> {

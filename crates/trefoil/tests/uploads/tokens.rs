@@ -177,3 +177,16 @@ fn no_change_of_schema_moves_the_hashing_to_another_column_unasked() {
     alter(&format!("{by_visit} COMMENT ON COLUMN t.id IS 'trefoil: patient';")).succeeds();
     next().succeeds();
 }
+
+/// See journal/bugs/W5106.
+#[test]
+fn a_refresh_neither_takes_up_a_key_nor_drops_one_unasked() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let rows = "id,visit\n7,1\n";
+    send(&network, "upload --batch tokens t=", rows, None).succeeds();
+    sign_key(&network, &key_file(&network, "a"));
+    send(&network, "upload --refresh --batch all t=", rows, Some("a")).fails(2, &["without --token-key"]);
+    assert_eq!(answer(&network, "SELECT id FROM t"), "id\n7\n");
+    let made_with = Some(("--tokens-made-with", "a"));
+    send_from(1, &network, "upload --refresh --batch all t=", rows, made_with).succeeds();
+}
