@@ -120,6 +120,10 @@ pub struct Stamp {
     /// Higher than that of each earlier try, at any change.
     #[n(1)]
     pub sent: u64,
+    /// The number of the snapshot with the hospital's last change when the command first started. It is not stored.
+    #[n(2)]
+    #[serde(skip)]
+    pub after: Option<u64>,
 }
 
 /// The start of an upload or a refresh.

@@ -44,6 +44,8 @@ struct Command {
     is_repeated: bool,
     /// Unknown until all three parties have answered this command, or a later one.
     place: Option<u64>,
+    /// See [`Place::after`]. The parties may lose it.
+    after: Option<Position>,
 }
 
 impl Command {
@@ -76,6 +78,7 @@ impl Unfinished {
         if said.iter().filter(|it| it.is_from_elsewhere).count() >= 2 {
             self.commands[own].place = self.commands[own].place.min(Some(proposed));
         }
+        self.commands[own].after.get_or_insert(middle(said, |it| it.after).after);
         self.commands[own].place
     }
 }
@@ -99,7 +102,8 @@ impl<'a> Start<'a> {
     /// Notes that a command has started, unless an earlier try at its name has.
     pub(super) fn note(notes: Option<&'a Notes>, name: &BatchName) -> Result<Self, Failure> {
         let (origin, started) = (u64::from_le_bytes(random_bytes()), SystemTime::now());
-        let new = Command { name: name.clone(), origin, started, is_repeated: false, place: None };
+        let new =
+            Command { name: name.clone(), origin, started, is_repeated: false, place: None, after: None };
         let Some(notes) = notes else { return Ok(Self { notes, command: new }) };
         match notes.change(FILE, |all: &mut Unfinished| all.note(&new)) {
             Ok(command) => Ok(Self { notes: Some(notes), command }),
@@ -139,7 +143,7 @@ impl<'a> Start<'a> {
         let place = |all: &mut Unfinished| all.place(name, &said);
         let noted = self.notes.and_then(|notes| notes.change(FILE, place).ok().flatten());
         let number = noted.or(self.command.place).unwrap_or(middle(&said, |it| it.place).place);
-        let after = middle(&said, |it| it.after).after;
+        let after = self.command.after.unwrap_or(middle(&said, |it| it.after).after);
         self.command.is_repeated |= said.iter().any(|it| it.is_from_elsewhere);
         Ok(Place { number, after })
     }
@@ -168,7 +172,11 @@ impl Place {
     pub(super) fn stamp(self, unplaced: Stamp) -> Stamp {
         let sent = unplaced.sent.max(self.number);
         let waits_at = (unplaced.place < unplaced.sent).then_some(unplaced.place);
-        Stamp { place: waits_at.map_or(self.number, |it| it.min(self.number)), sent }
+        Stamp {
+            place: waits_at.map_or(self.number, |it| it.min(self.number)),
+            sent,
+            after: Some(self.after.number),
+        }
     }
 }
 
@@ -194,7 +202,7 @@ mod tests {
 
     fn command(name: &str, started: SystemTime) -> Command {
         let name = BatchName { hospital: 1, name: name.into() };
-        Command { name, origin: 0, started, is_repeated: false, place: None }
+        Command { name, origin: 0, started, is_repeated: false, place: None, after: None }
     }
 
     fn said(places: [u64; 3], from_elsewhere: [bool; 3]) -> Vec<Begun> {

@@ -139,7 +139,7 @@ pub(super) fn disagreement(names: &[BatchName], listed: &Listed) -> Failure {
 pub(super) fn stamp(places: &[Places], commands: &[Digest]) -> Stamp {
     let sent = middle(places, |it| it.last).last.saturating_add(1);
     let place_of = |command| said_twice(places.iter().filter_map(|it| it.waiting.get(command)));
-    Stamp { place: commands.iter().find_map(place_of).unwrap_or(sent), sent }
+    Stamp { place: commands.iter().find_map(place_of).unwrap_or(sent), sent, after: None }
 }
 
 /// Of the three parties' replies, the one whose `key` lies between the others'. It so lies between those of the honest two.
@@ -190,9 +190,9 @@ mod tests {
         };
         for (lie, sent) in [(0, 11), (u64::MAX, 13)] {
             let new = [told(10, None), told(lie, Some(1)), told(12, None)];
-            assert_eq!(stamp(&new, &[intent]), Stamp { place: sent, sent });
+            assert_eq!(stamp(&new, &[intent]), Stamp { place: sent, sent, after: None });
             let waiting = [told(10, Some(5)), told(lie, None), told(12, Some(5))];
-            assert_eq!(stamp(&waiting, &[intent]), Stamp { place: 5, sent });
+            assert_eq!(stamp(&waiting, &[intent]), Stamp { place: 5, sent, after: None });
         }
     }
 

@@ -518,7 +518,7 @@ fn withdraws_list(history: &History, pending: &PendingChange) -> bool {
 }
 
 /// Fails if the first rows of the `lost` batch would bring back patients who were erased from it.
-fn check_lists_stand(history: &History, lost: &Batch) -> Result<(), Failure> {
+pub(super) fn check_lists_stand(history: &History, lost: &Batch) -> Result<(), Failure> {
     let BatchKind::Rewritten { through, .. } = lost.kind else { return Ok(()) };
     let added = history.batch(&lost.name).map(|(_, fate)| fate.added);
     let was_applied = |(list, fate): &(&Batch, Fate)| {

@@ -8,9 +8,10 @@ use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use trefoil_store::upload::{Failure, Places, Stamp};
-use trefoil_store::{BatchKind, Digest, History, OptOuts, StoreError};
+use trefoil_store::{BatchKind, BatchName, Digest, History, OptOuts, StoreError};
 
 use super::Ledger;
+use super::hospital::check_lists_stand;
 use super::intake::{PendingChange, Stage};
 use super::refresh::refresh_is_overtaken;
 
@@ -124,8 +125,8 @@ pub(super) struct Queue {
     unsettled: Vec<Queued>,
     /// Of all that are in the log.
     last_places: LastPlaces,
-    /// The withdrawals of lists whose patients some batch may still have.
-    premature: BTreeSet<Digest>,
+    /// Why the log forbids some of the changes.
+    forbidden: BTreeMap<Digest, Failure>,
 }
 
 impl Queue {
@@ -140,10 +141,10 @@ impl Queue {
             let coming = changes.iter().filter(|it| it.is_advancing && !matches!(it.stage, Stage::Failed(_)));
             changes[at].is_advancing &= changes[at].is_whole_with(coming);
         }
-        let is_premature =
-            |it: &&Queued| it.pending.withdrawn().is_some_and(|it| history.is_being_erased(&it));
-        let premature = changes.iter().filter(is_premature).map(|it| it.digest).collect();
-        Self { unsettled: changes, last_places, premature }
+        let why_not =
+            |it: &Queued| Some((it.digest, forbidden_by(history, &it.pending, it.rank, &last_places)?));
+        let forbidden = changes.iter().filter_map(why_not).collect();
+        Self { unsettled: changes, last_places, forbidden }
     }
 
     fn live(&self) -> impl DoubleEndedIterator<Item = &Queued> {
@@ -164,8 +165,8 @@ impl Queue {
             Some(Failure::Unavailable(format!("a newer upload of {name} has ended this one")))
         } else if let Some(overtaken) = overtaken(&change.pending, change.rank, &self.last_places) {
             Some(overtaken)
-        } else if self.premature.contains(&change.digest) {
-            Some(must_stay(change.pending.withdrawn()?))
+        } else if let Some(why) = self.forbidden.get(&change.digest) {
+            Some(why.clone())
         } else if reach == Reach::EndsList {
             let earlier = self.live().filter(has_passed).find(brings_rows)?.pending.name();
             let list = change.pending.withdrawn()?;
@@ -252,10 +253,7 @@ fn overtaken(pending: &PendingChange, rank: Rank, last_places: &LastPlaces) -> O
         let why = format!("the change to {name} was held up, and a later one has gone in first");
         return Some(Failure::Unavailable(why));
     } else if later.contains(&Reach::Refreshes) {
-        format!(
-            "{name} was begun before your refresh, which has gone in first, so it is not added. Only if that refresh \
-             lacks its rows, export them again, and send them under a new name"
-        )
+        precedes_refresh(name)
     } else {
         format!(
             "{name} was held up, and a change that you began later has gone in first, so it is not added. Export its \
@@ -265,7 +263,35 @@ fn overtaken(pending: &PendingChange, rank: Rank, last_places: &LastPlaces) -> O
     Some(Failure::Refused(why))
 }
 
-pub(super) fn must_stay(list: trefoil_store::BatchName) -> Failure {
+fn precedes_refresh(name: &BatchName) -> String {
+    format!(
+        "{name} was begun before your refresh, which has gone in first, so it is not added. Only if that refresh lacks \
+         its rows, export them again, and send them under a new name"
+    )
+}
+
+/// Why a change must not follow what is in the log, if it must not.
+fn forbidden_by(
+    history: &History,
+    pending: &PendingChange,
+    rank: Rank,
+    last_places: &LastPlaces,
+) -> Option<Failure> {
+    let name = pending.name();
+    if let PendingChange::Resend { .. } = pending {
+        return check_lists_stand(history, history.batch(name)?.0).err();
+    }
+    if let Some(list) = pending.withdrawn().filter(|it| history.is_being_erased(it)) {
+        return Some(must_stay(list));
+    }
+    // A party that has lost the place of a refresh takes it to be the later change.
+    let after = rank.stamp.after.filter(|_| !last_places.contains_key(&Reach::Refreshes))?;
+    let mut later = history.after(after).flat_map(|entry| &entry.snapshot.change.added);
+    (pending.refresh().is_none() && later.any(|it| it.name.hospital == name.hospital && it.refresh.is_some()))
+        .then(|| Failure::Refused(precedes_refresh(name)))
+}
+
+pub(super) fn must_stay(list: BatchName) -> Failure {
     Failure::Refused(format!(
         "{list} names patients who are not yet erased, so it must stay. Repeat its command with --name and --wait first"
     ))
@@ -297,7 +323,8 @@ impl Ledger {
                 unsettled.iter().filter(|it| it.place() < offered && it.pending.name() != pending.name());
             between.for_each(|it| note_done(&mut last_places, it.rank));
         }
-        overtaken(pending, rank, &last_places).map_or(Ok(()), Err)
+        let forbidden = || forbidden_by(&self.log.history(), pending, rank, &last_places);
+        overtaken(pending, rank, &last_places).or_else(forbidden).map_or(Ok(()), Err)
     }
 
     /// Ends the changes in `queue` that must never be merged.

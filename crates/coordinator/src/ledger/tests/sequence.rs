@@ -208,7 +208,7 @@ async fn is_refused_behind(overtake: impl AsyncFn(&Cluster)) {
     eventually(async || cluster.ledger(1).intake.hospitals().is_empty()).await;
     (0..PARTIES).for_each(|party| cluster.kill_party(party));
     let (cluster, late) =
-        (cluster.started(), upload::Request::SubmitAt(batch, Stamp { place: sent, sent }, None));
+        (cluster.started(), upload::Request::SubmitAt(batch, Stamp { place: sent, sent, after: None }, None));
     let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
     for party in 0..PARTIES {
         let client =
@@ -233,6 +233,23 @@ async fn a_lost_batch_does_not_bring_back_the_patients_of_a_withdrawn_list() {
     assert!(matches!(again, Err(Failure::Refused(why)) if why.contains("--replaces")));
     cluster.correct(1, "rest", insert(), &[1], Some("first")).await.unwrap();
     assert_eq!(visits(&cluster).await, [1]);
+}
+
+/// See journal/bugs/S5601.
+#[tokio::test]
+async fn a_new_sharing_that_is_on_its_way_is_not_merged_once_its_list_is_withdrawn() {
+    let cluster = cluster();
+    cluster.correct(1, "first", insert(), &[1, 7], None).await.unwrap();
+    let batch = std::sync::Arc::new(cluster.newest(0).await.change.added[0].clone());
+    cluster.correct(1, "list", Action::Withdraw, &[7], None).await.unwrap();
+    await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+    let ledger = cluster.ledger(1);
+    let lost = ledger.log.history().batch(&batch.name).unwrap().0.folder();
+    let resent = PendingChange::Resend { batch, lost };
+    ledger.intake.enter(resent.clone(), Stage::Passed).unwrap();
+    assert_eq!(ledger.due_among([resent.digest()]), [resent.digest()]);
+    withdraw(&cluster.hospitals[&1], "list").await.unwrap();
+    assert!(ledger.in_order_of_sending(&[resent.digest()]).is_err());
 }
 
 #[tokio::test]

@@ -247,6 +247,31 @@ async fn one_party_that_has_kept_its_catalog_gets_an_overtaken_upload_refused() 
     assert_is_overtaken(night.finish(&cluster, 0, None).await);
 }
 
+/// See journal/bugs/W5600.
+#[tokio::test]
+async fn no_repeat_passes_a_refresh_or_undoes_a_change_after_all_catalogs_are_lost() {
+    for kinds in [[Kind::Insert, Kind::Refresh], [Kind::Refresh, Kind::Insert]] {
+        let cluster = keyed_cluster();
+        let [first, second] = [0, 1].map(|number| Command { number, kind: kinds[number], person: 1 });
+        // Without workers it passes no check, and the parties forget it at their restart.
+        (0..PARTIES).for_each(|party| cluster.kill_node(party, "worker"));
+        tokio::select! {
+            ending = first.run(&cluster, 0) => panic!("{ending:?}"),
+            () = eventually(async || !cluster.ledger(0).intake.hospitals().is_empty()) => {}
+        }
+        (0..PARTIES).for_each(|party| cluster.kill_party(party));
+        let cluster = cluster.started();
+        second.finish(&cluster, 0, None).await.unwrap();
+        for party in 0..PARTIES {
+            cluster.kill_party(party);
+            fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
+            cluster.start_party(party);
+            cluster.await_ready();
+        }
+        assert_is_overtaken(first.finish(&cluster, 0, None).await);
+    }
+}
+
 /// See journal/bugs/U14.
 #[tokio::test]
 async fn no_party_takes_an_offer_that_was_not_compared_with_the_latest_batches() {
