@@ -10,7 +10,7 @@
 | no check value, and a key | New rows are refused. A warning would have left the default unsafe. So a network of 0.3.0 that uses keys must sign a value. |
 | a check value, and no key | Refused. A hospital that hashes elsewhere shows its key by `--tokens-made-with`. Typing the public value would show nothing. |
 | a list or a deletion | It may instead have the key of the hospital's own rows. Otherwise a hospital with a wrong key could withdraw nobody. |
-| a wrong value, or a new key | The operators sign another. Rows under it are refused while a list under the old key stands, or its patients would come back. Until all hospitals have sent their rows again, people count twice, which the signers are told. |
+| a wrong value, or a new key | The operators sign another. Rows under it are refused while a list under the old key stands, or its patients would come back. While rows under both values are current, [queries are refused](bugs/U13-two-token-keys-in-one-answer.md). |
 
 | other way | why not |
 | --- | --- |

@@ -88,7 +88,8 @@ impl Comparison {
     }
 
     fn token_key(&mut self, old: &Schema, new: &Schema) {
-        const SEND_AGAIN: &str = "A patient counts twice while any hospital has rows under another key";
+        const SEND_AGAIN: &str = "Queries are refused while rows under two check values are current. Rows from before the first check value \
+             are taken to have its key";
         match new.token_check {
             now if now == old.token_check => {}
             Some(now) => {

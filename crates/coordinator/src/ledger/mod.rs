@@ -50,6 +50,7 @@ pub(crate) mod sync;
 mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
+mod token_keys;
 mod undoing;
 mod unique_keys;
 mod uploads;
@@ -120,6 +121,7 @@ pub struct Ledger {
     pins: Pins,
     intake: Intake,
     starts: starts::Starts,
+    token_keys: token_keys::Verdicts,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,
     /// Whether the log has been compared with both peers' since the start.

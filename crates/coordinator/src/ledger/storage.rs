@@ -51,6 +51,7 @@ impl Storage {
                 pins,
                 intake,
                 starts,
+                token_keys: Default::default(),
                 custodian,
                 empty_entries,
                 caught_up,

@@ -152,6 +152,7 @@ impl Queries {
                 || Failure::Refused("a hospital may ask only for its own totals, by `trefoil totals`".into());
             return texts.any(|sql| sql == request.sql).then(Permit::default).ok_or_else(refusal);
         }
+        self.ledger.check_one_token_key(snapshot).await?;
         let is_taken_over = self.is_taken_over(query, &query.question(snapshot.position));
         let permit = if is_taken_over { Permit::of_admitted } else { Permit::of };
         permit(basis, &self.policy_in_force(), researcher, &request.sql)

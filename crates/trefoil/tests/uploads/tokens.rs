@@ -190,3 +190,27 @@ fn a_refresh_neither_takes_up_a_key_nor_drops_one_unasked() {
     let made_with = Some(("--tokens-made-with", "a"));
     send_from(1, &network, "upload --refresh --batch all t=", rows, made_with).succeeds();
 }
+
+/// See journal/bugs/U13.
+#[test]
+fn no_query_is_answered_while_rows_under_two_keys_are_current() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
+    let send = |hospital, command: &str, key| {
+        send_from(hospital, &network, command, "id,visit\n7,1\n", Some(("--token-key", key))).succeeds()
+    };
+    let people = |options: &str| {
+        let mut query = network.client(format!("query --format csv {options}").trim(), "researcher");
+        Ended::of(query.arg("SELECT COUNT(DISTINCT id) p FROM t"))
+    };
+    sign_key(&network, &key_file(&network, "a"));
+    [1, 2].into_iter().for_each(|hospital| _ = send(hospital, "upload --batch old t=", "a"));
+    sign_key(&network, &key_file(&network, "b"));
+    assert_eq!(people("").succeeds(), "p\n1\n");
+    let kept = Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds();
+
+    send(1, "upload --refresh --batch new t=", "b");
+    people("").fails(2, &["two token keys", "new key: 2."]);
+    assert_eq!(people(&format!("--snapshot {}", kept.trim())).succeeds(), "p\n1\n");
+    send(2, "upload --refresh --batch new t=", "b");
+    assert_eq!(people("").succeeds(), "p\n1\n");
+}
