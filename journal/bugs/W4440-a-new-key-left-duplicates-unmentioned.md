@@ -5,5 +5,4 @@
 - **Why the parties do not check.** The circuit exists, but its bit would be about stored rows that no hospital has just sent. Operators could declare a key on any columns and learn whether two rows agree in them, outside the audit log and the policy. One hospital's duplicates would also block every later change of schema for all.
 - **Why the key is not refused.** A network could then never gain one, and later batches would stay unchecked too.
 - **Fixed** by saying so. `sign` and `dev alter` say that stored rows are not checked. `trefoil batches` names each batch that is older than a key, until a refresh has replaced it. That follows from the schemas and padded sizes in the receipts.
-- **What stays.** The duplicates count until the hospital refreshes, and researchers get no warning. Batches from before stored format 3 are not named if their schema had the key.
-- **Test.** `operators_and_hospitals_are_told_which_rows_a_new_key_has_not_checked`.
+- **That was no fix,** and [U12](U12-a-new-key-was-not-checked.md) has replaced it by the check.

@@ -228,8 +228,8 @@ impl Comparison {
         }
         for key in now.iter().filter(|key| !before.contains(key)) {
             let description = format!(
-                "gains the {key}, which no row of a later batch may repeat. Stored rows are not checked, and any that \
-                 share it count twice until their hospital runs `trefoil upload --refresh`"
+                "gains the {key}. The change waits for as long as two stored rows of one hospital share it, and \
+                 `trefoil status` then names that hospital"
             );
             self.allow(&new.name, description);
         }

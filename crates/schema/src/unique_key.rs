@@ -1,6 +1,6 @@
 //! `PRIMARY KEY`, `UNIQUE` and `CREATE UNIQUE INDEX`.
 //!
-//! An uploader checks them within its batch. Nobody sees two batches in the clear, so no plan may rely on them.
+//! They hold among one hospital's rows. A hospital may lie about those, so no plan relies on them.
 
 use std::collections::BTreeSet;
 

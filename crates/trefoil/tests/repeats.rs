@@ -305,52 +305,33 @@ fn no_deleted_row_comes_back_once_its_unique_key_is_taken() {
     assert_holds(&network, "visits", "2,1,11,1 3,1,10,2");
 }
 
+/// See journal/bugs/U12.
 #[test]
-fn rows_that_shared_a_key_before_it_was_unique_hold_up_no_withdrawal() {
-    let loose = UNIQUE_VISITS.replace("PRIMARY KEY", "NOT NULL");
-    let network = Network::with_schema(UNIQUE_VISITS, TWO);
+fn a_schema_gains_a_key_only_once_no_stored_rows_share_it() {
+    let network = Network::with_schema(SCHEMA, TWO);
     let send =
-        |name, option, rows| upload(&network, 1, name, &[(option, "visits", &visits(rows))]).succeeds();
-    send("a", "", "1,1,10,1");
-    alter(&network, &loose).succeeds();
-    send("b", "", "1,1,10,2");
-    alter(&network, UNIQUE_VISITS).succeeds();
-    send("c", "", "1,1,11,3");
-    send("fix", "--update", "1,1,11,4");
-    Ended::of(&mut network.client("withdraw --batch fix", "hospital-1")).succeeds();
-    assert_eq!(rows(&network, "visits"), "1,1,10,1 1,1,10,2 1,1,11,3");
-}
+        |hospital, name, option, rows| upload(&network, hospital, name, &[(option, "visits", &visits(rows))]);
+    let run = |line| Ended::of(&mut network.client(line, "hospital-1"));
+    send(1, "a", "", "1,1,10,1").succeeds();
+    send(1, "b", "", "1,1,10,2").succeeds();
+    // Another hospital's rows, and those that are withdrawn or have opted out, do not count.
+    send(2, "a", "", "1,2,10,1 9,2,10,1").succeeds();
+    let list = network.write("list.csv", "person\n9\n");
+    Ended::of(network.client("withdraw", "hospital-2").arg("--patients").arg(list)).succeeds();
+    send(2, "wrong", "", "1,2,10,2").succeeds();
+    Ended::of(&mut network.client("withdraw --batch wrong", "hospital-2")).succeeds();
 
-/// See journal/bugs/W4440.
-#[test]
-fn operators_and_hospitals_are_told_which_rows_a_new_key_has_not_checked() {
-    let network = Network::with_schema(&UNIQUE_VISITS.replace("PRIMARY KEY", "NOT NULL"), TWO);
-    let send = |name, rows| upload(&network, 1, name, &[("", "visits", &visits(rows))]);
-    let warned = |hospital| {
-        let listed = Ended::of(&mut network.client("batches", hospital));
-        assert_eq!(listed.code, Some(0));
-        listed.stderr
-    };
-    send("a", "1,1,10,1").succeeds();
-    send("b", "1,1,10,2").succeeds();
-    send("wrong", "1,1,12,2").succeeds();
-    Ended::of(&mut network.client("withdraw --batch wrong", "hospital-1")).succeeds();
-    withdraw(&network, "--name out", "person 9").succeeds();
-    let said = alter(&network, UNIQUE_VISITS).stderr;
-    assert!(said.contains("Stored rows are not checked") && said.contains("--refresh"), "{said}");
+    let keyed = SCHEMA.replacen(", id INT NOT NULL, cost", ", id INT NOT NULL UNIQUE, cost", 1);
+    let refused = alter(&network, &keyed);
+    assert!(!refused.stderr.contains("hospital 2"), "{}", refused.stderr);
+    refused.fails(3, &["rows of hospital 1 share"]);
+    send(2, "night", "", "1,2,11,1").succeeds();
+    send(1, "fix", "--update", "1,1,10,3").succeeds();
+    eventually(|| alter(&network, &keyed).code == Some(0));
 
-    send("c", "1,1,11,3").succeeds();
-    assert_eq!(rows(&network, "visits"), "1,1,10,1 1,1,10,2 1,1,11,3");
-    let said = warned("hospital-1");
-    assert!(
-        said.contains("key (id) of visits is newer than \"a\", \"b\".") && said.contains("--refresh"),
-        "{said}"
-    );
-    assert_eq!(warned("hospital-2"), "");
-
-    send("all --refresh", "1,1,10,1 1,1,10,2 1,1,11,3").fails(2, &["key (id)"]);
-    send("all --refresh", "1,1,10,2 1,1,11,3").succeeds();
-    assert_eq!([rows(&network, "visits"), warned("hospital-1")], ["1,1,10,2 1,1,11,3", ""]);
+    send(1, "c", "", "2,1,10,4").fails(2, &["UNIQUE"]);
+    run("withdraw --batch fix").fails(2, &["cannot come back"]);
+    assert_holds(&network, "visits", "1,1,10,3 1,2,10,1 1,2,11,1");
 }
 
 #[test]

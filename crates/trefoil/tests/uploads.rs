@@ -84,10 +84,11 @@ fn a_stale_export_is_not_counted_twice() {
 
 #[test]
 fn a_key_is_checked_within_each_new_batch() {
-    let ddl = "CREATE TABLE t (id BIGINT NOT NULL); CREATE TABLE e (id BIGINT);";
+    let ddl = "CREATE TABLE t (id BIGINT NOT NULL); CREATE TABLE e (id BIGINT); COMMENT ON TABLE t IS 'trefoil: key (id)';";
     let network = Network::with_schema(ddl, &["--hospitals", "2"]);
     let twice = [("t", "id\n1\n2\n1\n")];
     network.upload_files(1, "old", &twice).succeeds();
+    crate::corrections::upload(&network, 1, "fix", &[("--delete", "t", "id 1")]).succeeds();
     alter(&network, &ddl.replace("NOT NULL", "PRIMARY KEY")).succeeds();
     network.upload_files(1, "new", &twice).fails(2, &["row 3 (line 4): its key (id) is that of row 1"]);
     network.upload_files(1, "old", &twice).succeeds();

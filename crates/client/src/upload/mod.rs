@@ -2,7 +2,6 @@
 
 mod legacy;
 mod macs;
-mod new_keys;
 mod party;
 mod receipts;
 mod recheck;
@@ -26,7 +25,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, try_join, try_join_all};
-pub use new_keys::unchecked_keys;
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};
 use recheck::Recheck;

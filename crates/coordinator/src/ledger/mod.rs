@@ -121,6 +121,7 @@ pub struct Ledger {
     pins: Pins,
     intake: Intake,
     starts: starts::Starts,
+    repeating: unique_keys::Repeating,
     token_keys: token_keys::Verdicts,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,

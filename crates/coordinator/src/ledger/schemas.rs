@@ -327,7 +327,8 @@ impl Ledger {
     /// The schema that this party [wants](Targets::wanted) next. The proposer waits until all three name the same.
     pub(super) async fn wanted_schema(self: &Arc<Self>) -> Result<Option<SchemaId>, Failure> {
         let manifest = self.pin_newest().await?.manifest;
-        Ok(self.targets_after(&manifest).await?.wanted(&manifest.sizes))
+        let wanted = self.targets_after(&manifest).await?.wanted(&manifest.sizes);
+        Ok(wanted.filter(|&it| !self.is_repeated_under(it)))
     }
 
     /// How the network file's schema stands to the one named `current`.

@@ -51,6 +51,7 @@ impl Storage {
                 pins,
                 intake,
                 starts,
+                repeating: Default::default(),
                 token_keys: Default::default(),
                 custodian,
                 empty_entries,

@@ -1,65 +1,76 @@
-//! Withdrawing or replacing a batch undoes its deletions. No row may so come back if a later row has taken its unique key.
+//! When a hospital's stored rows are checked against a unique key, and not only its new ones.
 //!
-//! A row that has passed the check of keys was the only one with its key, and each later row was checked too. So if it has
-//! an equal, that has come back. The withdrawn lists are not read, since they may be lost.
+//! Withdrawing or replacing a batch undoes its deletions, and no row may so come back if another has its key. The withdrawn
+//! lists are not read, since they may be lost. And a schema may gain a key only if no two stored rows share it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_ingest::{Stamp, UniqueKeys, keyed_tables, named_columns};
-use trefoil_schema::Schema;
+use trefoil_schema::{Schema, UniqueKey};
 use trefoil_store::upload::Failure;
-use trefoil_store::{BatchKind, BatchName, Change, Digest, RecordedSchema, SchemaId};
+use trefoil_store::{BatchKind, BatchName, Change, Digest, Manifest, RecordedSchema};
 
 use super::Ledger;
-use super::merge::{Commit, STANDING_LISTS_FORMAT};
+use super::merge::Commit;
 use super::sources::Reader;
 
-/// The withdrawals of one entry that could bring a key back.
+/// The stored rows that one entry could leave with equal keys.
 #[derive(Default)]
 pub(super) struct Undoing {
-    /// For each such hospital, the last batch with deletions that it withdraws.
-    pub(super) withdrawn: BTreeMap<u32, BatchName>,
-    /// Its batches that stay, with the keys that they have held alone.
+    /// For each such hospital, the last batch with deletions that it withdraws. It is `None` if the schema gains a key.
+    pub(super) withdrawn: BTreeMap<u32, Option<BatchName>>,
+    /// Its batches that stay, with the keys that their rows must hold alone.
     pub(super) guarded: BTreeMap<Stamp, UniqueKeys>,
 }
 
-/// Whether `earlier` has this unique key of `schema` too.
-fn has_key(earlier: &Schema, schema: &Schema, (table, key): (usize, usize)) -> bool {
-    let table = &schema.tables[table];
-    earlier.table(&table.name).is_some_and(|old| table.unique_keys[key].is_in(table, old))
+/// The keys of `schema` that two rows which fit an `earlier` one may share.
+pub(super) fn keys_gained(schema: &Schema, earlier: &Schema) -> UniqueKeys {
+    let mut gained = UniqueKeys::new();
+    for (number, table) in schema.tables.iter().enumerate() {
+        let is_gained =
+            |key: &UniqueKey| earlier.table(&table.name).is_some_and(|old| key.can_repeat_in(table, old));
+        gained.extend(
+            table
+                .unique_keys
+                .iter()
+                .enumerate()
+                .filter(|(_, key)| is_gained(key))
+                .map(|(key, _)| (number, key)),
+        );
+    }
+    gained
 }
 
 impl Ledger {
     pub(super) async fn undoing(
         self: &Arc<Self>,
+        parent: &Manifest,
         change: &Change,
         target: &Arc<RecordedSchema>,
     ) -> Result<Undoing, Failure> {
         let (mut undoing, mut at_risk) = (Undoing::default(), BTreeMap::<_, (_, UniqueKeys)>::new());
+        let gained = keys_gained(&target.version.schema, &self.schema_of(parent).await?.version.schema);
+        if !gained.is_empty() {
+            at_risk.extend(self.log.history().hospitals().map(|hospital| (hospital, (None, gained.clone()))));
+        }
         for name in change.withdrawn.iter().rev() {
             for key in self.keys_freed_by(name, target).await? {
-                at_risk.entry(name.hospital).or_insert((name, UniqueKeys::new())).1.insert(key);
+                at_risk.entry(name.hospital).or_insert((Some(name), UniqueKeys::new())).1.insert(key);
             }
         }
         if at_risk.is_empty() {
             return Ok(undoing);
         }
-        let checked = self.keys_checked_since(target).await?;
         let batches =
             Reader::new(self, target).live(change, |it| at_risk.contains_key(&it.name.hospital)).await?;
         for (batch, _) in batches.iter().filter(|(_, stays)| *stays) {
             let (source, stamp) = batch.stamped();
-            let (Some(checked), (name, at_risk)) =
-                (checked.get(&batch.manifest.schema), &at_risk[&stamp.hospital])
-            else {
-                continue;
-            };
-            let mut keys = checked & at_risk;
+            let (name, mut keys) = at_risk[&stamp.hospital].clone();
             keys.retain(|&(table, _)| source.rows_of(&target.version.schema.tables[table].name) > 0);
             if !keys.is_empty() {
                 undoing.guarded.insert(stamp, keys);
-                undoing.withdrawn.insert(stamp.hospital, BatchName::clone(name));
+                undoing.withdrawn.insert(stamp.hospital, name.cloned());
             }
         }
         Ok(undoing)
@@ -86,30 +97,6 @@ impl Ledger {
             }
         }
         Ok(keys)
-    }
-
-    /// For schemas of the log, the keys of `target` that every entry has checked from then on. Before stored format 3, an entry
-    /// may be from a release that checked none.
-    async fn keys_checked_since(
-        self: &Arc<Self>,
-        target: &RecordedSchema,
-    ) -> Result<BTreeMap<SchemaId, UniqueKeys>, Failure> {
-        let (schema, mut checked) = (&target.version.schema, BTreeMap::new());
-        let mut keys = UniqueKeys::new();
-        for (number, table) in schema.tables.iter().enumerate() {
-            keys.extend((0..table.unique_keys.len()).map(|key| (number, key)));
-        }
-        let mut ids = Vec::from_iter(self.log.history().after(0).map(|it| it.snapshot.manifest.schema));
-        ids.dedup();
-        for id in ids.into_iter().rev() {
-            let earlier = self.schema_named(id).await?;
-            keys.retain(|&key| has_key(&earlier.version.schema, schema, key));
-            if keys.is_empty() || earlier.format() < STANDING_LISTS_FORMAT {
-                break;
-            }
-            checked.insert(id, keys.clone());
-        }
-        Ok(checked)
     }
 }
 

@@ -3,7 +3,7 @@
 //! Whether a batch repeats a key depends on all that comes before it. So that is checked for each merge, on the very parent
 //! and changes that the merge has, and no party begins the merge's jobs before it has seen every batch pass.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_gates::rows::Shuffles;
@@ -11,7 +11,9 @@ use trefoil_ingest::{KeyCheck, keyed_tables};
 use trefoil_protocol::job::{Class, JobSpec, Sink};
 use trefoil_schema::HOSPITAL_COLUMN;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Batch, BatchName, Change, Dataset, Digest, Manifest, RecordedSchema};
+use trefoil_store::{
+    Batch, BatchName, Change, Dataset, Digest, Manifest, Position, RecordedSchema, SchemaId,
+};
 use trefoil_wire::PARTIES;
 
 use super::check::{BitShares, open};
@@ -19,7 +21,7 @@ use super::intake::PendingChange;
 use super::merge::{Commit, MergeCommand};
 use super::parties::Request;
 use super::sources::{Input, Reader};
-use super::undoing::Undoing;
+use super::undoing::{Undoing, keys_gained};
 use super::{Ledger, blocking};
 
 /// What the check of a merge reads.
@@ -36,12 +38,19 @@ struct KeySources {
     undoing: Undoing,
 }
 
+/// A schema that gains a key, and the last change of each hospital whose rows then repeated it. The check is not made again
+/// until all of those have changed.
+#[derive(Default)]
+pub(super) struct Repeating(parking_lot::Mutex<(SchemaId, BTreeMap<u32, Position>)>);
+
 /// What one bit of the check is about.
 #[derive(Clone)]
 enum Judged {
     /// The withdrawal or replacement of this batch.
     Undoing(BatchName),
     Rows(Arc<Batch>),
+    /// The stored rows of this hospital, under the keys that the schema gains.
+    Stored(u32),
 }
 
 impl Judged {
@@ -49,19 +58,24 @@ impl Judged {
         match self {
             Self::Undoing(name) => pending.withdrawn().as_ref() == Some(name),
             Self::Rows(batch) => pending.batch() == Some(batch),
+            Self::Stored(_) => false,
         }
     }
 
     fn refusal(&self) -> Failure {
         Failure::Refused(match self {
             Self::Undoing(name) => format!(
-                "{name} has deleted a row whose PRIMARY KEY or UNIQUE key another of your rows has taken since. \
-                 That row cannot come back, so nothing was changed. First withdraw the later batch, or send its rows again with --update"
+                "{name} has deleted rows that cannot come back, since two of your rows would then share a PRIMARY KEY or \
+                 UNIQUE key, so nothing was changed. First withdraw the later batch, or send its rows again with --update"
             ),
             Self::Rows(batch) => format!(
                 "a row of {} has the PRIMARY KEY or a UNIQUE key of another of your rows, so nothing was added. \
                  Send rows that take the place of earlier ones with --update",
                 batch.name
+            ),
+            Self::Stored(hospital) => format!(
+                "rows of hospital {hospital} share a PRIMARY KEY or UNIQUE key that the schema gains, so it must refresh \
+                 with an export that has each key once"
             ),
         })
     }
@@ -94,6 +108,13 @@ impl Input {
 }
 
 impl Ledger {
+    /// Whether stored rows are known to repeat a key that this schema gains.
+    pub(super) fn is_repeated_under(&self, schema: SchemaId) -> bool {
+        let (known, hospitals) = self.repeating.0.lock().clone();
+        known == schema
+            && hospitals.into_iter().any(|(it, last)| self.log.history().last_change_by(it) == last)
+    }
+
     /// `None` if no key can repeat.
     async fn key_sources(
         self: &Arc<Self>,
@@ -103,7 +124,7 @@ impl Ledger {
         anew: bool,
     ) -> Result<Option<KeySources>, Failure> {
         let (rematched, undoing) =
-            (self.rematched(parent, target, |_| true).await?, self.undoing(change, target).await?);
+            (self.rematched(parent, target, |_| true).await?, self.undoing(parent, change, target).await?);
         let mut reader = Reader::new(self, target);
         let added = reader.added(change).await?;
         let keyed =
@@ -115,7 +136,9 @@ impl Ledger {
             let is_first = history.live_batches_of(hospital).next().is_none();
             let own = Vec::from_iter(change.added.iter().filter(|it| it.name.hospital == hospital));
             // These rows meet no others, and the hospital has compared them with each other.
-            if is_first && own.len() == 1 || own.iter().all(|it| it.refresh.is_some()) {
+            let is_refresh = own.iter().all(|it| it.refresh.is_some());
+            let knew_keys = keys_gained(&target.version.schema, batch.source().schema).is_empty();
+            if knew_keys && (is_first && own.len() == 1 || is_refresh) {
                 continue;
             }
             hospitals.insert(hospital);
@@ -124,6 +147,7 @@ impl Ledger {
             if anew
                 || rematched.contains(&hospital)
                 || is_first
+                || is_refresh
                 || withdraws
                 || batch.has_keys_without_owners(target)
             {
@@ -174,8 +198,9 @@ impl Commit {
             return Ok(());
         };
         let batches = sources.places.iter().map(|&place| Judged::Rows(change.added[place].clone().into()));
-        let judged =
-            Vec::from_iter(sources.undoing.withdrawn.into_values().map(Judged::Undoing).chain(batches));
+        let stored =
+            |(hospital, name): (_, Option<_>)| name.map_or(Judged::Stored(hospital), Judged::Undoing);
+        let judged = Vec::from_iter(sources.undoing.withdrawn.into_iter().map(stored).chain(batches));
         // The verdict outlasts the merge, which is called off as soon as one party has seen a batch fail. It may then
         // wait in vain for a party that has forgotten the order, so it takes no room from other tries.
         loop {
@@ -199,18 +224,22 @@ impl Commit {
     ) -> Result<(), Failure> {
         let look_up = |digest: &Digest| Some((*digest, self.ledger.intake.look_up(digest)?.0));
         let proposed = Vec::from_iter(order.pending_changes.iter().filter_map(look_up));
+        let schema = order.schema;
         let shares: [Vec<BitShares>; PARTIES] = self.ledger.poll_all(&Request::Keys { order, round }).await?;
         if shares.iter().any(|bits| bits.len() != judged.len()) {
             return Err(Failure::Unavailable(
                 "the parties have checked the keys of different batches".into(),
             ));
         }
-        let mut verdict = Ok(());
+        let (mut verdict, mut repeating) = (Ok(()), BTreeMap::new());
         for (bit, change) in judged.iter().enumerate() {
             if !open(&shares.each_ref().map(|bits| bits[bit]))? {
                 continue;
             }
             tracing::warn!(failure = %change.refusal(), "a change has failed the check of its keys");
+            if let &Judged::Stored(hospital) = change {
+                repeating.insert(hospital, self.ledger.log.history().last_change_by(hospital));
+            }
             for (digest, pending) in proposed.iter().filter(|(_, it)| change.is(it)) {
                 let tries = self.ledger.intake.changes_of(pending.name().hospital).0;
                 for tried in tries.iter().filter(|it| it.digest == *digest) {
@@ -222,7 +251,12 @@ impl Commit {
             }
             verdict = Err(Failure::Unavailable("a change of the merge has failed its check".into()));
         }
-        verdict
+        if repeating.is_empty() {
+            return verdict;
+        }
+        let reasons = Vec::from_iter(repeating.keys().map(|&it| Judged::Stored(it).refusal().to_string()));
+        *self.ledger.repeating.0.lock() = (schema, repeating);
+        Err(Failure::Refused(reasons.join("; ")))
     }
 
     /// This party's shares of the bits of an order's check.

@@ -305,11 +305,7 @@ pub async fn batches(arguments: Batches) -> Result<(), Failure> {
     if !listing.advice.is_empty() {
         warn(&listing.advice.to_string());
     }
-    lost_shares?;
-    let live = batches.iter().filter(|it| it.superseded_in.is_none()).map(|it| &it.acknowledgment.receipt);
-    let live = Vec::from_iter(live.filter(|it| it.fate.withdrawn.is_none()));
-    upload::unchecked_keys(&profile, &live).await?.iter().for_each(|warning| warn(warning));
-    Ok(())
+    Ok(lost_shares?)
 }
 
 #[derive(serde::Serialize)]

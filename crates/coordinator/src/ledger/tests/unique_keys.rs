@@ -57,3 +57,27 @@ async fn a_change_that_the_followers_have_refused_is_neither_checked_nor_propose
     };
     assert!(matches!(upload_beside(1, meddle).await, Err(Failure::Refused(_))));
 }
+
+/// See journal/bugs/U12. Neither meets earlier rows, and their uploader did not know the key.
+#[tokio::test]
+async fn a_refresh_or_a_first_batch_that_waits_while_the_schema_gains_a_key_is_checked() {
+    use super::histories::{change_network, settle};
+    use super::sequence::until_waiting;
+    let keyed = cluster::SCHEMA.replace("person INT NOT NULL", "person INT PRIMARY KEY");
+    for is_refresh in [false, true] {
+        let mut cluster = Cluster::start();
+        cluster.upload(if is_refresh { 1 } else { 2 }, "old", &[1]).await.unwrap();
+        change_network(&mut cluster, cluster::SCHEMA.into(), true).await;
+        match is_refresh {
+            true => drop(until_waiting(&cluster, cluster.refresh(1, "twice", &[2, 2], &[])).await),
+            false => drop(until_waiting(&cluster, cluster.upload(1, "twice", &[2, 2])).await),
+        }
+        change_network(&mut cluster, keyed.clone(), true).await;
+        let has_waited = |it: &super::super::sequence::Queued| {
+            it.pending.name().name == "twice" && matches!(it.stage, Stage::Admitted(_))
+        };
+        eventually(async || cluster.ledger(0).intake.changes_of(1).0.iter().any(has_waited)).await;
+        settle(&cluster).await;
+        assert_eq!(cluster.first_column(0, &cluster.newest(0).await.manifest.datasets[0]).await, [1]);
+    }
+}
