@@ -99,9 +99,9 @@ pub enum Request {
     /// Says that an upload or a refresh has started, and asks for its place.
     #[n(60)]
     Begin(#[n(0)] Begin),
-    /// Says that the only try at the batch of this name, from this [origin](Begin::origin), has been refused.
+    /// Says that the only try that has begun so has been refused.
     #[n(61)]
-    Cancel(#[n(0)] String, #[n(1)] u64),
+    Cancel(#[n(0)] Begin),
     /// Fails if a batch with this stamp has been overtaken. It asks for no change.
     #[n(62)]
     CheckPlace(#[n(0)] Batch, #[n(1)] Stamp),

@@ -447,7 +447,8 @@ fn a_refresh_whose_own_shares_are_lost_is_sent_again_and_supersedes_nothing_more
 fn a_list_waits_for_two_parties_that_are_away() {
     let network = loaded();
     network.kill(|node| node["party"] != 0);
-    let mut command = network.client("withdraw --patience-s 900 --patients", "hospital-1");
+    let mut command = network.client("withdraw --patience-s 900", "hospital-1");
+    command.arg("--patients");
     let mut waiting =
         command.arg(network.write("out.csv", "person\n1\n")).stderr(Stdio::piped()).spawn().unwrap();
     await_its_wait(&mut waiting);

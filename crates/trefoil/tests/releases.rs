@@ -131,7 +131,7 @@ fn a_backup_in_an_upgraded_network_waits_for_each_party_s_first_new_one() {
     let back_up = |p| site.expect(&format!("backup --config coordinator-{p} --to backup-{p}"), 0, "--up-to");
     back_up(1);
     site.write("list.csv", "person\n1\n");
-    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait");
+    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait --allow-other-token-key");
     assert!(back_up(1).contains("until party 0"));
     back_up(0);
     assert!(!back_up(1).contains("until party 0"));
@@ -144,7 +144,8 @@ fn a_list_that_does_not_stand_claims_nothing_of_later_batches() {
     await_status(&site, Some(0), "");
     site.write("out.csv", "person\n999\n");
     site.write("late.csv", "person,day,ward,cost,code\n999,2024-03-01,a,1,530\n");
-    let withdraw = "withdraw --profile 2 --work-dir work-2 --patients out.csv --name out";
+    let withdraw =
+        "withdraw --profile 2 --work-dir work-2 --patients out.csv --name out --allow-other-token-key";
     (0..2).for_each(|_| _ = site.ok(withdraw));
     site.ok("upload --profile 2 --work-dir work-2 --batch late visits=late.csv");
     site.expect(withdraw, 2, "applies only to");
@@ -198,7 +199,7 @@ fn a_patient_whom_6f922d06_missed_is_erased_though_it_made_the_column_a_varchar(
     site.write("new.csv", "person\np2\n");
     for name in ["out", "new"] {
         site.ok(&format!(
-            "withdraw --profile 1 --work-dir work-1 --name {name} --patients {name}.csv --wait"
+            "withdraw --profile 1 --work-dir work-1 --name {name} --patients {name}.csv --wait --allow-other-token-key"
         ));
         // From here on, only the rewritten batch keeps the patient out.
         site.ok(&format!("withdraw --profile 1 --batch {name}"));
@@ -266,6 +267,8 @@ fn with_a_batch_of_6f922d06(signs_the_key: bool) -> Site {
             site.ok("token --key token.key --check-value").trim()
         ));
     }
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
     start_all(&mut site);
     await_status(&site, Some(0), "");
     // The check value is in force once the parties have taken the new schema.
@@ -439,7 +442,7 @@ fn takes_more(site: &Site) {
 /// That rewrites the release's raw batches, and makes its kept snapshot again from them.
 fn lets_patients_withdraw(site: &Site) {
     site.write("list.csv", "person\n1\n2\n");
-    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait");
+    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait --allow-other-token-key");
     site.ok("remerge --profile eve");
     site.expect(&format!("{WARDS} running"), 0, "a,39,1599.00\nicu,39,1638.00\n");
 }

@@ -114,7 +114,7 @@ impl Conversation {
 
     /// Has the party forget a start. If it does not hear that, the name may be refused later.
     pub(super) async fn cancel(&self, name: &str, origin: u64) {
-        _ = self.call(&Request::Cancel(name.into(), origin), CALL_TIMEOUT).await;
+        _ = self.call(&Request::Cancel(Begin { name: name.into(), origin, age_us: 0 }), CALL_TIMEOUT).await;
     }
 
     pub(super) async fn check_place(&self, batch: &Batch, stamp: Stamp) -> Result<(), Failure> {

@@ -182,7 +182,7 @@ impl Place {
 
 impl Hospital {
     /// Fails if any one party knows that the batch has been overtaken. The others may have missed its start, or lost their
-    /// catalogs. A batch that some party has already is left to the offer, where a refusal takes two.
+    /// disks. A batch that some party has already is left to the offer, where a refusal takes two.
     pub(super) async fn check_place(
         &self,
         batch: &Batch,

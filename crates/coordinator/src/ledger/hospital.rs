@@ -113,7 +113,7 @@ impl UploadSession {
                 Ok(Reply::Noted)
             }
             Request::Begin(begin) => self.ledger.begin(self.hospital, begin).await.map(Reply::Begun),
-            Request::Cancel(name, origin) => {
+            Request::Cancel(Begin { name, origin, .. }) => {
                 self.ledger.starts.cancel(&BatchName { hospital: self.hospital, name }, origin).await?;
                 Ok(Reply::Noted)
             }
@@ -427,6 +427,7 @@ impl UploadSession {
             (receipt_for(&history, batch, fate), batch.clone(), history.last_change_of(name))
         };
         ledger.prepare_receipts(listed_in).await?;
+        ledger.intake.keep_place(pending, &ledger.log).await?;
         let (schema, sizes) = (ledger.schema_of(&batch.manifest).await?, &batch.manifest.sizes);
         let padding = trefoil_ingest::declared_padding(&schema.version.schema, sizes);
         let sharing = LostSharing {
@@ -586,7 +587,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::WithdrawAt(name, _)
         | Request::Begin(Begin { name, .. })
-        | Request::Cancel(name, _)
+        | Request::Cancel(Begin { name, .. })
         | Request::Confirm(StatedChange::Sent(name) | StatedChange::Withdrew(name))
         | Request::Logged(Some(name))
         | Request::Superseded(Some(name))

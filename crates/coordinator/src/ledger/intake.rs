@@ -13,7 +13,8 @@ use tokio::time::{Instant, timeout};
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::{Failure, Stamp};
 use trefoil_store::{
-    Batch, BatchName, Dataset, Digest, Folder, History, Log, Refresh, StoreError, decode, encode,
+    Batch, BatchName, Dataset, Digest, Folder, History, Log, Merge, Mirrored, Refresh, StoreError, decode,
+    encode,
 };
 use trefoil_wire::stretched;
 
@@ -217,8 +218,19 @@ pub(super) struct PendingChanges {
     pub(super) waiting: BTreeMap<Digest, Waiting>,
     /// The connections whose hospitals are preparing a batch, and when they last said so.
     pub(super) announced: BTreeMap<u64, Instant>,
-    /// By hospital.
-    last_places: BTreeMap<u32, LastPlaces>,
+}
+
+/// One hospital's number and last places.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct KeptPlaces(u32, LastPlaces);
+
+impl Merge for KeptPlaces {
+    fn merge(&mut self, other: Self) {
+        for (reach, place) in other.1 {
+            let last = self.1.entry(reach).or_default();
+            *last = place.max(*last);
+        }
+    }
 }
 
 pub(super) struct Intake {
@@ -228,6 +240,8 @@ pub(super) struct Intake {
     /// signed. Until then its upload can be resumed. Nothing that the proposer says counts towards that.
     abandon_after: Duration,
     pending_changes: watch::Sender<PendingChanges>,
+    /// By the hospital's number. The log has no places, so nothing else could bring them back.
+    last_places: Mirrored<KeptPlaces>,
     /// Held while a change is recorded or ended, so that the catalog keeps none that is ended.
     recording: tokio::sync::RwLock<()>,
 }
@@ -235,6 +249,7 @@ pub(super) struct Intake {
 impl Intake {
     pub(super) async fn open(
         term: Arc<Term>,
+        store: &str,
         abandon_after: Duration,
         clock: Clock,
     ) -> Result<Self, StoreError> {
@@ -250,13 +265,12 @@ impl Intake {
             let age_s = clock.now_s().saturating_sub(time_s);
             (pending.digest(), Waiting { rank, ..Waiting::resume(pending, age_s, abandon_after) })
         };
-        let last_places = term.catalog().list(LAST_PLACES_PREFIX).await?;
+        let last_places = Mirrored::open(term.clone(), store, LAST_PLACES_PREFIX).await?;
         let pending_changes = watch::Sender::new(PendingChanges {
             waiting: cells.iter().filter_map(sound).map(passed).collect(),
-            last_places: last_places.iter().filter_map(|(_, bytes)| decode(bytes)).collect(),
             ..PendingChanges::default()
         });
-        Ok(Self { term, clock, abandon_after, pending_changes, recording: Default::default() })
+        Ok(Self { term, clock, abandon_after, pending_changes, last_places, recording: Default::default() })
     }
 
     fn is_abandoned(&self, waiting: &Waiting) -> bool {
@@ -444,7 +458,16 @@ impl Intake {
             is_advancing: matches!(it.stage, Stage::Admitted(_))
                 || it.touched.max(it.seen_whole).elapsed() < stretched(PATIENCE),
         });
-        (queued.collect(), pending_changes.last_places.get(&hospital).cloned().unwrap_or_default())
+        (queued.collect(), self.last_places.get(&hospital.to_string()).map(|it| it.1).unwrap_or_default())
+    }
+
+    /// Keeps the place of a change that is in the log, in both the catalog and the store.
+    pub(super) async fn keep_place(&self, pending: &PendingChange, log: &Log) -> Result<(), StoreError> {
+        let rank = self.pending_changes.borrow().waiting.get(&pending.digest()).map(|it| it.rank);
+        let Some(rank) = rank.filter(|_| pending.is_done_in(&log.history())) else { return Ok(()) };
+        let mut kept = KeptPlaces(pending.name().hospital, LastPlaces::new());
+        note_done(&mut kept.1, rank);
+        self.last_places.put(&kept.0.to_string(), kept).await
     }
 
     /// Both copies of some object in `folder` are gone. If that is a waiting batch, its hospital is asked
@@ -554,22 +577,16 @@ impl Intake {
             .borrow()
             .waiting
             .iter()
-            .map(|(digest, it)| (*digest, it.pending.clone(), it.rank))
+            .map(|(digest, it)| (*digest, it.pending.clone()))
             .collect();
-        for (digest, pending, rank) in all {
+        for (digest, pending) in all {
             let is_settled = pending.is_settled_in(&log.history());
             if is_settled || self.look_up(&digest).is_none() {
-                let (hospital, _recording) = (pending.name().hospital, self.recording.write().await);
-                let mut last =
-                    self.pending_changes.borrow().last_places.get(&hospital).cloned().unwrap_or_default();
-                if pending.is_done_in(&log.history()) {
-                    note_done(&mut last, rank);
-                }
-                let (key, bytes) = (format!("{LAST_PLACES_PREFIX}{hospital}"), encode(&(hospital, &last)));
-                self.term.write(&[(&key_of(&digest), None), (&key, Some(&bytes))]).await?;
+                self.keep_place(&pending, log).await?;
+                let _recording = self.recording.write().await;
+                self.term.write(&[(&key_of(&digest), None)]).await?;
                 // Its hospital may have come back meanwhile.
-                self.pending_changes.send_if_modified(|PendingChanges { waiting, last_places, .. }| {
-                    last_places.insert(hospital, last);
+                self.pending_changes.send_if_modified(|PendingChanges { waiting, .. }| {
                     let is_over = waiting.get(&digest).is_some_and(|it| is_settled || self.is_abandoned(it));
                     is_over && waiting.remove(&digest).is_some()
                 });
@@ -595,6 +612,11 @@ mod tests {
         Arc::new(Term::win(catalog, "a", POLL).await)
     }
 
+    async fn open(term: Arc<Term>, folder: &tempfile::TempDir) -> Intake {
+        let store = folder.path().join("store");
+        Intake::open(term, store.to_str().unwrap(), ABANDONED_AFTER, Clock::default()).await.unwrap()
+    }
+
     fn withdrawal(name: impl ToString) -> PendingChange {
         PendingChange::Withdraw(BatchName { hospital: 1, name: name.to_string() })
     }
@@ -604,22 +626,16 @@ mod tests {
         let (folder, pending) = (tempfile::tempdir().unwrap(), withdrawal("night"));
         let (term, long_ago) = (term_in(&folder).await, now_s() - 2 * ABANDONED_AFTER.as_secs());
         term.write(&[(&key_of(&pending.digest()), Some(&encode(&(&pending, long_ago))))]).await.unwrap();
-        let intake = Intake::open(term.clone(), ABANDONED_AFTER, Clock::default()).await.unwrap();
+        let intake = open(term.clone(), &folder).await;
         assert!(intake.enter(pending.clone(), Stage::Passed) == Ok(Stage::Passed));
         intake.renew(&pending).await.unwrap();
-        assert!(
-            Intake::open(term, ABANDONED_AFTER, Clock::default())
-                .await
-                .unwrap()
-                .not_passed(vec![pending.digest()])
-                .is_empty()
-        );
+        assert!(open(term, &folder).await.not_passed(vec![pending.digest()]).is_empty());
     }
 
     #[tokio::test]
     async fn no_failure_of_a_withdrawal_lasts_and_any_number_may_wait() {
         let (folder, pending) = (tempfile::tempdir().unwrap(), withdrawal("night"));
-        let intake = Intake::open(term_in(&folder).await, ABANDONED_AFTER, Clock::default()).await.unwrap();
+        let intake = open(term_in(&folder).await, &folder).await;
         tokio::time::pause();
         intake.enter(pending.clone(), Stage::Passed).unwrap();
         intake.fail(&pending.digest(), Failure::Tampered("a signature".into()));
@@ -640,17 +656,10 @@ mod tests {
         let digest = pending.digest();
         for (age_s, is_passed) in [(2 * ABANDONED_AFTER.as_secs(), false), (0, true)] {
             term.write(&[(&key_of(&digest), Some(&encode(&(&pending, now_s() - age_s))))]).await.unwrap();
-            assert_eq!(
-                Intake::open(term.clone(), ABANDONED_AFTER, Clock::default())
-                    .await
-                    .unwrap()
-                    .not_passed(vec![digest])
-                    .is_empty(),
-                is_passed
-            );
+            assert_eq!(open(term.clone(), &folder).await.not_passed(vec![digest]).is_empty(), is_passed);
         }
 
-        let intake = Intake::open(term, ABANDONED_AFTER, Clock::default()).await.unwrap();
+        let intake = open(term, &folder).await;
         tokio::time::pause();
         tokio::time::advance(ABANDONED_AFTER + POLL).await;
         assert_eq!(intake.not_passed(vec![digest]), [digest]);
@@ -662,7 +671,7 @@ mod tests {
     #[tokio::test]
     async fn what_was_abandoned_does_not_come_back_as_passed() {
         let (folder, pending) = (tempfile::tempdir().unwrap(), withdrawal("night"));
-        let intake = Intake::open(term_in(&folder).await, ABANDONED_AFTER, Clock::default()).await.unwrap();
+        let intake = open(term_in(&folder).await, &folder).await;
         intake.enter(pending.clone(), Stage::Passed).unwrap();
         tokio::time::pause();
         tokio::time::advance(ABANDONED_AFTER + POLL).await;

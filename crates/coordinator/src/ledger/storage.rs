@@ -34,7 +34,8 @@ impl Storage {
         let (key, keys) = (parts.signing_key.clone(), parts.endpoint.network().signing_keys());
         let log =
             Log::open(LogParts { term: term.clone(), copy: LogCopy::open(store)?, party, key, keys }).await?;
-        let intake = Intake::open(term.clone(), seconds(timers.abandon_s), parts.clock.clone()).await?;
+        let intake =
+            Intake::open(term.clone(), store, seconds(timers.abandon_s), parts.clock.clone()).await?;
         let starts = super::starts::Starts::open(term.clone()).await?;
         let custodian = Custodian::open(term, store, parts.shares.clone()).await?;
         let storage = Arc::new_cyclic(|storage| {

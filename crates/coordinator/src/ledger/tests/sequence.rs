@@ -235,7 +235,7 @@ async fn a_lost_batch_does_not_bring_back_the_patients_of_a_withdrawn_list() {
     assert_eq!(visits(&cluster).await, [1]);
 }
 
-/// See journal/bugs/S5601.
+/// See journal/bugs/S5500.
 #[tokio::test]
 async fn a_new_sharing_that_is_on_its_way_is_not_merged_once_its_list_is_withdrawn() {
     let cluster = cluster();

@@ -232,24 +232,34 @@ async fn a_refresh_s_repeat_with_a_newer_export_ends_the_uploads_that_began_befo
 }
 
 #[tokio::test]
-async fn one_party_that_has_kept_its_catalog_gets_an_overtaken_upload_refused() {
+async fn one_party_that_has_kept_its_store_gets_an_overtaken_upload_refused() {
     let cluster = keyed_cluster();
     let [night, fix] =
         [(0, Kind::Insert), (1, Kind::Delete)].map(|(number, kind)| Command { number, kind, person: 1 });
     drop(night.start(&cluster, 0, &[]).await);
     fix.finish(&cluster, 0, None).await.unwrap();
-    for party in [0, 1] {
-        cluster.kill_party(party);
-        fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
-        cluster.start_party(party);
-        cluster.await_ready();
-    }
+    replace_disks(&cluster, &[0, 1]).await;
     assert_is_overtaken(night.finish(&cluster, 0, None).await);
+
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    (0..PARTIES).for_each(|party| fs::remove_dir_all(cluster.path(party, "catalog")).unwrap());
+    assert_is_overtaken(night.finish(&cluster.started(), 0, None).await);
 }
 
-/// See journal/bugs/W5600.
+/// Each of these parties in turn loses all that it has, and is rebuilt.
+async fn replace_disks(cluster: &Cluster, parties: &[usize]) {
+    for &party in parties {
+        cluster.kill_party(party);
+        fs::remove_dir_all(cluster.path(party, "")).unwrap();
+        cluster.start_party(party);
+        cluster.await_ready();
+        list_batches(&cluster.hospitals[&1]).await.unwrap();
+    }
+}
+
+/// See journal/bugs/W5501.
 #[tokio::test]
-async fn no_repeat_passes_a_refresh_or_undoes_a_change_after_all_catalogs_are_lost() {
+async fn no_repeat_passes_a_refresh_or_undoes_a_change_after_all_disks_were_replaced() {
     for kinds in [[Kind::Insert, Kind::Refresh], [Kind::Refresh, Kind::Insert]] {
         let cluster = keyed_cluster();
         let [first, second] = [0, 1].map(|number| Command { number, kind: kinds[number], person: 1 });
@@ -262,12 +272,7 @@ async fn no_repeat_passes_a_refresh_or_undoes_a_change_after_all_catalogs_are_lo
         (0..PARTIES).for_each(|party| cluster.kill_party(party));
         let cluster = cluster.started();
         second.finish(&cluster, 0, None).await.unwrap();
-        for party in 0..PARTIES {
-            cluster.kill_party(party);
-            fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
-            cluster.start_party(party);
-            cluster.await_ready();
-        }
+        replace_disks(&cluster, &[0, 1, 2]).await;
         assert_is_overtaken(first.finish(&cluster, 0, None).await);
     }
 }

@@ -1,6 +1,6 @@
-# S5601. A batch that was sent again could outlast the list that applied to it
+# S5500. A batch that was sent again could outlast the list that applied to it
 
-- **Found by** a model that read the ledger. No run showed it before its test.
+- **Found by** a model that read the ledger, and shown by another.
 - **How it showed.** A lost batch is sent again with its first rows, which have patients whom a list has erased since. While it is on its way, the lost shares turn up and the list is withdrawn. The batch goes in, and nothing takes those patients out.
 - **Cause.** The lists were checked only at the first offer.
 - **Fix.** They are checked with every other obstacle, which each party does again for each merge.
