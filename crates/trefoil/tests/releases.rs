@@ -145,7 +145,7 @@ fn a_list_that_does_not_stand_claims_nothing_of_later_batches() {
     site.write("out.csv", "person\n999\n");
     site.write("late.csv", "person,day,ward,cost,code\n999,2024-03-01,a,1,530\n");
     let withdraw =
-        "withdraw --profile 2 --work-dir work-2 --patients out.csv --name out --allow-other-token-key";
+        "withdraw --profile 2 --work-dir work-2 --allow-other-token-key --patients out.csv --name out";
     (0..2).for_each(|_| _ = site.ok(withdraw));
     site.ok("upload --profile 2 --work-dir work-2 --batch late visits=late.csv");
     site.expect(withdraw, 2, "applies only to");

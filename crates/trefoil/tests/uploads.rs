@@ -89,7 +89,7 @@ fn a_key_is_checked_within_each_new_batch() {
     let twice = [("t", "id\n1\n2\n1\n")];
     network.upload_files(1, "old", &twice).succeeds();
     crate::corrections::upload(&network, 1, "fix", &[("--delete", "t", "id 1")]).succeeds();
-    alter(&network, &ddl.replace("NOT NULL", "PRIMARY KEY")).succeeds();
+    alter(&network, &ddl.replace("NOT NULL", "PRIMARY KEY").replace("trefoil: key (id)", "")).succeeds();
     network.upload_files(1, "new", &twice).fails(2, &["row 3 (line 4): its key (id) is that of row 1"]);
     network.upload_files(1, "old", &twice).succeeds();
     network.upload_files(2, "other", &[("t", "id\n1\n")]).succeeds();
