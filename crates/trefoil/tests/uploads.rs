@@ -96,7 +96,7 @@ fn a_key_is_checked_within_each_new_batch() {
     // Rows with a key cannot be the same on two nights, however few they are.
     Ended::of(&mut network.upload_command(2, "stale", &[("t", "id\n1\n"), ("e", "id\n5\n")]))
         .fails(2, &["stale"]);
-    assert_eq!(count(&network), "n\n4\n");
+    assert_eq!(count(&network), "n\n2\n");
 }
 
 #[test]
