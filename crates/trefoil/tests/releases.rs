@@ -136,7 +136,7 @@ fn a_backup_in_an_upgraded_network_waits_for_each_party_s_first_new_one() {
     let back_up = |p| site.expect(&format!("backup --config coordinator-{p} --to backup-{p}"), 0, "--up-to");
     back_up(1);
     site.write("list.csv", "person\n1\n");
-    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait");
+    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait --allow-other-token-key");
     assert!(back_up(1).contains("until party 0"));
     back_up(0);
     assert!(!back_up(1).contains("until party 0"));
@@ -149,7 +149,8 @@ fn a_list_that_does_not_stand_claims_nothing_of_later_batches() {
     await_status(&site, Some(0), "");
     site.write("out.csv", "person\n999\n");
     site.write("late.csv", "person,day,ward,cost,code\n999,2024-03-01,a,1,530\n");
-    let withdraw = "withdraw --profile 2 --work-dir work-2 --patients out.csv --name out";
+    let withdraw =
+        "withdraw --profile 2 --work-dir work-2 --allow-other-token-key --patients out.csv --name out";
     (0..2).for_each(|_| _ = site.ok(withdraw));
     site.ok("upload --profile 2 --work-dir work-2 --batch late visits=late.csv");
     site.expect(withdraw, 2, "applies only to");
@@ -203,7 +204,7 @@ fn a_patient_whom_6f922d06_missed_is_erased_though_it_made_the_column_a_varchar(
     site.write("new.csv", "person\np2\n");
     for name in ["out", "new"] {
         site.ok(&format!(
-            "withdraw --profile 1 --work-dir work-1 --name {name} --patients {name}.csv --wait"
+            "withdraw --profile 1 --work-dir work-1 --name {name} --patients {name}.csv --wait --allow-other-token-key"
         ));
         // From here on, only the rewritten batch keeps the patient out.
         site.ok(&format!("withdraw --profile 1 --batch {name}"));
@@ -271,6 +272,8 @@ fn with_a_batch_of_6f922d06(signs_the_key: bool) -> Site {
             site.ok("token --key token.key --check-value").trim()
         ));
     }
+    site.environment.push(("TREFOIL_RELEASES", "releases".to_owned()));
+    site.ok("upgrade install");
     start_all(&mut site);
     await_status(&site, Some(0), "");
     // The check value is in force once the parties have taken the new schema.
@@ -288,10 +291,14 @@ fn after(site: &Site, command: &str) -> (i32, Value) {
 
 /// See journal/bugs/S2301.
 #[test]
-#[should_panic(expected = "the patient stays")]
-fn known_issue_a_list_without_the_token_key_of_a_batch_of_6f922d06_is_taken() {
-    let (code, visits) = after(&with_a_batch_of_6f922d06(false), "withdraw --name out --patients out.csv");
-    assert!(code == 2 || visits == 0, "the patient stays");
+fn a_list_or_a_refresh_without_a_key_does_not_pass_a_batch_of_6f922d06_unasked() {
+    let site = with_a_batch_of_6f922d06(false);
+    assert_eq!(after(&site, "withdraw --name out --patients out.csv"), (2, 1.into()));
+    finalize(&site);
+    let refresh =
+        "upload --profile 1 --work-dir work-1 --refresh --batch all --time-zone UTC visits=first.csv";
+    site.expect(refresh, 2, "does not say whether");
+    site.ok(&format!("{refresh} --allow-other-token-key"));
 }
 
 /// See journal/bugs/S2301.
@@ -440,7 +447,7 @@ fn takes_more(site: &Site) {
 /// That rewrites the release's raw batches, and makes its kept snapshot again from them.
 fn lets_patients_withdraw(site: &Site) {
     site.write("list.csv", "person\n1\n2\n");
-    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait");
+    site.ok("withdraw --profile 1 --work-dir work-1 --patients list.csv --wait --allow-other-token-key");
     site.ok("remerge --profile eve");
     site.expect(&format!("{WARDS} running"), 0, "a,39,1599.00\nicu,39,1638.00\n");
 }
