@@ -84,7 +84,7 @@ def correct(recorder: Any, dice: random.Random, hospital: int, name: str, held: 
         content = f"hospital-{hospital}-{name}"
         path = write_opt_outs(recorder, dice, content, known("encounters", 2))
         waits = dice.random() < 0.6
-        send(name, content, ["withdraw", "--name", name, "--patients", str(path), *["--wait"] * waits], patients=True, waits=waits)
+        send(name, content, ["withdraw", "--allow-unmatched", "--name", name, "--patients", str(path), *["--wait"] * waits], patients=True, waits=waits)
     elif draw < 0.3 and held:
         old, _ = held.pop(-1 if dice.random() < 0.7 else dice.randrange(len(held)))
         with ThreadPoolExecutor() as pool:

@@ -207,6 +207,18 @@ pub fn rows_in<'a>(
     })
 }
 
+/// As [`rows_in`], for one column.
+pub fn values_in<'a>(
+    schema: &'a Schema,
+    (table, column): (usize, usize),
+    planes: &'a [Plane],
+) -> impl Iterator<Item = Datum> {
+    let layout = schema.table_layout(table);
+    let (tags, field, column) =
+        (&planes[layout.tag], &layout.columns[column], &schema.tables[table].columns[column]);
+    (0..tags.len()).filter(|&row| tags.get(row)).map(move |row| decode(planes, row, column, field))
+}
+
 /// Undoes [`encode`].
 fn decode(planes: &[Plane], row: usize, column: &Column, field: &Field) -> Datum {
     let number =

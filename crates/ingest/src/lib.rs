@@ -29,10 +29,11 @@ mod splice;
 mod stored;
 mod tally;
 
-pub use batch::{Batch, BatchBuilder, Violation, rows_in};
+pub use batch::{Batch, BatchBuilder, Violation, rows_in, values_in};
 pub use bounds::{Cause, Extra, Padding, claimed_keys};
 pub use check::check_graph;
 pub use convert::Source;
+pub use corrections::{COUNT_BITS, ListCount};
 pub use corrections::{
     Corrections, KeyCheck, Stamp, UniqueKeys, batch_schema, can_correct_timelines, erasure_graph,
     keyed_tables, named_columns, ownerless_tables,

@@ -93,6 +93,9 @@ pub enum Request {
     /// Passes a person's statement on. It is refused unless that is the hospital's last change in the log.
     #[n(41)]
     Confirm(#[n(0)] StatedChange),
+    /// Asks for the party's shares of how many patients of the list with this name had rows.
+    #[n(45)]
+    Count(#[n(0)] String),
     /// Asks for the hospital's [last change](crate::History::last_change_by).
     #[n(50)]
     LastChange,
@@ -255,6 +258,12 @@ pub enum Reply {
     /// The answer to [`Request::Report`].
     #[n(40)]
     Dues(#[n(0)] BTreeSet<Due>),
+    /// The answer to [`Request::Count`].
+    #[n(45)]
+    Counted(#[n(0)] CountShares),
+    /// Why the party has no such shares, and will get none.
+    #[n(46)]
+    NotCounted(#[n(0)] String),
     /// The answer to [`Request::LastChange`].
     #[n(50)]
     LastChange(#[n(0)] crate::Position),
@@ -264,6 +273,25 @@ pub enum Reply {
 }
 
 trefoil_wire::message!(to_client Reply);
+
+/// One party's two shares of the counts of an opt-out list.
+#[derive(Clone, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct CountShares {
+    /// Two parties' shares belong together only if they agree on it.
+    #[n(0)]
+    pub lineage: Digest,
+    /// For each bit of the counts.
+    #[n(1)]
+    pub bits: Vec<[bool; 2]>,
+}
+
+/// It shows no share.
+impl std::fmt::Debug for CountShares {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("CountShares").field("lineage", &self.lineage).finish_non_exhaustive()
+    }
+}
 
 /// A batch that a refresh has taken out.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]

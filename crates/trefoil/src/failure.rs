@@ -16,6 +16,8 @@ pub enum Exit {
     Unavailable = 3,
     /// Tampering was detected.
     Tampered = 4,
+    /// An opt-out list is in force, but has matched nobody, or misses a table.
+    Unmatched = 5,
     /// Ended by Ctrl-C.
     Interrupted = 130,
 }

@@ -24,6 +24,7 @@ mod links;
 mod list_reach;
 mod lists;
 mod log;
+mod matches;
 mod models;
 mod network_file;
 mod nights;

@@ -48,6 +48,8 @@ pub struct Dialect {
     pub ignores_extra_columns: bool,
     /// Whether a column that may be NULL, and has no `DEFAULT`, may be left out.
     pub allows_missing_columns: bool,
+    /// How many rows some tables of a refresh have, which may then be far fewer than before.
+    pub stated_rows: Vec<(String, u64)>,
     /// Whether a database's policies may hide rows from the queries.
     pub allows_row_security: bool,
     /// With a key, each patient column holds an identifier, and its token is what is uploaded.

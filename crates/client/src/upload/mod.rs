@@ -2,6 +2,7 @@
 
 mod legacy;
 mod macs;
+mod matches;
 mod new_keys;
 mod party;
 mod receipts;
@@ -10,6 +11,7 @@ mod recovery;
 mod refresh;
 mod resume_token;
 mod sharing;
+mod shrinking;
 pub(crate) mod sorting;
 pub(crate) mod spool;
 mod stale;
@@ -25,6 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
+pub use matches::{Matches, count_matches, tables_no_longer_reached, unreached_tables};
 pub use new_keys::unchecked_keys;
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};

@@ -222,6 +222,12 @@ impl Conversation {
         .await
     }
 
+    /// What the party has to say so far of the count of this list.
+    pub(super) async fn count(&self, name: &str) -> Result<Reply, Failure> {
+        let request = Request::Count(name.to_owned());
+        persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(Some) }).await
+    }
+
     /// Fails unless the party says that its store erases what it deletes.
     pub(super) async fn check_erasing(&self) -> Result<(), Failure> {
         persist(|| async { self.call(&Request::CheckErasing, CALL_TIMEOUT).await.map(|_| Some(())) }).await

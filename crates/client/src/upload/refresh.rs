@@ -12,6 +12,7 @@ use trefoil_store::upload::{Stamp, Superseded, check_name};
 use trefoil_store::{BatchKind, Digest, OptOuts, Position, Refresh};
 use trefoil_wire::Profile;
 
+use super::matches::{self, Matches};
 use super::party::{Conversation, Offer};
 use super::receipts::Details;
 use super::resume_token::ResumeToken;
@@ -61,6 +62,8 @@ pub struct Refreshed {
     pub rows: Done,
     /// Its opt-out list, if that names anybody.
     pub list: Option<Done>,
+    /// How many patients of that list have rows in the export.
+    pub matches: Option<Matches>,
 }
 
 /// One of the two batches of a refresh, ready to be sent.
@@ -123,8 +126,18 @@ pub async fn refresh(
             empty.shared.resume_token.spend();
         }
         let parts = || [&rows].into_iter().chain(&list);
-        let checked = parts().try_for_each(|part| part.check(duplicates, &export.ends));
-        checked.inspect_err(|_| parts().for_each(|part| part.shared.resume_token.spend()))?;
+        let mut checked = parts().try_for_each(|part| part.check(duplicates, &export.ends));
+        if checked.is_ok() && !rows.earlier.has(name) {
+            checked = hospital.check_not_shrunk(&rows.input, &rows.shared).await;
+        }
+        if matches!(checked, Err(Failure::Refused(_))) {
+            parts().for_each(|part| part.shared.resume_token.spend());
+        }
+        checked?;
+        let count = |list: &Part| {
+            matches::in_export((&rows.shared, &rows.input.schema), (&list.shared, &list.input.schema))
+        };
+        let matches = list.as_ref().map(count).transpose().map_err(super::cannot_compare)?;
 
         let refresh = Refresh {
             name: name.to_owned(),
@@ -163,7 +176,7 @@ pub async fn refresh(
         if let Some(list) = &list {
             hospital.check_reach(&list.acknowledgment.receipt.name, &schema).await?;
         }
-        Ok(Refreshed { rows, list })
+        Ok(Refreshed { rows, list, matches })
     };
     refreshed.await.map_err(verdict::undecided)
 }

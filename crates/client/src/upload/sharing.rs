@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use trefoil_bits::Plane;
-use trefoil_ingest::{BatchBuilder, PackedRows, Padding, RowFormat, TableTally, rows_in};
+use trefoil_ingest::{BatchBuilder, PackedRows, Padding, RowFormat, TableTally, rows_in, values_in};
 use trefoil_schema::{Column, Datum, Schema, Sizes, Table};
 use trefoil_store::upload::LostSharing;
 use trefoil_store::{
@@ -176,6 +176,21 @@ impl SharedBatch {
     /// Whether `content` is the MAC of these rows, which were read as `input`, under the schema of `earlier`.
     pub(super) fn has_content(&self, content: Digest, input: &Input, earlier: &Input) -> io::Result<bool> {
         self.plain.has_content(content, input, earlier)
+    }
+
+    /// Gives `visit` each value of one table's column. Both are named by their numbers in the batch's `schema`.
+    pub(super) fn for_each_value(
+        &self,
+        schema: &Schema,
+        column: (usize, usize),
+        mut visit: impl FnMut(Datum),
+    ) -> io::Result<()> {
+        let (size, slots) = &self.plain.table_groups[schema.tables[column.0].table_group];
+        for slot in slots {
+            let planes = Vec::from_iter(planes_in(&self.plain.spool.get(slot)?, *size));
+            values_in(schema, column, &planes).for_each(&mut visit);
+        }
+        Ok(())
     }
 
     /// Tallies each table of `schema` once more, if its columns had other types in the `earlier` one.

@@ -73,6 +73,11 @@ pub(super) struct Erasures {
 }
 
 impl Erasures {
+    /// Has the proposer look again for what is due.
+    pub(super) fn wake(&self) {
+        self.is_wanted.notify_one();
+    }
+
     pub(super) fn note_failure(&self) {
         *self.failed_at.lock() = Some(Instant::now());
         self.snapshots.lock().clear();
@@ -141,6 +146,7 @@ impl Commit {
         if self.next_rewrite(&BTreeSet::new()).is_some() {
             let mut spared = self.repair.batches_lost_anywhere().await;
             spared.extend(discarded.iter().cloned());
+            spared.extend(self.batches_to_count());
             due.extend(self.next_rewrite(&spared).map(Erasure::Batches));
         }
         due.extend((!discarded.is_empty()).then_some(Erasure::Superseded(discarded)));

@@ -143,6 +143,9 @@ impl UploadSession {
             Request::Superseded(after) => {
                 self.uploads.repair.superseded(self.hospital, after).await.map(Reply::Superseded)
             }
+            Request::Count(name) => {
+                self.uploads.commit.await_count(&BatchName { hospital: self.hospital, name }).await
+            }
             Request::CheckErasing => self.uploads.commit.check_erasing().await.map(|()| Reply::Noted),
         }
     }
@@ -568,6 +571,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         | Request::Superseded(Some(name))
         | Request::List(Some(name))
         | Request::TableMacs(name)
+        | Request::Count(name)
         | Request::Erase(name) => {
             return check_name(name);
         }

@@ -24,6 +24,7 @@ use super::check::BitShares;
 use super::collect::Collector;
 use super::erasure::{Erasure, Erasures};
 use super::intake::{PendingChange, Stage};
+use super::matches::Counts;
 use super::pacing::Pacing;
 use super::progress::Part;
 use super::refresh::has_whole_refreshes;
@@ -190,6 +191,7 @@ pub(crate) struct Commit {
     pub(super) merges: Arc<Merges>,
     pub(super) key_checks: Running<Vec<BitShares>>,
     pub(super) key_verdicts: Running<()>,
+    pub(super) counts: Counts,
     pub(super) pacing: parking_lot::Mutex<Pacing>,
     pub(super) remerges: Remerges,
     pub(super) erasures: Erasures,
@@ -214,6 +216,7 @@ impl Commit {
             merges,
             key_checks: Running::default(),
             key_verdicts: Running::default(),
+            counts: Counts::default(),
             pacing,
             remerges,
             erasures,

@@ -27,6 +27,7 @@ pub(crate) mod hospital;
 mod intake;
 mod leases;
 mod losses;
+mod matches;
 pub(crate) mod merge;
 mod pacing;
 pub(crate) mod parties;

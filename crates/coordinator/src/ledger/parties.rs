@@ -15,6 +15,7 @@ use trefoil_store::{Digest, ObjectId, SchemaId, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, decode_untrusted, rpc, stretched};
 
 use super::check::CheckCommand;
+use super::matches::CountCommand;
 use super::merge::{AllCommitments, MergeCommand, bounded_commitments};
 use super::test_query::TestCommand;
 use super::{Ledger, POLL, RETRY_PAUSE, Storage};
@@ -78,6 +79,8 @@ pub(crate) enum Request {
     Backup,
     /// Run the check of the keys that a merge adds, and give the shares of its bits.
     Keys { order: MergeCommand, round: u64 },
+    /// From the proposer: count the patients of a list, keep the shares, and give their lineage.
+    Count(CountCommand),
     /// From the proposer: which superseded batches would this party discard?
     Discardable,
 }
@@ -172,6 +175,7 @@ impl Storage {
                 _ if asker != PROPOSER => Err(Failure::Refused("only the proposer may ask for that".into())),
                 Request::Leases(pending) => reply(Ok(self.ledger.intake.await_arrival(&pending).await)),
                 Request::Judge { order, round } => reply(self.uploads.poll_verdict(order, round).await),
+                Request::Count(order) => reply(self.commit.poll_count(order).await),
                 Request::Merge { order, round } => reply(self.commit.poll_merge(order, round).await),
                 Request::Sign { order, commitments, time_s } => {
                     reply(self.commit.sign(&order, commitments, time_s).await)

@@ -97,6 +97,7 @@ impl Storage {
             never = self.uploads.watch_writes() => never,
             never = self.ledger.keep_schemas() => never,
             never = self.uploads.admit_pending_changes(), if self.ledger.party == PROPOSER => never,
+            never = self.commit.count_new_lists(), if self.ledger.party == PROPOSER => never,
             never = self.commit.propose_snapshots(), if self.ledger.party == PROPOSER => never,
         }
     }
@@ -135,6 +136,7 @@ impl Storage {
             self.commit.merges.stop_neglected();
             self.commit.key_verdicts.stop_neglected();
             self.commit.key_checks.stop_neglected();
+            self.commit.counts.jobs.stop_neglected();
             self.repair.inspections.stop_neglected();
             tokio::time::sleep(POLL).await;
         }

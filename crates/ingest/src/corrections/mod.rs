@@ -7,6 +7,7 @@
 mod by_order;
 mod erasing;
 mod keys;
+mod listed;
 mod matching;
 mod repeats;
 
@@ -26,6 +27,7 @@ use trefoil_schema::{
 pub(crate) use self::by_order::Order;
 pub use self::erasing::erasure_graph;
 use self::keys::{KeyColumn, Target};
+pub use self::listed::{COUNT_BITS, ListCount};
 pub use self::repeats::{KeyCheck, UniqueKeys, keyed_tables};
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};

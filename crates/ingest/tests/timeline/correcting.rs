@@ -15,7 +15,7 @@ use crate::merging::Snapshot;
 use crate::{HOSPITALS, TIDEWATER, Tables};
 
 /// Keys of text and of dates, in and out of the timeline's order; a table with no key, and one with no index.
-const KEYED: &str = "
+pub const KEYED: &str = "
     CREATE TABLE a (k VARCHAR(13) NOT NULL, at DATE NOT NULL CHECK (at BETWEEN '1999-12-30' AND '2004-03-01'),
                     hospital_id INT, flag BOOLEAN, PRIMARY KEY (at, hospital_id, k));
     CREATE TABLE b (k VARCHAR(13), hospital_id INT, n INT NOT NULL CHECK (n IN (-5, 1, 9)), m INT NOT NULL);

@@ -6,6 +6,7 @@ mod cheating;
 mod correcting;
 mod decode;
 mod evolution;
+mod listed;
 mod merging;
 mod partitions;
 mod splicing;

@@ -119,6 +119,7 @@ impl ExportOptions {
             has_quoting: (self.quoting || self.no_quoting).then_some(self.quoting),
             allows_row_security: self.enable_row_security,
             escapes: self.backslashes,
+            stated_rows: Vec::new(),
             has_row_names: self.row_names,
             quotes_marks: self.quoted_marks,
             has_mixed_line_ends: self.mixed_line_ends,

@@ -2,6 +2,7 @@
 
 pub mod confirm;
 mod export;
+mod patients;
 mod refresh;
 pub mod token;
 pub mod totals;
@@ -14,9 +15,8 @@ use trefoil_client::files::{Action, Export, Problem, check_export};
 use trefoil_client::outage::waiting_for_parties;
 use trefoil_client::upload::{self, Acknowledgment, Done, Duplicates, Progress, Receipt, Wait, Workspace};
 use trefoil_protocol::query::MAX_OUTAGE;
-use trefoil_schema::{Schema, Table, TablePrivacy};
 use trefoil_store::BatchKind;
-use trefoil_wire::{Profile, Role, random_bytes};
+use trefoil_wire::{Profile, Role};
 
 use crate::failure::{Exit, Failure};
 use crate::files::{Output, ProfileOption, schema_of};
@@ -48,6 +48,9 @@ pub struct Upload {
     /// End this earlier opt-out list with the refresh. Its patients' rows are then taken, unless another list names them. May be repeated
     #[arg(long, value_name = "NAME", requires = "opt_outs")]
     end_list: Vec<String>,
+    /// The table has exactly so many rows. A refresh needs that if it has under half of what it had. May be repeated
+    #[arg(long, value_name = "TABLE=COUNT", requires = "refresh", value_parser = table_and_count)]
+    rows: Vec<(String, u64)>,
     /// Add a table's rows even if they are just those of an earlier batch
     #[arg(long)]
     allow_duplicates: bool,
@@ -74,6 +77,9 @@ struct Sending {
     /// The work folder, which also lets an interrupted upload resume [default: ~/.cache/trefoil]
     #[arg(long, value_name = "DIR", env = "TREFOIL_WORK_DIR")]
     work_dir: Option<PathBuf>,
+    /// An opt-out list need not reach this table, which no longer has a patient column. May be repeated
+    #[arg(long, value_name = "TABLE")]
+    allow_unreached: Vec<String>,
     /// How long to wait for a party that is away
     #[arg(long, value_name = "SECONDS", env = "TREFOIL_PATIENCE_S", default_value_t = MAX_OUTAGE.as_secs())]
     patience_s: u64,
@@ -94,7 +100,7 @@ pub struct Withdraw {
     profile: ProfileOption,
     /// The batch's name
     #[arg(long, value_name = "NAME", required_unless_present = "patients")]
-    #[arg(conflicts_with_all = ["patients", "name", "wait", "receipt"])]
+    #[arg(conflicts_with_all = ["patients", "name", "wait", "receipt", "allow_unmatched"])]
     batch: Option<String>,
     /// Withdraw these patients instead, from all that you have sent. The file has one column, named as in the tables
     #[arg(long, value_name = "FILE")]
@@ -105,6 +111,9 @@ pub struct Withdraw {
     /// Have their shares erased at once, and wait for that
     #[arg(long)]
     wait: bool,
+    /// Exit 0 even if you had rows of none of them
+    #[arg(long)]
+    allow_unmatched: bool,
     #[command(flatten)]
     sending: Sending,
     #[command(flatten)]
@@ -115,6 +124,11 @@ fn table_and_file(text: &str) -> Result<(String, String), &'static str> {
     let (table, file) =
         text.split_once('=').ok_or("expected TABLE=FILE, such as encounters=encounters.csv")?;
     Ok((table.to_owned(), file.into()))
+}
+
+fn table_and_count(text: &str) -> Result<(String, u64), &'static str> {
+    let pair = text.split_once('=').and_then(|(table, count)| Some((table.to_owned(), count.parse().ok()?)));
+    pair.ok_or("expected TABLE=COUNT, such as encounters=1200")
 }
 
 /// Runs `work`, which waits for so many seconds for a party that is away.
@@ -339,7 +353,7 @@ pub async fn withdraw(arguments: Withdraw) -> Result<(), Failure> {
 
 async fn withdraw_named(arguments: Withdraw) -> Result<(), Failure> {
     let profile = arguments.profile.load()?;
-    let Some(batch) = &arguments.batch else { return withdraw_patients(&profile, arguments).await };
+    let Some(batch) = &arguments.batch else { return patients::withdraw(&profile, arguments).await };
     let line = Line::new("The parties are rebuilding the timeline");
     let done = upload::withdraw_after(&profile, &arguments.profile.notes(), batch).await?;
     drop(line);
@@ -347,48 +361,6 @@ async fn withdraw_named(arguments: Withdraw) -> Result<(), Failure> {
     upload::check_erasing(&profile, batch).await?;
     confirm(&format!("{batch} is withdrawn."));
     Ok(())
-}
-
-async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(), Failure> {
-    let schema = schema_of(profile).await?;
-    // The same patients may have been sent again since an earlier list, so the name cannot follow from them.
-    let name =
-        arguments.name.unwrap_or_else(|| format!("patients-{:016x}", u64::from_le_bytes(random_bytes())));
-    let export =
-        arguments.options.export(Vec::from_iter(arguments.patients.map(|file| (Action::Withdraw, file))))?;
-    let sent = arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await;
-    let Done { acknowledgment, is_outdated, .. } =
-        sent.inspect_err(|_| warn(&format!("To repeat this list, give --name {name}.")))?;
-    let number = acknowledgment.receipt.fate.added.number;
-    warn_of_unreached_tables(&schema, "Use --replaces for those.");
-    let done = format!("The patients of {name} are in no answer, since snapshot {number}.");
-    if arguments.wait {
-        let _line =
-            (!is_outdated).then(|| Line::new(&format!("{done} The parties are erasing their shares")));
-        upload::await_erasure(profile, &name).await?;
-    }
-    if is_outdated {
-        return Err(Failure::bad_input(format!(
-            "{name} applies only to your batches up to snapshot {number}, and later ones may have those patients. \
-             Send the list under a new name"
-        )));
-    }
-    confirm(&if arguments.wait {
-        format!("{done} All three parties have erased their shares.")
-    } else {
-        done
-    });
-    Ok(())
-}
-
-fn warn_of_unreached_tables(schema: &Schema, remedy: &str) {
-    let is_unreached =
-        |table: &&Table| table.patient_column().is_none() && table.privacy != TablePrivacy::Public;
-    for Table { name, .. } in schema.tables.iter().filter(is_unreached) {
-        warn(&format!(
-            "The table {name} has no column of patients, so none of its rows is taken out. {remedy}"
-        ));
-    }
 }
 
 /// The change is acknowledged all the same.

@@ -1,10 +1,11 @@
 //! `trefoil upload --refresh`.
 
 use trefoil_client::files::Action;
-use trefoil_client::upload::{self, Duplicates, FullExport, Refreshed};
+use trefoil_client::upload::{self, Duplicates, FullExport, Matches, Refreshed};
 use trefoil_store::BatchKind;
 
-use super::{Upload, check, confirm, warn_if_unsaved, warn_of_unreached_tables};
+use super::patients::check_reach;
+use super::{Upload, check, confirm, warn_if_unsaved};
 use crate::failure::Failure;
 use crate::files::schema_of;
 
@@ -13,11 +14,12 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
     let tables = arguments.files.into_iter().map(|(table, source)| (Action::Insert(table), source));
     let opt_outs =
         arguments.opt_outs.map(|source| arguments.options.clone().export(vec![(Action::Withdraw, source)]));
-    let export = FullExport {
+    let mut export = FullExport {
         tables: arguments.options.export(tables.collect())?,
         opt_outs: opt_outs.transpose()?,
         ends: arguments.end_list.into_iter().collect(),
     };
+    export.tables.dialect.stated_rows = arguments.rows;
     let schema = schema_of(&profile).await?;
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
         export.check_tables(&schema)?;
@@ -27,20 +29,24 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
     let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
     let (receipts, mut opt_outs) = (arguments.profile.notes(), None);
     let rows = arguments.sending.report(BatchKind::Rows, async |show| {
-        let Refreshed { rows, list } =
+        let Refreshed { rows, list, matches } =
             upload::refresh(&profile, Some(&receipts), &name, export, duplicates, &workspace, show).await?;
-        opt_outs = list;
+        opt_outs = list.zip(matches);
         Ok(rows)
     });
     let number = rows.await?.acknowledgment.receipt.fate.added.number;
     let mut text = format!(
         "All three parties hold {name}, since snapshot {number}. It has superseded your earlier batches."
     );
-    if let Some(list) = &opt_outs {
-        warn_if_unsaved(list);
-        warn_of_unreached_tables(&schema, "Leave those patients' rows out of its file.");
-        text += &format!(" Its opt-out list is {}.", list.acknowledgment.receipt.name.name);
-    }
+    let Some((list, Matches { listed, with_rows, .. })) = opt_outs else {
+        confirm(&text);
+        return Ok(());
+    };
+    warn_if_unsaved(&list);
+    text += &format!(
+        " Its opt-out list is {}. The export has rows of {with_rows} of the {listed} listed patients, which are left out.",
+        list.acknowledgment.receipt.name.name
+    );
     confirm(&text);
-    Ok(())
+    check_reach(&profile, &schema, &arguments.sending, "Leave those patients' rows out of its file.").await
 }

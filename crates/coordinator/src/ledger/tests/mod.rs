@@ -12,6 +12,7 @@ mod leftovers;
 mod log;
 mod losses;
 mod many_batches;
+mod matches;
 mod one_partys_word;
 mod preconditions;
 mod refreshes;

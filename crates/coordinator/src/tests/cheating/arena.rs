@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use trefoil_client::files::Action;
 use trefoil_client::query::{self, Answer, QueryError};
 use trefoil_client::retention::RetentionClient;
-use trefoil_client::upload::{await_erasure, withdraw};
+use trefoil_client::upload::{Matches, await_erasure, count_matches, withdraw};
 use trefoil_schema::Datum;
 use trefoil_store::upload::Failure;
 use trefoil_store::{BatchKind, ObjectId, Snapshot};
@@ -326,12 +326,15 @@ impl Arena {
                 self.deleted.insert(list.clone(), (format!("visited-{number}"), leaving(number)));
                 cluster.correct(3, &list, Action::Withdraw, &[leaving(number)], None).await?;
                 self.kept.insert(list.clone());
+                let counted = count_matches(&cluster.hospitals[&3], &list).await;
+                let right = Matches { listed: 1, with_rows: 1, listed_before: 0 };
+                assert!(counted.as_ref().ok().is_none_or(|it| *it == right), "{counted:?}");
                 // No cheat may get the patient past the list.
                 let again = format!("again-{number}");
                 self.sent.insert(again.clone(), Default::default());
                 cluster.upload_tables(3, &again, [&[leaving(number)], &[]]).await?;
                 self.kept.insert(again);
-                await_erasure(&cluster.hospitals[&3], &list).await
+                await_erasure(&cluster.hospitals[&3], &list).await.and(counted.map(drop))
             }
             // A party gives its receipt again only when it has all its shares.
             Operation::Repair => self.upload(SMALL, self.sent[SMALL].clone()).await,

@@ -233,6 +233,11 @@ async fn no_false_gate_gets_past_the_check_of_keys_or_a_standing_list() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_false_share_changes_the_count_of_a_list() {
+    alter_first("to hospital: Counted", &[Operation::Erasure]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_false_gate_or_verdict_spoils_a_refresh() {
     alter_first("mesh: gate", &[Operation::Refresh]).await;
     alter_first("reply: Check", &[Operation::Refresh]).await;

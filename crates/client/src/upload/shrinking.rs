@@ -1,0 +1,89 @@
+//! The last guard of a refresh. It replaces everything, so an export that was read short for any reason is a loss.
+//!
+//! Only padded sizes are compared, which are public, and only on the hospital's machine.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use trefoil_schema::Schema;
+use trefoil_wire::Profile;
+
+use super::sharing::{Input, SharedBatch};
+use super::{Failure, Hospital, Receipt};
+
+/// A batch on which two parties' logs agree.
+pub(super) struct Logged {
+    pub(super) receipt: Receipt,
+    pub(super) schema: Arc<Schema>,
+    /// True unless it is withdrawn or superseded.
+    pub(super) is_live: bool,
+}
+
+impl Hospital {
+    /// Oldest first.
+    pub(super) async fn agreed_batches(&self, profile: &Profile) -> Result<Vec<Logged>, Failure> {
+        let superseded = super::superseded(profile).await?;
+        let by_name =
+            |log: Vec<Receipt>| BTreeMap::from_iter(log.into_iter().map(|it| (it.name.clone(), it)));
+        let logs = Vec::from_iter(self.logs().await?.into_iter().map(by_name));
+        let pairs = (0..logs.len()).map(|party| (&logs[party], &logs[(party + 1) % logs.len()]));
+        let agreed =
+            pairs.flat_map(|(one, next)| one.iter().filter(|&(name, it)| next.get(name) == Some(it)));
+        let (mut schemas, mut batches) = (BTreeMap::new(), Vec::new());
+        for receipt in BTreeMap::from_iter(agreed).into_values() {
+            let schema = match schemas.entry(receipt.schema) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(new) => new.insert(self.schemas.record(receipt.schema).await?.version.schema),
+            };
+            let is_live = receipt.fate.withdrawn.is_none() && !superseded.contains_key(&receipt.name.name);
+            batches.push(Logged { receipt: receipt.clone(), schema: schema.clone(), is_live });
+        }
+        batches.sort_by_key(|batch| batch.receipt.fate.added);
+        Ok(batches)
+    }
+
+    /// Fails if a table of a refresh is padded to under half of what it was in the hospital's last refresh or first load,
+    /// unless its rows are stated; or if it has other rows than are stated.
+    pub(super) async fn check_not_shrunk(&self, input: &Input, shared: &SharedBatch) -> Result<(), Failure> {
+        let stated = &input.export.dialect.stated_rows;
+        let is_named =
+            |name: &String| input.schema.tables.iter().any(|it| it.name.eq_ignore_ascii_case(name));
+        if let Some((name, _)) = stated.iter().find(|(name, _)| !is_named(name)) {
+            return Err(Failure::Refused(format!("--rows names {name}, and there is no such table")));
+        }
+        let batches = self.agreed_batches(&input.profile).await?;
+        let mut faults = Vec::new();
+        for (number, table) in input.schema.tables.iter().enumerate() {
+            let (name, rows) = (&table.name, shared.tallies[number].rows as u64);
+            // A first load may have come table by table.
+            let first = batches.iter().filter(|batch| batch.is_live).find_map(
+                |Logged { receipt, schema, .. }| {
+                    let padded = *receipt.table_rows.get(schema.table_number(name)?)?;
+                    (padded > 0).then_some((&receipt.name.name, padded))
+                },
+            );
+            match (stated.iter().find(|(it, _)| it.eq_ignore_ascii_case(name)), first) {
+                (Some((_, stated)), _) if *stated != rows => {
+                    faults.push(format!("{name} has {rows} rows, and --rows says {stated}"));
+                }
+                (None, Some((batch, before)))
+                    if 2 * shared.batch.manifest.sizes.table_rows[number] < before =>
+                {
+                    faults.push(format!(
+                        "{name} has {rows} rows, and had up to {before} in {batch:?}; if that is right, give {}",
+                        shlex::try_join(["--rows", &format!("{name}={rows}")]).unwrap_or_default(),
+                    ));
+                }
+                _ => {}
+            }
+        }
+        if faults.is_empty() {
+            return Ok(());
+        }
+        Err(Failure::Refused(format!(
+            "the export may be cut short, so nothing was sent: {}",
+            faults.join(". ")
+        )))
+    }
+}

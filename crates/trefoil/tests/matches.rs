@@ -1,0 +1,93 @@
+//! What a hospital is told of its lists' reach, and of a refresh that has shrunk, against real processes.
+
+use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
+use crate::lists::alter;
+use crate::support::{Ended, Network};
+
+fn refresh(network: &Network, options: &str, people: u32) -> Ended {
+    let rows = Vec::from_iter((0..people).map(|person| format!("{person},1,{person},1"))).join(" ");
+    let rows = visits(&rows);
+    let files =
+        [("", "visits", rows.trim_end()), ("", "people", "person,hospital_id"), ("", "notes", "person,id")];
+    upload(network, 1, &format!("{options} --refresh"), &files)
+}
+
+/// See journal/bugs/S5350.
+#[test]
+fn a_list_says_how_many_of_its_patients_had_rows() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "2"]);
+    upload(&network, 2, "a", &[("", "visits", &visits("8,2,10,5"))]).succeeds();
+    let notes = ("", "notes", "person,id 3,1");
+    upload(&network, 1, "a", &[("", "visits", &visits("1,1,10,1 1,1,11,1 2,1,12,2 4,1,13,3")), notes])
+        .succeeds();
+    // The second time, the rows are erased.
+    for _ in 0..2 {
+        let said = withdraw(&network, "--name first --wait", "person 1 3 1 8 9").succeeds();
+        assert!(said.contains("rows of 2 of the 4 listed patients. All three parties have erased"), "{said}");
+    }
+    let said = withdraw(&network, "--name second", "person 1 2 9 10").succeeds();
+    assert!(
+        said.contains("rows of 1 of the 4 listed patients. Another 2 were in an earlier list."),
+        "{said}"
+    );
+    withdraw(&network, "--name again", "person 2").succeeds();
+
+    for _ in 0..2 {
+        let ended = withdraw(&network, "--name nobody --wait", "person 20 21");
+        assert!(!ended.stdout.contains("erased") && !ended.stderr.contains("erased"));
+        ended.fails(5, &["nobody is in force", "rows of 0 of the 2", "--allow-unmatched"]);
+    }
+    assert!(
+        withdraw(&network, "--name nobody --allow-unmatched", "person 20 21")
+            .succeeds()
+            .contains("0 of the 2")
+    );
+    upload(&network, 1, "b", &[("", "visits", &visits("20,1,14,1"))]).succeeds();
+    assert_holds(&network, "visits", "4,1,13,3 8,2,10,5");
+}
+
+#[test]
+fn a_refresh_counts_in_its_own_files() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    for (name, list, count) in
+        [("q1", "person\n1\n2\n2\n9\n", "2 of the 3"), ("q2", "person\n8\n", "0 of the 1")]
+    {
+        let options = format!("{name} --opt-outs {}", network.write("out.csv", list).display());
+        let said = refresh(&network, &options, 4).succeeds();
+        assert!(said.contains(&format!("rows of {count} listed patients")), "{said}");
+    }
+}
+
+/// See journal/bugs/U10.
+#[test]
+fn a_list_fails_if_a_table_of_the_hospital_s_has_lost_its_patient_column() {
+    let ddl = format!(
+        "{SCHEMA} CREATE TABLE labs (subject BIGINT); COMMENT ON COLUMN visits.person IS 'trefoil: patient';"
+    );
+    let declared = format!("{ddl} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';");
+    let network = Network::with_schema(&declared, &["--hospitals", "1"]);
+    upload(&network, 1, "a", &[("", "visits", &visits("7,1,1,1")), ("", "labs", "subject 7 8")]).succeeds();
+    alter(&network, &ddl).succeeds();
+    withdraw(&network, "--name out --wait", "person 7")
+        .fails(5, &["in force", "rows stay in labs", "1 of the 1"]);
+    withdraw(&network, "--name out --allow-unreached labs", "person 7").succeeds();
+    alter(&network, &declared).succeeds();
+    withdraw(&network, "--name out --wait", "person 7").succeeds();
+    assert_holds(&network, "labs", "8");
+}
+
+#[test]
+fn a_refresh_with_under_half_of_a_table_needs_its_count_of_rows() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let count = || rows(&network, "(SELECT COUNT(*) FROM visits) it");
+    refresh(&network, "first", 90).succeeds();
+    refresh(&network, "short", 30).fails(2, &["visits has 30 rows", "\"first\"", "visits=30"]);
+    refresh(&network, "short --rows visits=31", 30).fails(2, &["--rows says 31"]);
+    refresh(&network, "short --rows visit=30", 30).fails(2, &["no such table"]);
+    refresh(&network, "short --rows people=0", 0).fails(2, &["visits has 0 rows"]);
+    assert_eq!(count(), "90");
+    refresh(&network, "half", 48).succeeds();
+    refresh(&network, "short", 30).succeeds();
+    refresh(&network, "none --rows visits=0", 0).succeeds();
+    assert_eq!(count(), "0");
+}
