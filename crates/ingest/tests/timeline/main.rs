@@ -7,6 +7,7 @@ mod correcting;
 mod decode;
 mod evolution;
 mod listed;
+mod lopsided;
 mod merging;
 mod partitions;
 mod splicing;
