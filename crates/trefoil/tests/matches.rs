@@ -1,8 +1,14 @@
 //! What a hospital is told of its lists' reach, and of a refresh that has shrunk, against real processes.
 
-use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits, withdraw};
+use crate::corrections::{SCHEMA, assert_holds, rows, upload, visits};
 use crate::lists::alter;
 use crate::support::{Ended, Network};
+
+fn withdraw(network: &Network, options: &str, people: &str) -> Ended {
+    let mut command = network.client(&format!("withdraw {options}"), "hospital-1");
+    command.env_remove("TREFOIL_ALLOW_UNMATCHED");
+    Ended::of(command.arg("--patients").arg(network.write("list.csv", &people.replace(' ', "\n"))))
+}
 
 fn refresh(network: &Network, options: &str, people: u32) -> Ended {
     let rows = Vec::from_iter((0..people).map(|person| format!("{person},1,{person},1"))).join(" ");

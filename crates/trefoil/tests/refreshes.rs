@@ -363,7 +363,8 @@ fn a_network_of_stored_format_3_says_how_a_refresh_becomes_possible() {
     await_status(&site, Some(0), "");
     let header = site.read("first.csv").lines().next().unwrap().to_owned();
     site.write("nothing.csv", &(header + "\n"));
-    let refresh = "upload --profile 1 --work-dir work-1 --batch all --refresh visits=nothing.csv";
+    let refresh =
+        "upload --profile 1 --work-dir work-1 --batch all --refresh --rows visits=0 visits=nothing.csv";
     site.expect(refresh, 2, &trefoil_wire::Release::own().to_string());
     finalize(&site);
     site.ok(refresh);

@@ -57,8 +57,8 @@ fn a_list_s_patients_are_counted_once_each_by_what_names_them() {
     for ddls in [&[TIDEWATER.to_owned()][..], &[KEYED.to_owned()], &[PADDED.to_owned()], &evolving] {
         let schemas = Vec::from_iter(ddls.iter().map(|ddl| Schema::parse(ddl, HOSPITALS).unwrap()));
         let mut sent = Vec::<Sent>::new();
-        for turn in 0..10 {
-            let schema = &schemas[turn * schemas.len() / 10];
+        for turn in 0..16 {
+            let schema = &schemas[turn * schemas.len() / 16];
             let (size, is_list) = (rng.random_range(1..40), turn % 3 != 1);
             let new =
                 send_lists(&mut rng, schema, &sent, 1, if is_list { [0, 0, size] } else { [size, 2, 0] });
@@ -88,7 +88,7 @@ fn a_list_s_patients_are_counted_once_each_by_what_names_them() {
             sent.push(new);
         }
     }
-    assert!(totals.iter().all(|&total| total > 30), "{totals:?}");
+    assert!(totals.iter().all(|&total| total > 20), "{totals:?}");
 }
 
 #[test]

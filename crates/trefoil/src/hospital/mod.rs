@@ -100,7 +100,7 @@ pub struct Withdraw {
     profile: ProfileOption,
     /// The batch's name
     #[arg(long, value_name = "NAME", required_unless_present = "patients")]
-    #[arg(conflicts_with_all = ["patients", "name", "wait", "receipt", "allow_unmatched"])]
+    #[arg(conflicts_with_all = ["patients", "name", "wait", "receipt"])]
     batch: Option<String>,
     /// Withdraw these patients instead, from all that you have sent. The file has one column, named as in the tables
     #[arg(long, value_name = "FILE")]
@@ -112,7 +112,7 @@ pub struct Withdraw {
     #[arg(long)]
     wait: bool,
     /// Exit 0 even if you had rows of none of them
-    #[arg(long)]
+    #[arg(long, env = "TREFOIL_ALLOW_UNMATCHED")]
     allow_unmatched: bool,
     #[command(flatten)]
     sending: Sending,

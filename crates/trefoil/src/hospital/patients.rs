@@ -54,7 +54,7 @@ pub(super) async fn withdraw(profile: &Profile, arguments: Withdraw) -> Result<(
             return Err(Failure::new(
                 Exit::Unmatched,
                 format!(
-                    "{name} is in force since snapshot {number}, but has withdrawn nobody. {count} Compare the file's \
+                    "{name} is in force since snapshot {number}, but matches none of your rows. {count} Compare the file's \
                      spelling and its token key with those of your uploads, and send a right list under a new name. \
                      If you expect no rows, give --allow-unmatched"
                 ),

@@ -31,6 +31,8 @@ pub const HEADER: &str = "person,hospital_id,day,ward,cost\n";
 pub fn trefoil() -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_trefoil"));
     command.env("TREFOIL_PATIENCE_S", "0");
+    // Many tests list a patient before there are rows. `matches.rs` tests the default.
+    command.env("TREFOIL_ALLOW_UNMATCHED", "true");
     command
 }
 

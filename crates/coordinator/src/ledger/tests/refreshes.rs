@@ -30,8 +30,10 @@ impl Cluster {
         };
         let tables = [("visits", people), ("notes", &[])]
             .map(|(it, rows)| (Action::Insert(it.into()), file(it, rows)));
+        let mut tables = export(tables.into());
+        tables.dialect.stated_rows = vec![("visits".into(), people.len() as u64), ("notes".into(), 0)];
         let export = FullExport {
-            tables: export(tables.into()),
+            tables,
             opt_outs: Some(export(vec![(Action::Withdraw, file("list", opt_outs))])),
             ends: Default::default(),
         };
