@@ -81,7 +81,7 @@ fn a_refresh_leaves_exactly_its_rows_less_the_patients_of_lists_in_force() {
     upload(&network, 1, "fix", &[("--delete", "people", "person 2"), ("", "notes", "person,id 1,1")])
         .succeeds();
 
-    let said = refresh(&network, "q1", &[2, 3, 4, 5], Some("person 4")).succeeds();
+    let said = refresh(&network, "q1 --rows notes=0", &[2, 3, 4, 5], Some("person 4")).succeeds();
     assert!(said.contains("q1.opt-outs"), "{said}");
     assert_holds(&network, "visits", "1,2,10,5 2,1,20,7 5,1,50,7");
     assert_eq!([rows(&network, "people"), rows(&network, "notes")], ["2,1 5,1", ""]);
@@ -329,7 +329,8 @@ fn a_list_reaches_superseded_rows_whose_table_is_given_a_patient_column() {
     upload(&network, 1, "a", &[("", "people", "person 2"), ("", "labs", "who,n 1,1 2,2")]).succeeds();
     withdraw(&network, "--name out --wait", "person 1").succeeds();
     run(&network, "researcher", "snapshots keep 3").succeeds();
-    upload(&network, 1, "q --refresh", &[("", "people", "person 2"), ("", "labs", "who,n")]).succeeds();
+    upload(&network, 1, "q --refresh --rows labs=0", &[("", "people", "person 2"), ("", "labs", "who,n")])
+        .succeeds();
 
     alter(&network, &format!("{ddl} COMMENT ON COLUMN labs.who IS 'trefoil: patient';")).succeeds();
     assert!(people_in(&network, "3").stderr.contains("is erased"));
