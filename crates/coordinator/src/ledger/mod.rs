@@ -28,6 +28,7 @@ mod intake;
 mod leases;
 mod leaving_out;
 mod losses;
+mod matches;
 pub(crate) mod merge;
 mod pacing;
 pub(crate) mod parties;
