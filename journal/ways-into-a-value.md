@@ -35,6 +35,7 @@ These are counted by `costs --self-service` on all 1,668 queries of `workload/`,
 About 50 queries cost more, most of them sums of person-time or of eras, and one of those twice as much. Queries under a study do not change.
 
 The share of cells that are masked was not measured, since it depends on the data. Person-time is now masked in a group in which 1 to 10 patients have the event, as their count already was.
+So it is if 1 to 10 end by a censoring event. The console's browser test had shown person-years in which one patient's day of death was the only one, and now expects them masked.
 
 ## What failed
 

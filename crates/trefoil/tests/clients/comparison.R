@@ -13,9 +13,11 @@ entry <- pmin(entries[, 1], entries[, 2])
 visits$day <- visits$day - entry[match(visits$patient_id, ids)]
 people$day <- as.numeric(as.Date(people$death_date, "%Y-%m-%d")) - entry[match(people$patient_id, ids)]
 outcome <- each(subset(visits, enc_type == "IP" & day > 0), "day")
-end <- pmin(365, each(subset(people, !is.na(day)), "day"), as.numeric(as.Date("2025-06-30")) - entry)
+death <- each(subset(people, !is.na(day)), "day")
+end <- pmin(365, death, as.numeric(as.Date("2025-06-30")) - entry)
 d <- data.frame(
   treated = as.integer(entries[, 1] < entries[, 2]), event = outcome <= end, days = pmin(outcome, end),
+  died = death == pmin(outcome, end),
   age = as.numeric(format(as.Date(entry, origin = "1970-01-01"), "%Y")) - each(people, "birth_year", max, NA),
   female = each(transform(people, female = as.integer(sex == "F")), "female", max, NA),
   visits = pmin(10, each(subset(visits, day >= -365 & day < 0), "day", length, 0))
@@ -34,6 +36,8 @@ say("incidence", arms(function(arm) {
   rate <- glm(event ~ offset(log(days / 365250)), poisson, arm, epsilon = 1e-12)
   c(nrow(arm), sum(arm$event), sum(arm$days) / 365.25, exp(c(coef(rate), confint.default(rate))))
 }))
+say("events", arms(function(arm) c(nrow(arm), sum(arm$event))))
+say("ended_by_death", arms(function(arm) sum(arm$died)))
 for (day in (1:6 * 365) %/% 6) say(paste0("day", day), arms(function(arm) with(summary(survfit(Surv(days, event) ~ 1, arm), day), 100 * c(surv, lower, upper))))
 say("log_rank", pchisq(survdiff(Surv(days, event) ~ treated, d)$chisq, 1, lower.tail = FALSE))
 ratio <- function(name, model) say(name, summary(model)$conf.int[1, -2], tail(coef(summary(model))[1, ], 1), model$n)

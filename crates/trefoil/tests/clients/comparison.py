@@ -87,7 +87,14 @@ def check_descriptions(tab, may_mask=()):
     # Each arm's attrition ends where Table 1 begins.
     ends = [chart.locator(".counts text").last.text_content() for chart in tab.locator("svg[aria-label=Attrition]").all()]
     assert ends == rows_of(card(tab, "Table 1"))[0][1:3], ends
-    check([cell for row in rows_of(card(tab, "Incidence")) for cell in row[1:]], "incidence")
+    incidence = rows_of(card(tab, "Incidence"))
+    if "person-years" in may_mask:
+        # The same sum without the censoring would tell when these few died.
+        assert all(0 < patients < 11 for patients in WANTED["ended_by_death"])
+        assert [row[3:] for row in incidence] == [["masked"] * 2] * 2, incidence
+        check([cell for row in incidence for cell in row[1:3]], "events")
+    else:
+        check([cell for row in incidence for cell in row[1:]], "incidence")
 
 
 def saved_report(tab):
@@ -141,7 +148,7 @@ with console(SELF_SERVICE) as page:
     conduct(tab)
     shoot(page, "self-service", height=1500)
     # Self-service masks a mean to which a few patients add nothing.
-    check_descriptions(tab, may_mask=["age", "visits"])
+    check_descriptions(tab, may_mask=["age", "visits", "person-years"])
     assert rows_of(card(tab, "Table 1"))[4][1:] == ["masked"] * 3
     expect(tab.locator(".report")).to_contain_text("hazard ratios need a study")
     assert saved_report(tab).title() == f"{MARKUP} against Others"
