@@ -140,7 +140,7 @@ async fn stand_and_serve(
     let schema = RecordedSchema::first(SchemaVersion::first(definition_of(&config.network))?);
     let vocabularies = Vocabularies::new(own.vocabularies.clone(), endpoint.clone(), &schema.version.schema);
     let schemas = Schemas::open(&config.store, schema)?;
-    let shares = Shares::open(&config.store)?;
+    let shares = Shares::open(&config.store)?.with_seaweedfs(own.seaweedfs.clone());
     let mut challenger = Challenger::default();
     let challenge = |note: &[u8]| challenger.should_take_over(prober, note);
     let owner = Owner::new(endpoint.party(), config.network.signing_keys(), &config.store)?;

@@ -14,7 +14,7 @@ use std::time::Instant;
 use trefoil_gates::rows::{RowOp, Shuffles};
 use trefoil_gates::{Cost, Graph, Label, Stage, Step, Task};
 use trefoil_ingest::{
-    Corrections, Source, Stamp, check_graph, corrected_graph, erasure_graph, padded, room_for_merge,
+    Corrections, Erasing, RawBatch, Source, Stamp, check_graph, corrected_graph, padded, room_for_merge,
 };
 use trefoil_protocol::job::Class;
 use trefoil_protocol::summary::GraphSummary;
@@ -82,20 +82,13 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         report(name, &|| corrected(&schema, &loaded, &night, listed, share, patients));
     }
     let list = with_lists(&schema, &empty, &empty, 0.0, 6);
-    report("erasing them from the largest batch", &|| {
-        vec![erasure_graph(
-            &schema,
-            &[(source(&history[0]), 0)],
-            &[(source(&list), 0)],
-            Shuffles::WhereCheaper,
-        )]
-    });
-    for count in [32, 128, 512] {
-        report(&format!("and from {count} nightly batches of as many hospitals"), &|| {
-            let each = |sizes| Vec::from_iter((0..count).map(|set| (source(sizes), set)));
-            vec![erasure_graph(&schema, &each(&night[0]), &each(&list), Shuffles::WhereCheaper)]
-        });
-    }
+    let erasing = |sizes, count| {
+        let batches = (0..count).map(|set| RawBatch { source: source(sizes), set, turn: 0 }).collect();
+        let lists = (0..count).map(|set| (source(&list), set)).collect();
+        vec![Erasing { newest: &schema, batches, earlier: Vec::new(), lists }.graph(Shuffles::WhereCheaper)]
+    };
+    report("erasing them from the largest batch", &|| erasing(&history[0], 1));
+    report("and from 32 nightly batches of as many hospitals", &|| erasing(&night[0], 32));
     for nights in [30, 365] {
         let all: Vec<Sizes> =
             history.iter().chain(night.iter().cycle().take(nights * night.len())).cloned().collect();

@@ -8,6 +8,7 @@ use crate::packed::{PackedRows, put};
 use crate::{BadSizes, Extra, Padding, TableTally, batch_sizes, bounds, padded};
 
 /// A batch in the clear, ready to be shared. The same rows always give the same planes.
+#[derive(Clone)]
 pub struct Batch {
     /// All that the parties learn.
     pub sizes: Sizes,

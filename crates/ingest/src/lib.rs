@@ -34,8 +34,8 @@ pub use bounds::{Cause, Extra, Padding, claimed_keys};
 pub use check::check_graph;
 pub use convert::Source;
 pub use corrections::{
-    Corrections, KeyCheck, Stamp, UniqueKeys, batch_schema, can_correct_timelines, erasure_graph,
-    keyed_tables, named_columns, ownerless_tables,
+    Corrections, Erasing, KeyCheck, RawBatch, RewriteSize, Stamp, UniqueKeys, batch_schema,
+    can_correct_timelines, keyed_tables, named_columns, needs_earlier_batches, ownerless_tables,
 };
 pub use counts::{declared_counts, declared_padding, declared_year, with_declared};
 pub use merge::{

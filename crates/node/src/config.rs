@@ -70,6 +70,9 @@ pub struct CoordinatorConfig {
     /// The folder for vocabularies. By default it is in the user's cache.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vocabularies: Option<PathBuf>,
+    /// If the store is SeaweedFS, where that can be made to erase. Without it, no erasure is confirmed there.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seaweedfs: Option<trefoil_store::SeaweedFs>,
     /// How long its slow timers run.
     #[serde(default, skip_serializing_if = "Timers::is_default")]
     pub timers: Timers,

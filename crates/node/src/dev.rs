@@ -123,6 +123,7 @@ impl DevNetwork {
             quota: Default::default(),
             retention: Default::default(),
             vocabularies: Some(party_dir.join("vocabularies")),
+            seaweedfs: self.servers.as_ref().map(|servers| servers[party].seaweedfs()),
             timers: Default::default(),
         });
         self.node(party, Role::Coordinator, duty, party_dir)

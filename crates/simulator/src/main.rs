@@ -145,6 +145,7 @@ fn isolated(folder: &Path) -> Result<Command> {
     // A path of the same length in every run, since its length changes where later allocations fall.
     command.env("TMPDIR", "/proc/self/cwd").env("SSL_CERT_FILE", cluster::AUTHORITIES_FILE);
     command.env("GLIBC_TUNABLES", ALLOCATOR_SETTINGS).env("RUST_MIN_STACK", env!("RUST_MIN_STACK"));
+    command.env("TREFOIL_SOFT_DELETE_IS_OFF", cluster::buckets());
     Ok(command)
 }
 

@@ -38,6 +38,8 @@ pub(crate) struct Bucket {
     /// The S3 server, with no credentials.
     pub(crate) origin: Option<String>,
     pub(crate) s3: Option<Arc<crate::s3::S3Bucket>>,
+    /// What lies behind that, if it is SeaweedFS and the operator has said where.
+    pub(crate) seaweedfs: Option<Arc<crate::SeaweedFs>>,
 }
 
 impl Bucket {
@@ -48,6 +50,7 @@ impl Bucket {
             return Ok(Self {
                 objects: s3.objects.clone(),
                 s3: Some(s3),
+                seaweedfs: None,
                 local_root: None,
                 origin: Some(url.origin().ascii_serialization()),
             });
@@ -56,7 +59,7 @@ impl Bucket {
             StoreError::Configuration(format!("cannot make the folder {location}: {error}"))
         })?;
         let objects = Arc::new(LocalFileSystem::new_with_prefix(location)?.with_fsync(durable));
-        Ok(Self { objects, local_root: Some(location.into()), origin: None, s3: None })
+        Ok(Self { objects, local_root: Some(location.into()), origin: None, s3: None, seaweedfs: None })
     }
 
     /// For a folder that was lost under a running node, and has been made again by a write.

@@ -9,8 +9,8 @@ use trefoil_wire::stretched;
 
 use crate::bucket::Bucket;
 use crate::file_system::FileSystem;
-use crate::s3::Garbled;
-use crate::{Shares, StoreError};
+use crate::s3::{Deletion, Garbled};
+use crate::{SeaweedFs, Shares, StoreError};
 
 const FOLDER: &str = "probe";
 /// Too large to fit into the slack of a file system that is full.
@@ -29,22 +29,39 @@ pub fn inspect_catalog(location: &str) -> Option<String> {
 }
 
 impl Bucket {
-    async fn why_not_erasing(&self) -> Result<Option<&'static str>, StoreError> {
-        let Some(bucket) = &self.s3 else { return Ok(None) };
-        bucket.why_not_erasing().await
+    async fn deletion(&self) -> Result<Deletion, StoreError> {
+        let Some(bucket) = &self.s3 else { return Ok(Deletion::Erases) };
+        bucket.deletion().await
     }
 
-    /// Fails unless a location that is about to get shares erases what is deleted. `whose` is "store" or "backup".
+    /// Fails if a location that is about to get shares is set to keep what is deleted. `whose` is "store" or "backup".
     pub(crate) async fn refuse_versions(&self, whose: &str) -> Result<(), StoreError> {
-        let why = self.why_not_erasing().await?;
+        let deletion = self.deletion().await?;
+        let why =
+            deletion.doubt().filter(|_| matches!(deletion, Deletion::KeepsVersions | Deletion::MayBeSoft));
         why.map_or(Ok(()), |why| Err(StoreError::Configuration(format!("the {whose}'s {why}"))))
     }
 }
 
 impl Shares {
-    /// Why objects that were deleted may still be there. The text begins with "bucket".
+    /// Says where the SeaweedFS behind this store can be made to erase.
+    pub fn with_seaweedfs(mut self, seaweedfs: Option<SeaweedFs>) -> Self {
+        self.0.seaweedfs = seaweedfs.map(Into::into);
+        self
+    }
+
+    /// Why objects that were deleted may still be there after [`Shares::erase_deleted`]. The text begins with "bucket".
     pub async fn why_not_erasing(&self) -> Result<Option<&'static str>, StoreError> {
-        self.0.why_not_erasing().await
+        Ok(match self.0.deletion().await? {
+            Deletion::AwaitsCompaction if self.0.seaweedfs.is_some() => None,
+            deletion => deletion.doubt(),
+        })
+    }
+
+    /// Has SeaweedFS erase all that was deleted before this call, and waits until it has. Other stores have no such step.
+    pub async fn erase_deleted(&self) -> Result<(), StoreError> {
+        let (Some(bucket), Some(seaweedfs)) = (&self.0.s3, &self.0.seaweedfs) else { return Ok(()) };
+        seaweedfs.erase_deleted(bucket).await
     }
 
     /// Writes an object as a share is written, and checks that reading and listing both see it at once.

@@ -53,6 +53,7 @@ pub use mirrored::{Found, Merge, Mirrored, Versioned};
 pub use object::{Object, Salt, Seed};
 pub use owner::Owner;
 pub use refresh::{OptOuts, Refresh};
+pub use s3::SeaweedFs;
 pub use scratch::{Scratch, StoreToken};
 pub use servers::Servers;
 pub use shares::Shares;

@@ -44,6 +44,12 @@ impl Servers {
         format!("http://{ACCESS_KEY}:{}@{HOST}:{}/{BUCKET}", self.s3_secret, self.s3_ports[0][0])
     }
 
+    /// What lies behind that store.
+    pub fn seaweedfs(&self) -> crate::SeaweedFs {
+        let [_, [master, _], _, [filer, _], _] = self.s3_ports;
+        crate::SeaweedFs { master: url(master), filer: url(filer) }
+    }
+
     /// Runs one member of etcd (Debian's `etcd-server`), with its data inside `folder`.
     pub fn etcd(&self, member: usize, folder: &Path) -> Command {
         let [client, peer] = self.etcd_ports[member].map(url);

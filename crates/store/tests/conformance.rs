@@ -31,10 +31,47 @@ async fn a_folder_is_a_store() {
 async fn s3_is_a_store() {
     let (folder, servers) = (TempDir::new().unwrap(), servers());
     let _server = Server::start(servers.s3(folder.path()));
-    let shares = Shares::open(&servers.store()).unwrap();
+    let shares = Shares::open(&servers.store()).unwrap().with_seaweedfs(Some(servers.seaweedfs()));
     until_ok(|| shares.folders()).await;
     is_a_store(&servers.store()).await;
     assert!(matches!(&shares.inspect().await[..], [warning] if warning.contains("SeaweedFS")));
+}
+
+/// See journal/bugs/S5400.
+#[tokio::test]
+async fn seaweedfs_erases_only_when_it_is_made_to() {
+    let (folder, servers) = (TempDir::new().unwrap(), servers());
+    let _server = Server::start(servers.s3(folder.path()));
+    let shares = Shares::open(&servers.store()).unwrap();
+    until_ok(|| shares.folders()).await;
+    assert!(shares.why_not_erasing().await.unwrap().is_some_and(|why| why.contains("SeaweedFS")));
+    let shares = shares.with_seaweedfs(Some(servers.seaweedfs()));
+    assert_eq!(shares.why_not_erasing().await.unwrap(), None);
+
+    let folder_for = |nonce| Folder::Timelines { snapshot: 1, nonce };
+    let objects = [1, 2].map(|salt| Object::from_planes(0, &[salt; 32], &[Plane::zeros(8)]));
+    let is_on_disk = |salt: u8| {
+        let files =
+            std::fs::read_dir(folder.path()).unwrap().flat_map(|it| std::fs::read(it.unwrap().path()));
+        files.into_iter().any(|bytes| bytes.windows(32).any(|it| it == [salt; 32]))
+    };
+    until_ok(|| shares.put(folder_for(0), &objects[0])).await;
+    let kept = shares.put(folder_for(1), &objects[1]).await.unwrap();
+    shares.retain(folder_for(0), &BTreeSet::new()).await.unwrap();
+    assert!(is_on_disk(1));
+    // Other deletions go on, so no volume need ever be without garbage.
+    let churn = async {
+        loop {
+            shares.test_writing("churn").await.unwrap();
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        erased = shares.erase_deleted() => erased.unwrap(),
+        () = churn => {}
+    }
+    assert!(!is_on_disk(1) && is_on_disk(2));
+    shares.get(&kept).await.unwrap();
 }
 
 #[tokio::test]

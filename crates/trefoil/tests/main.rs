@@ -14,6 +14,7 @@ mod corrections;
 mod dropped_tables;
 mod endings;
 mod enrolment;
+mod erasure;
 mod extracts;
 mod faults;
 mod faults_in_turn;

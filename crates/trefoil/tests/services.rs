@@ -83,6 +83,8 @@ fn start_s3(site: &mut Site, name: &str) -> (String, String) {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         eventually(|| has_ended() || runtime.block_on(shares.folders()).is_ok());
         if !has_ended() {
+            let addresses = toml::to_string(&servers.seaweedfs()).unwrap();
+            site.write(&format!("{name}.addresses"), &format!("\n[duty.coordinator.seaweedfs]\n{addresses}"));
             return (servers.store(), servers.store().split(['@', '/']).nth(3).unwrap().to_owned());
         }
         fs::rename(&folder, folder.with_extension(attempt.to_string())).unwrap();
@@ -198,6 +200,7 @@ fn aged_with_lossy_s3() -> (Site, Arc<Mutex<Loss>>) {
     let nodes = ["coordinator-1", "worker-1"];
     _ = nodes.map(|name| site.nodes.get_mut(name).map(stop));
     set(&site, &nodes, "store", &store);
+    site.write("coordinator-1", &(site.read("coordinator-1") + &site.read("s3.addresses")));
     _ = nodes.map(|name| site.spawn(name));
     assert_recovered(&site, NIGHTS + 1);
     (site, loss)

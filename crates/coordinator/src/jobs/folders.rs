@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use tokio::sync::{Mutex, MutexGuard};
-use trefoil_protocol::job::JobId;
 
-/// The folders that are being opened or deleted.
+/// The folders that are being opened or deleted, by the names of their jobs.
 #[derive(Default)]
-pub struct JobFolders(HashMap<JobId, Weak<JobFolder>>);
+pub struct JobFolders(HashMap<String, Weak<JobFolder>>);
 
 impl JobFolders {
-    pub fn of(&mut self, job: JobId) -> Arc<JobFolder> {
+    pub fn of(&mut self, job: impl ToString) -> Arc<JobFolder> {
+        let job = job.to_string();
         self.0.retain(|_, folder| folder.strong_count() > 0);
         let folder = self.0.get(&job).and_then(Weak::upgrade).unwrap_or_default();
         self.0.insert(job, Arc::downgrade(&folder));
@@ -55,6 +55,7 @@ mod tests {
     use std::time::Duration;
 
     use tokio::time::{Instant, sleep};
+    use trefoil_protocol::job::JobId;
 
     use super::*;
 

@@ -176,8 +176,6 @@ pub struct Jobs {
     workers_are_back: watch::Sender<bool>,
     /// The jobs that had files in the store when it was last swept. `None` before the first time.
     left_behind: Arc<Mutex<Option<Vec<String>>>>,
-    /// Shared by jobs that are being opened: they have files, and are not in the table yet.
-    opening: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl Jobs {
@@ -190,7 +188,6 @@ impl Jobs {
             worker_check: Arc::default(),
             workers_are_back: watch::Sender::new(false),
             left_behind: Arc::default(),
-            opening: Arc::default(),
         })
     }
 
@@ -214,7 +211,6 @@ impl Jobs {
         _ = self.workers_are_back.subscribe().wait_for(|&back| back).await;
         let folder = self.job_table.lock().folders.of(job.id);
         let _not_deleted = folder.lock().await;
-        let _opening = self.opening.read().await;
         // A query is spared the look into the store, unless an earlier coordinator may have begun it.
         let resumed = job.plan.spec.class == Class::Background || self.may_be_left_behind(job.id);
         let records = if resumed { self.checkpoints_of(job.id).await? } else { Vec::new() };
@@ -371,14 +367,18 @@ impl Jobs {
     /// that is resumed after all computes them again.
     pub(crate) async fn delete_idle_scratch(&self) -> Result<(), StoreError> {
         for job in self.scratch.jobs().await? {
-            // A job that is stuck in the store must hold up neither the erasure nor the jobs after it.
-            let _none_is_opening =
-                tokio::time::timeout(stretched(OPENING_TIMEOUT), self.opening.write()).await;
-            if !self.job_table.lock().job_names().contains(&job) {
-                self.scratch.delete_job(&job).await?;
-            }
+            self.delete_unless_open(&job).await?;
         }
         Ok(())
+    }
+
+    /// Only this job's own opening waits for that.
+    async fn delete_unless_open(&self, job: &str) -> Result<(), StoreError> {
+        let folder = self.job_table.lock().folders.of(job);
+        // A job that is stuck in the store must not hold up an erasure.
+        let _not_opening = tokio::time::timeout(stretched(OPENING_TIMEOUT), folder.lock()).await;
+        let is_open = self.job_table.lock().job_names().iter().any(|it| it == job);
+        if is_open { Ok(()) } else { self.scratch.delete_job(job).await }
     }
 
     /// Deletes what the jobs of crashed coordinators left behind.
@@ -394,7 +394,7 @@ impl Jobs {
                 .filter(|job| !open.contains(job))
                 .partition(|job| unclaimed.contains(job));
             for job in old {
-                if let Err(error) = self.scratch.delete_job(&job).await {
+                if let Err(error) = self.delete_unless_open(&job).await {
                     tracing::warn!(job, %error, "cannot delete scratch files");
                 }
             }

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_store::catalog::Term;
 use trefoil_store::custody::Custody;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Folder, Merge, Mirrored, Position, Shares, StoreError, Versioned};
+use trefoil_store::{Commitment, Folder, Merge, Mirrored, Position, Shares, StoreError, Versioned};
 
 use super::collect::Collector;
 use super::merge::{Commit, MergeCommand};
@@ -88,6 +88,8 @@ pub(super) struct Custodian {
     pub(super) unclaimed: parking_lot::Mutex<BTreeMap<Folder, Instant>>,
     /// Whether something has failed for lack of room since the last sweep.
     pub(super) lacks_room: AtomicBool,
+    /// Shares have been deleted that may have withdrawn rows, and the store may have yet to erase them.
+    pub(super) has_deleted: Notify,
 }
 
 impl Custodian {
@@ -110,7 +112,7 @@ impl Custodian {
             };
             present.iter().filter_map(|it| it.made_for()).for_each(|number| locked.note_reached(number));
         });
-        let (drafts, unclaimed, lacks_room) = Default::default();
+        let (drafts, unclaimed, lacks_room, has_deleted) = Default::default();
         Ok(Self {
             rules,
             _opening: AbortOnDropHandle::new(opening),
@@ -119,6 +121,7 @@ impl Custodian {
             drafts,
             unclaimed,
             lacks_room,
+            has_deleted,
         })
     }
 
@@ -150,6 +153,11 @@ impl Custodian {
         }
     }
 
+    /// Whether `folder` was made for a number up to which an operator has dropped snapshots.
+    pub(super) fn may_be_dropped(&self, folder: Folder) -> bool {
+        self.cut.zip(folder.made_for()).is_some_and(|(cut, number)| number <= cut.highest)
+    }
+
     pub(super) fn is_spoiled(&self, folder: Folder) -> bool {
         self.drafts.lock().spoiled.contains(&folder)
     }
@@ -172,6 +180,29 @@ impl Ledger {
             }
         }
         Ok(rules)
+    }
+
+    /// Deletes the objects in `folder` that are not to be kept.
+    pub(super) async fn delete_shares(
+        &self,
+        folder: Folder,
+        keep: &BTreeSet<Commitment>,
+    ) -> Result<(), StoreError> {
+        // What has only been replaced is erased along with the next withdrawal.
+        let is_erasure = match folder {
+            Folder::Upload(_) | Folder::Rewrite { .. } => true,
+            Folder::Timelines { snapshot, .. } | Folder::Table { snapshot, .. } => {
+                let is_erased = self.log.history().erasure_of(snapshot).is_some();
+                is_erased && self.parts.shares.has_more_than(folder, keep).await?
+            }
+        };
+        // This coordinator may have been paused, and replaced, since it made up its mind.
+        self.parts.term.confirm().await?;
+        self.parts.shares.retain(folder, keep).await?;
+        if is_erasure {
+            self.custodian.has_deleted.notify_one();
+        }
+        Ok(())
     }
 
     /// The place of the last entry, which may be a revision.

@@ -4,6 +4,8 @@
 //! parties rewrite the raw batches without them; and make a kept snapshot again, when a researcher asks for it.
 
 mod proof;
+mod rewrite;
+mod unmerged;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,27 +16,22 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
-use trefoil_gates::rows::Shuffles;
-use trefoil_ingest::{BATCHES_PER_JOB, Source};
 use trefoil_protocol::job::Sink;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId,
-    RecordedSchema, SchemaId, Snapshot, encode, shares_of,
+    RecordedSchema, Snapshot, shares_of,
 };
 
+use self::rewrite::{BATCHES_PER_REWRITE, Member, Rewrite, Schemas};
 use super::merge::{Commit, Draft, MergeCommand};
 use super::pacing::LONGEST_GATHERING;
-use super::proposer::{BATCH_BYTES_PER_MERGE, random_number};
+use super::proposer::random_number;
 use super::running::Readings;
 use super::{Ledger, POLL, blocking};
 use crate::audit::DAY_S;
 
-/// One entry rewrites no more batches, and reads no more lists. The plan has a compaction for each batch.
-const BATCHES_PER_REWRITE: usize = 512;
-/// The proposer adds no batch to a rewrite of so many rows, since uploads wait for it and both sharings need room.
-const ROWS_PER_REWRITE: usize = 1 << 24;
-/// After so many more failures than successes, a rewrite is for one hospital alone.
+/// After so many more failures than successes, a rewrite is for one batch alone.
 const MAX_DOUBT: u32 = 10;
 const READS_AT_ONCE: usize = 8;
 /// Each rewrite lists its batch in the log again. So none comes sooner after the last, unless the hospital waits for it.
@@ -62,8 +59,8 @@ pub(super) struct Erasures {
     lists: Mutex<BTreeMap<(u32, usize), Instant>>,
     snapshots: Mutex<BTreeSet<u64>>,
     failed_at: Mutex<Option<Instant>>,
-    /// Each failure halves the hospitals of the next rewrite, and each success doubles them. So one hospital's batch that
-    /// keeps failing does not hold up the others'.
+    /// Each failure halves the hospitals and the plan of the next rewrite, and each success doubles them. So a job that is
+    /// too large is not tried again, and one hospital's batch that keeps failing does not hold up the others'.
     doubt: Mutex<u32>,
     is_wanted: Notify,
     /// Every party has these.
@@ -138,10 +135,13 @@ impl Commit {
             }
         }
         let discarded = self.discardable_everywhere().await;
-        if self.next_rewrite(&BTreeSet::new()).is_some() {
+        if !self.due_batches(&self.ledger.log.history()).is_empty() {
             let mut spared = self.repair.batches_lost_anywhere().await;
             spared.extend(discarded.iter().cloned());
-            due.extend(self.next_rewrite(&spared).map(Erasure::Batches));
+            match Schemas::read(&self.ledger, &self.ledger.newest_known().manifest).await {
+                Ok(schemas) => due.extend(self.next_rewrite(schemas, &spared).map(Erasure::Batches)),
+                Err(failure) => tracing::warn!(%failure, "cannot read the schemas of the batches to rewrite"),
+            }
         }
         due.extend((!discarded.is_empty()).then_some(Erasure::Superseded(discarded)));
         // By chance, so that one which keeps failing holds up no other.
@@ -149,43 +149,34 @@ impl Commit {
         Some(due.swap_remove(chosen))
     }
 
-    /// As many of the batches that are due as one entry rewrites, without the `spared` ones. Hospitals that wait go first.
-    fn next_rewrite(&self, spared: &BTreeSet<BatchName>) -> Option<Vec<BatchName>> {
-        let (history, now_s) = (self.ledger.log.history(), self.ledger.clock_s());
-        let is_waited_for = |hospital: u32, turn: usize| {
-            let lists = self.erasures.lists.lock();
-            lists.range((hospital, turn)..=(hospital, usize::MAX)).any(|(_, at)| at.elapsed() < PATIENCE)
-        };
+    /// Whether a hospital waits for a list of this turn, or of a later one.
+    pub(super) fn is_waited_for(&self, hospital: u32, turn: usize) -> bool {
+        let lists = self.erasures.lists.lock();
+        lists.range((hospital, turn)..=(hospital, usize::MAX)).any(|(_, at)| at.elapsed() < PATIENCE)
+    }
+
+    /// The batches that have lists to lose, and do not rest.
+    fn due_batches<'a>(&self, history: &'a History) -> BTreeSet<&'a BatchName> {
+        let now_s = self.ledger.clock_s();
         let is_due = |batch: &&Batch| {
             let Some(list) = history.lists_to_erase_from(batch).next() else { return false };
             // One rewrite may take only some of the lists that are due. The others follow at once.
             let has_rested = batch.kind == BatchKind::Rows
                 || history.last_change_of(&list.name) < history.last_change_of(&batch.name)
-                || now_s.saturating_sub(listed_s(&history, batch)) >= REWRITE_PERIOD_S;
-            !spared.contains(&batch.name)
-                && !spared.contains(&list.name)
-                && (has_rested || is_waited_for(list.name.hospital, history.turn_of(list, 0)))
+                || now_s.saturating_sub(listed_s(history, batch)) >= REWRITE_PERIOD_S;
+            has_rested || self.is_waited_for(list.name.hospital, history.turn_of(list, 0))
         };
-        let due = Vec::from_iter(history.unerased_batches().filter(is_due));
-        let mut hospitals = Vec::from_iter(due.chunk_by(|one, next| one.name.hospital == next.name.hospital));
-        let doubt = *self.erasures.doubt.lock();
-        hospitals
-            .sort_by_cached_key(|it| (doubt == 0 && !is_waited_for(it[0].name.hospital, 0), random_number()));
-        hospitals.truncate((hospitals.len() >> doubt).max(1));
+        history.unerased_batches().filter(is_due).map(|batch| &batch.name).collect()
+    }
 
-        let (mut rewrite, mut bytes, mut rows) = (Rewrite::default(), 0, 0);
-        for batches in hospitals {
-            // The batches of one hospital may have lists of several schemas, and any of those may be the one that fails.
-            let (earlier, later) =
-                batches.split_at(if doubt > 0 { random_number() as usize % batches.len() } else { 0 });
-            for &batch in later.iter().chain(earlier) {
-                if bytes < BATCH_BYTES_PER_MERGE && rows < ROWS_PER_REWRITE && rewrite.add(&history, batch) {
-                    (bytes, rows) = (bytes + encode(batch).len(), rows + batch.manifest.rows());
-                }
-            }
-        }
-        let mut names = Vec::from_iter(rewrite.batches.into_iter().map(|(batch, _)| batch.name));
-        names.sort();
+    /// As many of the batches that are due as one entry rewrites, without the `spared` ones. Hospitals that wait go first.
+    fn next_rewrite(&self, schemas: Schemas, spared: &BTreeSet<BatchName>) -> Option<Vec<BatchName>> {
+        let (history, doubt) = (self.ledger.log.history(), *self.erasures.doubt.lock());
+        let due = self.due_batches(&history);
+        let mut hospitals = Vec::from_iter(due.iter().map(|name| name.hospital));
+        hospitals.dedup();
+        hospitals.sort_by_cached_key(|&it| (doubt == 0 && !self.is_waited_for(it, 0), random_number()));
+        let names = Rewrite::choose(&history, schemas, &hospitals, (&due, spared), doubt);
         (!names.is_empty()).then_some(names)
     }
 
@@ -239,39 +230,24 @@ impl Commit {
     }
 
     async fn share_anew(self: &Arc<Self>, order: &MergeCommand, parent: &Manifest) -> Result<Draft, Failure> {
-        let unneeded = || Failure::Unavailable("a rewrite was proposed of batches that need none".into());
-        let Rewrite { batches, lists, .. } =
-            Rewrite::of(&self.ledger.log.history(), order.rewritten()).ok_or_else(unneeded)?;
-        let rewritten = |((batch, set), folder): (&(Batch, usize), Folder)| {
-            let (last, _) = lists.iter().rfind(|(_, of)| of == set).expect("each set has a list");
+        let unneeded = || {
+            Failure::Unavailable(
+                "a rewrite was proposed of batches that need none, or that no one job may take".into(),
+            )
+        };
+        let schemas = Schemas::read(&self.ledger, parent).await?;
+        let rewrite =
+            Rewrite::of(&self.ledger.log.history(), schemas, order.rewritten()).ok_or_else(unneeded)?;
+        let rewritten = |(Member { batch, set, .. }, folder): (&Member, Folder)| {
+            let (last, _) = rewrite.lists.iter().rfind(|(_, of)| of == set).expect("each set has a list");
             without_shares(batch, self.ledger.log.history().turn_of(last, 0), folder)
         };
-        let added = Vec::from_iter(batches.iter().zip(order.folders()).map(rewritten));
-        let (schema, mut inputs) =
-            (self.ledger.for_lists(self.ledger.schema_of(parent).await?).await?, Vec::new());
-        for (batch, set) in batches.into_iter().chain(lists) {
-            inputs.push((self.ledger.schema_of(&batch.manifest).await?, batch.manifest, set));
-        }
-        let seeds = parent.datasets.iter().find(|it| it.has_secret_salts());
-        // A network without rows has no timeline, and so no seeds.
-        let shuffles = if seeds.is_some() { Shuffles::WhereCheaper } else { Shuffles::Never };
-        let datasets: Vec<Dataset> =
-            inputs.iter().flat_map(|(_, it, _)| &it.datasets).chain(seeds).cloned().collect();
+        let added = Vec::from_iter(rewrite.batches.iter().zip(order.folders()).map(rewritten));
+        let datasets = Vec::from_iter(rewrite.datasets().cloned());
         self.prepare_job(order, &datasets).await?;
 
-        let (newest, count) = (schema.clone(), added.len());
-        let graph = blocking(move || {
-            let sources = inputs.iter().map(|(recorded, it, set)| {
-                (Source { schema: &recorded.version.schema, sizes: &it.sizes }, *set)
-            });
-            let sources = Vec::from_iter(sources);
-            trefoil_ingest::erasure_graph(
-                &newest.version.schema,
-                &sources[..count],
-                &sources[count..],
-                shuffles,
-            )
-        });
+        let schema = rewrite.schemas.newest.clone();
+        let graph = blocking(move || rewrite.graph());
         let extents = added.iter().flat_map(|batch| &batch.manifest.sizes.table_groups);
         let written = extents.zip(parent.datasets.len()..).filter(|(extent, _)| extent.rows > 0);
         let written = Vec::from_iter(written.map(|(_, place)| place));
@@ -297,59 +273,6 @@ impl Commit {
 /// The time of the entry that lists the batch's present shares.
 fn listed_s(history: &History, batch: &Batch) -> u64 {
     history.snapshot(history.last_change_of(&batch.name)).map_or(0, |it| it.time_s)
-}
-
-/// What one entry rewrites. Batches that have the same lists to lose form a *set*, so no set has two hospitals.
-#[derive(Default)]
-struct Rewrite {
-    /// Each with the number of its set.
-    batches: Vec<(Batch, usize)>,
-    /// Likewise. The lists of a set are in their turn, and a list may be in several sets.
-    lists: Vec<(Batch, usize)>,
-    /// By the names of their lists.
-    sets: BTreeMap<Vec<BatchName>, usize>,
-    /// Of all the lists.
-    schema: Option<SchemaId>,
-}
-
-impl Rewrite {
-    /// That of the batches with these names, if each has lists to lose and one job can take them all.
-    fn of(history: &History, names: &[BatchName]) -> Option<Self> {
-        let mut rewrite = Self::default();
-        let add = |name| {
-            history.is_stored(name)
-                && history.batch(name).is_some_and(|(batch, _)| rewrite.add(history, batch))
-        };
-        (!names.is_empty() && names.is_sorted_by(|one, next| one < next) && names.iter().all(add))
-            .then_some(rewrite)
-    }
-
-    /// Adds a batch with the lists that follow from the log, and returns whether the job can take it.
-    fn add(&mut self, history: &History, batch: &Batch) -> bool {
-        if self.batches.len() == BATCHES_PER_REWRITE {
-            return false;
-        }
-        let lists = next_lists(history, batch);
-        let Some(schema) = lists.first().map(|it| it.manifest.schema) else { return false };
-        let names = Vec::from_iter(lists.iter().map(|it| it.name.clone()));
-        let has_room =
-            self.sets.contains_key(&names) || self.lists.len() + lists.len() <= BATCHES_PER_REWRITE;
-        if !has_room || *self.schema.get_or_insert(schema) != schema {
-            return false;
-        }
-        let new = self.sets.len();
-        let set = *self.sets.entry(names).or_insert(new);
-        self.lists.extend(lists.into_iter().filter(|_| set == new).map(|list| (list.clone(), set)));
-        self.batches.push((batch.clone(), set));
-        true
-    }
-}
-
-/// The lists whose patients the next rewrite of this batch takes out. One job reads lists of one schema.
-fn next_lists<'a>(history: &'a History, batch: &Batch) -> Vec<&'a Batch> {
-    let mut lists = history.lists_to_erase_from(batch).peekable();
-    let schema = lists.peek().map(|first| first.manifest.schema);
-    lists.take_while(|it| Some(it.manifest.schema) == schema).take(BATCHES_PER_JOB).collect()
 }
 
 /// The batch as it is rewritten into `folder`. Its receipts stay as they are.
@@ -402,5 +325,52 @@ impl Ledger {
         let origin = self.log.history().snapshot(number).cloned();
         let origin = origin.ok_or_else(|| Failure::Unavailable(format!("there is no snapshot {number}")))?;
         self.for_lists(self.schema_of(&origin.manifest).await?).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_bits::Plane;
+    use trefoil_client::files::Action;
+
+    use super::*;
+    use crate::ledger::tests::cluster::Cluster;
+
+    /// See journal/bugs/S5251 and S5300.
+    #[tokio::test]
+    async fn after_failures_batches_lose_a_patient_in_small_jobs_and_never_before_a_later_deletion() {
+        let ddl = "CREATE TABLE visits (person INT NOT NULL, hospital_id INT NOT NULL, note INT NOT NULL);
+                   CREATE INDEX ON visits (person); COMMENT ON TABLE visits IS 'trefoil: key (note)';";
+        let cluster = Cluster::stopped(ddl, trefoil_wire::Policy::Open).started();
+        let (ledger, name) = (cluster.ledger(0), |name: &str| BatchName { hospital: 1, name: name.into() });
+        let send = async |name, action, people| cluster.correct(1, name, action, people, None).await.unwrap();
+        send("a", Action::Insert("visits".into()), &[1][..]).await;
+        send("b", Action::Insert("visits".into()), &[2]).await;
+        send("fix", Action::Delete("visits".into()), &[1, 2]).await;
+        *ledger.commit.erasures.doubt.lock() = MAX_DOUBT;
+        *ledger.commit.erasures.failed_at.lock() = Some(Instant::now() + PATIENCE * 100);
+        send("list", Action::Withdraw, &[1]).await;
+
+        for (names, is_allowed) in [(vec![name("a")], false), (vec![name("a"), name("fix")], true)] {
+            let schemas = Schemas::read(&ledger, &ledger.newest_known().manifest).await.unwrap();
+            assert_eq!(Rewrite::of(&ledger.log.history(), schemas, &names).is_some(), is_allowed);
+        }
+        *ledger.commit.erasures.failed_at.lock() = None;
+        trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+        let first = cluster.log(0).await.into_iter().find(|it| it.change.is_upkeep()).unwrap();
+        let [fix] = &first.change.added[..] else { panic!("the job is no smaller") };
+        let keys = fix.manifest.datasets.iter().find(|it| !it.chunks.is_empty()).unwrap();
+        let mut tags = Plane::zeros(keys.size.rows);
+        for share in 0..3 {
+            tags = Plane::xor_all(&[
+                &tags,
+                &cluster.shares(share).read(&keys.object(0, share), &[0]).await.unwrap()[0],
+            ]);
+        }
+        assert_eq!(
+            (0..tags.len()).filter(|&row| tags.get(row)).count(),
+            1,
+            "only the other patient's key stays"
+        );
     }
 }

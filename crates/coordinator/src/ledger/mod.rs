@@ -150,8 +150,7 @@ impl Ledger {
         keep: &BTreeSet<Commitment>,
     ) -> Result<(), StoreError> {
         assert!(matches!(folder, Folder::Table { .. }), "all other shares are the collector's");
-        self.parts.term.confirm().await?;
-        self.parts.shares.retain(folder, keep).await
+        self.delete_shares(folder, keep).await
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

@@ -36,6 +36,8 @@ pub struct Pacing {
     last: Option<Merge>,
     /// Why no merge is running, or the changes of the one that is.
     state: Option<Result<Vec<Digest>, Wait>>,
+    /// While none is running, the changes that the next would take. Those do not wait for the window.
+    next: Vec<Digest>,
     outages: Outages,
 }
 
@@ -130,8 +132,8 @@ impl Pacing {
         None
     }
 
-    pub fn note_waiting(&mut self, wait: Wait) {
-        self.state = Some(Err(wait));
+    pub fn note_waiting(&mut self, wait: Wait, next: Vec<Digest>) {
+        (self.state, self.next) = (Some(Err(wait)), next);
     }
 
     pub fn note_begun(&mut self, changes: Vec<Digest>) {
@@ -149,8 +151,8 @@ impl Pacing {
         match &self.state {
             Some(Ok(changes)) if changes.contains(change) => Wait::Merge,
             Some(Ok(_)) => Wait::EarlierMerge,
-            Some(Err(wait)) => *wait,
-            None => Wait::OtherUploads,
+            Some(Err(wait)) if !self.next.contains(change) => *wait,
+            Some(Err(_)) | None => Wait::OtherUploads,
         }
     }
 }

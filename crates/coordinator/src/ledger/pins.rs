@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trefoil_protocol::query::{MAX_OUTAGE, Refusal};
 use trefoil_store::upload::Failure;
@@ -17,8 +18,7 @@ use super::{Ledger, RETRY_PAUSE, START_TIMEOUT, seconds};
 /// A party's own queries can put off an erasure so many times as long as another party's word: by default, for a day.
 const OWN_QUERIES_FACTOR: u32 = 24 * 60;
 
-/// A snapshot. No party deletes it while this lives, nor any later one unless it is retained; but `collect` limits that
-/// after a withdrawal.
+/// A snapshot. No party deletes it while this lives, but `collect` limits that after a withdrawal.
 #[derive(Clone)]
 pub struct Pinned {
     /// Its number and digest.
@@ -26,6 +26,25 @@ pub struct Pinned {
     /// Its timelines, and how to read them.
     pub manifest: Manifest,
     _pin: Arc<()>,
+}
+
+/// The snapshots that queries read at some parties, or can still come to read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct InUse {
+    pub pinned: BTreeSet<u64>,
+    /// The newest at that moment. A query may begin on this one, or on any later.
+    pub all_from: u64,
+}
+
+impl InUse {
+    pub fn oldest(&self) -> u64 {
+        self.pinned.first().map_or(self.all_from, |&first| first.min(self.all_from))
+    }
+
+    pub fn and(mut self, other: Self) -> Self {
+        self.pinned.extend(other.pinned);
+        Self { all_from: self.all_from.min(other.all_from), ..self }
+    }
 }
 
 /// A snapshot's number, and if the pin is for no query, when it was taken.
@@ -193,17 +212,21 @@ impl Ledger {
         self.has_passed(withdrawn_s.saturating_add(longest.as_secs())).await
     }
 
-    /// The oldest snapshot that a query at this party reads, or can still come to read. Those that are retained do not
-    /// count, since queries on them may overlap without end.
-    pub(super) fn oldest_in_use(&self) -> u64 {
+    /// The snapshots that queries at this party read. Those that are retained do not count, since queries on them may
+    /// overlap without end.
+    pub(super) fn in_use(&self) -> InUse {
         let retained = self.retained_numbers();
-        self.oldest_pinned(|_, number, _| !retained.contains(&number))
+        self.pinned_if(|_, number, _| !retained.contains(&number))
     }
 
-    /// The oldest snapshot with a withdrawn batch whose erasure a pin puts off, or else the newest.
-    pub(super) fn oldest_with_withdrawn(&self) -> u64 {
+    pub(super) fn oldest_in_use(&self) -> u64 {
+        self.in_use().oldest()
+    }
+
+    /// The snapshots with withdrawn rows whose erasure a pin puts off.
+    pub(super) fn in_use_with_withdrawn(&self) -> InUse {
         let grace = seconds(self.parts.timers.erasure_s);
-        self.oldest_pinned(|history, number, since| {
+        self.pinned_if(|history, number, since| {
             since.is_none_or(|since| since.elapsed() < grace) && history.erasure_of(number).is_some()
         })
     }
@@ -215,14 +238,14 @@ impl Ledger {
         BTreeSet::from_iter(older.map(|(&(number, _), _)| number)).into_iter().collect()
     }
 
-    /// The oldest pinned snapshot that `counts`, or else the newest.
-    fn oldest_pinned(&self, counts: impl Fn(&History, u64, Option<Instant>) -> bool) -> u64 {
-        // The head cannot move while it is borrowed, so no pin can slip in below the answer.
+    /// The pinned snapshots that `count`.
+    fn pinned_if(&self, count: impl Fn(&History, u64, Option<Instant>) -> bool) -> InUse {
+        // The head cannot move while it is borrowed, so no pin can slip in below it.
         let history = self.log.history();
         let mut pins = self.pins.held.lock();
         pins.retain(|_, pin| pin.strong_count() > 0);
-        let oldest = pins.keys().find(|&&(number, since)| counts(&history, number, since));
-        oldest.map_or(history.head().number, |&(number, _)| number)
+        let pinned = pins.keys().filter(|&&(number, since)| count(&history, number, since));
+        InUse { pinned: pinned.map(|&(number, _)| number).collect(), all_from: history.head().number }
     }
 
     fn pin_in(&self, history: &History, position: Position) -> Pinned {

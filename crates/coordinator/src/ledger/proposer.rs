@@ -1,6 +1,8 @@
 //! The party that says when: it has each batch checked, gathers those that come close together into
 //! one merge, and leads the commit.
 
+mod window;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use trefoil_store::upload::{Failure, Reply, Wait};
 use trefoil_store::{Change, Digest, SchemaId, decode, encode};
 use trefoil_wire::{PARTIES, Signature, random_bytes, stretched};
 
+use self::window::is_list;
 use super::intake::{PendingChange, PendingChanges, Stage, Waiting};
 use super::merge::{AllCommitments, Commit, MergeCommand, OwnCommitments};
 use super::pacing::{LONGEST_GATHERING, Ready};
@@ -45,6 +48,9 @@ const MAX_CALLED_OFF: u32 = 3;
 
 /// By hospital: how many merges for the next number were called off since some party lacked a change of theirs.
 type CalledOff = BTreeMap<u32, u32>;
+
+/// A change that has passed at all three parties, with the time of that.
+type Admitted = (Instant, Digest, PendingChange);
 
 /// How the tries at one order have ended, if not in failure.
 enum Ending {
@@ -197,7 +203,12 @@ impl Commit {
             }
             self.gather(called_off).await
         };
-        let do_hospitals_wait = || !admitted(&self.ledger.intake.subscribe().borrow()).is_empty();
+        let do_hospitals_wait = || {
+            let admitted = admitted(&self.ledger.intake.subscribe().borrow());
+            admitted
+                .iter()
+                .any(|(_, digest, _)| !matches!(self.pacing.lock().wait_of(digest), Wait::Window(_)))
+        };
         let (pending_changes, schema, anew) = tokio::select! {
             biased;
             () = self.ledger.parts.finalized_format.await_after(targets.finalized) => return None,
@@ -250,7 +261,7 @@ impl Commit {
 
     /// As many of the `mergeable` changes as one entry takes. Hospitals are served as their changes were admitted, and
     /// each one's changes as it sent them.
-    async fn next_entry(self: &Arc<Self>, mergeable: &[(Instant, Digest, PendingChange)]) -> Vec<Digest> {
+    async fn next_entry(self: &Arc<Self>, mergeable: &[Admitted]) -> Vec<Digest> {
         let by_digest = BTreeMap::from_iter(mergeable.iter().map(|(_, digest, pending)| (*digest, pending)));
         let mut due = self.ledger.due_among(by_digest.keys().copied());
         // If the schemas cannot be read, the merge says so.
@@ -309,28 +320,44 @@ impl Commit {
         let mut pending_changes = self.ledger.intake.subscribe();
         self.pacing.lock().forget_outages();
         loop {
-            let (admitted, is_more_under_way) = {
+            let (all, is_more_under_way, are_more_lists_under_way) = {
                 let pending_changes = pending_changes.borrow_and_update();
-                (admitted(&pending_changes), is_more_to_come(&pending_changes))
+                let is_announced =
+                    pending_changes.announced.values().any(|heard| heard.elapsed() < stretched(SILENCE));
+                let is_more_under_way = is_announced || under_way(&pending_changes).next().is_some();
+                (admitted(&pending_changes), is_more_under_way, under_way(&pending_changes).any(is_list))
             };
-            let admitted = self.mergeable_first(admitted, called_off).await;
-            let (chosen, network) = (self.next_entry(&admitted).await, self.ledger.endpoint().network());
+            let admitted = self.mergeable_first(all.clone(), called_off).await;
+            let (mut chosen, network) = (self.next_entry(&admitted).await, self.ledger.endpoint().network());
             let changes = || admitted.iter().map(|(.., pending)| pending);
             // Of two contents under one name an entry takes one, and is no fuller for the other.
             let has_room = chosen.len() == BTreeSet::from_iter(changes().map(PendingChange::name)).len();
-            let ready = Ready {
+            let senders =
+                BTreeSet::from_iter(changes().filter(|it| !is_list(it)).map(|it| it.name().hospital));
+            let could_gain = has_room
+                && changes().all(|it| matches!(it, PendingChange::Add(_)))
+                && senders.len() < network.hospitals.len();
+            let mut ready = Ready {
                 arrivals: admitted.iter().map(|(since, ..)| *since).collect(),
                 rows: changes().map(PendingChange::rows).sum(),
                 stored_rows: self.ledger.newest_known().manifest.rows(),
                 is_more_under_way,
-                may_linger: has_room
-                    && changes().all(|it| matches!(it, PendingChange::Add(_)))
-                    && BTreeSet::from_iter(changes().map(|it| it.name().hospital)).len()
-                        < network.hospitals.len(),
+                may_linger: could_gain && !changes().any(is_list),
                 are_more_late: self.are_more_late(changes().map(|it| it.name().hospital).collect()),
             };
-            let window =
-                network.upload_window.filter(|it| ready.may_linger && it.is_open(self.ledger.clock_s()));
+            let window = network.upload_window.filter(|it| could_gain && it.is_open(self.ledger.clock_s()));
+            if window.is_some() {
+                let urgent =
+                    self.urgent(all.into_iter().filter(|it| !gives_way(&it.2, called_off)).collect()).await;
+                chosen = self.next_entry(&urgent).await;
+                ready = Ready {
+                    arrivals: urgent.iter().map(|(since, ..)| *since).collect(),
+                    rows: urgent.iter().map(|(.., pending)| pending.rows()).sum(),
+                    is_more_under_way: are_more_lists_under_way,
+                    may_linger: false,
+                    ..ready
+                };
+            }
             let is_outage = self.is_outage();
             let delay = {
                 let mut pacing = self.pacing.lock();
@@ -338,12 +365,8 @@ impl Commit {
                     Some(is_outage) => pacing.note_look(Instant::now(), is_outage),
                     None => pacing.forget_outages(),
                 }
-                pacing.note_waiting(window.map_or(Wait::OtherUploads, Wait::Window));
-                if chosen.is_empty() || window.is_some() {
-                    Some(POLL)
-                } else {
-                    pacing.delay(&ready, Instant::now())
-                }
+                pacing.note_waiting(window.map_or(Wait::OtherUploads, Wait::Window), chosen.clone());
+                if chosen.is_empty() { Some(POLL) } else { pacing.delay(&ready, Instant::now()) }
             };
             let Some(delay) = delay else { break chosen };
             let _ = timeout(delay.min(POLL), pending_changes.changed()).await;
@@ -392,9 +415,9 @@ impl Commit {
     /// Those that can go into the next entry, without the ones that give way if there are others.
     async fn mergeable_first(
         self: &Arc<Self>,
-        admitted: Vec<(Instant, Digest, PendingChange)>,
+        admitted: Vec<Admitted>,
         called_off: &CalledOff,
-    ) -> Vec<(Instant, Digest, PendingChange)> {
+    ) -> Vec<Admitted> {
         let others = Vec::from_iter(admitted.iter().filter(|it| !gives_way(&it.2, called_off)).cloned());
         if others.len() < admitted.len() {
             let others = self.mergeable(others).await;
@@ -406,11 +429,8 @@ impl Commit {
     }
 
     /// Those of the admitted changes that can go into the next entry. The others stay pending.
-    async fn mergeable(
-        self: &Arc<Self>,
-        mut admitted: Vec<(Instant, Digest, PendingChange)>,
-    ) -> Vec<(Instant, Digest, PendingChange)> {
-        let retain_due = |admitted: &mut Vec<(Instant, Digest, PendingChange)>| {
+    async fn mergeable(self: &Arc<Self>, mut admitted: Vec<Admitted>) -> Vec<Admitted> {
+        let retain_due = |admitted: &mut Vec<Admitted>| {
             let due = BTreeSet::from_iter(self.ledger.due_among(admitted.iter().map(|it| it.1)));
             admitted.retain(|(_, digest, _)| {
                 due.contains(digest) || self.ledger.intake.look_up(digest).is_none()
@@ -565,7 +585,7 @@ fn gives_way(pending: &PendingChange, called_off: &CalledOff) -> bool {
 }
 
 /// The pending changes that have passed at all three parties, oldest first.
-fn admitted(pending_changes: &PendingChanges) -> Vec<(Instant, Digest, PendingChange)> {
+fn admitted(pending_changes: &PendingChanges) -> Vec<Admitted> {
     let admitted = pending_changes.waiting.iter().filter_map(|(digest, waiting)| match waiting.stage {
         Stage::Admitted(since) => Some((since, *digest, waiting.pending.clone())),
         _ => None,
@@ -599,15 +619,10 @@ fn is_checking(pending_changes: &PendingChanges) -> bool {
     })
 }
 
-fn is_more_to_come(pending_changes: &PendingChanges) -> bool {
-    let under_way = pending_changes
-        .waiting
-        .values()
-        .filter(|it| !matches!(it.stage, Stage::Admitted(_) | Stage::Failed(_)));
-    under_way
-        .map(|it| &it.touched)
-        .chain(pending_changes.announced.values())
-        .any(|heard| heard.elapsed() < stretched(SILENCE))
+/// The changes that are still arriving or being checked, and whose hospitals ask about them.
+fn under_way(pending_changes: &PendingChanges) -> impl Iterator<Item = &PendingChange> {
+    let waiting = pending_changes.waiting.values().filter(|it| it.touched.elapsed() < stretched(SILENCE));
+    waiting.filter(|it| !matches!(it.stage, Stage::Admitted(_) | Stage::Failed(_))).map(|it| &it.pending)
 }
 
 /// All the commitments, if the two holders of each share agree.
@@ -680,6 +695,48 @@ mod tests {
         assert_eq!(join_all(uploads).await, [Ok(1), Ok(1), Ok(1), Ok(1)]);
         // An erasure waits for nobody.
         trefoil_client::upload::withdraw(&cluster.hospitals[&1], "night").await.unwrap();
+    }
+
+    async fn await_window(cluster: &Cluster, changes: usize) {
+        let ledger = cluster.ledger(0);
+        let is_held = |it: &Digest| matches!(ledger.commit.report_wait(it), Reply::Waiting(Wait::Window(_)));
+        crate::testing::eventually(async || {
+            ledger.intake.hospitals().into_keys().filter(is_held).count() == changes
+        })
+        .await;
+    }
+
+    async fn send_list(cluster: &Cluster, hospital: u32) -> u64 {
+        let sent = cluster.correct(hospital, "list", trefoil_client::files::Action::Withdraw, &[1], None);
+        sent.await.unwrap().receipt.fate.added.number
+    }
+
+    #[tokio::test]
+    async fn a_list_passes_the_uploads_in_the_window_unless_its_hospital_waits_for_the_erasure() {
+        let cluster = cluster_in_its_window();
+        let lists = async {
+            await_window(&cluster, 2).await;
+            assert_eq!(send_list(&cluster, 1).await, 1);
+            assert_eq!(cluster.newest(0).await.change.added.len(), 1);
+            trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+            assert_eq!(cluster.newest(0).await.change.added[0].name.name, "night");
+        };
+        tokio::select! {
+            (own, ()) = futures::future::join(cluster.upload(1, "night", &[1, 2]), lists) => drop(own.unwrap()),
+            other = cluster.upload(2, "night", &[3]) => panic!("it has lost its window: {other:?}"),
+        }
+    }
+
+    #[tokio::test]
+    async fn a_list_makes_no_refresh_fail_that_waits_for_the_window() {
+        let cluster = cluster_in_its_window();
+        let list = async {
+            await_window(&cluster, 2).await;
+            send_list(&cluster, 1).await
+        };
+        let (refreshed, listed) = tokio::join!(cluster.refresh(1, "all", &[1, 2, 3], &[2]), list);
+        assert_eq!((refreshed, listed > 1), (Ok(()), true));
+        assert_eq!(cluster.first_column(0, &cluster.newest(0).await.manifest.datasets[0]).await, [3]);
     }
 
     #[tokio::test]

@@ -132,8 +132,9 @@ impl<T: Clone + Send + Sync + 'static, Name: Eq + Hash> Running<T, Name> {
 #[derive(Default)]
 pub(super) struct Readings<T> {
     running: Running<T>,
-    /// Why the last one failed. It stands while the next runs, or slow failures would keep the asker waiting for ever.
-    failure: Mutex<Option<Failure>>,
+    /// Why the last try at each failed, and when it was last asked for. That stands while the next try runs, or slow
+    /// failures would keep the asker waiting for ever.
+    failures: Mutex<HashMap<Digest, (Failure, Instant)>>,
 }
 
 impl<T: Clone + Send + Sync + 'static> Readings<T> {
@@ -145,12 +146,16 @@ impl<T: Clone + Send + Sync + 'static> Readings<T> {
     ) -> Result<Option<T>, Failure> {
         self.running.stop_neglected();
         let ending = self.running.poll(name, 0, read).await;
-        let mut failure = self.failure.lock();
-        if matches!(ending, Ok(None)) {
-            return failure.clone().map_or(ending, Err);
-        }
-        self.running.stop(&name);
-        *failure = ending.as_ref().err().cloned();
+        let mut failures = self.failures.lock();
+        failures.retain(|_, (_, asked)| asked.elapsed() < NEGLECT);
+        let earlier = failures.remove(&name);
+        let ending = if matches!(ending, Ok(None)) {
+            earlier.map_or(ending, |(failure, _)| Err(failure))
+        } else {
+            self.running.stop(&name);
+            ending
+        };
+        failures.extend(ending.as_ref().err().map(|failure| (name, (failure.clone(), Instant::now()))));
         ending
     }
 
@@ -177,6 +182,22 @@ mod tests {
         assert_eq!(running.poll(NAME, 1, async { Ok("second") }).await, Ok(Some("first")));
         assert_eq!(running.poll(NAME, 1, async { Ok("second") }).await, Ok(Some("first")));
         assert_eq!(running.poll(NAME, 2, async { Ok("third") }).await, Ok(Some("third")));
+    }
+
+    /// See journal/bugs/B5402.
+    #[tokio::test(start_paused = true)]
+    async fn a_failure_stands_only_for_whoever_keeps_asking_for_that_reading() {
+        let (readings, failed) = (Readings::<()>::default(), Failure::Unavailable("a listing".into()));
+        let fail = async || readings.poll(NAME, std::future::ready(Err(failed.clone()))).await;
+        let slow = async |name| {
+            let ending = readings.poll(name, std::future::pending()).await;
+            readings.stop(&name);
+            ending
+        };
+        assert_eq!((fail().await, slow(NAME).await), (Err(failed.clone()), Err(failed.clone())));
+        assert_eq!(slow(Digest::default()).await, Ok(None));
+        tokio::time::advance(NEGLECT).await;
+        assert_eq!(slow(NAME).await, Ok(None));
     }
 
     #[tokio::test]

@@ -70,6 +70,7 @@ impl Storage {
             repair: repair.clone(),
             merges: Arc::clone(&merges),
             leftovers: Leftovers::after(ledger.head().number),
+            erasing: Default::default(),
         });
         let commit = Arc::new(Commit::new(ledger.clone(), repair.clone(), collector.clone(), merges));
         let uploads =
@@ -79,7 +80,8 @@ impl Storage {
 
     /// Does the work that nobody asks for, until it is dropped.
     pub async fn run(self: &Arc<Self>) -> Infallible {
-        futures::future::join(self.collector.erase_overdue(), self.catch_up_and_work()).await.1
+        let erasing = self.collector.keep_erasing_deleted();
+        futures::future::join3(self.collector.erase_overdue(), erasing, self.catch_up_and_work()).await.2
     }
 
     async fn catch_up_and_work(self: &Arc<Self>) -> Infallible {

@@ -24,7 +24,7 @@ use trefoil_schema::{
 };
 
 pub(crate) use self::by_order::Order;
-pub use self::erasing::erasure_graph;
+pub use self::erasing::{Erasing, RawBatch, RewriteSize, needs_earlier_batches};
 use self::keys::{KeyColumn, Target};
 pub use self::repeats::{KeyCheck, UniqueKeys, keyed_tables};
 use crate::convert::value::add_constant;

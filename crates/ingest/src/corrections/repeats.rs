@@ -58,7 +58,7 @@ pub fn keyed_tables<'a>(schema: &'a Schema, batch: Source<'a>) -> impl Iterator<
 }
 
 /// For some tables, the columns by which one sort compares rows, and whether their NULLs are equal.
-type Pass = BTreeMap<usize, (Vec<KeyColumn>, bool)>;
+pub(super) type Pass = BTreeMap<usize, (Vec<KeyColumn>, bool)>;
 
 fn has_entries(&(batch, stamp): &(Source, Stamp)) -> bool {
     Entries::all(batch, stamp, 0).next().is_some()
@@ -77,7 +77,11 @@ impl KeyCheck<'_> {
         tables.extend(self.guarded.values().flatten().map(|&(table, _)| table));
         let pieces = self.pieces(c, &tables);
         let mut stays = vec![Wire::ONE; self.epochs()];
-        for pass in passes_of_lists(&pieces) {
+        let targets = pieces.iter().filter_map(|piece| match &piece.content {
+            Content::Entries(_, target) => Some(target),
+            Content::Rows(..) => None,
+        });
+        for pass in passes_for(targets) {
             for (stays, is_named) in stays.iter_mut().zip(self.are_named(c, &pieces, &pass)) {
                 *stays = c.and(*stays, !is_named);
             }
@@ -192,7 +196,7 @@ impl KeyCheck<'_> {
                     .layout
                     .tables
                     .iter()
-                    .filter_map(|it| self.key_of(c, rows, &own.tables[it.table], it, pass))
+                    .filter_map(|it| key_of(c, self.schema, rows, &own.tables[it.table], it, pass))
                     .collect(),
                 Content::Entries(planes, target)
                     if pass.get(&target.table).is_some_and(|it| it.0 == target.columns) =>
@@ -211,35 +215,35 @@ impl KeyCheck<'_> {
         let (shape, planes) = end_to_end(c, &words);
         (shape, [&planes[..head_bits], &shortened(c, &planes[head_bits..])].concat())
     }
+}
 
-    /// If the `pass` has this table: its number, which rows are of it and have a key, and that key.
-    fn key_of(
-        &self,
-        c: &mut Circuit,
-        rows: &Stored,
-        stored: &Table,
-        member: &TableLayout,
-        pass: &Pass,
-    ) -> Option<(usize, Wire, Vec<Wire>)> {
-        let table = self.schema.table_number(&stored.name)?;
-        let ((columns, nulls_are_equal), mut key, mut nulls) = (pass.get(&table)?, Vec::new(), Vec::new());
-        for column in columns {
-            let column = &*column.of(&self.schema.tables[table]);
-            let Some(number) = stored.column_number(&column.name) else {
-                key.extend(vec![Wire::ZERO; column.encoding.bits()]);
-                nulls.push(Wire::ONE);
-                continue;
-            };
-            let field = &member.columns[number];
-            let is_null = field.null.map_or(Wire::ZERO, |plane| rows.planes[plane]);
-            let code = recode(c, &rows.wires(field.value.clone()), &stored.columns[number], column);
-            let code = comparable(c, &code, column);
-            key.extend(word::mask(c, !is_null, &code));
-            nulls.push(is_null);
-        }
-        let is_exempt = if *nulls_are_equal { Wire::ZERO } else { word::any(c, &std::mem::take(&mut nulls)) };
-        Some((table, c.and(rows.planes[member.tag], !is_exempt), [key, nulls].concat()))
+/// If the `pass` has this table of `schema`: its number, which rows are of it and have a key, and that key.
+pub(super) fn key_of(
+    c: &mut Circuit,
+    schema: &Schema,
+    rows: &Stored,
+    stored: &Table,
+    member: &TableLayout,
+    pass: &Pass,
+) -> Option<(usize, Wire, Vec<Wire>)> {
+    let table = schema.table_number(&stored.name)?;
+    let ((columns, nulls_are_equal), mut key, mut nulls) = (pass.get(&table)?, Vec::new(), Vec::new());
+    for column in columns {
+        let column = &*column.of(&schema.tables[table]);
+        let Some(number) = stored.column_number(&column.name) else {
+            key.extend(vec![Wire::ZERO; column.encoding.bits()]);
+            nulls.push(Wire::ONE);
+            continue;
+        };
+        let field = &member.columns[number];
+        let is_null = field.null.map_or(Wire::ZERO, |plane| rows.planes[plane]);
+        let code = recode(c, &rows.wires(field.value.clone()), &stored.columns[number], column);
+        let code = comparable(c, &code, column);
+        key.extend(word::mask(c, !is_null, &code));
+        nulls.push(is_null);
     }
+    let is_exempt = if *nulls_are_equal { Wire::ZERO } else { word::any(c, &std::mem::take(&mut nulls)) };
+    Some((table, c.and(rows.planes[member.tag], !is_exempt), [key, nulls].concat()))
 }
 
 /// Each bit of a long key's stand-in is the XOR of a pseudorandom half of its bits.
@@ -255,11 +259,10 @@ fn shortened(c: &mut Circuit, key: &[Wire]) -> Vec<Wire> {
     (0..MAX_KEY_BITS).map(of_row).collect()
 }
 
-/// As few as it takes for each list to be in one.
-fn passes_of_lists(pieces: &[Piece]) -> Vec<Pass> {
+/// As few as it takes for each of the lists' `targets` to be in one.
+pub(super) fn passes_for<'a>(targets: impl Iterator<Item = &'a Target>) -> Vec<Pass> {
     let mut passes = Vec::<Pass>::new();
-    for piece in pieces {
-        let Content::Entries(_, Target { table, columns, .. }) = &piece.content else { continue };
+    for Target { table, columns, .. } in targets {
         let key = (columns.clone(), false);
         if !passes.iter_mut().any(|pass| *pass.entry(*table).or_insert_with(|| key.clone()) == key) {
             passes.push([(*table, key)].into());

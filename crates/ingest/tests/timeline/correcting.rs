@@ -5,8 +5,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use trefoil_gates::plain::evaluate;
 use trefoil_ingest::{
-    Batch, BatchBuilder, Corrections, KeyCheck, Merge, Source, Stamp, batch_sizes, check_graph,
-    corrected_graph, erasure_graph, padded, rows_in,
+    Batch, BatchBuilder, Corrections, KeyCheck, Merge, Source, Stamp, batch_sizes, corrected_graph, padded,
 };
 use trefoil_schema::{Datum, Domain, Schema, WITHDRAWN_PATIENTS};
 
@@ -37,7 +36,7 @@ impl Sent {
         (Source { schema: &self.schema, sizes: &self.batch.sizes }, self.stamp)
     }
 
-    fn names(&self, table: usize, row: &[Datum]) -> bool {
+    pub fn names(&self, table: usize, row: &[Datum]) -> bool {
         let lists = self.schema.lists().into_iter().zip(&self.tables[self.schema.tables.len()..]);
         lists.into_iter().any(|(list, entries)| {
             let is_named = |columns: &[usize], entry: &Vec<Datum>| {
@@ -57,7 +56,7 @@ impl Sent {
 }
 
 /// Patients withdraw with every other batch.
-fn send(
+pub fn send(
     rng: &mut StdRng,
     schema: &Schema,
     earlier: &[Sent],
@@ -255,59 +254,6 @@ fn a_million_rows_move_once_when_some_go() {
     let ddl = "CREATE TABLE t (person SMALLINT NOT NULL, hospital_id INT, id SMALLINT NOT NULL);
                CREATE INDEX ON t (person); COMMENT ON TABLE t IS 'trefoil: key (id)';";
     check_history(&[ddl.into()], 2, [133_000, 1]);
-}
-
-#[test]
-fn patients_leave_a_raw_batch_of_an_earlier_schema_and_its_deletions() {
-    let wider = TIDEWATER
-        .replace("patient_id     BIGINT", "patient_id BIGINT")
-        .replace("patient_id   BIGINT", "patient_id BIGINT");
-    let [old, new] = [wider.replace("patient_id BIGINT", "patient_id INT"), wider]
-        .map(|ddl| Schema::parse(&ddl, HOSPITALS).unwrap());
-    let (mut rng, with_lists) = (StdRng::seed_from_u64(5), old.with_lists());
-    let sent = [[40, 9], [20_000, 0]].map(|sizes| send(&mut rng, &old, &[], 1, sizes));
-    // The last is no INT, though its low bits are those of one.
-    let patients = [i64::from(i32::MAX), 7, i64::from(i32::MIN) + (1 << 32)].map(Datum::Integer);
-    let lists = new.with_lists();
-    let mut list = BatchBuilder::new(&lists, 1);
-    patients
-        .iter()
-        .for_each(|patient| list.push(lists.tables.len() - 1, std::slice::from_ref(patient)).unwrap());
-    let list = list.finish().unwrap();
-
-    let graph = erasure_graph(
-        &new,
-        &sent.each_ref().map(|it| (it.stamped().0, 0)),
-        &[(Source { schema: &new, sizes: &list.sizes }, 0)],
-        trefoil_gates::rows::Shuffles::WhereCheaper,
-    );
-    let datasets = Vec::from_iter(sent.iter().map(|it| &it.batch).chain([&list]).flat_map(|it| &it.planes));
-    let mut outputs =
-        evaluate(&graph, |dataset, plane, chunk| datasets[dataset][chunk][plane].clone()).into_iter();
-    for Sent { tables, mut batch, .. } in sent {
-        for (chunks, extent) in
-            batch.planes.iter_mut().zip(&batch.sizes.table_groups).filter(|(_, it)| it.rows > 0)
-        {
-            let planes = outputs.next().unwrap();
-            let chunk =
-                |chunk| planes.iter().map(|plane| plane.slice(chunk * extent.len, extent.len)).collect();
-            *chunks = (0..extent.chunks).map(chunk).collect();
-        }
-        let read = |dataset: usize, plane: usize, chunk: usize| batch.planes[dataset][chunk][plane].clone();
-        assert!(
-            evaluate(&check_graph(&with_lists, 1, &batch.sizes), read)[0][0].get(0),
-            "it is no longer a batch"
-        );
-        for (number, (table, mut right)) in with_lists.tables.iter().zip(tables).enumerate() {
-            let (column, before) = (table.column_number("patient_id"), right.len());
-            right.retain(|row| column.is_none_or(|column| !patients.contains(&row[column])));
-            assert!(column.is_none() || before == 0 || (1..before).contains(&right.len()));
-            let chunks = batch.planes[table.table_group].iter();
-            let mut left = Vec::from_iter(chunks.flat_map(|planes| rows_in(&with_lists, number, planes)));
-            [&mut left, &mut right].into_iter().for_each(|rows| rows.sort());
-            assert!(left == right, "{}", table.name);
-        }
-    }
 }
 
 /// Whether the last of the `sent` batches has a row with the key of another of its hospital's rows that stay.

@@ -5,6 +5,7 @@ mod changing;
 mod cheating;
 mod correcting;
 mod decode;
+mod erasing;
 mod evolution;
 mod lopsided;
 mod merging;

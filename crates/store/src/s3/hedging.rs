@@ -170,11 +170,23 @@ mod tests {
                     .unwrap();
             let refusal = owner.claim_store().await.err().map(|error| error.to_string());
             let warnings = crate::Shares::open(&location).unwrap().inspect().await;
-            for said in [refusal, warnings.into_iter().find(|why| why.contains("eras"))] {
-                assert_eq!(said.is_some(), objection.is_some(), "{said:?}");
-                assert!(said.zip(objection).is_none_or(|(said, words)| said.contains(words)));
-            }
+            assert_eq!(refusal.is_some(), objection.is_some(), "{refusal:?}");
+            // A server that is not known gets shares, and confirms no erasure.
+            let (warning, words) =
+                (warnings.into_iter().find(|why| why.contains("eras")), objection.unwrap_or("may keep"));
+            assert!(refusal.into_iter().chain([warning.unwrap()]).all(|said| said.contains(words)));
         }
+    }
+
+    /// See journal/bugs/B5404.
+    #[tokio::test]
+    async fn the_question_about_versioning_is_asked_again_of_a_busy_server() {
+        let rule = |number, _: &str| match number {
+            0 => (Duration::ZERO, "HTTP/1.1 503 Slow Down\r\n\r\n"),
+            _ => (Duration::ZERO, "HTTP/1.1 200 OK\r\n\r\n<VersioningConfiguration/>"),
+        };
+        let (location, _) = server(Arc::new(rule)).await;
+        crate::Shares::open(&location).unwrap().0.refuse_versions("backup").await.unwrap();
     }
 
     #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod erasing;
 mod hedging;
+mod seaweedfs;
 mod transport;
 
 use std::time::Duration;
@@ -12,8 +13,9 @@ use object_store::{BackoffConfig, RetryConfig, RetryError};
 use reqwest::Url;
 use trefoil_wire::stretched;
 
-pub(crate) use self::erasing::S3Bucket;
+pub(crate) use self::erasing::{Deletion, S3Bucket};
 pub(crate) use self::hedging::Garbled;
+pub use self::seaweedfs::SeaweedFs;
 pub(crate) use self::transport::direct_client;
 use crate::StoreError;
 use crate::error::causes;

@@ -276,6 +276,7 @@ pub(super) fn coordinator(arguments: Coordinator) -> Result<(), Failure> {
         quota,
         retention,
         vocabularies: vocabularies.or(earlier_vocabularies),
+        seaweedfs: None,
         timers: Default::default(),
     });
     configure(node, Role::Coordinator, duty)

@@ -138,3 +138,45 @@ async fn scratch_that_a_start_finds_is_deleted_after_the_longest_outage() {
         left = async { [left_after(MAX_OUTAGE - second).await, left_after(2 * second).await] } => assert_eq!(left, [1, 0]),
     }
 }
+
+/// See journal/bugs/X5203. The store has the files of one old job, and never ends their deletion.
+#[tokio::test]
+async fn a_job_opens_while_the_files_of_another_are_being_deleted() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let (listener, is_deleting) =
+        (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), tokio::sync::Notify::new());
+    let store = format!("http://key:secret@{}/shares", listener.local_addr().unwrap());
+    let serve = async {
+        let mut unanswered = Vec::new();
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let mut request = [0; 4096];
+            let length = stream.read(&mut request).await.unwrap();
+            let request = String::from_utf8_lossy(&request[..length]);
+            if request.contains("%2Fold") {
+                is_deleting.notify_one();
+                unanswered.push(stream);
+                continue;
+            }
+            let jobs = if request.contains("delimiter") {
+                "<CommonPrefixes><Prefix>scratch/old/</Prefix></CommonPrefixes>"
+            } else {
+                ""
+            };
+            let reply = format!(
+                "HTTP/1.1 200 OK\r\nETag: 1\r\nConnection: close\r\n\r\n<ListBucketResult>{jobs}</ListBucketResult>"
+            );
+            _ = stream.write_all(reply.as_bytes()).await;
+        }
+    };
+    let rig = Rig::new(SHAPE).await;
+    let jobs = Jobs::new(&rig.keys.coordinator(0, 0, &rig.party_dir(0)).unwrap().endpoint().unwrap(), &store)
+        .unwrap();
+    jobs.workers_are_back.send_replace(true);
+    let job = Prepared::new(rig.spec(&stirring(1), 1, Class::Background));
+    tokio::select! {
+        () = serve => unreachable!(),
+        ended = jobs.delete_idle_scratch() => panic!("the job has waited until the deletion gave up: {ended:?}"),
+        _ = async { is_deleting.notified().await; jobs.open(&job).await } => {}
+    }
+}

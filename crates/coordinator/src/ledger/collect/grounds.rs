@@ -44,11 +44,19 @@ fn vouch_for_more(cluster: &Cluster) {
 }
 
 fn evidence(stored: u64, oldest_needed: u64, erasable: u64) -> Evidence {
-    Evidence { stored, oldest_needed, erasable }
+    Evidence { stored, needed: InUse { all_from: oldest_needed, ..InUse::default() }, erasable }
+}
+
+fn agreement(stored: u64, all_from: u64) -> Agreement {
+    Agreement { stored, in_use: InUse { all_from, ..InUse::default() } }
+}
+
+async fn sweep(ledger: &Storage, folder: Folder, evidence: Evidence) -> Result<Verdict, StoreError> {
+    ledger.collector.sweep_folders(&[folder], &evidence).await.remove(0)
 }
 
 async fn is_condemned(ledger: &Storage, folder: Folder, evidence: Evidence) -> bool {
-    match ledger.collector.verdict_on(folder, evidence, &mut *ledger.custodian.lock().await) {
+    match ledger.collector.verdict_on(folder, &evidence, &mut *ledger.custodian.lock().await) {
         Verdict::KeepOnly(objects) => objects.is_empty(),
         Verdict::Unwanted => true,
         Verdict::Keep | Verdict::Undecided => false,
@@ -92,8 +100,8 @@ async fn one_party_s_word_keeps_one_old_timeline_and_its_silence_frees_none() {
     eventually(async || ledger.collector.may_drop(2, 3).await).await;
     assert!(!ledger.collector.may_drop(2, 4).await, "nobody has said that it holds snapshot 4");
     let weigh = async |stored, oldest_in_use| {
-        let it = Sweeps::default().weigh(&ledger.collector, Agreement { stored, oldest_in_use }, 3).await;
-        (it.stored, it.oldest_needed, it.erasable)
+        let it = Sweeps::default().weigh(&ledger.collector, &agreement(stored, oldest_in_use), 3).await;
+        (it.stored, it.needed.all_from, it.erasable)
     };
     assert_eq!(weigh(3, 1).await, (3, 1, 3));
     assert_eq!(weigh(0, 0).await, (2, 0, 2));
@@ -111,10 +119,7 @@ async fn an_upload_that_is_not_signed_stays_while_it_waits_and_for_a_while_after
     batch.manifest.datasets.iter_mut().for_each(|dataset| dataset.folder = folder);
     drop(ledger.claim(folder).await.unwrap());
     let path = put_folder(&cluster, folder);
-    assert!(matches!(
-        ledger.collector.sweep_folder(folder, evidence(1, 1, 1)).await.unwrap(),
-        Verdict::Unwanted
-    ));
+    assert!(matches!(sweep(&ledger, folder, evidence(1, 1, 1)).await.unwrap(), Verdict::Unwanted));
     assert!(path.exists(), "it can no longer be resumed");
 
     ledger.intake.enter(PendingChange::Add(batch.into()), Stage::Arrived).unwrap();
@@ -147,10 +152,7 @@ async fn a_party_that_finds_itself_below_its_word_answers_and_deletes_nothing() 
 
     assert!(ledger.pin_newest().await.is_err());
     ledger.collector.discard(begun).await.unwrap();
-    Sweeps::default()
-        .collect(&ledger.collector, Some(Agreement { stored: 1, oldest_in_use: 1 }))
-        .await
-        .unwrap();
+    Sweeps::default().collect(&ledger.collector, Some(agreement(1, 1))).await.unwrap();
     assert!(paths.iter().all(|path| path.exists()));
 }
 
@@ -161,8 +163,23 @@ async fn a_coordinator_that_has_been_replaced_deletes_nothing() {
     let (ledger, path) = (halted(&cluster), put_folder(&cluster, RIVAL));
     let catalog = catalog::open(cluster.path(1, "catalog").to_str().unwrap()).await.unwrap();
     let _successor = Term::seize(catalog, crate::ELECTION_TIMEOUT).await;
-    assert!(matches!(ledger.collector.sweep_folder(RIVAL, evidence(1, 1, 1)).await, Err(StoreError::Fenced)));
+    assert!(matches!(sweep(&ledger, RIVAL, evidence(1, 1, 1)).await, Err(StoreError::Fenced)));
     assert!(path.exists());
+}
+
+/// See journal/bugs/S5403. Each deletion takes a tenth of a second, and only time that all wait for passes.
+#[tokio::test]
+async fn many_folders_are_deleted_side_by_side() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let ledger = halted(&cluster);
+    let rivals = (0..FOLDERS_AT_ONCE as u64).map(|nonce| Folder::Timelines { snapshot: 1, nonce });
+    let paths = Vec::from_iter(rivals.map(|folder| put_folder(&cluster, folder)));
+    crate::ledger::tests::cluster::SLOW_TO_DELETE.lock().push(ledger.parts.signing_key.public());
+    tokio::time::pause();
+    let (began, evidence) = (Instant::now(), evidence(1, 1, 1));
+    ledger.collector.sweep(&evidence, false).await.unwrap();
+    assert!(paths.iter().all(|path| !path.exists()) && began.elapsed() < Duration::from_secs(1));
 }
 
 #[tokio::test]
@@ -196,10 +213,11 @@ async fn a_query_keeps_a_snapshot_whose_hold_ends_as_it_is_judged() {
     let query = ledger.newest_known();
     crate::records::tests::client(&cluster, "ada").keep(1, 1).await.unwrap();
     cluster.upload(1, "second", &[2]).await.unwrap();
-    eventually(async || ledger.collector.in_use().any == 2).await;
+    eventually(async || ledger.collector.in_use().oldest == 2).await;
     let (in_use, history) = (ledger.collector.in_use(), ledger.log.history());
     assert!(
-        timelines_needed(&history, 1, evidence(2, 2, 2), &in_use).any(|it| *it == query.manifest.datasets[0])
+        timelines_needed(&history, 1, &evidence(2, 2, 2), &in_use)
+            .any(|it| *it == query.manifest.datasets[0])
     );
 }
 
@@ -250,7 +268,7 @@ async fn no_party_holds_the_collector_up_by_sending_without_end() {
     while timeout(CALL_TIMEOUT / 5, ledger.ask::<u64>(0, &Request::Clock)).await.is_ok() {}
 
     let mut sweeps = Sweeps { held_by_all: 1, ..Sweeps::default() };
-    let collecting = sweeps.collect(&ledger.collector, Some(Agreement { stored: 1, oldest_in_use: 1 }));
+    let collecting = sweeps.collect(&ledger.collector, Some(agreement(1, 1)));
     let both = timeout(12 * CALL_TIMEOUT, futures::future::join(collecting, ledger.collector.may_drop(1, 2)));
     both.await.expect("it is held up").0.unwrap();
 }
@@ -297,10 +315,7 @@ async fn under_an_alarm_no_party_s_word_is_a_ground() {
     let (ledger, rival) = (halted(&cluster), put_folder(&cluster, RIVAL));
     for conflict in [Some("a fork".into()), None] {
         ledger.conflict.send_replace(conflict.clone());
-        Sweeps::default()
-            .collect(&ledger.collector, Some(Agreement { stored: 1, oldest_in_use: 1 }))
-            .await
-            .unwrap();
+        Sweeps::default().collect(&ledger.collector, Some(agreement(1, 1))).await.unwrap();
         assert_eq!(rival.exists(), conflict.is_some());
     }
 }
@@ -341,7 +356,7 @@ async fn a_rewritten_batch_s_old_shares_go_by_a_later_entry_alone_but_stay_while
 
     let path = put_folder(&cluster, old);
     cluster.shares(1).retain(new, &BTreeSet::new()).await.unwrap();
-    ledger.collector.sweep_folder(old, evidence(4, 4, 4)).await.unwrap();
+    sweep(&ledger, old, evidence(4, 4, 4)).await.unwrap();
     assert!(path.exists());
 }
 

@@ -4,12 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use trefoil_store::upload::Failure;
 use trefoil_store::{BatchKind, BatchName, Commitment, Digest, Entry, Folder, History};
 
 use super::PATIENCE;
+use crate::ledger::collect::Collector;
 use crate::ledger::merge::Commit;
 use crate::ledger::{Ledger, seconds};
 
@@ -19,6 +21,9 @@ const MAX_FAILURES: usize = 8;
 const MAX_PASSED_OVER: usize = 8;
 /// So often one call waits a moment for a search of the store, which goes on when the call has been answered.
 const POLLS_PER_CALL: usize = 4;
+
+/// For so long after a folder of the hospital has been deleted, the erasure is taken to get on.
+const DELETION_COUNTS: Duration = Duration::from_secs(10);
 
 /// How far the erasure of one list has come.
 #[derive(Clone, Copy)]
@@ -110,6 +115,8 @@ struct Span {
     listed: u64,
     /// It has rewritten a batch last, or is `listed`. Until then, a part of any merge may have had the patients.
     rewritten: u64,
+    /// The same, with the batches that came after the list.
+    stage: u64,
 }
 
 impl Span {
@@ -119,7 +126,10 @@ impl Span {
         let own =
             history.batches_of(hospital).filter(|(it, _)| history.turn_of(it, 0) < history.turn_of(list, 0));
         let rewritten = own.map(|(it, _)| history.last_change_of(&it.name)).fold(listed, u64::max);
-        Some(Self { hospital, first: history.first_snapshot_of(hospital), listed, rewritten })
+        let all =
+            history.batches_of(hospital).filter(|(it, _)| matches!(it.kind, BatchKind::Rewritten { .. }));
+        let stage = all.map(|(it, _)| history.last_change_of(&it.name)).fold(rewritten, u64::max);
+        Some(Self { hospital, first: history.first_snapshot_of(hospital), listed, rewritten, stage })
     }
 
     /// If `folder` may have the patients, the objects of `party` in it that do not.
@@ -139,7 +149,13 @@ impl Span {
                 self.first <= history.origin_of(snapshot) && snapshot < self.listed
             }
             Folder::Upload(_) | Folder::Rewrite { .. } => match history.sharing_since(folder, 0) {
-                Some(batch) => batch.name.hospital == self.hospital && history.end_of(folder).is_some(),
+                Some(batch) => {
+                    // One may have gone in since the search began.
+                    let is_unerased = history
+                        .lists_to_erase_from(batch)
+                        .any(|it| history.last_change_of(&it.name) <= self.listed);
+                    batch.name.hospital == self.hospital && (history.end_of(folder).is_some() || is_unerased)
+                }
                 None => folder.made_for().is_some_and(|number| number <= history.head().number),
             },
         };
@@ -154,6 +170,38 @@ impl Span {
         let suspects = folders.iter().filter_map(suspect).collect();
         Ok(ledger.parts.shares.any_has_more_than(suspects).await?)
     }
+
+    /// Whether any folder of a batch, or any that is in no entry, has the patients, by a fresh listing.
+    async fn is_in_raw_shares(self, collector: Arc<Collector>) -> Result<bool, Failure> {
+        let (ledger, folders) = (&collector.ledger, collector.census().await?);
+        let mut unmerged = collector.unmerged(self.hospital, &folders);
+        unmerged.extend(
+            collector.unmerged(
+                self.hospital,
+                &ledger.parts.shares.timeline_folders().await?.into_iter().collect(),
+            ),
+        );
+        let unmerged = ledger.parts.shares.existing(unmerged).await?;
+        collector.erasing.note_unwanted(unmerged.iter().copied());
+        let unmerged = unmerged.into_iter().map(|folder| (folder, BTreeSet::new())).collect();
+        // In this order, since an upload may go in meanwhile.
+        Ok(ledger.parts.shares.any_has_more_than(unmerged).await?
+            || self.has_objects_in(ledger, &folders).await?)
+    }
+
+    /// Whether any shares of batches have the patients. If none do, all else that may have them is erased first.
+    async fn search_and_finish(self, collector: Arc<Collector>) -> Result<bool, Failure> {
+        // One page that is cut short ends a whole listing.
+        let search = || self.is_in_raw_shares(collector.clone());
+        if search().or_else(|_| search()).await? {
+            return Ok(true);
+        }
+        collector.ledger.parts.term.confirm().await?;
+        let deleted = collector.ledger.parts.jobs.delete_idle_scratch().await;
+        deleted.map_err(|error| not_erased(format!("checkpoints stay: {}", Failure::from(error))))?;
+        collector.erase_deleted().await.map_err(|error| not_erased(Failure::from(error)))?;
+        Ok(false)
+    }
 }
 
 impl Commit {
@@ -165,28 +213,31 @@ impl Commit {
             (Span::of(&history, list), !history.is_being_erased(list))
         };
         let span = span.ok_or_else(|| Failure::Refused(format!("{list} is no list of patients")))?;
-        let is_active = if !is_rewritten {
+        let has_uploads = self.ledger.end_interrupted_uploads(span.hospital).await?;
+        let is_active = if !is_rewritten || has_uploads {
             self.hasten(list);
             self.erasures.is_wanted.notify_one();
-            self.is_merging()?
-        } else if let found @ (None | Some(true)) = self.has_objects_of(span).await? {
-            found.inspect(|_| self.erasures.waits.note_found(list));
-            // A query that had begun may put the erasure off, for a time that has its own limit.
-            self.ledger.oldest_with_withdrawn() < span.listed
-                || found.is_none() && !self.erasures.waits.has_found(list)
+            self.is_merging()? || is_rewritten
         } else {
-            self.check_erasing().await.map_err(not_erased)?;
             self.collector.tidy_intake().await.map_err(not_erased)?;
-            self.ledger.parts.term.confirm().await?;
-            let deleted = self.ledger.parts.jobs.delete_idle_scratch().await;
-            return deleted.map(|()| true).map_err(|error| not_erased(format!("checkpoints stay: {error}")));
+            let found = self.has_objects_of(span).await?;
+            if found == Some(false) {
+                return self.check_erasing().await.map(|()| true).map_err(not_erased);
+            }
+            found.inspect(|_| self.erasures.waits.note_found(list));
+            let last_deletion = self.collector.erasing.last_deletion_for(span.hospital);
+            // A query that had begun may put the erasure off, for a time that has its own limit.
+            self.ledger.in_use_with_withdrawn().oldest() < span.listed
+                || found.is_none() && !self.erasures.waits.has_found(list)
+                || last_deletion.is_some_and(|at| at.elapsed() < DELETION_COUNTS)
+                || found.is_none() && self.collector.erasing.is_compacting()
         };
         let limit = seconds(self.ledger.parts.timers.erasure_s) + PATIENCE;
         let count = |count, entry: &Entry| if entry.snapshot.change.is_upkeep() { 0 } else { count + 1 };
         let changes = self.ledger.log.history().after(span.listed).fold(0, count);
         self.erasures
             .waits
-            .check(list, Progress { stage: span.rewritten, changes, is_active }, limit)
+            .check(list, Progress { stage: span.stage, changes, is_active }, limit)
             .map(|()| false)
     }
 
@@ -217,11 +268,9 @@ impl Commit {
         if span.has_objects_in(&self.ledger, &derived.into_iter().collect()).await? {
             return Ok(Some(true));
         }
-        let name = Digest::of("trefoil search", &(span.hospital, span.listed, span.rewritten));
+        let name = Digest::of("trefoil search", &(span.hospital, span.listed, span.stage));
         for _ in 0..POLLS_PER_CALL {
-            let collector = Arc::clone(&self.collector);
-            let search =
-                async move { span.has_objects_in(&collector.ledger, &*collector.census().await?).await };
+            let search = span.search_and_finish(self.collector.clone());
             if let Some(found) = self.erasures.searches.poll(name, search).await? {
                 return Ok(Some(found));
             }

@@ -139,7 +139,7 @@ async fn a_party_s_own_work_puts_an_erasure_off_for_the_usual_time() {
     let ledger = cluster.ledger(1);
     let pinned = ledger.pin_newest().await.unwrap();
     withdraw(&cluster.hospitals[&2], "taken").await.unwrap();
-    assert_eq!(ledger.oldest_with_withdrawn(), pinned.position.number);
+    assert_eq!(ledger.in_use_with_withdrawn().pinned, [pinned.position.number].into());
 }
 
 #[tokio::test]

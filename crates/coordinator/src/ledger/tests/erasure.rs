@@ -160,6 +160,87 @@ async fn a_rewrite_of_all_hospitals_outlasts_a_restart_of_all_parties_and_an_emp
     assert_night_is_rewritten(&cluster).await;
 }
 
+/// Leaves some shares of an upload at the parties 0 and 1, and returns their folder.
+async fn interrupt_upload(cluster: &Cluster, hospital: u32) -> Folder {
+    let before = cluster.shares(0).raw_folders().await.unwrap();
+    let begun =
+        async || cluster.shares(0).raw_folders().await.unwrap().into_iter().find(|it| !before.contains(it));
+    let has_shares = async || match begun().await {
+        Some(folder) => !cluster.shares(0).list(folder).await.unwrap().is_empty(),
+        None => false,
+    };
+    let (submit, objects) = batch_of_ones(cluster, hospital, 7);
+    tokio::select! {
+        ended = submit_to(&[0, 1], cluster, hospital, &submit, &objects) => panic!("{ended:?}"),
+        () = eventually(has_shares) => {}
+    }
+    begun().await.unwrap()
+}
+
+/// See journal/bugs/U3.
+#[tokio::test]
+async fn an_erasure_ends_its_own_hospital_s_interrupted_upload_and_no_other() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    let (own, other) = (interrupt_upload(&cluster, 1).await, interrupt_upload(&cluster, 2).await);
+    withdraw_patient(&cluster, "list", 1).await;
+    await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+    for party in 0..PARTIES {
+        assert!(cluster.shares(party).list(own).await.unwrap().is_empty());
+    }
+    assert!(!cluster.shares(0).list(other).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn an_erasure_waits_until_an_upload_that_was_forgotten_in_a_restart_is_deleted() {
+    let (cluster, _) = with_a_rewrite().await;
+    let folder = interrupt_upload(&cluster, 1).await;
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    let cluster = cluster.started();
+    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
+    assert!(cluster.shares(0).list(folder).await.unwrap().is_empty());
+}
+
+/// See journal/bugs/S5544.
+#[tokio::test]
+async fn no_dropped_snapshot_outlasts_an_erasure() {
+    let cluster = Cluster::start();
+    for night in 1..8 {
+        cluster.upload(1, &night.to_string(), &[1, night + 1]).await.unwrap();
+    }
+    let log = cluster.log(0).await;
+    let dropped = [log[6].manifest.datasets[0].folder, log[6].change.added[0].folder()];
+    cluster.lose_the_log_from(log[1].position()).await;
+    eventually(async || cluster.correct(1, "list", Action::Withdraw, &[1], None).await.is_ok()).await;
+    await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+    for party in 0..PARTIES {
+        assert!(cluster.shares(party).existing(dropped.into()).await.unwrap().is_empty());
+    }
+}
+
+/// See journal/bugs/B5252.
+#[tokio::test]
+async fn a_query_keeps_only_its_own_snapshot_and_the_batches_of_that() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    let queries = [0, 1, 2].map(|party| cluster.ledger(party).newest_known());
+    let await_only_needed = async || {
+        let mut folders = Vec::from_iter(cluster.ledger(1).log.history().stored_batches().map(Batch::folder));
+        folders.extend(
+            [&queries[0].manifest, &cluster.newest(1).await.manifest].map(|it| it.datasets[0].folder),
+        );
+        cluster.await_folders(folders).await;
+    };
+    for night in 3..6 {
+        cluster.upload(2, &night.to_string(), &[night]).await.unwrap();
+    }
+    await_only_needed().await;
+    withdraw_patient(&cluster, "list", 1).await;
+    cluster.await_settled(|it| it.change.is_upkeep()).await;
+    withdraw(&cluster.hospitals[&2], "4").await.unwrap();
+    await_only_needed().await;
+}
+
 /// An object that no entry lists, in the folder of the rewritten batch, as a try that a crash has cut short leaves.
 async fn with_a_stray_object() -> (Cluster, std::path::PathBuf) {
     let (cluster, _) = with_a_rewrite().await;
