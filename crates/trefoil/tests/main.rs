@@ -15,6 +15,7 @@ mod dropped_tables;
 mod earlier_notes;
 mod endings;
 mod enrolment;
+mod erasure;
 mod extracts;
 mod faults;
 mod faults_in_turn;
