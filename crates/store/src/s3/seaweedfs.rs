@@ -36,12 +36,12 @@ pub struct SeaweedFs {
 }
 
 #[derive(Deserialize)]
-struct Entry {
-    chunks: Option<Vec<Chunk>>,
+struct FilerEntry {
+    chunks: Option<Vec<FilerChunk>>,
 }
 
 #[derive(Deserialize)]
-struct Chunk {
+struct FilerChunk {
     file_id: String,
 }
 
@@ -126,9 +126,9 @@ impl SeaweedFs {
 
     /// The collection that has the small file with this `path`, and the address of each copy.
     async fn find(&self, client: &Client, path: &str) -> Result<(String, Vec<String>), StoreError> {
-        let entry: Entry = read(client, &url(&self.filer, &format!("{path}?metadata=true"))).await?;
+        let entry: FilerEntry = read(client, &url(&self.filer, &format!("{path}?metadata=true"))).await?;
         let in_filer = "is SeaweedFS, which keeps small objects in its filer. Turn `saveToFilerLimit` off";
-        let Chunk { file_id } =
+        let FilerChunk { file_id } =
             entry.chunks.into_iter().flatten().next().ok_or(StoreError::Inconsistent(in_filer))?;
         let (mut collection, mut copies) = (None, Vec::new());
         for ((server, id), volume) in self.volumes(client).await? {
