@@ -43,6 +43,7 @@ So it is if 1 to 10 end by a censoring event. The console's browser test had sho
   If only unmatched rows can fail a condition, they are now found without counting pairs. Those two cost 21% and 1% more.
 - Parts of dates first had the plainness of their argument alone. That refused the year of a stored timestamp, and `MAKE_DATE` of a listed year.
 - The judge first moved one place at a time, and so took `CASE WHEN rare THEN a ELSE a END` for a leak. It now wants the rare weight in the whole value too.
+- A tester then found three more ways to pad a count: the default of `LEAD` (S5560), the rows that lose to a patient's `MIN` (S5561), and ties (S5562). The judge had met no window and no `MIN`, and passes over ties.
 
 ## What stays
 

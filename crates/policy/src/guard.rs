@@ -84,7 +84,7 @@ pub(crate) struct Known<'a> {
     pub stand_ins: BTreeMap<ColumnId, StandIn>,
     pub flags: ColumnSet,
     /// The flags of each column's terms.
-    pub terms: BTreeMap<ColumnId, Vec<ColumnId>>,
+    pub terms: BTreeMap<ColumnId, Vec<Scalar>>,
     /// For a support that is one of the query's own counts of patients, that count.
     pub counts: BTreeMap<ColumnId, ColumnId>,
     /// For a group's own count of patients, the upper bounds of the supports that do not bear on whether it is large.

@@ -5,6 +5,7 @@
 
 use trefoil_sql::{Arithmetic, ColumnId, ColumnSet, Comparison, Function, Scalar};
 
+use crate::complements::is_not_true;
 use crate::constants::StandIn;
 use crate::{Guard, coalesce};
 
@@ -13,6 +14,8 @@ pub(crate) struct Way {
     pub column: ColumnId,
     /// The condition under which the column bears on the value there.
     pub passes: Scalar,
+    /// The same, and no other alternative ties with it.
+    pub decides: Scalar,
     /// Whether the value can be made without it, since it lies in one of several alternatives.
     pub is_optional: bool,
 }
@@ -23,20 +26,26 @@ impl Guard<'_> {
         match value {
             // A flag is a condition on its row, and an identifier only names it.
             _ if self.is_flag(value) || self.identifier_in(value).is_some() => return Vec::new(),
-            &Scalar::Column(column) => return vec![Way { column, passes: Scalar::TRUE, is_optional: false }],
+            &Scalar::Column(column) => {
+                return vec![Way { column, passes: Scalar::TRUE, decides: Scalar::TRUE, is_optional: false }];
+            }
             _ => {}
         }
         let alternatives = alternatives(value);
         let is_choice = alternatives.is_some();
-        let operands = alternatives.unwrap_or_else(|| operands(value, not_null)).into_iter();
-        let through = |(operand, bears): (&Scalar, Scalar)| {
-            self.ways_into(operand, not_null).into_iter().map(move |way| Way {
+        let can_tie = matches!(value, Scalar::Call(Function::Least | Function::Greatest | Function::Abs, _));
+        let operands = alternatives.unwrap_or_else(|| operands(value, not_null));
+        let through = |(place, (operand, bears)): (usize, &(&Scalar, Scalar))| {
+            let rivals = operands.iter().enumerate().filter(|(other, _)| can_tie && *other != place);
+            let is_alone = Scalar::all(rivals.map(|(_, (_, wins))| is_not_true(wins.clone())));
+            Vec::from_iter(self.ways_into(operand, not_null).into_iter().map(|way| Way {
                 passes: Scalar::all([bears.clone(), way.passes]),
+                decides: Scalar::all([bears.clone(), is_alone.clone(), way.decides]),
                 is_optional: is_choice || way.is_optional,
                 ..way
-            })
+            }))
         };
-        operands.flat_map(through).collect()
+        operands.iter().enumerate().flat_map(through).collect()
     }
 }
 

@@ -174,6 +174,7 @@ fn person_time_and_caps_are_shown_once_enough_patients_have_each_alternative() {
         "SELECT SUM(x - DATE '2020-01-01') FROM (SELECT patient_id, MAX(LEAST(rd, DATE '2021-01-01')) AS x FROM stays GROUP BY 1) AS own",
         "SELECT SUM(LEAST(ra, 365)) FROM stays",
         "SELECT SUM(COALESCE(CASE WHEN code = 9 THEN a END, rb)) FROM stays",
+        "SELECT SUM(x - rd) FROM (SELECT rd, LEAD(d, 2, rd + 365) OVER (PARTITION BY patient_id ORDER BY rd, d, code) AS x FROM stays) AS gaps",
         "SELECT COUNT(DISTINCT CASE WHEN code = 9 THEN ra ELSE rb END) FROM stays",
     ];
     stays(10).hides(&queries);
@@ -197,5 +198,35 @@ fn a_part_of_a_date_is_no_plainer_than_the_date() {
     network.answers(&[
         "SELECT SUM(EXTRACT(YEAR FROM rd) - rb), SUM(EXTRACT(YEAR FROM rd + ra)) FROM stays",
         "SELECT SUM(EXTRACT(YEAR FROM at) - rb), SUM(EXTRACT(MONTH FROM at)) FROM stays",
+        "SELECT SUM(EXTRACT(YEAR FROM COALESCE(at, rd)) - rb), SUM(EXTRACT(YEAR FROM at + INTERVAL '3 months')) FROM stays",
+        "SELECT SUM(EXTRACT(YEAR FROM LEAST(at, TIMESTAMP '2022-01-01'))) FROM (SELECT at FROM stays UNION ALL SELECT at FROM stays) AS twice",
     ]);
+}
+
+/// Forty patients have two rows each, in which `x` is 30 and 40. Twenty have a `y`, which is 5 for the `first` and else 900.
+fn two_rows(first: usize) -> Network {
+    let ddl = "CREATE TABLE t (patient_id INT NOT NULL, x INT NOT NULL CHECK (x BETWEEN 1 AND 999), y INT CHECK (y BETWEEN 1 AND 999));
+               CREATE INDEX ON t (patient_id);";
+    let y = |who| {
+        [(first, "5"), (20 + first, "900")].into_iter().find(|(end, _)| who < *end).map_or("", |(_, y)| y)
+    };
+    let rows =
+        [Vec::from_iter((0..40).flat_map(|who| [format!("{who},30,"), format!("{who},40,{}", y(who))]))];
+    Network::of(Disclosure::self_service(11), ddl, |schema| data_of(schema, &rows))
+}
+
+/// See journal/bugs/S5560, S5561 and S5562.
+#[test]
+fn rows_that_lose_or_tie_pad_no_way() {
+    let of_own = |total: &str| {
+        format!("SELECT SUM(v) FROM (SELECT patient_id, {total} AS v FROM t GROUP BY 1) AS own")
+    };
+    let queries = [
+        &of_own("MIN(COALESCE(y, x))")[..],
+        &of_own("MIN(COALESCE(y, 100))"),
+        "SELECT SUM(v) FROM (SELECT MIN(COALESCE(y, x)) OVER (PARTITION BY patient_id) AS v FROM t) AS own",
+        "SELECT SUM(LEAST(y, 900)) FROM t",
+    ];
+    two_rows(1).hides(&queries);
+    two_rows(11).answers(&queries);
 }

@@ -44,8 +44,9 @@ pub(crate) struct Bound {
     pub is_mixed: bool,
     /// Whether it is a stored date, or its month or year, that no filter can have confined to the data's years.
     pub is_open_period: bool,
-    /// Whether it is one stored or listed column, at most shifted and divided by constants, as the day of a timestamp is.
-    is_stored: bool,
+    /// Whether it is made of stored or listed columns by constants, sums and choices alone, as the day of a timestamp is.
+    /// Each [way](crate::ways) into it then has one weight, however wide its range.
+    is_even: bool,
 }
 
 impl Bound {
@@ -59,7 +60,7 @@ impl Bound {
         is_score: false,
         is_mixed: false,
         is_open_period: false,
-        is_stored: false,
+        is_even: false,
     };
     const NULL: Bound = Bound {
         low: f64::MAX,
@@ -71,7 +72,7 @@ impl Bound {
         is_score: true,
         is_mixed: false,
         is_open_period: false,
-        is_stored: false,
+        is_even: false,
     };
     const COUNT: Bound = Bound { low: 0.0, terms: Some(1), ..Bound::UNKNOWN };
 
@@ -81,13 +82,23 @@ impl Bound {
 
     /// The same range, for a part of a date or a date of such `parts`. It has all their weights and choices.
     fn made_of(self, parts: &[Bound]) -> Bound {
-        let terms = parts.iter().map(|part| if part.is_stored { Some(1) } else { part.terms });
+        let terms = parts.iter().map(|part| if part.is_even { Some(1) } else { part.terms });
         Bound {
             terms: terms.reduce(|a, b| Some(a?.saturating_add(b?))).flatten(),
-            is_weighed: parts.iter().any(|part| part.is_weighed && !part.is_stored),
-            is_mixed: parts.iter().any(|part| part.is_mixed && !part.is_stored),
+            is_weighed: parts.iter().any(|part| part.is_weighed && !part.is_even),
+            is_even: parts.iter().any(|part| part.is_even) && parts.iter().all(Bound::is_even_or_constant),
+            is_mixed: parts.iter().any(|part| part.is_mixed),
             ..self
         }
+    }
+
+    fn is_even_or_constant(&self) -> bool {
+        self.is_even || self.values <= 1.0
+    }
+
+    /// Whether a sum of the two, or a choice between them, is even.
+    fn is_even_with(self, other: Bound) -> bool {
+        (self.is_even || other.is_even) && self.is_even_or_constant() && other.is_even_or_constant()
     }
 
     fn either(self, other: Bound) -> Bound {
@@ -103,7 +114,7 @@ impl Bound {
             is_mixed: self.is_mixed || other.is_mixed || self.terms != Some(0) && other.terms != Some(0),
             is_open_period: [self, other].iter().all(|it| it.is_open_period || it.values == 0.0)
                 && (self.is_open_period || other.is_open_period),
-            is_stored: self.is_stored && other.values == 0.0 || other.is_stored && self.values == 0.0,
+            is_even: self.is_even_with(other),
             // `terms` does not count the sides of any other choice.
             is_score: [self, other].iter().all(|it| it.is_score && it.low >= 0.0 && it.high <= 1.0),
         }
@@ -186,7 +197,12 @@ impl Bounds {
                         if is_date {
                             Bound { values: bound.values, ..Bound::whole(bound.low, bound.high) }
                         } else {
-                            Bound { is_score: false, is_stored: true, ..bound }
+                            Bound {
+                                is_score: false,
+                                is_even: true,
+                                is_mixed: bound.is_mixed && bound.terms.is_some(),
+                                ..bound
+                            }
                         },
                     )
                 };
@@ -332,12 +348,10 @@ impl Bounds {
             values: (a.values * b.values).min(f64::MAX),
             terms,
             is_mixed: a.is_mixed || b.is_mixed,
-            is_stored: match operator {
-                Arithmetic::Add | Arithmetic::Subtract => {
-                    a.is_stored && is_constant(right) || b.is_stored && is_constant(left)
-                }
-                Arithmetic::Divide => a.is_stored && is_constant(right) && b.low >= 1.0,
-                Arithmetic::Multiply | Arithmetic::Remainder => false,
+            is_even: match operator {
+                Arithmetic::Add | Arithmetic::Subtract => a.is_even_with(b),
+                Arithmetic::Multiply if is_constant(left) => b.is_even,
+                _ => a.is_even && is_constant(right),
             },
             // A difference, such as an age, fills more of its range.
             is_open_period: (a.is_open_period || b.is_open_period)
@@ -433,7 +447,7 @@ impl Bounds {
                 low: f64::MIN,
                 high: f64::MAX,
                 values: f64::MAX,
-                is_stored: false,
+                is_even: false,
                 ..argument.weighed()
             },
             _ => Bound::UNKNOWN,
@@ -490,7 +504,7 @@ fn stored(column: &Column) -> Bound {
         high: high / unit,
         values,
         terms: (high - low < MAX_MEASURE_VALUES).then_some(1),
-        is_stored: true,
+        is_even: true,
         ..Bound::UNKNOWN
     }
 }
