@@ -1,5 +1,7 @@
 //! A guarded query to its graph: the search finds the rows of its trees, and an *ending* makes the outputs of those.
 
+use std::collections::BTreeMap;
+
 use trefoil_gates::{Graph, Shape, Wire};
 use trefoil_operators::{CellChecks, Finished, OnSmall, Page, Room, Tariff, finish};
 use trefoil_policy::{Guarded, SparseKeys};
@@ -107,10 +109,13 @@ impl Drafter<'_> {
 
 /// Refuses a graph that reads a plane which is not stored, or not in that shape. Workers would panic, or misread it.
 fn check_inputs(graph: &Graph, schema: &Schema, sizes: &Sizes, options: &Options) -> Result<(), PlanError> {
-    let shapes = Vec::from_iter(sizes.extents().map(|extent| Shape::new(extent.chunks, extent.len)));
+    // A plan may do without some structures, whose numbers are then unused.
+    let of_structures = sizes.structures.iter().flat_map(|structure| structure.datasets(sizes));
+    let extents = sizes.table_groups.iter().copied().enumerate().chain(of_structures);
+    let shapes = BTreeMap::from_iter(extents.map(|(dataset, it)| (dataset, Shape::new(it.chunks, it.len))));
     let is_stored = |&(dataset, plane, shape): &(usize, usize, Shape)| {
         let is_in_layout = schema.table_groups.get(dataset).is_none_or(|group| plane < group.layout.planes);
-        shapes.get(dataset) == Some(&shape) && (is_in_layout || options.tables.is_flag(dataset, plane))
+        shapes.get(&dataset) == Some(&shape) && (is_in_layout || options.tables.is_flag(dataset, plane))
     };
     match graph.stored_inputs().find(|input| !is_stored(input)) {
         None => Ok(()),
