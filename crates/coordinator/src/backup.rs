@@ -192,14 +192,14 @@ impl Operator<'_> {
         let record = self.continuity().await?;
         let restores = record.as_ref().map(Record::open_restores).unwrap_or_default();
         let Disks { keys, store, catalog, .. } = self.disks();
-        let records = continuity::read_hospitals(catalog, store).await?;
+        let records = continuity::StoredRecords::read(catalog, store).await?;
         let history = StoredLog { catalog, copy: &LogCopy::open(store)? }.history(&keys).await?;
         let leased = self.kept_snapshots(&history).await?;
         let hospitals = hospitals_to_hear(&history, &self.config.network.hospitals);
         let with_dues = |restores: &BTreeSet<Digest>| {
             let has_dues = |&hospital: &u32| {
                 let now = Situation::new(&history, hospital, restores.clone(), &leased);
-                !records.get(&hospital).cloned().unwrap_or_default().dues(&now).is_empty()
+                !records.of(hospital, &now).dues(&now).is_empty()
             };
             hospitals.iter().copied().filter(has_dues).collect()
         };

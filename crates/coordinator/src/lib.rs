@@ -435,6 +435,7 @@ impl Coordinator {
         status.obstacles.extend(self.upgrades.obstacles());
         status.obstacles.extend(self.queries.vocabularies.obstacle());
         let gap = self.ledger.continuity().obstacle().or_else(|| self.queries.rebuilding());
+        let gap = gap.or_else(|| self.ledger.why_newest_is_withheld());
         status.ready &= gap.is_none();
         status.obstacles.extend(gap);
         let Pinned { position, manifest, .. } = self.ledger.newest_known();

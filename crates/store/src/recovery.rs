@@ -5,15 +5,14 @@ use std::collections::BTreeSet;
 use minicbor::{Decode, Encode};
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{Digest, Position};
 
 /// The most losses in one report.
 pub const LOSSES_PER_REPORT: usize = 256;
 
 /// What a hospital is told to do about an opt-out list whose shares are lost.
-pub const LOST_LIST_REMEDY: &str = "No refresh takes the place of a lost list of patients. Send the list again with `trefoil \
-                                    withdraw --name NAME --patients FILE`, or else refresh with `--end-list NAME` and with all \
-                                    of its patients in --opt-outs";
+pub const LOST_LIST_REMEDY: &str = "Send a lost list of patients again with `trefoil withdraw --name NAME --patients FILE`, or \
+                                    else end it by the refresh that `trefoil batches` prints";
 
 /// Something that was acknowledged to a hospital, and that the log lacks.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
@@ -52,39 +51,104 @@ pub enum Due {
     /// The party has been restored, and knows of no loss. A person states the last change, or the hospital refreshes.
     #[n(0)]
     ConfirmOrRefresh,
-    /// This list was lost, and has ended since. A retained snapshot has its patients' rows again.
-    #[n(1)]
-    SendList(#[n(0)] String),
-    /// This list has ended, and would take its patients' new rows out of the refresh.
-    #[n(2)]
-    EndList(#[n(0)] String),
-    /// Only a refresh with an opt-out list makes the hospital's rows right.
+    /// Only an [`Answer`] makes the hospital's rows right.
     #[n(3)]
     Refresh,
-    /// This batch was withdrawn or replaced, and the parties have it again.
+    /// The parties have this batch again, though it was withdrawn or replaced. Or an answer has given its snapshots up.
     #[n(4)]
     Withdraw(#[n(0)] String),
+}
+
+/// What a party asks of a hospital.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Question {
+    /// It changes with each restore, and with each loss that is reported.
+    #[n(0)]
+    pub code: Digest,
+    /// The hospital sends no further rows before it has taken these steps.
+    #[n(1)]
+    pub dues: BTreeSet<Due>,
+    /// The lists in force that an answer ends: those whose end is lost, and those whose shares are.
+    #[n(2)]
+    pub ends: BTreeSet<String>,
+    /// The lost lists that had yet to take their patients out of stored rows. An answer's opt-outs have those patients too.
+    #[n(3)]
+    pub lists: BTreeSet<String>,
+}
+
+impl Question {
+    /// What a person is asked. It takes two parties to have a list ended or a batch withdrawn, and one for anything else.
+    pub fn agreed(asked: &[Self; 3]) -> Self {
+        let is_seconded = |has: &dyn Fn(&Self) -> bool| asked.iter().filter(|it| has(it)).count() > 1;
+        let mut dues = BTreeSet::from_iter(asked.iter().flat_map(|it| it.dues.clone()));
+        dues.retain(|due| !matches!(due, Due::Withdraw(_)) || is_seconded(&|it| it.dues.contains(due)));
+        if dues.contains(&Due::Refresh) {
+            dues.remove(&Due::ConfirmOrRefresh);
+        }
+        let mut ends = BTreeSet::from_iter(asked.iter().flat_map(|it| it.ends.clone()));
+        ends.retain(|list| is_seconded(&|it| it.ends.contains(list)));
+        let lists = BTreeSet::from_iter(asked.iter().flat_map(|it| it.lists.clone()));
+        let code =
+            Digest::of("trefoil agreed question", &(asked.each_ref().map(|it| it.code), &ends, &lists));
+        Self { code, dues, ends, lists }
+    }
+
+    /// True if nothing is asked.
+    pub fn is_empty(&self) -> bool {
+        self.dues.is_empty() && !self.takes_refresh()
+    }
+
+    /// Whether an [`Answer`] would settle anything.
+    pub fn takes_refresh(&self) -> bool {
+        self.dues.iter().any(|it| !matches!(it, Due::Withdraw(_)))
+            || !self.ends.is_empty()
+            || !self.lists.is_empty()
+    }
+
+    /// The batches that are to be withdrawn.
+    pub fn withdrawals(&self) -> impl Iterator<Item = &str> {
+        self.dues.iter().filter_map(|it| if let Due::Withdraw(name) = it { Some(&**name) } else { None })
+    }
+}
+
+/// A person's word that a refresh has the hospital's present rows, and all patients who have opted out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct Answer {
+    /// That of this party's [`Question`].
+    #[n(0)]
+    pub code: Digest,
+    /// The refresh's [identity](crate::Refresh::identity).
+    #[n(1)]
+    pub refresh: Digest,
+    /// Its opt-outs also have every patient of these lists.
+    #[n(2)]
+    pub lists: BTreeSet<String>,
+    /// True if those patients are no longer known. The earlier batches of retained snapshots are then to be withdrawn.
+    #[n(3)]
+    pub gives_up_snapshots: bool,
 }
 
 /// The kinds of change, as far as the [`Due`] steps tell them apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    /// A batch of rows or corrections, or a refresh without an opt-out list.
+    /// A batch of rows or corrections, or an ordinary refresh.
     Rows,
     /// A list of patients.
     List,
     /// The withdrawal of a batch, or the end of a list.
     Withdrawal,
-    /// A refresh with an opt-out list, if only an empty one.
-    PresentState,
+    /// The refresh of an [`Answer`].
+    Answer,
 }
 
 impl Step {
     /// Whether a hospital with these `dues` may make such a change. While it may still confirm, it changes nothing but by
-    /// a refresh. So the last change that the log has of it is from before the restore.
+    /// an answer. So the last change that the log has of it is from before the restore.
     pub fn is_admitted(self, dues: &BTreeSet<Due>) -> bool {
         match self {
-            Self::PresentState => true,
+            Self::Answer => true,
             Self::List | Self::Withdrawal => !dues.contains(&Due::ConfirmOrRefresh),
             Self::Rows => dues.is_empty(),
         }

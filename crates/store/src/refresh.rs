@@ -48,6 +48,11 @@ impl Refresh {
         [self.name.clone()].into_iter().chain(list).map(move |name| BatchName { hospital, name })
     }
 
+    /// Covers its name, its contents and the lists that it ends.
+    pub fn identity(&self) -> Digest {
+        Digest::of("trefoil refresh's identity", &(&self.name, self.contents, self.opt_outs, &self.ends))
+    }
+
     /// Whether both add and end the same names. Only their hospital can tell whether the contents are the same.
     pub fn has_effect_of(&self, other: &Self) -> bool {
         self.batches(0).eq(other.batches(0)) && self.ends == other.ends

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_wire::message::verbatim;
 use trefoil_wire::{PrivateKey, Signature, SigningKeys, WireError};
 
-use crate::recovery::{Due, Loss, StatedChange};
+use crate::recovery::{Answer, Due, Loss, Question, StatedChange};
 use crate::{Batch, BatchName, Digest, Fate, Folder, LogError, ObjectId, SchemaId, StoreError, encode};
 
 /// The most bytes of an object in one message.
@@ -87,7 +87,7 @@ pub enum Request {
     /// Fails unless the party's store erases what it deletes.
     #[n(37)]
     CheckErasing,
-    /// Says what this machine's receipts show the log to have lost, which may be nothing, and asks which steps are due.
+    /// As [`Request::Ask`], from client 30, which is told only the steps that are due.
     #[n(40)]
     Report(#[n(0)] Vec<Loss>),
     /// Passes a person's statement on. It is refused unless that is the hospital's last change in the log.
@@ -99,6 +99,12 @@ pub enum Request {
     /// Asks which of the hospital's batches a refresh has superseded, of those whose names come after this one.
     #[n(51)]
     Superseded(#[n(0)] Option<String>),
+    /// Says what this machine's receipts show the log to have lost, which may be nothing, and asks what the party awaits.
+    #[n(80)]
+    Ask(#[n(0)] Vec<Loss>),
+    /// Announces a refresh as a person's answer to that. It is refused if the party now asks something else.
+    #[n(81)]
+    Answer(#[n(0)] Answer),
 }
 
 trefoil_wire::message!(from_client Request);
@@ -261,6 +267,9 @@ pub enum Reply {
     /// The next few superseded batches; none at the end.
     #[n(51)]
     Superseded(#[n(0)] Vec<Superseded>),
+    /// The answer to [`Request::Ask`].
+    #[n(80)]
+    Question(#[n(0)] Question),
 }
 
 trefoil_wire::message!(to_client Reply);

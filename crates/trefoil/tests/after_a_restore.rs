@@ -1,27 +1,39 @@
 //! All three parties go back to their backups, and hospitals and operators do only what the commands print.
 
+mod answers;
 mod leaving_out;
 
 use crate::restores::{DISKS, shell};
 use crate::support::site::{Site, stop};
-use crate::support::{Ended, eventually};
+use crate::support::{Ended, eventually, first_of};
 
 const VISITS: &str = "CREATE TABLE visits (person BIGINT NOT NULL, hospital_id INT NOT NULL, x INT);
     CREATE INDEX ON visits (person);
     COMMENT ON COLUMN visits.person IS 'trefoil: patient';
     COMMENT ON TABLE visits IS 'trefoil: key (person)';";
 const REOPEN: &str = "reopen --accept-loss --forgive-budgets";
-pub const REFRESH: &str = "upload --batch NAME --refresh --opt-outs FILE TABLE=FILE";
+pub const REFRESH: &str = "upload --batch NAME --refresh --opt-outs FILE --answer CODE TABLE=FILE";
 
 /// Without the line breaks that a long error gets.
 pub fn unwrapped(error: &str) -> String {
     Vec::from_iter(error.split_whitespace().filter(|word| *word != "│")).join(" ")
 }
 
-/// The commands that `batches` has asked for.
+/// The code that `batches` has printed, if it asks for a refresh.
+pub fn code_in(printed: &str) -> Option<String> {
+    Some(unwrapped(printed).rsplit_once("--answer ")?.1.split(' ').next()?.to_owned())
+}
+
+/// The commands that `batches` has asked for, with `CODE` in place of that.
 pub fn steps_in(printed: &str) -> Vec<String> {
     let steps = unwrapped(printed).split_once("take these steps:").map(|(_, it)| it.to_owned());
-    steps.unwrap_or_default().split("trefoil ").skip(1).map(|it| it.trim().to_owned()).collect()
+    let steps = steps.unwrap_or_default().replace(&code_in(printed).unwrap_or("CODE".into()), "CODE");
+    steps.split("trefoil ").skip(1).map(|it| it.trim().to_owned()).collect()
+}
+
+/// [`REFRESH`], as it is printed if it has to end this list.
+fn ending(list: &str) -> String {
+    REFRESH.replace("TABLE", &format!("--end-list={list} TABLE"))
 }
 
 /// Hospital 1 has the machines `1` and `office`. Hospital 2 has sent nothing, unless a test says so.
@@ -149,18 +161,31 @@ impl Hospital {
         self.write_patients("opt-outs.csv", opt_outs);
     }
 
-    fn filled_in(&mut self, step: &str) -> String {
-        if let Some(list) = step.strip_prefix("withdraw --name=") {
-            return step.replace("FILE", &format!("{}.csv", list.split(' ').next().unwrap()));
-        }
+    fn filled_in(&mut self, machine: &str, step: &str) -> String {
         self.refreshes += 1;
-        let named = step.replace("NAME", &format!("refresh-{}", self.refreshes));
+        let mut named = step.replace("NAME", &format!("refresh-{}", self.refreshes));
+        if step.contains("CODE") {
+            named = named.replace(
+                "CODE",
+                &first_of(|| {
+                    code_in(&Ended::of(&mut self.site.command(&self.line(machine, "batches"))).stderr)
+                }),
+            );
+        }
         named.replace("TABLE=FILE", self.export).replace("FILE", "opt-outs.csv")
+    }
+
+    /// Patient 7 has consented again, and was in the last answer's opt-outs only for a retained snapshot's sake.
+    #[track_caller]
+    fn take_patient_7_back(&mut self) {
+        self.write_patients("opt-outs.csv", "");
+        let list = format!("refresh-{}.opt-outs", self.refreshes);
+        self.take("1", &ending(&list).replace(" --answer CODE", ""));
     }
 
     #[track_caller]
     fn take(&mut self, machine: &str, step: &str) {
-        let command = self.filled_in(step);
+        let command = self.filled_in(machine, step);
         self.act(machine, &command);
     }
 
@@ -306,14 +331,19 @@ fn the_patients_of_a_lost_list_that_has_ended_leave_the_retained_snapshots_and_k
     it.go_back();
     it.present("5,1 6,1 7,2", "");
     it.follow("1", &[REFRESH]);
-    it.follow("office", &["withdraw --name=out --patients FILE", "withdraw --batch=out", REFRESH]);
+    assert_eq!(it.advice("office"), [REFRESH]);
+    let without_them = it.filled_in("office", REFRESH);
+    it.is_refused("office", &without_them, "sent under the names \"out\"");
+    it.present("5,1 6,1 7,2", "7");
+    it.follow("office", &[REFRESH]);
     it.reopen();
+    it.take_patient_7_back();
     assert_eq!([it.rows(), it.rows_in(&kept)], ["5,1 6,1 7,2", "5,1 6,1"]);
 }
 
 /// See journal/bugs/B4280.
 #[test]
-fn a_lost_list_whose_name_a_refresh_has_taken_is_sent_again_under_another() {
+fn a_lost_list_whose_name_a_refresh_has_taken_still_leaves_the_retained_snapshots() {
     let mut it = Hospital::start(VISITS);
     let kept = it.keep();
     it.back_up();
@@ -324,11 +354,10 @@ fn a_lost_list_whose_name_a_refresh_has_taken_is_sent_again_under_another() {
     // This machine knows of no loss, so nothing could keep it from that name.
     it.take("office", &REFRESH.replace("NAME", "out"));
 
-    let steps = it.advice("1");
-    assert_eq!(steps.len(), 3, "{steps:?}");
-    it.act("1", &steps[0].replace("FILE", "out.csv"));
-    it.follow("office", &[&steps[1], REFRESH]);
+    it.present("5,1 6,1 7,2", "7");
+    it.follow("1", &[REFRESH]);
     it.reopen();
+    it.take_patient_7_back();
     assert_eq!([it.rows(), it.rows_in(&kept)], ["5,1 6,1 7,2", "5,1 6,1"]);
 }
 
@@ -347,7 +376,9 @@ fn with_a_list_s_shares_lost() -> Hospital {
 #[test]
 fn a_list_whose_shares_are_lost_is_sent_again_before_the_refresh() {
     let mut it = with_a_list_s_shares_lost();
-    it.follow("1", &["withdraw --name=out --patients FILE", REFRESH]);
+    assert_eq!(it.advice("1"), [ending("out")]);
+    it.act("1", "withdraw --name=out --patients out.csv");
+    it.follow("1", &[REFRESH]);
     it.reopen();
     assert_eq!(it.rows(), "5,1 6,1 8,1");
 }
@@ -356,11 +387,9 @@ fn a_list_whose_shares_are_lost_is_sent_again_before_the_refresh() {
 #[test]
 fn a_refresh_that_needs_a_lost_list_says_how_to_end_it_and_holds_up_no_other() {
     let mut it = with_a_list_s_shares_lost();
-    it.advice("1");
-    let early = it.filled_in(REFRESH);
-    let early = Ended::of(&mut it.site.command(&it.line("1", &early)));
-    it.take("1", &format!("{REFRESH} --end-list out"));
-    assert!(early.code == Some(3) && unwrapped(&early.stderr).contains("--end-list"), "{early:?}");
+    let early = it.filled_in("1", REFRESH);
+    it.is_refused("1", &early, "--end-list=out");
+    it.follow("1", &[&ending("out")]);
     it.reopen();
     assert_eq!(it.rows(), "5,1 6,1 8,1");
 }
@@ -403,8 +432,9 @@ fn a_lost_replacement_keeps_the_row_of_a_patient_who_has_consented_again() {
     }
 }
 
+/// See journal/bugs/B5107.
 #[test]
-fn a_list_whose_end_is_lost_ends_again_before_the_refresh_that_counts() {
+fn a_list_whose_end_is_lost_ends_again_with_the_refresh_that_counts() {
     let mut it = Hospital::start(VISITS);
     it.withdraw("1", "first", "5");
     // After one rewrite, the next is not due for days.
@@ -416,10 +446,10 @@ fn a_list_whose_end_is_lost_ends_again_before_the_refresh_that_counts() {
     it.upload("1", "back", "7,2");
     it.go_back();
     it.present("6,1 7,2", "5 6");
-    assert_eq!(it.advice("1"), ["withdraw --batch=out", REFRESH]);
-    it.take("1", REFRESH);
+    let early = it.filled_in("1", REFRESH);
+    it.is_refused("1", &early, "--end-list=out");
     it.is_refused("1", "upload --batch more visits=night.csv", "nothing was sent");
-    it.follow("office", &["withdraw --batch=out", REFRESH]);
+    it.follow("office", &[&ending("out")]);
     it.reopen();
     assert_eq!(it.rows(), "7,2");
 }
@@ -506,11 +536,15 @@ fn a_refresh_waits_for_the_move_of_a_patient_column_that_the_restore_has_undone(
     it.go_back();
     present_claims(&mut it);
     assert_eq!(it.advice("1"), [REFRESH]);
-    let early = it.filled_in(REFRESH);
+    let early = it.filled_in("1", REFRESH);
     let early = Ended::of(&mut it.site.command(&it.line("1", &early)));
     assert!(early.code == Some(3) && unwrapped(&early.stderr).contains("claims.payer"), "{early:?}");
 
-    assert_eq!(it.advice("2"), ["withdraw --batch=theirs", REFRESH]);
+    assert_eq!(it.advice("2"), [ending("theirs")]);
+    it.site.write("none.csv", "person,x,hospital_id\n");
+    let early = it.filled_in("2", &ending("theirs")).replace("present.csv", "none.csv");
+    let early = Ended::of(&mut it.site.command(&it.line("2", &early)));
+    assert!(early.code == Some(3) && unwrapped(&early.stderr).contains("withdraw --batch"), "{early:?}");
     it.act("2", "withdraw --batch=theirs");
     it.follow("1", &[REFRESH]);
     it.present("", "");
@@ -647,9 +681,8 @@ fn the_receipts_of_earlier_releases_report_their_losses_unless_those_were_settle
     }
     it.go_back();
     it.act("1", "batches");
-    let steps =
-        ["withdraw --name=out --patients FILE", "withdraw --batch=out", REFRESH, "withdraw --batch=history"];
-    assert_eq!(it.advice("office"), steps);
+    assert_eq!(it.advice("office"), [REFRESH, "withdraw --batch=history"]);
+    assert!(unwrapped(&it.site.run("batches --profile office").1).contains("under the names \"out\""));
 
     it.site.write("1.notes/receipt-damaged.json", "");
     it.is_refused("1", "upload --batch more visits=night.csv", "Restore");

@@ -90,7 +90,10 @@ pub fn reopen(network: &Network, parties: &[usize]) {
 fn refresh(network: &Network, name: &str, rows: &str, opt_outs: &str) {
     network.write("present.csv", &format!("{HEADER}{rows}"));
     network.write("opt-outs.csv", &format!("person\n{opt_outs}"));
-    let words = ["--batch", name, "--refresh", "--opt-outs", "opt-outs.csv", "visits=present.csv"];
+    let code =
+        first_of(|| crate::after_a_restore::code_in(&run(network, "hospital-1", "batches", &[]).stderr));
+    let words =
+        ["--batch", name, "--refresh", "--opt-outs", "opt-outs.csv", "--answer", &code, "visits=present.csv"];
     run(network, "hospital-1", "upload", &words).succeeds();
 }
 

@@ -79,11 +79,15 @@ fn a_patient_whose_list_is_lost_with_the_upgrade_stays_out() {
     (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
     start_all(&mut site);
     assert_eq!(steps_in(&site.expect("batches --profile 1", 4, "")), [REFRESH]);
-    let refresh =
-        "upload --profile 1 --work-dir work-1 --batch present --refresh --opt-outs list.csv visits=first.csv";
-    site.expect(refresh, 2, "finalize");
+    let refresh = |site: &Site| {
+        let code = crate::restores::code_for(site);
+        format!(
+            "upload --profile 1 --work-dir work-1 --batch present --refresh --opt-outs list.csv --answer {code} visits=first.csv"
+        )
+    };
+    site.expect(&refresh(&site), 2, "finalize");
     finalize(&site);
-    site.ok(refresh);
+    site.ok(&refresh(&site));
     crate::restores::confirm(&site, 2);
     (0..3).for_each(|p| {
         _ = site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets"))

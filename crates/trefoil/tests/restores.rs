@@ -48,7 +48,16 @@ pub fn refresh(site: &Site, batches: usize) {
     let (header, rows) = visits.split_once('\n').unwrap();
     site.write("present.csv", &format!("{header}\n{}", rows.repeat(batches)));
     site.write("opt-outs.csv", "person\n");
-    site.ok("upload --profile 1 --work-dir work --batch present --refresh --opt-outs opt-outs.csv visits=present.csv");
+    let code = code_for(site);
+    site.ok(&format!(
+        "upload --profile 1 --work-dir work --batch present --refresh --opt-outs opt-outs.csv --answer {code} visits=present.csv"
+    ));
+}
+
+/// What `batches` tells hospital 1 to answer with.
+pub fn code_for(site: &Site) -> String {
+    let printed = || Ended::of(&mut site.command("batches --profile 1")).stderr;
+    crate::support::first_of(|| crate::after_a_restore::code_in(&printed()))
 }
 
 /// A hospital that has lost nothing states its last change.

@@ -1,5 +1,6 @@
 //! What a hospital does: upload a batch, list its batches, withdraw one.
 
+mod advice;
 mod legacy;
 mod macs;
 mod new_keys;
@@ -24,12 +25,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use advice::Advice;
 use futures::future::{try_join, try_join_all};
 pub use new_keys::unchecked_keys;
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};
 use recheck::Recheck;
-pub use recovery::{Advice, StatedChange, confirm};
+pub use recovery::{Answering, StatedChange, advice, confirm};
 pub use refresh::{FullExport, Refreshed, refresh, superseded};
 use resume_token::ResumeToken;
 use serde::{Deserialize, Serialize};
@@ -342,7 +344,7 @@ impl Listing {
         }
         let names: Vec<_> = self.lost.iter().map(|receipt| format!("{:?}", receipt.name.name)).collect();
         let mut remedy = "Upload each again, with the same name and rows, or withdraw it".to_owned();
-        if !self.advice.lost_lists.is_empty() {
+        if !self.advice.question.ends.is_empty() {
             remedy = format!("{remedy}. {LOST_LIST_REMEDY}");
         }
         Err(Failure::Unavailable(format!("the parties have lost shares of {}. {remedy}", names.join(", "))))
@@ -394,7 +396,10 @@ async fn list_against(
             }
             listing.acknowledged.sort_by_key(|batch| batch.receipt.fate.added);
             listing.lost.sort_by_key(|receipt| receipt.fate.added);
-            listing.advice.lost_lists = hospital.lists_among(&listing.lost).await?;
+            if !listing.lost.is_empty() {
+                // The listing may have been the first to find them.
+                listing.advice = hospital.report(&earlier).await?;
+            }
             return Ok(listing);
         }
         if Instant::now() > deadline {

@@ -1,6 +1,5 @@
 //! A hospital's conversation with one party.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -8,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tokio::time::sleep;
-use trefoil_store::recovery::{Due, Loss, StatedChange};
+use trefoil_store::recovery::{Answer, Loss, Question, StatedChange};
 use trefoil_store::upload::{
     AtStake, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Places, Receipt, Reply,
     Request, SignedReceipt, Stamp, Statement, Superseded, TableMacs, Wait,
@@ -105,15 +104,20 @@ impl Conversation {
     }
 
     /// Returns the steps that the party asks for, once it has kept these `losses`.
-    pub(super) async fn report(&self, losses: Vec<Loss>) -> Result<BTreeSet<Due>, Failure> {
-        let request = Request::Report(losses);
+    pub(super) async fn report(&self, losses: Vec<Loss>) -> Result<Question, Failure> {
+        let request = Request::Ask(losses);
         let ask = || async {
             match self.call(&request, CALL_TIMEOUT).await? {
-                Reply::Dues(dues) => Ok(Some(dues)),
-                _ => Ok(Some(BTreeSet::new())),
+                Reply::Question(question) => Ok(Some(question)),
+                _ => Ok(Some(Question::default())),
             }
         };
         persist(ask).await
+    }
+
+    pub(super) async fn announce_answer(&self, answer: Answer) -> Result<(), Failure> {
+        let request = Request::Answer(answer);
+        persist(|| async { self.call(&request, CALL_TIMEOUT).await.map(|_| Some(())) }).await
     }
 
     pub(super) async fn confirm(&self, last: &StatedChange) -> Result<(), Failure> {

@@ -2,95 +2,27 @@
 //! logs lack. They keep that, and say which steps are due, whichever machine has reported the loss.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
 use futures::future::try_join_all;
 pub use trefoil_store::recovery::StatedChange;
-use trefoil_store::recovery::{Due, LOSSES_PER_REPORT, Lost, Step};
+use trefoil_store::recovery::{Answer, LOSSES_PER_REPORT, Lost, Question, Step};
 use trefoil_store::upload::{Failure, Receipt, check_name};
-use trefoil_wire::{Party, Profile};
+use trefoil_store::{OptOuts, Refresh};
+use trefoil_wire::{PARTIES, Party, Profile};
 
+use super::advice::Advice;
 use super::party::Conversation;
 use super::receipts::{self, Saved};
-use super::{Hospital, legacy, verdict};
+use super::{FullExport, Hospital, legacy, verdict};
 use crate::notes::Notes;
 
-/// What a hospital must do before it sends further batches.
-#[derive(Clone, Debug, Default)]
-pub struct Advice {
-    /// What two parties ask for, so that none alone can have a batch withdrawn or a list ended.
-    steps: BTreeSet<Due>,
-    /// True if any party asks for anything.
-    is_awaited: bool,
-    /// This machine's changes that the log lacks.
-    lost: Vec<Receipt>,
-    /// The lists in force whose shares are lost. A refresh would have to read them.
-    pub(super) lost_lists: Vec<String>,
-}
-
-impl Advice {
-    /// True if there is nothing to do.
-    pub fn is_empty(&self) -> bool {
-        !self.is_awaited
-    }
-
-    /// True if changes are known to be lost, or the operators have gone on without the hospital's rows.
-    pub fn has_losses(&self) -> bool {
-        self.steps.iter().any(|it| *it != Due::ConfirmOrRefresh)
-    }
-
-    pub(super) fn ends_list(&self, name: &str) -> bool {
-        self.steps.contains(&Due::EndList(name.into()))
-    }
-}
-
-impl fmt::Display for Advice {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const REFRESH: &str = "trefoil upload --batch NAME --refresh --opt-outs FILE TABLE=FILE";
-        const PRESENT: &str = "A refresh takes a new name, a full export of every table, and a file of all patients who \
-                               have opted out, if only an empty one.";
-        if !self.has_losses() {
-            return write!(
-                f,
-                "A party has been restored from a backup, and awaits your answer. Run `trefoil batches` on each of your \
-                 machines. Then look up your last change in your own records, counting commands that were interrupted, \
-                 and state it with `trefoil confirm`. If you are not sure of it, refresh instead. {PRESENT}\n{REFRESH}"
-            );
-        }
-        let describe = |it: &Receipt| match it.fate.withdrawn {
-            Some(_) => format!("the withdrawal of {:?}", it.name.name),
-            None => format!("{:?}", it.name.name),
-        };
-        match self.lost.first() {
-            None => write!(f, "The parties have lost changes of yours, or have gone on without your rows.")?,
-            Some(first) => write!(
-                f,
-                "The log no longer has snapshot {}. Of this machine's changes it has lost {}.",
-                first.fate.latest().number,
-                Vec::from_iter(self.lost.iter().map(describe)).join(", ")
-            )?,
-        }
-        if self.steps.iter().any(|it| matches!(it, Due::SendList(_))) {
-            write!(
-                f,
-                " A lost list had ended, and a retained snapshot has its patients' erased rows again. If you no longer know \
-                 those patients, withdraw your batches instead, which erases such snapshots."
-            )?;
-        }
-        if self.steps.contains(&Due::Refresh) {
-            write!(f, " {PRESENT}")?;
-        }
-        write!(f, " Run `trefoil batches` on each of your other machines, and then take these steps:")?;
-        let quote = |text: &str| shlex::try_quote(text).unwrap_or_default().into_owned();
-        let lost_lists = Vec::from_iter(self.lost_lists.iter().cloned().map(Due::SendList));
-        lost_lists.iter().chain(&self.steps).try_for_each(|step| match step {
-            Due::SendList(name) => write!(f, "\ntrefoil withdraw --name={} --patients FILE", quote(name)),
-            Due::EndList(name) | Due::Withdraw(name) => {
-                write!(f, "\ntrefoil withdraw --batch={}", quote(name))
-            }
-            Due::Refresh | Due::ConfirmOrRefresh => write!(f, "\n{REFRESH}"),
-        })
-    }
+/// What makes a refresh a person's answer to a restore or a loss.
+#[derive(Clone, Debug)]
+pub struct Answering {
+    /// As the [`Advice`] has printed it.
+    pub code: String,
+    /// True if the patients of the lost lists are no longer known, so that retained snapshots must be erased.
+    pub gives_up_snapshots: bool,
 }
 
 /// Gives the parties a person's statement of the hospital's last change. It fails unless their logs end with that.
@@ -104,6 +36,11 @@ pub async fn confirm(profile: &Profile, receipts: &Notes, last: &StatedChange) -
         return Err(Failure::Refused(format!("nothing is confirmed. {advice}")));
     }
     verdict::of(|party| hospital.parties[party].confirm(last)).await.map(drop)
+}
+
+/// What the hospital has yet to do, as far as the saved `receipts` and the parties tell.
+pub async fn advice(profile: &Profile, receipts: &Notes) -> Result<Advice, Failure> {
+    Hospital::new(profile)?.advice(Some(receipts)).await
 }
 
 /// Each of the `saved` changes, oldest first, with the parties whose `logs` lack it.
@@ -152,32 +89,33 @@ impl Hospital {
             let last_batch = losses.extract_if(.., |it| it.change == Lost::Batch).max();
             losses.extend(last_batch);
         }
-        let mut answers = Vec::new();
+        let mut asked = <[Question; PARTIES]>::default();
         for start in (0..losses.len().max(1)).step_by(LOSSES_PER_REPORT) {
             let part = &losses[start..losses.len().min(start + LOSSES_PER_REPORT)];
             let reported = try_join_all(self.parties.iter().map(|party| party.report(part.to_vec()))).await;
-            answers = reported.map_err(verdict::turned_away)?;
+            asked = reported.map_err(verdict::turned_away)?.try_into().expect("each party has answered");
         }
-        let is_seconded = |due: &&Due| answers.iter().filter(|it| it.contains(due)).count() > 1;
+        for question in &asked {
+            let mut names =
+                question.ends.iter().chain(&question.lists).map(|it| &**it).chain(question.withdrawals());
+            let strange = |_| Failure::Tampered("a party asks about a name that no batch has".into());
+            names.try_for_each(check_name).map_err(strange)?;
+        }
         let mut lost = Vec::from_iter(lost.iter().map(|it| it.receipt().clone()));
         lost.dedup();
-        Ok(Advice {
-            steps: answers.iter().flatten().filter(is_seconded).cloned().collect(),
-            is_awaited: answers.iter().any(|it| !it.is_empty()),
-            lost,
-            lost_lists: Vec::new(),
-        })
+        Ok(Advice::new(asked, lost))
     }
 
-    /// The names of those `batches` that are lists of patients.
-    pub(super) async fn lists_among(&self, batches: &[Receipt]) -> Result<Vec<String>, Failure> {
-        let mut lists = Vec::new();
-        for id in BTreeSet::from_iter(batches.iter().map(|it| it.schema)) {
-            let schema = self.schemas.record(id).await?.version.schema;
-            let own = batches.iter().filter(|it| it.schema == id && receipts::is_list(it, &schema));
-            lists.extend(own.map(|it| it.name.name.clone()));
-        }
-        Ok(lists)
+    async fn advice(&self, receipts: Option<&Notes>) -> Result<Advice, Failure> {
+        let saved = receipts.map(|notes| receipts::read(notes, self.number)).transpose()?;
+        self.report(&saved.unwrap_or_default()).await
+    }
+
+    /// Whether the change is in. Its repeat adds nothing, or only takes the place of lost shares.
+    async fn is_done(&self, name: &str, step: Step) -> Result<bool, Failure> {
+        let is_done =
+            |it: &&Receipt| it.name.name == name && (step != Step::Withdrawal || it.fate.withdrawn.is_some());
+        Ok(self.logs().await?.iter().flatten().filter(is_done).count() > 1)
     }
 
     /// Fails if other steps must come before this one, which is about the batch `name`.
@@ -187,17 +125,73 @@ impl Hospital {
         name: &str,
         step: Step,
     ) -> Result<Advice, Failure> {
-        let saved = receipts.map(|notes| receipts::read(notes, self.number)).transpose()?;
-        let advice = self.report(&saved.unwrap_or_default()).await?;
-        // A repeat of a change that is in adds nothing, or only takes the place of lost shares.
-        let is_done =
-            |it: &Receipt| it.name.name == name && (step != Step::Withdrawal || it.fate.withdrawn.is_some());
-        if step.is_admitted(&advice.steps)
-            || self.logs().await?.iter().flatten().filter(|it| is_done(it)).count() > 1
-        {
+        let advice = self.advice(receipts).await?;
+        if step.is_admitted(&advice.question.dues) || self.is_done(name, step).await? {
             return Ok(advice);
         }
         Err(Failure::Refused(format!("nothing was sent. {advice}")))
+    }
+
+    /// As [`Hospital::admit`]. Returns what each party asks, if the refresh is to answer that.
+    pub(super) async fn admit_refresh(
+        &self,
+        receipts: Option<&Notes>,
+        name: &str,
+        export: &FullExport,
+    ) -> Result<Option<Advice>, Failure> {
+        let advice = self.advice(receipts).await?;
+        let Question { dues, ends, lists, .. } = &advice.question;
+        let objection = match &export.answering {
+            None if dues.is_empty() && export.ends.is_disjoint(lists) => return Ok(None),
+            None => format!("{advice}"),
+            Some(_) if advice.is_empty() => "The parties ask for no answer, so leave --answer out.".into(),
+            Some(given)
+                if !advice.question.takes_refresh() || !given.code.eq_ignore_ascii_case(&advice.code()) =>
+            {
+                format!("That is not the code of what the parties ask now. {advice}")
+            }
+            Some(_) if export.opt_outs.is_none() || !ends.is_subset(&export.ends) => {
+                format!("An answer needs all the options that are printed here. {advice}")
+            }
+            Some(given) if given.gives_up_snapshots && lists.is_empty() => {
+                "No snapshot needs to be given up, so leave --give-up-snapshots out.".into()
+            }
+            Some(_) if self.is_done(name, Step::Answer).await? => {
+                return Err(Failure::Refused(format!(
+                    "{name} is in already, and is no answer; choose another name"
+                )));
+            }
+            Some(_) => return Ok(Some(advice)),
+        };
+        match self.is_done(name, Step::Rows).await? {
+            true => Ok(None),
+            false => Err(Failure::Refused(format!("nothing was sent. {objection}"))),
+        }
+    }
+
+    /// Tells each party that this `refresh` is the answer to what it has `asked`.
+    pub(super) async fn announce_answer(
+        &self,
+        asked: Option<&Advice>,
+        export: &FullExport,
+        refresh: &Refresh,
+    ) -> Result<(), Failure> {
+        let (Some(asked), Some(&Answering { gives_up_snapshots, .. })) = (asked, export.answering.as_ref())
+        else {
+            return Ok(());
+        };
+        let lists = if gives_up_snapshots { BTreeSet::new() } else { asked.question.lists.clone() };
+        if !lists.is_empty() && refresh.opt_outs != OptOuts::Listed {
+            return Err(Failure::Refused(format!(
+                "nothing was sent, since the opt-outs name nobody. {asked}"
+            )));
+        }
+        let answer =
+            Answer { code: Default::default(), refresh: refresh.identity(), lists, gives_up_snapshots };
+        let told = self.parties.iter().zip(&asked.asked);
+        let told =
+            told.map(|(party, asked)| party.announce_answer(Answer { code: asked.code, ..answer.clone() }));
+        try_join_all(told).await.map(drop).map_err(verdict::turned_away)
     }
 
     /// What each party's log says of the hospital's batches.

@@ -7,7 +7,6 @@ use futures::future::{try_join, try_join_all};
 use tokio::time::{Instant, sleep};
 use trefoil_schema::Schema;
 use trefoil_store::commit::PROPOSER;
-use trefoil_store::recovery::Step;
 use trefoil_store::upload::{Stamp, Superseded, check_name};
 use trefoil_store::{BatchKind, Digest, OptOuts, Position, Refresh};
 use trefoil_wire::Profile;
@@ -33,6 +32,8 @@ pub struct FullExport {
     pub opt_outs: Option<Export>,
     /// The names of the opt-out lists that are no longer to apply.
     pub ends: BTreeSet<String>,
+    /// It is there if a person sends this as the answer to a restore or a loss.
+    pub answering: Option<super::Answering>,
 }
 
 impl FullExport {
@@ -96,12 +97,7 @@ pub async fn refresh(
 ) -> Result<Refreshed, Failure> {
     let refreshed = async {
         let hospital = Hospital::new(profile)?;
-        let step = if export.opt_outs.is_some() { Step::PresentState } else { Step::Rows };
-        let advice = hospital.admit(saved, name, step).await?;
-        for list in export.ends.iter().filter(|list| advice.ends_list(list)) {
-            // The restore may have undone its erasure too.
-            super::await_erasure(profile, list).await?;
-        }
+        let asked = hospital.admit_refresh(saved, name, &export).await?;
         let after = hospital.last_change().await?;
         let schema = hospital.schema_for(&hospital.batch_name(name)?, &export.tables).await?;
         if let Err(refusal) = export.check_tables(&schema.version.schema) {
@@ -155,6 +151,7 @@ pub async fn refresh(
         for part in [&mut rows].into_iter().chain(&mut list) {
             part.shared.batch.refresh = Some(refresh.clone());
         }
+        hospital.announce_answer(asked.as_ref(), &export, &refresh).await?;
         let kept_lists = rows.earlier.standing_lists().map(|count| count.saturating_sub(refresh.ends.len()));
         progress(Progress::StandingLists(kept_lists));
 

@@ -1,355 +1,386 @@
 //! What one hospital must do before its rows are answered from again. No clock, no I/O.
 //!
-//! A party stores only what it was told: the hospital's answer to a restore, and each loss that any of its machines has
-//! reported. The [`Due`] steps follow from that and from the log, so a step that a later restore undoes is due again.
+//! **A hospital is awaited until a person has answered this very restore or loss.** An answer is a statement of the last
+//! change, or a refresh that was announced with the code of the party's [`Question`]. No other command counts.
+//! A party stores only what it was told. What is due follows from that and from the log, so an answer that a later
+//! restore undoes is due again.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use trefoil_store::recovery::{Due, Loss, Lost, StatedChange};
-use trefoil_store::{Digest, Position};
+use trefoil_store::Digest;
+use trefoil_store::recovery::{Answer, Due, Loss, Lost, Question, StatedChange, Step};
+
+use super::situation::{Kind, Logged, Situation};
 
 /// Beyond this many, losses that are made good are forgotten, and then new ones wait. Their machines report them again.
 const MAX_LOSSES: usize = 2048;
-
-/// What a batch of the log is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Kind {
-    /// Rows or corrections, or a refresh without an opt-out list.
-    Rows,
-    List,
-    /// A refresh with an opt-out list, if only an empty one.
-    PresentState,
-    /// The empty refresh by which the operators have gone on without the hospital.
-    LeftOut,
-}
-
-/// One of the hospital's batches in the log.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Logged {
-    pub(crate) name: String,
-    pub(crate) kind: Kind,
-    pub(crate) time_s: u64,
-    /// The numbers of the snapshots that have added it and, perhaps, withdrawn it.
-    pub(crate) added: u64,
-    pub(crate) withdrawn: Option<u64>,
-}
-
-/// What a party knows of one hospital at one moment, besides its [`HospitalRecord`].
-#[derive(Clone, Default)]
-pub(crate) struct Situation {
-    /// The restores after which the party has yet to be reopened.
-    pub(crate) restores: BTreeSet<Digest>,
-    /// The number of the newest snapshot.
-    pub(crate) head: u64,
-    pub(crate) batches: Vec<Logged>,
-    /// The snapshots that have added or withdrawn those.
-    pub(crate) acknowledged: BTreeSet<Position>,
-    /// The retained snapshots that no withdrawal of a batch has erased.
-    pub(crate) retained: Vec<u64>,
-}
-
-impl Situation {
-    /// The same, for a party that asks no hospital about its restores.
-    pub(super) fn without_restores(&self) -> Situation {
-        Situation { restores: BTreeSet::new(), ..self.clone() }
-    }
-
-    fn batch(&self, name: &str) -> Option<&Logged> {
-        self.batches.iter().find(|it| it.name == name)
-    }
-
-    fn all(&self, kind: Kind) -> impl Iterator<Item = &Logged> {
-        self.batches.iter().filter(move |it| it.kind == kind)
-    }
-
-    /// The number of the last snapshot that has added a batch of this kind, or 0.
-    pub(super) fn last(&self, kind: Kind) -> u64 {
-        self.all(kind).map(|it| it.added).max().unwrap_or(0)
-    }
-
-    /// The number of the last snapshot that has added or withdrawn a batch, or 0.
-    pub(crate) fn last_change(&self) -> u64 {
-        self.batches.iter().map(|it| it.withdrawn.unwrap_or(it.added)).max().unwrap_or(0)
-    }
-
-    /// The number of the first snapshot that may have rows of the hospital. It is past all if there is none.
-    pub(crate) fn first_rows(&self) -> u64 {
-        let rows = self.all(Kind::Rows).chain(self.all(Kind::PresentState));
-        rows.map(|it| it.added).min().unwrap_or(u64::MAX)
-    }
-
-    /// Whether the newest snapshot may have rows of the hospital.
-    pub(crate) fn has_rows(&self) -> bool {
-        let (mut rows, since) =
-            (self.all(Kind::Rows).chain(self.all(Kind::PresentState)), self.last(Kind::LeftOut));
-        rows.any(|it| it.withdrawn.is_none() && it.added > since)
-    }
-
-    /// The name under which the list `own`, whose end is the `loss`, is sent again. If rows have since taken its own name,
-    /// it gets one that no other list has by accident, since that list would be ended in its place.
-    fn name_for_list(&self, own: &str, loss: &Loss) -> String {
-        let is_taken =
-            |name: &str| self.batch(name).is_some_and(|it| it.kind != Kind::List && it.time_s > loss.time_s);
-        let other = |turn: u64| {
-            format!(
-                "{own:.40}-again-{:.16}",
-                Digest::of("trefoil lost list", &(own, loss.snapshot, turn)).to_string()
-            )
-        };
-        let mut names = std::iter::once(own.to_owned()).chain((0..).map(other));
-        names.find(|name| !is_taken(name)).expect("the log has only so many names")
-    }
-
-    fn ends_with(&self, change: &StatedChange) -> bool {
-        let number = match change {
-            StatedChange::Nothing => Some(0),
-            StatedChange::Sent(name) => self.batch(name).map(|it| it.added),
-            StatedChange::Withdrew(name) => self.batch(name).and_then(|it| it.withdrawn),
-        };
-        number == Some(self.last_change())
-    }
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum Answer {
-    /// The hospital has stated its last change, or was never asked.
-    #[default]
-    Confirmed,
-    Awaited,
-    /// The hospital must send its present state in a snapshot after this number, or has done so.
-    RefreshAfter(u64),
-    /// The same, but only because it has begun a refresh when nothing else was due. If the gap then closes on the other
-    /// two parties' word, nothing was lost, and the hospital need not end that refresh.
-    Refreshing(u64),
-}
+/// Of more announced refreshes that are not in the log, the oldest is forgotten.
+const MAX_TRIES: usize = 8;
 
 /// What a party has been told of one hospital's losses.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct HospitalRecord {
-    /// Those that the answer is for. Their names are random, so no answer from before a restore is for that one.
-    restores: BTreeSet<Digest>,
-    answer: Answer,
-    losses: BTreeMap<Loss, Report>,
+    /// By their names, which are random. An open restore that is not here is just awaited.
+    pub(crate) restores: BTreeMap<Digest, Standing>,
+    pub(crate) losses: BTreeMap<Loss, Report>,
+    /// Oldest first. Each counts while the log has its refresh.
+    pub(crate) answers: Vec<Announced>,
 }
 
-/// How a loss was first reported.
+/// Where a hospital stands with one restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Report {
-    /// The number of the newest snapshot then. A later refresh makes the loss good, whatever the clocks say.
-    head: u64,
-    /// True if only such a refresh does. The receipt of a withdrawal has no time of its own, so an earlier refresh counts
-    /// only if it was the hospital's answer to a restore or a loss.
-    needs_later_refresh: bool,
+pub(crate) enum Standing {
+    /// A person has stated the last change.
+    Confirmed,
+    /// The hospital is awaited even once the party is reopened. Since the snapshot `since`, the party has admitted no rows
+    /// but an answer's. So later rows prove an answer, even to a party whose own backup is older than that.
+    Awaited { since: u64, may_confirm: bool },
 }
 
-/// Why a statement of the last change does not count.
+/// How a loss was reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The [`Announced::number`] of the first answer that was given with this loss in its question.
+    pub(crate) first_answer: u64,
+    /// A refresh by which it is known to have been made good.
+    pub(crate) made_good_by: Option<Digest>,
+}
+
+/// A refresh that a person has announced as the hospital's answer.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Announced {
+    pub(crate) number: u64,
+    pub(crate) refresh: Digest,
+    /// Those that its question was about.
+    pub(crate) restores: BTreeSet<Digest>,
+    /// As in the [`Answer`].
+    pub(crate) lists: BTreeSet<String>,
+    pub(crate) gives_up_snapshots: bool,
+    /// False once a later restore has been answered by a statement.
+    pub(crate) is_last: bool,
+}
+
+/// Why a person's word does not count.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Unconfirmed {
-    /// A loss is known, so no statement does.
+pub(crate) enum Rejection {
+    /// No statement does, since a loss is known or the hospital is being left out.
     StepsAreDue,
-    /// The log lacks that change, or has a later one.
+    /// The log lacks the stated change, or has a later one.
     NotTheLast,
+    /// The code is that of another question.
+    OtherQuestion,
+    /// The refresh went in before it was announced.
+    NotNew,
 }
 
 impl HospitalRecord {
-    /// It is never [`Answer::Refreshing`].
-    fn answer(&self, now: &Situation) -> Answer {
-        let answer = match self.answer {
-            Answer::Refreshing(number)
-                if now.restores.is_empty() && now.last(Kind::PresentState) <= number =>
-            {
-                Answer::Confirmed
-            }
-            Answer::Refreshing(number) => Answer::RefreshAfter(number),
-            answer => answer,
-        };
-        match answer {
-            answer if now.restores.is_subset(&self.restores) => answer,
-            Answer::RefreshAfter(number) if now.last(Kind::PresentState) <= number => {
-                Answer::RefreshAfter(now.head)
-            }
-            _ => Answer::Awaited,
-        }
+    /// The answers that are in the log, each with its batch of rows.
+    fn answers<'a>(&'a self, now: &'a Situation) -> impl Iterator<Item = (&'a Announced, &'a Logged)> {
+        self.answers.iter().filter_map(|it| Some((it, now.refresh(it.refresh)?)))
     }
 
-    fn set(&mut self, answer: Answer, now: &Situation) {
-        (self.answer, self.restores) = (answer, now.restores.clone());
+    fn next_answer(&self) -> u64 {
+        self.answers.last().map_or(0, |it| it.number + 1)
+    }
+
+    fn unanswered_restores(&self, now: &Situation) -> BTreeSet<Digest> {
+        let is_open = |name: &&Digest| match self.restores.get(name) {
+            Some(Standing::Confirmed) => false,
+            Some(Standing::Awaited { since, .. }) if now.last_rows() > *since => false,
+            _ => !self.answers(now).any(|(it, _)| it.restores.contains(name)),
+        };
+        now.restores.iter().chain(self.restores.keys()).filter(is_open).copied().collect()
+    }
+
+    /// The losses that the log still lacks. A newer backup may have brought the others back.
+    fn real_losses<'a>(&'a self, now: &'a Situation) -> impl Iterator<Item = &'a Loss> {
+        self.losses.keys().filter(|loss| !now.acknowledged.contains(&loss.snapshot))
+    }
+
+    /// The losses that no answer has made good.
+    pub(crate) fn open_losses(&self, now: &Situation) -> Vec<Loss> {
+        self.real_losses(now).filter(|loss| self.made_good_by(loss, now).is_none()).cloned().collect()
+    }
+
+    /// The list whose end is this `loss`, if the log has it.
+    fn ended_list<'a>(loss: &Loss, now: &'a Situation) -> Option<&'a Logged> {
+        let Lost::Withdrawal(name) = &loss.change else { return None };
+        now.batch_before(name, loss).filter(|it| it.kind == Kind::List)
+    }
+
+    /// The name of a list that is lost together with its end, if a retained snapshot has its patients' rows again.
+    fn forgotten_list<'a>(&self, loss: &'a Loss, now: &Situation) -> Option<&'a String> {
+        let Lost::Withdrawal(name) = &loss.change else { return None };
+        let is_forgotten = now.batch_before(name, loss).is_none()
+            && self.losses.keys().any(|it| matches!(&it.change, Lost::List(list) if list == name))
+            && now.retained_batches().any(|it| it.time_s <= loss.time_s);
+        is_forgotten.then_some(name)
+    }
+
+    /// The refresh that has made this known `loss` good.
+    fn made_good_by(&self, loss: &Loss, now: &Situation) -> Option<Digest> {
+        let report = self.losses[loss];
+        if let Some(refresh) = report.made_good_by.filter(|&it| now.refresh(it).is_some()) {
+            return Some(refresh);
+        }
+        let covers = |(answer, rows): &(&Announced, &Logged)| {
+            let has_patients = |list| answer.gives_up_snapshots || answer.lists.contains(list);
+            self.forgotten_list(loss, now).is_none_or(has_patients)
+                && (report.first_answer <= answer.number || self.follows(answer, rows, loss, now))
+        };
+        self.answers(now).find(covers).map(|(answer, _)| answer.refresh)
+    }
+
+    /// Whether an `answer`, which knew nothing of the `loss`, has the hospital's state of a later time. A log that had the
+    /// answer's `rows` would have given the lost change a higher number, and no earlier time.
+    fn follows(&self, answer: &Announced, rows: &Logged, loss: &Loss, now: &Situation) -> bool {
+        // The receipt of a withdrawal has only the time of its batch.
+        let has_own_time = !matches!(loss.change, Lost::Withdrawal(_));
+        let answers_all = || answer.is_last && self.unanswered_restores(now).is_empty();
+        (loss.snapshot.number <= rows.added || loss.time_s < rows.time_s && (has_own_time || answers_all()))
+            && Self::ended_list(loss, now).is_none_or(|list| list.snapshots().end <= rows.added)
+    }
+
+    /// The batches that the hospital has withdrawn, or whose snapshots it has given up, and that the parties still store.
+    fn to_withdraw<'a>(&'a self, now: &'a Situation) -> impl Iterator<Item = &'a Logged> {
+        let withdrawn = self.real_losses(now).filter_map(|loss| match &loss.change {
+            Lost::Withdrawal(name) => now.batch_before(name, loss).filter(|it| it.has_rows() && it.is_stored),
+            _ => None,
+        });
+        let given_up =
+            self.answers(now).filter(|(it, _)| it.gives_up_snapshots).map(|(_, it)| it.added).max();
+        withdrawn.chain(now.retained_batches().filter(move |it| Some(it.added) < given_up))
     }
 
     /// The steps that the hospital has yet to take.
     pub(crate) fn dues(&self, now: &Situation) -> BTreeSet<Due> {
-        let of_losses = self.losses.iter().flat_map(|(loss, &report)| self.dues_for(loss, report, now));
-        let (mut dues, answer) = (BTreeSet::from_iter(of_losses), self.answer(now));
-        let refreshed = now.last(Kind::PresentState);
-        if refreshed < now.last(Kind::LeftOut)
-            || matches!(answer, Answer::RefreshAfter(it) if refreshed <= it)
-        {
+        let mut dues = BTreeSet::from_iter(self.to_withdraw(now).map(|it| Due::Withdraw(it.name.clone())));
+        if now.is_left_out() || !self.open_losses(now).is_empty() {
             dues.insert(Due::Refresh);
         }
-        if answer == Answer::Awaited {
-            dues.insert(if dues.is_empty() { Due::ConfirmOrRefresh } else { Due::Refresh });
+        let restores = self.unanswered_restores(now);
+        if !restores.is_empty() {
+            let is_past =
+                |name| matches!(self.restores.get(name), Some(Standing::Awaited { may_confirm: false, .. }));
+            let may_confirm = dues.is_empty() && !restores.iter().any(is_past);
+            dues.insert(if may_confirm { Due::ConfirmOrRefresh } else { Due::Refresh });
         }
         dues
-    }
-
-    fn dues_for(&self, loss: &Loss, report: Report, now: &Situation) -> Vec<Due> {
-        if now.acknowledged.contains(&loss.snapshot) {
-            return Vec::new();
-        }
-        let follows =
-            |it: &&Logged| it.added > report.head || !report.needs_later_refresh && it.time_s > loss.time_s;
-        let refreshed = now.all(Kind::PresentState).filter(follows).map(|it| it.added).min();
-        let mut dues = Vec::from_iter(refreshed.is_none().then_some(Due::Refresh));
-        let Lost::Withdrawal(name) = &loss.change else { return dues };
-        let was_list = self.losses.keys().any(|it| matches!(&it.change, Lost::List(list) if list == name));
-        let name = &if was_list { now.name_for_list(name, loss) } else { name.clone() };
-        match now.batch(name) {
-            // It is the list that had ended, or the one that was sent again under its name.
-            Some(list) if list.kind == Kind::List && (list.time_s <= loss.time_s || was_list) => {
-                dues.extend(list.withdrawn.is_none().then(|| Due::EndList(name.clone())));
-                let is_refreshed = list.withdrawn.is_some_and(|ended| ended <= now.last(Kind::PresentState));
-                dues.extend((!is_refreshed).then_some(Due::Refresh));
-            }
-            Some(batch) if batch.time_s <= loss.time_s => {
-                dues.extend(batch.withdrawn.is_none().then(|| Due::Withdraw(name.clone())));
-            }
-            _ if was_list => {
-                let has_old_rows = now.first_rows()..refreshed.unwrap_or(u64::MAX);
-                if now.retained.iter().any(|number| has_old_rows.contains(number)) {
-                    dues.extend([Due::SendList(name.clone()), Due::EndList(name.clone()), Due::Refresh]);
-                }
-            }
-            _ => {}
-        }
-        dues
-    }
-
-    /// Keeps `losses`. One that is not made good outweighs any confirmation.
-    pub(crate) fn note_losses(&mut self, losses: Vec<Loss>, now: &Situation) {
-        if self.losses.len() + losses.len() > MAX_LOSSES {
-            let all = self.clone();
-            self.losses.retain(|loss, &mut report| !all.dues_for(loss, report, now).is_empty());
-        }
-        let has_refreshed = matches!(self.answer(now), Answer::RefreshAfter(_));
-        for loss in losses.into_iter().take(MAX_LOSSES.saturating_sub(self.losses.len())) {
-            let mut report = Report { head: now.head, needs_later_refresh: false };
-            let is_open = !self.dues_for(&loss, report, now).is_empty();
-            report.needs_later_refresh = is_open && !has_refreshed;
-            if is_open && has_refreshed {
-                // Something is lost after all, so a refresh that has only begun can no longer lapse.
-                self.set(self.answer(now), now);
-            }
-            self.losses.entry(loss).or_insert(report);
-        }
-    }
-
-    /// A machine has found a loss during a restore, and cannot say which. That outweighs a confirmation too.
-    pub(crate) fn note_unnamed_loss(&mut self, now: &Situation) {
-        match self.answer(now) {
-            _ if now.restores.is_empty() => {}
-            answer @ Answer::RefreshAfter(_) => self.set(answer, now),
-            _ => self.set(Answer::RefreshAfter(now.head), now),
-        }
-    }
-
-    /// The hospital has begun a refresh. If anything is due, only a refresh answers from now on.
-    pub(crate) fn await_refresh(&mut self, now: &Situation) {
-        if !self.dues(&now.without_restores()).is_empty() {
-            self.set(Answer::RefreshAfter(now.head), now);
-        } else if !self.dues(now).is_empty() {
-            self.set(Answer::Refreshing(now.head), now);
-        }
-    }
-
-    /// Takes a person's statement of the hospital's last change.
-    pub(crate) fn confirm(&mut self, last: &StatedChange, now: &Situation) -> Result<(), Unconfirmed> {
-        let dues = self.dues(now);
-        if dues.iter().any(|it| *it != Due::ConfirmOrRefresh) {
-            return Err(Unconfirmed::StepsAreDue);
-        }
-        if !now.ends_with(last) {
-            return Err(Unconfirmed::NotTheLast);
-        }
-        if !dues.is_empty() {
-            self.set(Answer::Confirmed, now);
-        }
-        Ok(())
     }
 
     /// Whether the hospital has yet to answer. One that has only withdrawals left has answered.
     pub(crate) fn is_awaited(&self, now: &Situation) -> bool {
-        self.dues(now).iter().any(|it| matches!(it, Due::Refresh | Due::ConfirmOrRefresh))
+        self.dues(now).iter().any(|it| !matches!(it, Due::Withdraw(_)))
+    }
+
+    /// The numbers of the snapshots that may have rows which the hospital has withdrawn. No query reads those.
+    pub(crate) fn withheld(&self, now: &Situation) -> Vec<Range<u64>> {
+        match self.is_awaited(now) {
+            true => now.batches.iter().filter(|it| it.has_rows()).map(Logged::snapshots).collect(),
+            false => self.to_withdraw(now).map(Logged::snapshots).collect(),
+        }
+    }
+
+    fn code(&self, now: &Situation) -> Digest {
+        Digest::of("trefoil question", &(self.unanswered_restores(now), self.open_losses(now)))
+    }
+
+    /// What the party asks. The shares of the `lost` lists are gone, and each comes with whether a stored batch still has
+    /// its patients.
+    pub(crate) fn question(&self, now: &Situation, lost: &BTreeMap<String, bool>) -> Question {
+        let open = self.open_losses(now);
+        let ended = open.iter().filter_map(|loss| Self::ended_list(loss, now)).filter(|it| it.is_live());
+        let mut ends = BTreeSet::from_iter(ended.map(|it| it.name.clone()));
+        let mut lists =
+            BTreeSet::from_iter(open.iter().filter_map(|it| self.forgotten_list(it, now)).cloned());
+        for (list, &is_unerased) in lost.iter().filter_map(|(name, it)| Some((now.batch(name)?, it))) {
+            // Its patients have not consented again, so they must go on in another list.
+            let is_wanted = list.is_live() && ends.insert(list.name.clone());
+            if is_wanted || is_unerased && self.answer_for(list, now).is_none() {
+                lists.insert(list.name.clone());
+            }
+        }
+        Question { code: self.code(now), dues: self.dues(now), ends, lists }
+    }
+
+    /// An answer that was given for the patients of this `list`, and that the list has not outlasted.
+    fn answer_for<'a>(&'a self, list: &Logged, now: &'a Situation) -> Option<&'a Announced> {
+        let is_for_it = |(answer, rows): &(&Announced, &Logged)| {
+            (answer.gives_up_snapshots || answer.lists.contains(&list.name))
+                && list.snapshots().end <= rows.added
+        };
+        self.answers(now).filter(is_for_it).map(|(answer, _)| answer).last()
+    }
+
+    /// Whether a person has said that an answer's list has all patients of the ended list `name`. It reaches the same batches.
+    pub(crate) fn has_replaced(&self, name: &str, now: &Situation) -> bool {
+        now.batch(name).and_then(|list| self.answer_for(list, now)).is_some_and(|it| !it.gives_up_snapshots)
+    }
+
+    /// Keeps `losses`. One that is not made good outweighs any confirmation.
+    pub(crate) fn note_losses(&mut self, losses: &[Loss], now: &Situation) {
+        if self.losses.len() + losses.len() > MAX_LOSSES {
+            let (open, batches) = (self.open_losses(now), Vec::from_iter(self.to_withdraw(now).cloned()));
+            self.losses.retain(|loss, _| match &loss.change {
+                Lost::Withdrawal(name) if batches.iter().any(|it| it.name == *name) => true,
+                _ => open.iter().any(|it| it.snapshot == loss.snapshot),
+            });
+        }
+        let report = Report { first_answer: self.next_answer(), made_good_by: None };
+        for loss in losses.iter().take(MAX_LOSSES.saturating_sub(self.losses.len())) {
+            self.losses.entry(loss.clone()).or_insert(report);
+        }
+        // A later restore leaves these made good, if it keeps their refresh.
+        let by = Vec::from_iter(self.losses.keys().map(|loss| self.made_good_by(loss, now)));
+        self.losses
+            .values_mut()
+            .zip(by)
+            .for_each(|(report, by)| report.made_good_by = by.or(report.made_good_by));
+    }
+
+    /// For another party, which may have lost its record: those of its `losses` that are made good here.
+    pub(crate) fn made_good_among(mut self, losses: &[Loss], now: &Situation) -> BTreeSet<Loss> {
+        self.note_losses(losses, now);
+        let is_made_good =
+            |loss: &&Loss| self.losses.contains_key(loss) && self.made_good_by(loss, now).is_some();
+        losses.iter().filter(is_made_good).cloned().collect()
+    }
+
+    /// Both other parties say that these `losses` are made good, so by the last refresh at the latest.
+    pub(crate) fn note_made_good(&mut self, losses: &BTreeSet<Loss>, now: &Situation) {
+        let last = now.refreshes().max_by_key(|(rows, _)| rows.added).map(|(_, identity)| identity);
+        for (_, report) in self.losses.iter_mut().filter(|(loss, _)| losses.contains(loss)) {
+            report.made_good_by = last;
+        }
+    }
+
+    /// Takes a person's statement of the hospital's last change.
+    pub(crate) fn confirm(&mut self, last: &StatedChange, now: &Situation) -> Result<(), Rejection> {
+        if self.dues(now).iter().any(|it| *it != Due::ConfirmOrRefresh) {
+            return Err(Rejection::StepsAreDue);
+        }
+        if !now.ends_with(last) {
+            return Err(Rejection::NotTheLast);
+        }
+        for name in self.unanswered_restores(now) {
+            self.restores.insert(name, Standing::Confirmed);
+            self.answers.iter_mut().for_each(|it| it.is_last = false);
+        }
+        Ok(())
+    }
+
+    /// Takes a person's word that a refresh, which has yet to come, is the answer to the present question.
+    pub(crate) fn announce(&mut self, answer: &Answer, now: &Situation) -> Result<(), Rejection> {
+        let &Answer { code, refresh, gives_up_snapshots, .. } = answer;
+        if code != self.code(now) {
+            return Err(Rejection::OtherQuestion);
+        }
+        if now.refresh(refresh).is_some() {
+            return Err(Rejection::NotNew);
+        }
+        let (number, restores, lists) =
+            (self.next_answer(), self.unanswered_restores(now), answer.lists.clone());
+        self.answers.retain(|it| it.refresh != refresh);
+        let is_out = |it: &Announced| now.refresh(it.refresh).is_none();
+        let excess = (self.answers.iter().filter(|it| is_out(it)).count() + 1).saturating_sub(MAX_TRIES);
+        self.answers.extract_if(.., |it| is_out(it)).take(excess).for_each(drop);
+        self.answers.push(Announced { number, refresh, restores, lists, gives_up_snapshots, is_last: true });
+        Ok(())
+    }
+
+    /// What kind of step the refresh with this identity is.
+    pub(crate) fn step_of(&self, refresh: Digest, now: &Situation) -> Step {
+        let answers_all =
+            |it: &Announced| it.refresh == refresh && self.unanswered_restores(now).is_subset(&it.restores);
+        if self.answers.iter().any(answers_all) { Step::Answer } else { Step::Rows }
+    }
+
+    /// Returns whether the hospital may make such a change now.
+    pub(crate) fn admit(&mut self, step: Step, now: &Situation) -> bool {
+        let is_admitted = step.is_admitted(&self.dues(now));
+        if is_admitted && step != Step::Answer {
+            // It would be a true last change, with a hole before it.
+            self.keep_awaiting(false, now);
+        }
+        is_admitted
     }
 
     /// Returns whether the hospital is awaited. If so, the party signs its leaving out, and only a refresh answers.
     pub(crate) fn leave_out(&mut self, now: &Situation) -> bool {
-        if self.answer(now) == Answer::Awaited {
-            self.set(Answer::RefreshAfter(now.head), now);
-        }
+        self.keep_awaiting(false, now);
         self.is_awaited(now)
     }
 
     /// The party is about to be reopened. A hospital that has not answered is still asked afterwards.
     pub(crate) fn outlast_restores(&mut self, now: &Situation) {
-        self.set(self.answer(now), now);
+        self.keep_awaiting(true, now);
+    }
+
+    fn keep_awaiting(&mut self, may_confirm: bool, now: &Situation) {
+        for name in self.unanswered_restores(now) {
+            let standing = Standing::Awaited { since: now.head, may_confirm };
+            if !may_confirm || !self.restores.contains_key(&name) {
+                self.restores.insert(name, standing);
+            }
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use trefoil_store::Position;
+
     use super::*;
 
-    #[test]
-    fn an_earlier_program_s_word_of_a_loss_outweighs_a_confirmation() {
-        let now = Situation { restores: [Digest([1; 32])].into(), ..Situation::default() };
-        let mut record = HospitalRecord::default();
-        record.confirm(&StatedChange::Nothing, &now).unwrap();
-        record.note_unnamed_loss(&now);
-        assert_eq!(record.dues(&now), [Due::Refresh].into());
+    fn restored(name: u8) -> Situation {
+        Situation { restores: [Digest([name; 32])].into(), ..Situation::default() }
+    }
+
+    fn announce(record: &mut HospitalRecord, refresh: u8, now: &Situation) {
+        let answer = Answer { code: record.code(now), refresh: Digest([refresh; 32]), ..Answer::default() };
+        record.announce(&answer, now).unwrap();
+    }
+
+    fn refresh(identity: u8, added: u64) -> Logged {
+        let (name, kind) = (identity.to_string(), Kind::Refresh(Digest([identity; 32])));
+        Logged { name, kind, time_s: added, added, withdrawn: None, superseded: None, is_stored: true }
     }
 
     /// See journal/bugs/B4860.
     #[test]
-    fn a_refresh_that_is_only_begun_stays_due_just_if_the_hospitals_are_asked() {
-        let [first, second] =
-            [1, 2].map(|name| Situation { restores: [Digest([name; 32])].into(), ..Situation::default() });
-        type Step = fn(&mut HospitalRecord, &Situation);
-        let due_after = |steps: &[(Step, &Situation)]| {
-            let mut record = HospitalRecord::default();
-            steps.iter().for_each(|(step, now)| step(&mut record, now));
-            assert_eq!(record.dues(steps.last().unwrap().1), [Due::Refresh].into());
-            !record.dues(&Situation::default()).is_empty()
-        };
-        let (begin, leave_out) = (HospitalRecord::await_refresh, HospitalRecord::outlast_restores);
-        assert!(!due_after(&[(begin, &first)]) && !due_after(&[(begin, &first), (begin, &second)]));
-        assert!(due_after(&[(begin, &first), (leave_out, &first)]));
-        assert!(due_after(&[(leave_out, &first), (begin, &second)]));
-        assert!(due_after(&[(begin, &first), (HospitalRecord::note_unnamed_loss, &first)]));
+    fn an_answer_that_is_only_begun_stays_due_just_if_the_hospitals_are_asked() {
+        let mut record = HospitalRecord::default();
+        announce(&mut record, 1, &restored(1));
+        assert_eq!(record.dues(&restored(1)), [Due::ConfirmOrRefresh].into());
+        assert!(record.dues(&Situation::default()).is_empty());
+        record.outlast_restores(&restored(1));
+        assert!(record.is_awaited(&Situation::default()));
     }
 
-    /// See journal/bugs/L4881.
     #[test]
-    fn a_lost_withdrawal_keeps_an_interrupted_refresh_due() {
-        let logged = |name: &str, kind, added| Logged {
-            name: name.into(),
-            kind,
-            time_s: added,
-            added,
-            withdrawn: None,
-        };
-        let batches = vec![logged("rows", Kind::Rows, 1), logged("all", Kind::PresentState, 2)];
-        let mut now =
-            Situation { restores: [Digest([1; 32])].into(), head: 2, batches, ..Situation::default() };
-        let mut record = HospitalRecord::default();
-        record.await_refresh(&now);
-        let snapshot = Position { number: 3, ..Position::default() };
-        record.note_losses(vec![Loss { time_s: 1, change: Lost::Withdrawal("rows".into()), snapshot }], &now);
-        (now.head, now.batches[0].withdrawn) = (3, Some(3));
-        assert_eq!(record.dues(&now.without_restores()), [Due::Refresh].into());
+    fn a_code_and_its_refresh_answer_no_other_restore() {
+        let (mut record, refresh_1) = (HospitalRecord::default(), Digest([1; 32]));
+        let stale = Answer { code: record.code(&restored(1)), refresh: refresh_1, ..Answer::default() };
+        record.announce(&stale, &restored(1)).unwrap();
+        assert_eq!(record.step_of(refresh_1, &restored(1)), Step::Answer);
+        assert_eq!(record.step_of(refresh_1, &restored(2)), Step::Rows);
+        assert_eq!(record.announce(&stale, &restored(2)), Err(Rejection::OtherQuestion));
 
-        now.batches.push(logged("again", Kind::PresentState, 4));
-        assert!(record.dues(&now).is_empty());
+        let now = Situation { batches: vec![refresh(1, 1)], head: 1, ..restored(2) };
+        let repeated = Answer { code: record.code(&now), ..stale };
+        assert_eq!(record.announce(&repeated, &now), Err(Rejection::NotNew));
+        assert!(record.is_awaited(&now));
+    }
+
+    #[test]
+    fn tries_take_bounded_room_and_push_out_no_answer_that_is_in() {
+        let (mut record, mut now) = (HospitalRecord::default(), restored(1));
+        announce(&mut record, 0, &now);
+        now.batches.push(refresh(0, 1));
+        (1..100).for_each(|identity| announce(&mut record, identity, &now));
+        assert_eq!((record.answers.len(), record.is_awaited(&now)), (1 + MAX_TRIES, false));
     }
 
     #[test]
@@ -357,7 +388,7 @@ mod tests {
         let (snapshot, mut record) =
             (Position { number: 1, ..Position::default() }, HospitalRecord::default());
         let lost = |time_s| Loss { time_s, change: Lost::Batch, snapshot };
-        record.note_losses((0..2 * MAX_LOSSES as u64).map(lost).collect(), &Situation::default());
+        record.note_losses(&Vec::from_iter((0..2 * MAX_LOSSES as u64).map(lost)), &Situation::default());
         assert_eq!(
             (record.losses.len(), record.dues(&Situation::default())),
             (MAX_LOSSES, [Due::Refresh].into())

@@ -8,9 +8,11 @@ mod lineage;
 #[cfg(test)]
 mod model;
 mod reopening;
+mod situation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,39 +21,72 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::retention::RetentionRequest;
 use trefoil_store::catalog::{Catalog, Term};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Mirrored, StoreError, Versioned};
+use trefoil_store::{Digest, Mirrored, Position, StoreError, Versioned};
 use trefoil_wire::stretched;
 
-pub(crate) use self::hospital_record::{HospitalRecord, Kind, Logged, Situation, Unconfirmed};
+pub(crate) use self::hospital_record::{Announced, HospitalRecord, Rejection, Report, Standing};
 pub use self::lineage::Gap;
 pub(crate) use self::lineage::Record;
 use self::lineage::{Lineages, Testimony, Witnessed};
 pub(crate) use self::reopening::{DECISION_KEY, Decision};
+pub(crate) use self::situation::{Kind, Logged, Situation};
 use crate::ledger::{Ledger, Repair};
+use crate::legacy;
 use crate::records::Peer;
 
 pub(crate) const KEY: &str = "continuity";
 /// Each [`HospitalRecord`] is under this and its hospital's number.
-const HOSPITALS_PREFIX: &str = "recovery/";
+const HOSPITALS_PREFIX: &str = "answers/";
 const PERIOD: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// How long a request waits for the other parties' answers.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(8);
 
-/// Reads the hospitals' records beside a running coordinator.
-pub(crate) async fn read_hospitals(
-    catalog: &dyn Catalog,
-    store: &str,
-) -> Result<BTreeMap<u32, HospitalRecord>, StoreError> {
-    let all = Mirrored::<Versioned<HospitalRecord>>::peek(catalog, store, HOSPITALS_PREFIX).await?;
-    Ok(all.into_iter().filter_map(|(number, it)| Some((number.parse().ok()?, it.value))).collect())
+/// The hospitals' records, as an operator's command reads them beside a running coordinator.
+pub(crate) struct StoredRecords {
+    present: BTreeMap<String, Versioned<HospitalRecord>>,
+    earlier: BTreeMap<u32, legacy::recovery::HospitalRecord>,
 }
+
+impl StoredRecords {
+    pub(crate) async fn read(catalog: &dyn Catalog, store: &str) -> Result<Self, StoreError> {
+        Ok(Self {
+            present: Mirrored::peek(catalog, store, HOSPITALS_PREFIX).await?,
+            earlier: legacy::recovery::HospitalRecord::read_all(catalog, store).await?,
+        })
+    }
+
+    pub(crate) fn of(&self, hospital: u32, now: &Situation) -> HospitalRecord {
+        either(self.present.get(&hospital.to_string()).cloned(), self.earlier.get(&hospital), now)
+    }
+}
+
+fn either(
+    present: Option<Versioned<HospitalRecord>>,
+    earlier: Option<&legacy::recovery::HospitalRecord>,
+    now: &Situation,
+) -> HospitalRecord {
+    present.map(|it| it.value).or_else(|| earlier.map(|it| it.convert(now))).unwrap_or_default()
+}
+
+/// What no query reads, for one hospital's sake.
+pub(crate) struct Withheld {
+    pub(crate) snapshots: Vec<Range<u64>>,
+    /// True if the operators have gone on without that hospital.
+    pub(crate) is_left_out: bool,
+}
+
+/// What was withheld at this snapshot, with leases on these.
+type LastWithheld = (Position, BTreeSet<u64>, Arc<BTreeMap<u32, Withheld>>);
 
 /// A coordinator's care of those records.
 pub struct Continuity {
     term: Arc<Term>,
     stored: Mirrored<Record>,
     hospitals: Mirrored<Versioned<HospitalRecord>>,
+    earlier: BTreeMap<u32, legacy::recovery::HospitalRecord>,
+    /// It is dropped when a record changes.
+    withheld: parking_lot::Mutex<Option<LastWithheld>>,
     /// Held while a hospital's record is changed, and while the operator's decision is weighed against them all.
     changing: tokio::sync::Mutex<()>,
     awaited: parking_lot::Mutex<Awaited>,
@@ -77,6 +112,8 @@ impl Continuity {
         Ok(Self {
             stored: Mirrored::open(term.clone(), store, KEY).await?,
             hospitals: Mirrored::open(term.clone(), store, HOSPITALS_PREFIX).await?,
+            earlier: legacy::recovery::HospitalRecord::read_all(term.catalog(), store).await?,
+            withheld: Default::default(),
             changing: Default::default(),
             term,
             awaited: Awaited::Witnesses.into(),
@@ -97,27 +134,49 @@ impl Continuity {
         self.stored.get("").map(|record| record.open_restores()).unwrap_or_default()
     }
 
-    pub(crate) fn record_of(&self, hospital: u32) -> HospitalRecord {
-        self.hospitals.get(&hospital.to_string()).map(|it| it.value).unwrap_or_default()
+    pub(crate) fn record_of(&self, hospital: u32, now: &Situation) -> HospitalRecord {
+        either(self.hospitals.get(&hospital.to_string()), self.earlier.get(&hospital), now)
     }
 
     /// After `Ok`, the `change` is in both catalog and store.
     pub(crate) async fn change_record<T>(
         &self,
+        ledger: &Ledger,
         hospital: u32,
-        change: impl FnOnce(&mut HospitalRecord) -> T,
+        change: impl FnOnce(&mut HospitalRecord, &Situation) -> T,
     ) -> Result<T, StoreError> {
-        let (_turn, mut record) = (self.changing.lock().await, self.record_of(hospital));
-        let outcome = change(&mut record);
-        self.put_record(hospital, record).await.map(|()| outcome)
+        let _turn = self.changing.lock().await;
+        self.change_in_turn(ledger, hospital, change).await
     }
 
-    async fn put_record(&self, hospital: u32, record: HospitalRecord) -> Result<(), StoreError> {
-        if record == self.record_of(hospital) {
-            return Ok(());
+    async fn change_in_turn<T>(
+        &self,
+        ledger: &Ledger,
+        hospital: u32,
+        change: impl FnOnce(&mut HospitalRecord, &Situation) -> T,
+    ) -> Result<T, StoreError> {
+        let ((before, now), name) = (ledger.record_of(hospital), hospital.to_string());
+        let mut record = before.clone();
+        let outcome = change(&mut record, &now);
+        if record != before {
+            let written =
+                self.hospitals.put(&name, Versioned::after(self.hospitals.get(&name).as_ref(), record)).await;
+            self.withheld.lock().take();
+            written?;
         }
-        let name = hospital.to_string();
-        self.hospitals.put(&name, Versioned::after(self.hospitals.get(&name).as_ref(), record)).await
+        Ok(outcome)
+    }
+
+    /// Each query asks for this, and to `find` it takes a look at every batch of the log.
+    pub(crate) fn withheld_at(
+        &self,
+        head: Position,
+        leased: BTreeSet<u64>,
+        find: impl FnOnce() -> BTreeMap<u32, Withheld>,
+    ) -> Arc<BTreeMap<u32, Withheld>> {
+        let mut last = self.withheld.lock();
+        last.take_if(|it| (it.0, &it.1) != (head, &leased));
+        last.get_or_insert_with(|| (head, leased, find().into())).2.clone()
     }
 
     /// Why this party answers no researcher, if it has a gap.
@@ -187,6 +246,8 @@ impl Continuity {
                 Ok(true) => {
                     sleep(PERIOD).await;
                     _ = join(self.stored.mend(), self.hospitals.mend()).await;
+                    // That may have brought a write to light which had seemed to fail.
+                    self.withheld.lock().take();
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot note the parties' lineages");
@@ -239,6 +300,11 @@ impl Continuity {
         }
         self.stored.put("", record).await?;
         drop(turn);
+        for &hospital in ledger.withheld().keys().filter(|_| is_caught_up) {
+            if let Err(failure) = ledger.note_losses(hospital, &[]).await {
+                tracing::warn!(hospital, %failure, "cannot note the answers that the other parties have heard");
+            }
+        }
         Ok(!witnessed.contains(&None))
     }
 
@@ -259,9 +325,7 @@ impl Continuity {
             return Ok(Some(Awaited::Timelines));
         }
         for &hospital in decision.without.iter().filter(|_| asks_hospitals) {
-            let mut record = self.record_of(hospital);
-            record.outlast_restores(&ledger.situation_of(hospital));
-            self.put_record(hospital, record).await?;
+            self.change_in_turn(ledger, hospital, HospitalRecord::outlast_restores).await?;
         }
         Ok(None)
     }

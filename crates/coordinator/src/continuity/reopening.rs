@@ -8,7 +8,7 @@ use trefoil_store::catalog::Catalog;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, StoreError, decode, encode};
 
-use super::{Continuity, Situation};
+use super::{Continuity, HospitalRecord, Situation};
 use crate::audit::{DAY_S, now_s};
 use crate::ledger::{Ledger, Repair};
 
@@ -107,8 +107,7 @@ impl Continuity {
         if !decision.is_some_and(|it| it.names(hospital, &ledger.situation_of(hospital), now_s())) {
             return Err(Failure::Unavailable(format!("its operator has not named hospital {hospital}")));
         }
-        let is_awaited_here =
-            self.change_record(hospital, |record| record.leave_out(&ledger.situation_of(hospital))).await?;
+        let is_awaited_here = self.change_record(ledger, hospital, HospitalRecord::leave_out).await?;
         if is_awaited_here || ledger.is_awaited_anywhere(hospital).await? {
             return Ok(());
         }
@@ -125,7 +124,7 @@ impl Continuity {
         let has_dues = |&hospital: &u32| {
             let now = ledger.situation_of(hospital);
             let now = if asks_hospitals { now } else { now.without_restores() };
-            !self.record_of(hospital).dues(&now).is_empty()
+            !self.record_of(hospital, &now).dues(&now).is_empty()
         };
         let silent = (&ledger.hospitals_to_hear() - &decision.without).into_iter().filter(has_dues);
         let silent = Vec::from_iter(silent.map(|it| it.to_string())).join(",");

@@ -25,7 +25,9 @@ impl Ledger {
     }
 
     /// The superseded batches from which no snapshot can have to be made again, each with the number of its refresh.
-    fn unneeded_batches(&self) -> BTreeMap<BatchName, u64> {
+    /// A `lost` list is among them once a person has given its patients in another.
+    fn unneeded_batches(&self, lost: &BTreeSet<BatchName>) -> BTreeMap<BatchName, u64> {
+        let replaced = BTreeSet::from_iter(lost.iter().filter(|it| self.is_replaced_list(it)));
         // A party votes for a lease only under a pin. So in this order none is missed.
         let (pinned, mut origins) = (self.pinned_before(u64::MAX), self.saved_origins());
         let history = self.log.history();
@@ -34,7 +36,7 @@ impl Ledger {
         let lists = superseded().flat_map(|(batch, _)| history.lists_to_erase_from(batch));
         let lists = BTreeSet::from_iter(lists.map(|list| &list.name));
         let unneeded = superseded().filter(|(batch, _)| match batch.kind {
-            BatchKind::Patients => !lists.contains(&batch.name),
+            BatchKind::Patients => !lists.contains(&batch.name) || replaced.contains(&batch.name),
             _ => !origins.iter().any(|&origin| history.was_in(&batch.name, origin)),
         });
         unneeded.map(|(batch, refresh)| (batch.name.clone(), refresh)).collect()
@@ -58,12 +60,15 @@ impl Commit {
     pub(super) async fn discardable(self: &Arc<Self>) -> Result<BTreeSet<BatchName>, Failure> {
         self.ledger.await_caught_up().await?;
         self.ledger.records().await_caught_up().await?;
-        let unneeded = self.ledger.unneeded_batches();
+        if !self.ledger.has_superseded_batches() {
+            return Ok(BTreeSet::new());
+        }
+        let lost = self.repair.batches_lost_anywhere().await;
+        let unneeded = self.ledger.unneeded_batches(&lost);
         if unneeded.is_empty() {
             return Ok(BTreeSet::new());
         }
         let backed_up = self.ledger.backed_up(unneeded.values().copied().collect()).await;
-        let lost = self.repair.batches_lost_anywhere().await;
         let history = self.ledger.log.history();
         let has_lost_list = |name: &BatchName| {
             let mut lists =

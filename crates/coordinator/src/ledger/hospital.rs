@@ -133,7 +133,15 @@ impl UploadSession {
             Request::Upheld(restores) => {
                 self.ledger.note_old_listing(self.hospital, restores.is_empty()).await.map(|()| Reply::Noted)
             }
-            Request::Report(losses) => self.ledger.note_losses(self.hospital, losses).await.map(Reply::Dues),
+            Request::Report(losses) => {
+                self.uploads.repair.question(self.hospital, &losses).await.map(|it| Reply::Dues(it.dues))
+            }
+            Request::Ask(losses) => {
+                self.uploads.repair.question(self.hospital, &losses).await.map(Reply::Question)
+            }
+            Request::Answer(answer) => {
+                self.ledger.announce_answer(self.hospital, &answer).await.map(|()| Reply::Noted)
+            }
             Request::Confirm(last) => self.ledger.confirm(self.hospital, &last).await.map(|()| Reply::Noted),
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
@@ -554,7 +562,10 @@ fn check_size(request: &Request) -> Result<(), Failure> {
                 && encode(batch).len() <= PART_BYTES
         }
         Request::Put(part) => part.bytes.len() <= PART_BYTES,
-        Request::Report(losses) => {
+        Request::Answer(answer) => {
+            answer.lists.len() <= LOSSES_PER_REPORT && answer.lists.iter().all(|it| check_name(it).is_ok())
+        }
+        Request::Report(losses) | Request::Ask(losses) => {
             let is_named_well = |it: &Loss| match &it.change {
                 Lost::List(name) | Lost::Withdrawal(name) => check_name(name).is_ok(),
                 Lost::Batch => true,

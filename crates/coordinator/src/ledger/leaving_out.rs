@@ -22,7 +22,8 @@ impl Ledger {
         if !self.is_caught_up() {
             return Err(Failure::Unavailable("it has yet to catch up".into()));
         }
-        Ok(self.continuity().record_of(hospital).is_awaited(&self.situation_of(hospital)))
+        let (record, now) = self.record_of(hospital);
+        Ok(record.is_awaited(&now))
     }
 
     /// Whether any party does. It fails if none says so, and some cannot tell.

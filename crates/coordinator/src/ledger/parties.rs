@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_store::backup::{FIRST_SNAPSHOT_KEY, Inventory, PeerBackup};
 use trefoil_store::commit::{PROPOSER, Question};
+use trefoil_store::recovery::Loss;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, ObjectId, SchemaId, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, decode_untrusted, rpc, stretched};
@@ -76,6 +77,8 @@ pub(crate) enum Request {
     Revise(u64),
     /// Does this party wait for that hospital's answer to a restore or a loss?
     Awaits(u32),
+    /// Which of these losses has an answer of that hospital made good?
+    MadeGood(u32, Vec<Loss>),
     /// Which sharings does this party's last backup have?
     Backup,
     /// Run the check of the keys that a merge adds, and give the shares of its bits.
@@ -162,6 +165,7 @@ impl Storage {
                 Request::Clock => reply(Ok(self.ledger.clock_s())),
                 Request::Backup => reply(self.last_backup().await),
                 Request::Awaits(hospital) => reply(self.ledger.awaits(hospital)),
+                Request::MadeGood(hospital, losses) => reply(self.ledger.made_good_among(hospital, &losses)),
                 Request::LostBatches => reply(Ok(self.repair.lost_batches())),
                 Request::HasLostSnapshot(number) => reply(Ok(self.repair.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {

@@ -165,7 +165,7 @@ impl Queries {
         max_wait: Duration,
     ) -> Result<Planned, Refusal> {
         self.check_not_withdrawn(permit.study.as_ref())?;
-        self.ledger.check_nobody_is_left_out_of(snapshot.position.number)?;
+        self.ledger.check_not_withheld(snapshot.position.number)?;
         let (job, layout, bits, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
         let output = Output { study: permit.study, bits };
         // The schema of snapshot 0 is the network file's.

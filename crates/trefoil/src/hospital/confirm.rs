@@ -8,7 +8,7 @@ use crate::files::ProfileOption;
 #[derive(clap::Args)]
 #[command(
     after_help = "Take the name from your own records, and count commands that were interrupted. `trefoil batches` shows only \
-                  what the parties still have. If you are not sure, use `trefoil upload --refresh --opt-outs` instead."
+                  what the parties still have. If you are not sure, send the refresh that it prints instead."
 )]
 pub struct Arguments {
     #[command(flatten)]

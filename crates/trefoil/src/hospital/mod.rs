@@ -48,6 +48,12 @@ pub struct Upload {
     /// End this earlier opt-out list with the refresh. Its patients' rows are then taken, unless another list names them. May be repeated
     #[arg(long, value_name = "NAME", requires = "opt_outs")]
     end_list: Vec<String>,
+    /// Answer a restore or a loss, with the code that `trefoil batches` prints. --opt-outs must then have all who have opted out
+    #[arg(long, value_name = "CODE", requires = "opt_outs")]
+    answer: Option<String>,
+    /// With --answer: you no longer know the patients of a lost list, so the retained snapshots with your rows are to be erased
+    #[arg(long, requires = "answer")]
+    give_up_snapshots: bool,
     /// Add a table's rows even if they are just those of an earlier batch
     #[arg(long)]
     allow_duplicates: bool,

@@ -1,10 +1,10 @@
 //! `trefoil upload --refresh`.
 
 use trefoil_client::files::Action;
-use trefoil_client::upload::{self, Duplicates, FullExport, Refreshed};
+use trefoil_client::upload::{self, Answering, Duplicates, FullExport, Refreshed};
 use trefoil_store::BatchKind;
 
-use super::{Upload, check, confirm, warn_if_unsaved, warn_of_unreached_tables};
+use super::{Upload, check, confirm, warn, warn_if_unsaved, warn_of_unreached_tables};
 use crate::failure::Failure;
 use crate::files::schema_of;
 
@@ -17,6 +17,9 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         tables: arguments.options.export(tables.collect())?,
         opt_outs: opt_outs.transpose()?,
         ends: arguments.end_list.into_iter().collect(),
+        answering: arguments
+            .answer
+            .map(|code| Answering { code, gives_up_snapshots: arguments.give_up_snapshots }),
     };
     let schema = schema_of(&profile).await?;
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
@@ -25,6 +28,7 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         return check(&profile, &exports, &workspace).await;
     };
     let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
+    let is_answer = export.answering.is_some();
     let (receipts, mut opt_outs) = (arguments.profile.notes(), None);
     let rows = arguments.sending.report(BatchKind::Rows, async |show| {
         let Refreshed { rows, list } =
@@ -42,5 +46,12 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         text += &format!(" Its opt-out list is {}.", list.acknowledgment.receipt.name.name);
     }
     confirm(&text);
+    // The change is made, so a party that is away now does not fail it.
+    if is_answer
+        && let Ok(advice) = upload::advice(&profile, &receipts).await
+        && !advice.is_empty()
+    {
+        warn(&format!("Further steps are due. {advice}"));
+    }
     Ok(())
 }

@@ -79,7 +79,7 @@ fn a_refresh_that_waits_for_a_silent_hospital_s_lost_batch_goes_in_once_that_hos
     it.upload("2", "night", "21,1");
     it.two_go_back();
     it.present("5,1 6,1 7,1 8,1", "");
-    let refresh = it.filled_in(REFRESH);
+    let refresh = it.filled_in("1", REFRESH);
     eventually(|| {
         unwrapped(&Ended::of(&mut it.site.command(&it.line("1", &refresh))).stderr).contains("stays pending")
     });

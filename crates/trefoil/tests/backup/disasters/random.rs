@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::runtime::Runtime;
 
 use super::*;
-use crate::after_a_restore::{REFRESH, steps_in, unwrapped};
+use crate::after_a_restore::{REFRESH, code_in, steps_in, unwrapped};
 
 #[derive(Clone, Copy, Debug)]
 enum Step {
@@ -43,6 +43,8 @@ struct Story {
     printed: [String; 3],
     /// The patients whose lists are in force.
     opt_outs: BTreeSet<u32>,
+    /// Those who have consented again, and whom an answer had to name all the same.
+    former: BTreeSet<u32>,
     /// What each hospital's own records say of its last change, as options of `trefoil confirm`.
     last_changes: BTreeMap<u32, String>,
     /// If hospital 1 has a second machine, this picks the one for each command.
@@ -53,7 +55,7 @@ impl Story {
     fn new(seed: u64, options: &[&str]) -> Self {
         let network = Network::with_schema(&schema(0), &[&["--hospitals", "2"], options].concat());
         let scene = Scene { network, newest: Content::default(), kept: Vec::new(), changes: 0 };
-        let (commands, loose, tables, printed, opt_outs, last_changes, machines) = Default::default();
+        let (commands, loose, tables, printed, opt_outs, former, last_changes, machines) = Default::default();
         let (random, runtime) = (StdRng::seed_from_u64(seed), Runtime::new().unwrap());
         let mut story = Self {
             scene,
@@ -64,6 +66,7 @@ impl Story {
             tables,
             printed,
             opt_outs,
+            former,
             last_changes,
             machines,
         };
@@ -134,12 +137,18 @@ impl Story {
 
     fn live_batches(&mut self, hospital: u32) -> Vec<String> {
         let listed = self.act(hospital, "batches --json").succeeds();
-        let listed: Vec<trefoil_client::upload::Acknowledgment> = serde_json::from_str(&listed).unwrap();
-        listed
-            .into_iter()
-            .filter(|it| it.receipt.fate.withdrawn.is_none())
-            .map(|it| it.receipt.name.name)
-            .collect()
+        let listed: Vec<serde_json::Value> = serde_json::from_str(&listed).unwrap();
+        let live = listed
+            .iter()
+            .filter(|it| it["receipt"]["fate"]["withdrawn"].is_null() && it["superseded_in"].is_null());
+        live.map(|it| it["receipt"]["name"]["name"].as_str().unwrap().to_owned()).collect()
+    }
+
+    /// From the hospital's own file of that batch. It has none unless it is a list.
+    fn patients_of(&self, name: &str) -> Vec<u32> {
+        let file = std::fs::read_to_string(self.scene.network.path().join(format!("{name}.csv")))
+            .unwrap_or_default();
+        file.strip_prefix("person\n").unwrap_or_default().lines().flat_map(str::parse).collect()
     }
 
     /// Takes the steps of the manual. A refresh's opt-out list names other patients too, who get a list of their own.
@@ -147,11 +156,7 @@ impl Story {
         let hospital = 2 - person % 2;
         self.opt_outs.remove(&person);
         for name in self.live_batches(hospital) {
-            let file = std::fs::read_to_string(self.scene.network.path().join(format!("{name}.csv")))
-                .unwrap_or_default();
-            let patients = Vec::from_iter(
-                file.strip_prefix("person\n").unwrap_or_default().lines().flat_map(str::parse::<u32>),
-            );
+            let patients = self.patients_of(&name);
             if patients.contains(&person) {
                 patients
                     .iter()
@@ -325,27 +330,45 @@ impl Story {
             });
             let hospital = self.random.random_range(1..=2);
             assert_eq!(self.upload(hospital, "").code, Some(2));
+            let nightly = self.refresh_of(hospital, &REFRESH.replace(" --answer CODE", ""), &BTreeSet::new());
+            assert_eq!(self.act(hospital, &nightly).code, Some(2));
         }
-        self.follow_all_advice();
-        lost.iter().for_each(|&party| _ = operate(&self.scene.network, party, REOPEN).succeeds());
+        // The operators take hospital 2 for silent, each at a time of their own.
+        let (mut operators, without) = ([0, 1, 2], format!("{REOPEN} --without-hospitals 2"));
+        operators.shuffle(&mut self.random);
+        let (early, late) =
+            operators.split_at(self.random.random_range(0..=2 + usize::from(spared.is_none())));
+        early.iter().for_each(|&party| _ = operate(&self.scene.network, party, &without).succeeds());
+        if late.is_empty() {
+            self.follow_all_advice(&[1]);
+            let present = &self.scene.newest.people - &self.former;
+            assert_eq!(self.scene.read(&[]).people, present.into_iter().filter(|it| it % 2 == 1).collect());
+        }
+        self.follow_all_advice(&[1, 2]);
+        late.iter().for_each(|&party| _ = operate(&self.scene.network, party, &without).succeeds());
         start(&self.scene.network);
         eventually(|| self.scene.read(&[]).version == self.scene.newest.version);
+        for person in std::mem::take(&mut self.former) {
+            self.scene.newest.people.remove(&person);
+            self.consent(person);
+        }
     }
 
     /// Each command is a merge or several, so the wait begins again with each that succeeds for the first time.
-    fn follow_all_advice(&mut self) {
+    fn follow_all_advice(&mut self, hospitals: &[u32]) {
         let (mut done, mut is_over) = (BTreeSet::new(), false);
         while !is_over {
             let before = done.len();
             is_over = first_of(|| {
-                let is_over = [1, 2].map(|hospital| self.follow_advice(hospital, &mut done)) == [true; 2];
+                let busy = hospitals.iter().filter(|&&hospital| !self.follow_advice(hospital, &mut done));
+                let is_over = busy.count() == 0;
                 (is_over || done.len() > before).then_some(is_over)
             });
         }
     }
 
-    /// The refresh that is printed, with the hospital's present rows and opt-outs. Its name is new once the last is in.
-    fn refresh_of(&self, hospital: u32) -> String {
+    /// The `printed` refresh, with the hospital's present rows and these `opt_outs`. Its name is new once the last is in.
+    fn refresh_of(&self, hospital: u32, printed: &str, opt_outs: &BTreeSet<u32>) -> String {
         let name = format!("present{}", self.commands.len());
         let own = |people: &BTreeSet<u32>| {
             Vec::from_iter(people.iter().copied().filter(|it| it % 2 == hospital % 2))
@@ -354,11 +377,11 @@ impl Story {
         // The warehouse still has the rows of those who have opted out.
         self.write_visits(&name, hospital, &own(&(&self.scene.newest.people | &self.opt_outs)));
         self.write_visits("none", hospital, &[]);
-        let opt_outs = String::from_iter(own(&self.opt_outs).iter().map(|person| format!("{person}\n")));
+        let opt_outs = String::from_iter(own(opt_outs).iter().map(|person| format!("{person}\n")));
         network.write(&format!("{name}.opt-outs.csv"), &format!("person\n{opt_outs}"));
         let later =
             String::from_iter((0..self.scene.newest.version).map(|it| format!(" later_{it}=none.csv")));
-        let named = REFRESH
+        let named = printed
             .replace("NAME", &name)
             .replace("--opt-outs FILE", &format!("--opt-outs {name}.opt-outs.csv"));
         named.replace("TABLE=FILE", &format!("visits=FILE{later}"))
@@ -371,7 +394,9 @@ impl Story {
         if listed.iter().any(|it| it.stdout.is_empty()) {
             return false;
         }
-        let mut commands = steps_in(&said);
+        // Without a known loss, the hospital prefers a statement and its old files to a full export.
+        let mut commands =
+            if listed[listed.len() - 1].code == Some(4) { steps_in(&said) } else { Vec::new() };
         if let Some((_, names)) = said.split_once("have lost shares of").filter(|_| commands.is_empty()) {
             // Sending the same rows again is no new change.
             let repeats = names.split('"').skip(1).step_by(2).map(|name| self.commands[name].clone());
@@ -385,12 +410,23 @@ impl Story {
             commands.push(format!("confirm {}", self.last_changes[&hospital]));
         }
         for step in commands {
-            let command = if step == REFRESH { self.refresh_of(hospital) } else { step.clone() };
+            let (is_refresh, mut command) = (step.contains("--refresh"), step.clone());
+            if is_refresh {
+                let lists = said
+                    .split_once("under the names ")
+                    .map_or("", |(_, it)| it.split(", since").next().unwrap());
+                let named = BTreeSet::from_iter(
+                    lists.split('"').skip(1).step_by(2).flat_map(|it| self.patients_of(it)),
+                );
+                self.former.extend(&named - &self.opt_outs);
+                let printed = step.replace("CODE", &code_in(&said).unwrap());
+                command = self.refresh_of(hospital, &printed, &(&self.opt_outs | &self.former));
+            }
             match self.act(hospital, &command) {
                 Ended { code: Some(3), .. } => break,
                 ended => _ = (ended.succeeds(), done.insert(format!("{hospital} {command}"))),
             }
-            if step == REFRESH {
+            if is_refresh {
                 // The earlier batches no longer count, so nothing is left to replace.
                 self.loose.retain(|(_, owner, _)| *owner != hospital);
                 let name = command.split(' ').nth(2).unwrap().to_owned();

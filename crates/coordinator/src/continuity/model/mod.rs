@@ -1,0 +1,188 @@
+//! Every short history of a hospital with two machines, cut off by each kind of restore at every point, and every order of
+//! the steps that may follow. The [`HospitalRecord`](super::HospitalRecord) and the advice are the real ones. See
+//! `journal/after-a-restore.md`.
+
+mod log;
+mod steps;
+
+use std::collections::BTreeSet;
+
+use self::log::{Log, RETAINED, Rows};
+use self::steps::{Disaster, State};
+
+/// A rule that has once been in force, or nearly so. The model must find each.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    AnyRefreshAnswers,
+    SignsWhatWasQueued,
+    EndedListIsKept,
+    LostListsStay,
+    NamingAwaitsOtherHospitals,
+    ListIsKnownByNameAlone,
+    LateReportStopsNoQuery,
+    AnswerLacksFormerPatients,
+    RebuiltPartyAsksNobody,
+}
+
+impl Disaster<'_> {
+    /// What a query gives on the snapshot with this number, if all parties answer it.
+    fn read(&self, state: &State, number: u64) -> Option<Rows> {
+        let is_refused = |at: usize| {
+            let (party, now) = (&state.parties[at], state.now(at));
+            let is_heeded = self.flaw != Some(Flaw::LateReportStopsNoQuery) || now.is_left_out();
+            !party.gaps.is_empty()
+                || is_heeded && party.record.withheld(&now).iter().any(|it| it.contains(&number))
+        };
+        state.log.rows(number).filter(|_| state.log.can_make(number) && !(0..2).any(is_refused))
+    }
+
+    /// Nothing that was withdrawn can be read. The only excuse is a wrong statement that no receipt has contradicted yet.
+    fn check_nothing_is_back(&self, state: &State) {
+        let has_reported_a_loss = (0..2).any(|it| state.has_reported[it] && !self.machines[it].is_empty());
+        if state.was_misled && !has_reported_a_loss {
+            return;
+        }
+        let [newest, retained] =
+            [state.log.head, RETAINED].map(|it| self.read(state, it).unwrap_or_default());
+        let is_withdrawn = |(patient, _): &(u8, u64)| state.opt_outs.contains(patient);
+        assert!(!newest.iter().chain(&retained).any(is_withdrawn), "a patient is back: {self:?} {state:?}");
+        assert!(newest.is_subset(&self.truth.newest()), "a row is back: {self:?} {state:?}");
+        if self.has_all_receipts && state.has_reported == [true; 2] {
+            let kept = self.truth.rows(RETAINED).unwrap_or_default();
+            assert!(retained.is_subset(&kept), "an erased row is back: {self:?} {state:?}");
+        }
+    }
+
+    /// If the hospital never answers, the operators alone get an open network.
+    fn check_operators_get_through(&self, mut state: State) {
+        if state.is_awaited() {
+            (0..2).for_each(|party| self.name(&mut state, party));
+            self.let_parties_work(&mut state);
+            assert!(
+                self.read(&state, state.log.head).is_some(),
+                "the network stays closed: {self:?} {state:?}"
+            );
+        }
+    }
+
+    /// If the hospital does just what is printed, one refresh gives it all that it had.
+    fn check_advice_leads_through(&self, mut state: State) {
+        (0..2).for_each(|machine| self.report(&mut state, machine));
+        // A hospital that has confirmed is told to send its lost batches again, or to refresh.
+        if state.advice().takes_refresh() || state.log.has_live_loss() {
+            assert!(self.answer(&mut state, false), "the answer waits for lost shares: {self:?} {state:?}");
+        }
+        state.advice().withdrawals().for_each(|name| self.withdraw(&mut state, name));
+        self.let_parties_work(&mut state);
+        assert!(state.advice().is_empty(), "one answer is not enough: {self:?} {state:?}");
+        self.check_nothing_is_back(&state);
+        if state.was_misled {
+            return;
+        }
+        let left_out = &state.opt_outs | &state.former;
+        let without_opt_outs =
+            |rows: Rows| Rows::from_iter(rows.into_iter().filter(|it| !left_out.contains(&it.0)));
+        assert!(state.opt_outs.is_subset(&state.log.opt_outs()), "a list is gone: {self:?} {state:?}");
+        let [newest, retained] = [state.log.head, RETAINED].map(|it| self.read(&state, it));
+        assert!(newest.is_some(), "the network stays closed: {self:?} {state:?}");
+        if self.has_all_receipts {
+            assert_eq!(newest, Some(without_opt_outs(self.truth.newest())), "{self:?} {state:?}");
+        }
+        if self.has_all_receipts && !state.has_given_up {
+            let kept = self.truth.rows(RETAINED).map(without_opt_outs);
+            assert!(retained == kept, "the retained snapshot is not as it was: {self:?} {state:?}");
+        }
+    }
+
+    /// Returns the number of states. Each step adds to the log or the records, so no path has a circle.
+    fn explore(&self, surprises: u8) -> usize {
+        let (mut open, mut seen) = (vec![self.start(surprises)], BTreeSet::new());
+        while let Some(state) = open.pop() {
+            assert!(state.log.head < 20, "the steps have no end: {self:?} {state:?}");
+            self.check_nothing_is_back(&state);
+            self.check_operators_get_through(state.clone());
+            self.check_advice_leads_through(state.clone());
+            open.extend(self.successors(&state).into_iter().filter(|it| seen.insert(it.clone())));
+        }
+        seen.len()
+    }
+}
+
+/// All three parties go back, and each lost change was sent from the first machine, or from the second, or has left no
+/// receipt. Or two go back, and only shares are lost.
+fn disasters(truth: &Log, cut: u64, flaw: Option<Flaw>) -> Vec<Disaster<'_>> {
+    let mut all = vec![([Vec::new(), Vec::new()], true)];
+    for number in cut + 1..=truth.head {
+        let with_sender = |(machines, is_whole): &([Vec<_>; 2], bool)| {
+            [Some(0), Some(1), None].map(|sender: Option<usize>| {
+                let mut machines = machines.clone();
+                sender.inspect(|&it| machines[it].extend(truth.losses(number)));
+                (machines, *is_whole && sender.is_some())
+            })
+        };
+        all = all.iter().flat_map(with_sender).collect();
+    }
+    // The machines are alike.
+    all.retain(|([first, second], _)| first >= second);
+    let disaster = |(machines, has_all_receipts), spares_a_party| Disaster {
+        truth,
+        cut,
+        spares_a_party,
+        machines,
+        has_all_receipts,
+        flaw,
+    };
+    all.into_iter()
+        .map(|it| disaster(it, false))
+        .chain([disaster((Default::default(), true), true)])
+        .collect()
+}
+
+/// Explores all disasters after up to so many `changes` to the retained snapshot.
+fn explore(changes: usize, surprises: u8, flaw: Option<Flaw>) {
+    let mut logs = vec![Log::default().successors().swap_remove(0)];
+    let (mut cases, mut states) = (0, 0);
+    for _ in 0..changes {
+        logs = logs.iter().flat_map(Log::successors).collect();
+        for truth in &logs {
+            for disaster in (RETAINED..=truth.head).flat_map(|cut| disasters(truth, cut, flaw)) {
+                (cases, states) = (cases + 1, states + disaster.explore(surprises));
+            }
+        }
+    }
+    println!("{cases} disasters, {states} states");
+}
+
+/// Three changes are enough for a list, its end, and the patient's new rows.
+#[test]
+fn no_order_of_steps_brings_a_patient_back_and_the_advice_always_leads_to_the_present_rows() {
+    explore(3, 0, None);
+}
+
+#[test]
+fn neither_does_a_second_restore_a_rebuilt_party_a_scheduled_refresh_or_a_new_list() {
+    explore(2, 1, None);
+}
+
+macro_rules! finds {
+    ($($test:ident: $flaw:ident, $words:literal;)*) => {$(
+        #[test]
+        #[should_panic(expected = $words)]
+        fn $test() {
+            explore(2, 1, Some(Flaw::$flaw));
+        }
+    )*};
+}
+
+// See journal/bugs.
+finds! {
+    finds_s5100: AnyRefreshAnswers, " is back";
+    finds_l5101: SignsWhatWasQueued, "a hospital that has answered is left out";
+    finds_s5102: EndedListIsKept, "the retained snapshot is not as it was";
+    finds_x5103: LostListsStay, "the network stays closed";
+    finds_x5105: NamingAwaitsOtherHospitals, "the network stays closed";
+    finds_u2: LateReportStopsNoQuery, " is back";
+    finds_u4: ListIsKnownByNameAlone, "a sound list is ended unasked";
+    finds_an_answer_without_a_lost_list_s_patients: AnswerLacksFormerPatients, "an erased row is back";
+    finds_a_rebuilt_party_that_asks_again: RebuiltPartyAsksNobody, "one party's catching up needs an answer";
+}

@@ -1,0 +1,375 @@
+//! What the hospital, its scheduled job, the operators and the parties can do after a disaster.
+
+use std::collections::BTreeSet;
+
+use trefoil_store::Digest;
+use trefoil_store::recovery::{Answer, Due, Loss, Question, StatedChange, Step};
+
+use super::Flaw;
+use super::log::{Log, PATIENTS, Patients, Rows};
+use crate::continuity::{HospitalRecord, Kind, Situation};
+
+/// What has really happened.
+#[derive(Debug)]
+pub(super) struct Disaster<'a> {
+    pub(super) truth: &'a Log,
+    /// The backups have this snapshot.
+    pub(super) cut: u64,
+    /// If so, two parties have gone back, and the third has the log. Another hospital has then lost a batch too.
+    pub(super) spares_a_party: bool,
+    /// What each of the hospital's machines has to report.
+    pub(super) machines: [Vec<Loss>; 2],
+    /// False if some command was interrupted, and has left no receipt.
+    pub(super) has_all_receipts: bool,
+    pub(super) flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Party {
+    pub(super) record: HospitalRecord,
+    pub(super) gaps: BTreeSet<Digest>,
+    /// Whether its operator has named the hospital, and whether it has signed the empty refresh.
+    has_named: bool,
+    has_signed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct State {
+    pub(super) log: Log,
+    /// The first stands for two parties.
+    pub(super) parties: [Party; 2],
+    pub(super) has_reported: [bool; 2],
+    /// What the hospital's own records show.
+    last_change: StatedChange,
+    /// The patients who have opted out, and those who were only named for a retained snapshot's sake.
+    pub(super) opt_outs: Patients,
+    pub(super) former: Patients,
+    /// Whether a person has stated a change that was not the last, and was believed.
+    pub(super) was_misled: bool,
+    /// Whether a person's answer has exited 0, and nothing has been lost or reported since.
+    has_answered: bool,
+    pub(super) has_given_up: bool,
+    /// Whether the other hospital's refresh waits for this one's lost batches.
+    other_waits: bool,
+    /// How many more of the rare steps may happen: a second restore, a rebuild, a scheduled job or a new list.
+    surprises: u8,
+}
+
+impl State {
+    pub(super) fn now(&self, party: usize) -> Situation {
+        self.log.situation(self.parties[party].gaps.clone())
+    }
+
+    pub(super) fn is_awaited(&self) -> bool {
+        (0..2).any(|at| self.parties[at].record.is_awaited(&self.now(at)))
+    }
+
+    fn questions(&self) -> [Question; 2] {
+        [0, 1].map(|at| self.parties[at].record.question(&self.now(at), &self.log.lost_lists()))
+    }
+
+    /// What `trefoil batches` prints.
+    pub(super) fn advice(&self) -> Question {
+        let [two, one] = self.questions();
+        Question::agreed(&[two.clone(), two, one])
+    }
+
+    /// Whether each party takes it.
+    fn tell(&mut self, take: impl Fn(usize, &mut HospitalRecord, &Situation) -> bool) -> bool {
+        let taken = [0, 1].map(|at| {
+            let now = self.now(at);
+            take(at, &mut self.parties[at].record, &now)
+        });
+        taken == [true; 2]
+    }
+
+    /// Follows each entry of the hospital's.
+    fn note_change(&mut self) {
+        self.last_change = self.log.last_change();
+        self.parties.iter_mut().for_each(|it| it.has_signed = false);
+    }
+}
+
+impl Disaster<'_> {
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    pub(super) fn start(&self, surprises: u8) -> State {
+        let mut state = State {
+            log: if self.spares_a_party {
+                self.truth.with_shares_up_to(self.cut)
+            } else {
+                self.truth.up_to(self.cut)
+            },
+            parties: Default::default(),
+            has_reported: self.machines.each_ref().map(Vec::is_empty),
+            last_change: self.truth.last_change(),
+            opt_outs: self.truth.opt_outs(),
+            former: [].into(),
+            was_misled: false,
+            has_answered: false,
+            has_given_up: false,
+            other_waits: self.spares_a_party,
+            surprises,
+        };
+        state.log.time_s += 10;
+        let restored = state.parties.iter_mut().take(if self.spares_a_party { 1 } else { 2 });
+        restored.zip(1..).for_each(|(party, name)| _ = party.gaps.insert(Digest([name; 32])));
+        state
+    }
+
+    /// The warehouse still has the rows of those who have opted out.
+    fn export(&self) -> Rows {
+        let opted_out = self.truth.opt_outs().into_iter().map(|patient| (patient, 0));
+        self.truth.newest().into_iter().chain(opted_out).collect()
+    }
+
+    pub(super) fn report(&self, state: &mut State, machine: usize) {
+        let was_awaited = state.is_awaited();
+        state.tell(|_, record, now| (record.note_losses(&self.machines[machine], now), true).1);
+        state.has_reported[machine] = true;
+        self.compare_records(state);
+        state.has_answered &= was_awaited || !state.is_awaited();
+    }
+
+    /// The party that stands for one asks the other two about its open losses.
+    fn compare_records(&self, state: &mut State) {
+        let (open, now) = (state.parties[1].record.open_losses(&state.now(1)), state.now(1));
+        let made_good = state.parties[0].record.clone().made_good_among(&open, &state.now(0));
+        if !self.has(Flaw::RebuiltPartyAsksNobody) {
+            state.parties[1].record.note_made_good(&made_good, &now);
+        }
+    }
+
+    /// The command may be interrupted when only the first `reached` of the parties have it.
+    fn confirm(&self, state: &mut State, last: StatedChange, reached: usize) {
+        let was_asked = state.advice().dues.contains(&Due::ConfirmOrRefresh);
+        let before = state.parties.clone();
+        let is_taken = state.tell(|at, record, now| at < reached && record.confirm(&last, now).is_ok());
+        state.has_answered |= is_taken && was_asked;
+        state.was_misled |= state.parties != before && last != state.last_change;
+    }
+
+    /// Runs the refresh that is printed. Returns false if it has to wait.
+    pub(super) fn answer(&self, state: &mut State, gives_up_snapshots: bool) -> bool {
+        let (Question { mut ends, lists, .. }, questions) = (state.advice(), state.questions());
+        let (refresh, mut opt_outs) = (state.log.next_identity(), state.opt_outs.clone());
+        let lists = if gives_up_snapshots { [].into() } else { lists };
+        let is_taken = state.tell(|at, record, now| {
+            let answer =
+                Answer { code: questions[at].code, refresh, lists: lists.clone(), gives_up_snapshots };
+            record.announce(&answer, now).is_ok() && record.admit(record.step_of(refresh, now), now)
+        });
+        assert!(is_taken, "the printed answer is refused: {self:?} {state:?}");
+        let all = self.truth.batches.iter().chain(&state.log.batches);
+        let named = Patients::from_iter(
+            all.filter(|it| lists.contains(&it.logged.name)).flat_map(|it| it.patients.clone()),
+        );
+        state.former.extend(&named - &opt_outs);
+        opt_outs.extend(named.into_iter().filter(|_| !self.has(Flaw::AnswerLacksFormerPatients)));
+        if self.has(Flaw::ListIsKnownByNameAlone) {
+            let reported = (0..2).filter(|&it| state.has_reported[it]).flat_map(|it| &self.machines[it]);
+            let names = reported.filter_map(|it| match &it.change {
+                trefoil_store::recovery::Lost::Withdrawal(name) => Some(name.clone()),
+                _ => None,
+            });
+            ends.extend(names);
+        }
+        let mut log = state.log.clone();
+        log.refresh(Kind::Refresh(refresh), self.export(), opt_outs, &ends);
+        let is_ended = |it: &&super::log::Batch| ends.contains(&it.logged.name) && !it.is_lost;
+        let is_new = |it: &super::log::Batch| it.logged.time_s > self.truth.time_s;
+        assert!(
+            !state.log.live().filter(is_ended).any(is_new),
+            "a sound list is ended unasked: {self:?} {state:?}"
+        );
+        if log.has_live_loss() {
+            return false;
+        }
+        (state.log, state.has_answered, state.was_misled) = (log, true, false);
+        state.has_given_up |= gives_up_snapshots;
+        state.note_change();
+        true
+    }
+
+    pub(super) fn withdraw(&self, state: &mut State, name: &str) {
+        if state.tell(|_, record, now| record.admit(Step::Withdrawal, now)) && !state.log.has_live_loss() {
+            state.log.next().withdraw(name);
+            state.note_change();
+        }
+    }
+
+    /// The scheduled refresh has only that day's opt-outs, and there are none.
+    fn run_job(&self, state: &mut State) {
+        let refresh = state.log.next_identity();
+        self.report(state, 0);
+        let questions = state.questions();
+        let is_admitted = state.tell(|at, record, now| {
+            if self.has(Flaw::AnyRefreshAnswers) {
+                _ = record.announce(&Answer { code: questions[at].code, refresh, ..Answer::default() }, now);
+            }
+            record.admit(record.step_of(refresh, now), now)
+        });
+        let mut log = state.log.clone();
+        log.refresh(Kind::Refresh(refresh), self.export(), [].into(), &[].into());
+        if is_admitted && !log.has_live_loss() {
+            state.log = log;
+            state.note_change();
+        }
+    }
+
+    /// Another patient opts out, in a list that happens to take the name of a lost one.
+    fn send_list(&self, state: &mut State) {
+        let mut lost = self
+            .truth
+            .batches
+            .iter()
+            .map(|it| &it.logged)
+            .filter(|it| it.added > state.log.head.min(self.cut));
+        let name = lost.find(|it| it.kind == Kind::List && !self.spares_a_party).map_or("new", |it| &it.name);
+        let is_free = state.log.batches.iter().all(|it| it.logged.name != name);
+        if is_free && !state.log.has_live_loss() && state.tell(|_, record, now| record.admit(Step::List, now))
+        {
+            state.log.next().add(name.into(), Kind::List, [].into(), [PATIENTS[1]].into());
+            state.opt_outs.insert(PATIENTS[1]);
+            state.note_change();
+        }
+    }
+
+    /// All three go back: to backups that were just taken, or to the first ones. The recovery has left no receipts.
+    fn restore_again(&self, state: &mut State, to_first_backups: bool) {
+        if to_first_backups {
+            let first = self.start(0);
+            state.log = Log { time_s: state.log.time_s, ..first.log };
+            (state.parties, state.has_reported) = (first.parties, first.has_reported);
+            (state.was_misled, state.former) = (false, [].into());
+        }
+        state.log.time_s += 10;
+        state.has_answered = false;
+        for (party, name) in state.parties.iter_mut().zip(3..) {
+            party.gaps.insert(Digest([name + 2 * state.surprises; 32]));
+            (party.has_named, party.has_signed) = (false, false);
+        }
+    }
+
+    pub(super) fn name(&self, state: &mut State, party: usize) {
+        let is_refused = self.has(Flaw::NamingAwaitsOtherHospitals) && state.other_waits;
+        state.parties[party].has_named |= !is_refused;
+    }
+
+    /// The lists that the empty refresh would end, unless it has nothing to take out.
+    fn leaving_out(&self, state: &State) -> Option<BTreeSet<String>> {
+        let lost = state.log.live().filter(|it| it.is_lost && it.logged.kind == Kind::List);
+        let ends = BTreeSet::from_iter(
+            lost.map(|it| it.logged.name.clone()).filter(|_| !self.has(Flaw::LostListsStay)),
+        );
+        (state.now(0).has_rows() || !ends.is_empty()).then_some(ends)
+    }
+
+    fn sign(&self, state: &mut State, party: usize) {
+        if state.parties[party].has_named && self.leaving_out(state).is_some() {
+            let now = state.now(party);
+            let is_awaited = state.parties[party].record.leave_out(&now) || state.is_awaited();
+            state.parties[party].has_signed |= is_awaited || self.has(Flaw::SignsWhatWasQueued);
+        }
+    }
+
+    fn leave_out(&self, state: &mut State) {
+        let is_signed = state.parties.iter().all(|it| it.has_signed);
+        let Some(ends) = self.leaving_out(state).filter(|_| is_signed) else { return };
+        assert!(!state.has_answered, "a hospital that has answered is left out: {self:?} {state:?}");
+        let mut log = state.log.clone();
+        log.refresh(Kind::LeftOut, [].into(), [].into(), &ends);
+        if !log.has_live_loss() {
+            state.log = log;
+            state.parties.iter_mut().for_each(|it| it.has_signed = false);
+        }
+    }
+
+    fn reopen(&self, state: &mut State, at: usize) {
+        let (now, party) = (state.now(at), &state.parties[at]);
+        let is_dealt_with = match party.has_named {
+            true => !state.is_awaited() || self.leaving_out(state).is_none(),
+            false => party.record.dues(&now).is_empty(),
+        };
+        if is_dealt_with && !state.other_waits && !state.log.has_live_loss() {
+            state.parties[at].record.outlast_restores(&now);
+            state.parties[at].gaps.clear();
+        }
+    }
+
+    /// What follows without anybody's doing.
+    fn keep_up(&self, state: &mut State) {
+        state.other_waits &= state.log.has_live_loss();
+        for (name, is_unerased) in state.log.lost_lists() {
+            let is_replaced = (0..2).all(|at| state.parties[at].record.has_replaced(&name, &state.now(at)));
+            let list = state.log.batches.iter_mut().find(|it| it.logged.name == name).unwrap();
+            let may_go = !is_unerased || is_replaced && !self.has(Flaw::EndedListIsKept);
+            list.logged.is_stored = list.logged.is_live() || !may_go;
+        }
+    }
+
+    /// Each party takes each step that it can.
+    pub(super) fn let_parties_work(&self, state: &mut State) {
+        (0..2).for_each(|party| self.sign(state, party));
+        self.leave_out(state);
+        self.keep_up(state);
+        (0..2).for_each(|party| self.reopen(state, party));
+    }
+
+    /// The states after each single step of anybody.
+    pub(super) fn successors(&self, state: &State) -> Vec<State> {
+        let (advice, mut all) = (state.advice(), Vec::new());
+        let mut step = |change: &dyn Fn(&mut State)| {
+            let mut next = state.clone();
+            change(&mut next);
+            self.keep_up(&mut next);
+            all.extend((next != *state).then_some(next));
+        };
+        for at in 0..2 {
+            step(&|it| self.report(it, at));
+            step(&|it| self.name(it, at));
+            step(&|it| self.sign(it, at));
+            step(&|it| self.reopen(it, at));
+            step(&|it| self.confirm(it, state.last_change.clone(), at + 1));
+        }
+        step(&|it| self.leave_out(it));
+        step(&|it| self.confirm(it, state.log.last_change(), 2));
+        if advice.takes_refresh() {
+            step(&|it| _ = self.answer(it, false));
+        }
+        if !advice.lists.is_empty() {
+            step(&|it| _ = self.answer(it, true));
+        }
+        for name in advice.withdrawals() {
+            step(&|it| self.withdraw(it, name));
+        }
+        let mut surprise = |change: &dyn Fn(&mut State)| {
+            if state.surprises > 0 {
+                step(&|it| {
+                    change(it);
+                    it.surprises -= u8::from(it != state);
+                });
+            }
+        };
+        surprise(&|it| self.run_job(it));
+        surprise(&|it| self.send_list(it));
+        surprise(&|it| self.restore_again(it, false));
+        if !self.spares_a_party {
+            surprise(&|it| self.restore_again(it, true));
+        }
+        if advice.is_empty() && state.parties.iter().all(|it| it.gaps.is_empty()) {
+            surprise(&|it| self.rebuild(it));
+        }
+        all
+    }
+
+    /// One party loses its disks, and the machines report their old losses again.
+    fn rebuild(&self, state: &mut State) {
+        state.parties[1] = Party::default();
+        let reported = state.has_reported;
+        (0..2).filter(|&it| reported[it]).for_each(|machine| self.report(state, machine));
+        assert!(!state.is_awaited(), "one party's catching up needs an answer: {self:?} {state:?}");
+    }
+}

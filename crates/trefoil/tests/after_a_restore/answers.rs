@@ -1,0 +1,165 @@
+//! Only a person's answer to this very restore counts.
+
+use super::*;
+
+const NIGHTLY: &str = "upload --batch NAME --refresh --opt-outs FILE TABLE=FILE";
+
+impl Hospital {
+    /// Gives the exit code and the message of one try.
+    fn try_query(&self, options: &str) -> (Option<i32>, String) {
+        self.site.write("asked.sql", "SELECT COUNT(*) FROM visits");
+        let ended =
+            Ended::of(&mut self.site.command(&format!("query --file asked.sql --profile ada {options}")));
+        (ended.code, unwrapped(&ended.stderr))
+    }
+
+    fn has_whole_backups(&self) -> bool {
+        (0..3).all(|p| self.site.run(&format!("backup --config coordinator-{p} --to backup-{p}")).0 == 0)
+    }
+}
+
+/// See journal/bugs/S5100.
+#[test]
+fn neither_a_scheduled_refresh_nor_an_earlier_code_answers_a_restore() {
+    let mut it = Hospital::start(VISITS);
+    let kept = it.keep();
+    it.back_up();
+    it.withdraw("1", "out", "7");
+    let mut earlier = None::<String>;
+    for _ in 0..2 {
+        it.go_back();
+        it.present("5,1 6,1 7,1", "");
+        let nightly = it.filled_in("1", NIGHTLY);
+        _ = ["office", "1"].map(|machine| it.is_refused(machine, &nightly, "--answer"));
+        earlier.inspect(|answer| _ = it.is_refused("1", answer, "not the code"));
+        it.assert_awaited("1,2");
+
+        it.present("5,1 6,1 7,1", "7");
+        let answer = it.filled_in("1", REFRESH);
+        (0..2).for_each(|_| _ = it.act("1", &answer));
+        it.is_refused("1", &answer.replace("--batch ", "--batch next-"), "leave --answer out");
+        earlier = Some(answer);
+    }
+    it.reopen();
+    it.present("5,1 6,2 7,1", "");
+    it.take("1", NIGHTLY);
+    assert_eq!([it.rows(), it.rows_in(&kept)], ["5,1 6,2", "5,1 6,1"]);
+}
+
+/// Two parties have lost the shares of the list `out`, which has yet to take patient 6 out of a retained batch.
+fn with_an_unerased_list_lost() -> (Hospital, String) {
+    let mut it = Hospital::start(VISITS);
+    it.withdraw("1", "first", "5");
+    let kept = it.keep();
+    it.back_up();
+    it.write_patients("out.csv", "6");
+    it.act("1", "withdraw --name out --patients out.csv");
+    it.two_go_back();
+    eventually(|| {
+        steps_in(&Ended::of(&mut it.site.command("batches --profile 1")).stderr)
+            .concat()
+            .contains("--end-list=out")
+    });
+    (it, kept)
+}
+
+/// See journal/bugs/S5102.
+#[test]
+fn an_answer_takes_the_place_of_a_lost_list_in_retained_snapshots_erasures_and_backups() {
+    let (mut it, kept) = with_an_unerased_list_lost();
+    // The list that is sound stays in force.
+    it.present("5,1 6,1 7,1 8,1", "6");
+    it.act("1", "confirm --last-sent out");
+    let plain = it.filled_in("1", &ending("out").replace(" --answer CODE", ""));
+    it.is_refused("1", &plain, "--answer");
+    let answer = it.filled_in("1", &ending("out"));
+    it.act("1", &answer);
+    it.reopen();
+    assert_eq!([it.rows(), it.rows_in(&kept)], ["7,1 8,1", "7,1"]);
+    it.withdraw("1", "later", "7");
+    assert_eq!([it.rows(), it.rows_in(&kept)], ["8,1", ""]);
+    eventually(|| it.has_whole_backups());
+}
+
+/// See journal/bugs/S5102.
+#[test]
+fn a_hospital_that_no_longer_knows_a_lost_list_s_patients_gives_its_retained_snapshots_up() {
+    let (mut it, kept) = with_an_unerased_list_lost();
+    it.present("6,2 7,1", "");
+    let answer = it.filled_in("1", &format!("{} --give-up-snapshots", ending("out")));
+    assert_eq!(steps_in(&it.act("1", &answer)), ["withdraw --batch=history"]);
+    it.follow("1", &["withdraw --batch=history"]);
+    it.reopen();
+    assert_eq!(it.rows(), "6,2 7,1");
+    assert!(it.rows_in(&kept).starts_with("exit 2"));
+    eventually(|| it.has_whole_backups());
+}
+
+/// The machine `1` has the receipt of a lost list, and the office has stated an earlier change.
+fn reopened_on_a_wrong_statement(lost: impl Fn(&Hospital)) -> (Hospital, String) {
+    let mut it = Hospital::start(VISITS);
+    it.upload("2", "theirs", "20,1");
+    let kept = it.keep();
+    it.back_up();
+    lost(&it);
+    it.go_back();
+    it.act("office", "confirm --last-sent history");
+    it.act("2", "confirm --last-sent theirs");
+    it.reopen_with("");
+    assert_eq!(it.rows(), "5,1 6,1 7,1 20,1");
+    (it, kept)
+}
+
+/// See journal/bugs/U2.
+#[test]
+fn a_loss_that_is_reported_after_reopen_stops_queries_until_the_hospital_answers_or_is_left_out() {
+    let (mut it, kept) = reopened_on_a_wrong_statement(|it| it.withdraw("1", "out", "7"));
+    assert_eq!(it.advice("1"), [REFRESH]);
+    for options in [String::new(), format!("--snapshot {kept}")] {
+        let (code, said) = it.try_query(&options);
+        assert!(code == Some(3) && said.contains("rows of hospital 1"), "{said}");
+    }
+    let status = Ended::of(&mut it.site.command("status --profile ada"));
+    assert!(status.code == Some(3) && status.stdout.contains("--without-hospitals"), "{status:?}");
+    assert!(!it.site.expect("batches --json --profile office", 4, "").contains("superseded_in"));
+
+    it.reopen_with("--without-hospitals 1");
+    assert_eq!(it.rows(), "20,1");
+    it.present("5,1 6,1 7,1", "7");
+    it.follow("office", &[REFRESH]);
+    assert_eq!([it.rows(), it.rows_in(&kept)], ["5,1 6,1 20,1"; 2]);
+}
+
+/// See journal/bugs/U4.
+#[test]
+fn a_new_list_under_the_name_of_a_lost_and_ended_one_stays_in_force() {
+    let (mut it, kept) = reopened_on_a_wrong_statement(|it| {
+        it.withdraw("1", "out", "7");
+        it.act("1", "withdraw --batch out");
+    });
+    it.withdraw("office", "out", "5");
+    it.present("5,1 6,1 7,2", "7");
+    it.follow("1", &[REFRESH]);
+    it.take_patient_7_back();
+    assert_eq!([it.rows(), it.rows_in(&kept)], ["6,1 7,2 20,1", "6,1 20,1"]);
+}
+
+#[test]
+fn a_party_that_has_not_heard_of_an_answer_learns_of_it_from_the_other_two() {
+    let mut it = Hospital::start(VISITS);
+    it.back_up();
+    it.withdraw("1", "out", "7");
+    it.upload("office", "night", "8,1");
+    it.go_back();
+    it.present("5,1 6,1 7,1 8,1", "7");
+    it.follow("1", &[REFRESH]);
+    it.reopen();
+    assert_eq!(it.rows(), "5,1 6,1 8,1");
+    for party in 0..2 {
+        crate::restores::offline(&mut it.site, &format!("rm -r store-{party} catalog-{party}"));
+        // The office reports its old loss for the first time.
+        ["1", "office"].iter().for_each(|machine| assert!(!it.act(machine, "batches").contains("trefoil")));
+        it.site.ok("status --profile ada");
+    }
+    assert_eq!(it.rows(), "5,1 6,1 8,1");
+}
