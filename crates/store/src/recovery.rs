@@ -156,7 +156,7 @@ impl Step {
 }
 
 /// A person's statement of what the hospital did last.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Encode, Decode)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Encode, Decode)]
 #[cbor(map)]
 pub enum StatedChange {
     /// It has never sent anything.

@@ -1,9 +1,9 @@
 //! Whether a party that was restored from a backup may answer researchers. `crates/store/README.md` has the argument.
 //!
 //! `lineage` says whether the other two parties can tell it all that it has missed. If not, each hospital must answer, by the
-//! rules in `hospital_record`, before the operator's decision in `reopening` takes effect.
+//! rules in `answers`, before the operator's decision in `reopening` takes effect.
 
-mod hospital_record;
+mod answers;
 mod lineage;
 #[cfg(test)]
 mod model;
@@ -24,7 +24,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Mirrored, Position, StoreError, Versioned};
 use trefoil_wire::stretched;
 
-pub(crate) use self::hospital_record::{Announced, HospitalRecord, Rejection, Report, Standing};
+pub(crate) use self::answers::{Announced, HospitalRecord, Rejection, Report, Standing};
 pub use self::lineage::Gap;
 pub(crate) use self::lineage::Record;
 use self::lineage::{Lineages, Testimony, Witnessed};
@@ -45,14 +45,14 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(8);
 /// The hospitals' records, as an operator's command reads them beside a running coordinator.
 pub(crate) struct StoredRecords {
     present: BTreeMap<String, Versioned<HospitalRecord>>,
-    earlier: BTreeMap<u32, legacy::recovery::HospitalRecord>,
+    earlier: BTreeMap<u32, legacy::hospital_record::HospitalRecord>,
 }
 
 impl StoredRecords {
     pub(crate) async fn read(catalog: &dyn Catalog, store: &str) -> Result<Self, StoreError> {
         Ok(Self {
             present: Mirrored::peek(catalog, store, HOSPITALS_PREFIX).await?,
-            earlier: legacy::recovery::HospitalRecord::read_all(catalog, store).await?,
+            earlier: legacy::hospital_record::HospitalRecord::read_all(catalog, store).await?,
         })
     }
 
@@ -63,7 +63,7 @@ impl StoredRecords {
 
 fn either(
     present: Option<Versioned<HospitalRecord>>,
-    earlier: Option<&legacy::recovery::HospitalRecord>,
+    earlier: Option<&legacy::hospital_record::HospitalRecord>,
     now: &Situation,
 ) -> HospitalRecord {
     present.map(|it| it.value).or_else(|| earlier.map(|it| it.convert(now))).unwrap_or_default()
@@ -84,7 +84,7 @@ pub struct Continuity {
     term: Arc<Term>,
     stored: Mirrored<Record>,
     hospitals: Mirrored<Versioned<HospitalRecord>>,
-    earlier: BTreeMap<u32, legacy::recovery::HospitalRecord>,
+    earlier: BTreeMap<u32, legacy::hospital_record::HospitalRecord>,
     /// It is dropped when a record changes.
     withheld: parking_lot::Mutex<Option<LastWithheld>>,
     /// Held while a hospital's record is changed, and while the operator's decision is weighed against them all.
@@ -112,7 +112,7 @@ impl Continuity {
         Ok(Self {
             stored: Mirrored::open(term.clone(), store, KEY).await?,
             hospitals: Mirrored::open(term.clone(), store, HOSPITALS_PREFIX).await?,
-            earlier: legacy::recovery::HospitalRecord::read_all(term.catalog(), store).await?,
+            earlier: legacy::hospital_record::HospitalRecord::read_all(term.catalog(), store).await?,
             withheld: Default::default(),
             changing: Default::default(),
             term,

@@ -1,7 +1,7 @@
 //! What earlier releases stored. It is read at each start and never changed, so a backup of any age can be restored.
 
+pub(crate) mod hospital_record;
 mod leases;
-pub(crate) mod recovery;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

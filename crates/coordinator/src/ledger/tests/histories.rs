@@ -165,8 +165,10 @@ async fn refresh_at_random(cluster: &Cluster, random: &mut StdRng, clear: &mut C
     println!("{all:?} with {list:?} ends {ends:?}");
 
     let ((tables, _rows), (opt_outs, _list)) = (all.export(1), list.export(1));
-    let (export, workspace) =
-        (FullExport { tables, opt_outs: Some(opt_outs), ends }, Workspace::new(cluster.work_folder()));
+    let (export, workspace) = (
+        FullExport { tables, opt_outs: Some(opt_outs), ends, answering: None },
+        Workspace::new(cluster.work_folder()),
+    );
     let refreshing = trefoil_client::upload::refresh(
         &cluster.hospitals[&1],
         None,

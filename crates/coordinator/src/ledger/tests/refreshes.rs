@@ -31,6 +31,7 @@ impl Cluster {
         let tables = [("visits", people), ("notes", &[])]
             .map(|(it, rows)| (Action::Insert(it.into()), file(it, rows)));
         let export = FullExport {
+            answering: None,
             tables: export(tables.into()),
             opt_outs: Some(export(vec![(Action::Withdraw, file("list", opt_outs))])),
             ends: Default::default(),

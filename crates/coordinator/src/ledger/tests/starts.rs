@@ -64,7 +64,8 @@ impl Command {
         let (profile, allow) = (&cluster.hospitals[&1], Duplicates::Allow);
         let run = async move {
             if self.kind == Kind::Refresh {
-                let export = FullExport { tables: export, opt_outs: None, ends: Default::default() };
+                let export =
+                    FullExport { tables: export, opt_outs: None, ends: Default::default(), answering: None };
                 refresh(profile, Some(&notes), &name, export, allow, &work, drop).await.map(drop)
             } else {
                 upload_after(profile, Some(&notes), &name, export, allow, &work, drop).await.map(drop)

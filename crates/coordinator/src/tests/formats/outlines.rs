@@ -152,8 +152,10 @@ fn outline<'a>(
 /// theirs are still read.
 const OPTIONAL_IN_BATCHES: [&str; 1] = ["store::snapshot::Batch/8"];
 
-/// Client 30 has these variants, but sends none of the requests. Their numbers are not used again.
-const RETIRED: [&str; 4] = [
+/// Client 30 has these variants, but sends none of the requests, and does without the replies. Their numbers are not used again.
+const RETIRED: [&str; 6] = [
+    "store::recovery::Due/#1",
+    "store::recovery::Due/#2",
     "store::upload::Request/#16",
     "store::upload::Request/#20",
     "store::upload::Request/#21",
