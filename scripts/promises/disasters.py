@@ -12,7 +12,6 @@ from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-import corrections
 import refreshes
 import upkeep
 from upkeep import PARTIES
@@ -86,12 +85,6 @@ def go_back(network: Any, snapshots: list[int]) -> None:
         recorder.close_again()
 
 
-def refreshing(judge: Any, call: dict[str, Any]) -> set[int]:
-    """The hospitals that have sent a refresh between the last restore and this call. Only a refresh is their answer."""
-    restored = max((it["began"] for it in judge.of("restore") if it["began"] < call["began"]), default=call["began"])
-    return {it["hospital"] for it in judge.near(refreshes.calls(judge), {**call, "began": restored}, 0)}
-
-
 def check(judge: Any) -> None:
     for began, ended in (it["closed"] for it in judge.faults if "closed" in it):
         for call in judge.of("query", "detach", "fit", "late census"):
@@ -101,11 +94,9 @@ def check(judge: Any) -> None:
         if call.get("is_too_early"):
             judge.require(175, call.get("code") != 0, call, "a party was reopened before any hospital had stated its last change")
         else:
-            awaited = re.search(r"yet to answer: ([\d,]+)", corrections.said(call))
-            has_reason = call.get("asks_hospitals") and awaited and set(map(int, awaited[1].split(","))) <= refreshing(judge, call)
-            judge.require(175, call.get("code") != 2 or has_reason, call, f"{call['kind']} was refused: {call.get('err')}")
+            judge.require(175, call.get("code") != 2, call, f"{call['kind']} was refused: {call.get('err')}")
     for call in judge.of("confirm"):
-        judge.require(175, call.get("code") in (0, 3) or call.get("code") == 2 and call["hospital"] in refreshing(judge, call), call, f"after a restore: {call.get('err')}")
+        judge.require(175, call.get("code") in (0, 3), call, f"after a restore: {call.get('err')}")
     for number in (it["back_to"] for it in judge.faults if "back_to" in it):
         listed = {(it["hospital"], name): fate for it in judge.done("late listing") for name, fate in it["out"].items()}
         for call in (it for it in judge.of("late batches") if it.get("code") != 3):

@@ -55,14 +55,13 @@ def reopen(network: Any, event: dict[str, Any], parties: list[int]) -> None:
     options = [*ACCEPT, "--others-kept-their-disks"]
     if len(parties) > 1:
         absent = recorder.confirm_hospitals(may_miss="back_to" in event)
+        recorder.confirm_steward()
         options = [*ACCEPT, "--without-hospitals", ",".join(map(str, absent))]
     for party in parties:
         time.sleep(CLOSED_S / len(parties))
         recorder.late_census()
         event["closed"] = [began, time.time()]
-        # If the hospitals are asked, one that has begun a refresh is awaited until that is in.
-        again = (3, "hung", *[2] * (recorder.options.refreshes and len(parties) > 1))
-        recorder.until_decided(lambda party=party: operate(recorder, party, "reopen", options, asks_hospitals=len(parties) > 1), again)
+        recorder.until_decided(lambda party=party: operate(recorder, party, "reopen", options))
 
 
 def restore(network: Any, party: int, with_restart: bool) -> None:

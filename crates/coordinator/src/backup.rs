@@ -11,13 +11,14 @@ use trefoil_node::Config;
 use trefoil_records::LeaseStatus;
 use trefoil_store::backup::{self, BackupError, Cells, Disks, PeerBackup, Scope, Taken};
 use trefoil_store::catalog::{Catalog, Term};
+use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, History, LogCopy, Owner, Shares, StoreError, StoredLog, decode, encode};
-use trefoil_wire::{Party, Release, stretched};
+use trefoil_wire::{Endpoint, Party, Release, stretched};
 
 use crate::audit::{DAY_S, now_s};
 pub use crate::continuity::Gap;
 use crate::continuity::{self, Decision, Record, Situation};
-use crate::ledger::parties::ask_for_backup;
+use crate::ledger::parties::{ask_for_backup, ask_for_scrub};
 use crate::ledger::recovery::hospitals_to_hear;
 use crate::records::Records;
 use crate::upgrades::Votes;
@@ -35,6 +36,11 @@ const LEFT_OUT: [&str; 9] = [
     continuity::DECISION_KEY,
 ];
 const SEIZE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Has the party of this `endpoint` read all its shares now, and repair the damaged ones. Returns how many objects it has.
+pub async fn scrub(endpoint: &Endpoint) -> Result<usize, Failure> {
+    ask_for_scrub(endpoint).await
+}
 
 /// One party, as its operator's commands reach it.
 pub struct Operator<'a> {

@@ -399,14 +399,13 @@ impl Coordinator {
         self.self_tests.run(&self.storage, &self.term, self.status(None).ready).await
     }
 
-    /// What `trefoil status` shows. Operators replace disks on its word, so the store is listed after they have asked.
+    /// What `trefoil status` shows. The store is listed after the question, so that a missing file is noticed.
     async fn tested_status(&self) -> Status {
         let listed = tokio::time::timeout(stretched(SelfTest::TIMEOUT), self.queries.take_stock());
         let (test, listed) = tokio::join!(self.test(), listed);
         let mut status = self.status(Some(test));
         if !matches!(listed, Ok(Ok(()))) {
-            let why = "the store could not be listed in time, so no other party's disks may be replaced before this \
-                       coordinator has been restarted and is ready";
+            let why = "the store could not be listed in time, so only `trefoil scrub` can tell whether it has all shares";
             status.obstacles.push(why.into());
         }
         status

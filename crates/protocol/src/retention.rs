@@ -153,6 +153,12 @@ pub enum RetentionRequest {
     /// For another party: gives whether the query with this label has room for its plan and its result.
     #[n(51)]
     HasRoom(#[n(0)] Digest),
+    /// For a steward: gives the [`Digest`] that names each restore which I have yet to answer.
+    #[n(80)]
+    Restores,
+    /// For a steward: I have withdrawn again every study whose withdrawal these restores may have lost.
+    #[n(81)]
+    AnswerRestores(#[n(0)] Vec<Digest>),
 }
 
 trefoil_wire::message!(from_client RetentionRequest);

@@ -48,7 +48,7 @@ pub struct Reopen {
     /// The settings of this party's coordinator
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
-    /// Stewards have withdrawn again all that they had withdrawn since the backup
+    /// Let this party answer again, although it has lost what happened since the backup
     #[arg(long)]
     accept_loss: bool,
     /// Go on without these hospitals: their rows leave all answers until they refresh. All three operators must name them
@@ -195,7 +195,8 @@ fn objection_to(gap: Gap, standing: &Standing, given: &Reopen) -> Option<String>
         };
         return Some(format!(
             "this party may lack what happened from {} to {}, so patients, batches and studies that were withdrawn then \
-             would be back. {hospitals}. Have the stewards withdraw those studies again. Then give --accept-loss",
+             would be back. {hospitals}. Each steward's studies stay suspended until that steward has run `trefoil steward \
+             confirm`. To go on, give --accept-loss",
             moment(gap.from_s),
             moment(gap.until_s)
         ));

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use trefoil_client::retention::{RetentionClient, Waiting};
 use trefoil_sandbox::permit;
+use trefoil_store::Digest;
 use trefoil_wire::{Approval, Budget, Profile, Role, Terms};
 
 use crate::failure::{Blame, Failure};
@@ -24,6 +25,14 @@ pub enum Command {
         profile: ProfileOption,
         /// Its name
         study: String,
+    },
+    /// After a restore, say that you have withdrawn again all studies that you had withdrawn. Yours are suspended until then
+    Confirm {
+        #[command(flatten)]
+        profile: ProfileOption,
+        /// The code that this command prints without it
+        #[arg(long, value_name = "CODE")]
+        answer: Option<String>,
     },
     /// Show the queries whose results wait in shares
     Waiting(ProfileOption),
@@ -70,6 +79,7 @@ pub async fn run(command: Command) -> Result<(), Failure> {
             Role::Researcher(study.clone()).check_name().or_bad_input(&study)?;
             client(&profile)?.withdraw_study(&study).await?;
         }
+        Command::Confirm { profile, answer } => confirm(&client(&profile)?, answer).await?,
         Command::Waiting(profile) => {
             let waiting = client(&profile)?.waiting().await?;
             waiting.iter().for_each(show);
@@ -77,6 +87,24 @@ pub async fn run(command: Command) -> Result<(), Failure> {
         }
         Command::Release { profile, name } => client(&profile)?.release_result(name).await?,
     }
+    Ok(())
+}
+
+async fn confirm(client: &RetentionClient, answer: Option<String>) -> Result<(), Failure> {
+    let (restores, withdrawn) = client.unanswered_restores().await?;
+    if !restores.is_empty() {
+        let code = format!("{:.12}", Digest::of("trefoil steward's question", &restores).to_string());
+        if answer.as_ref() != Some(&code) {
+            let withdrawn = Vec::from_iter(withdrawn.iter().map(|study| excerpt(study)));
+            return Err(Failure::bad_input(format!(
+                "a restore may have undone the withdrawal of studies, so yours are suspended. The parties know these to be \
+                 withdrawn: {withdrawn:?}. Withdraw again any other that you or another steward had withdrawn, and then \
+                 repeat this command with --answer {code}"
+            )));
+        }
+        client.answer_restores(restores).await?;
+    }
+    println!("None of your studies is suspended.");
     Ok(())
 }
 

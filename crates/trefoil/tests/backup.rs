@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use std::time::Duration;
 
+use crate::after_a_restore::code_in;
 use crate::records::{COUNT, MOST, approve, ask, detach, guarded, run, spend_a_budget};
 use crate::support::{Ended, HEADER, Network, eventually, first_of, trefoil};
 
@@ -90,8 +91,7 @@ pub fn reopen(network: &Network, parties: &[usize]) {
 fn refresh(network: &Network, name: &str, rows: &str, opt_outs: &str) {
     network.write("present.csv", &format!("{HEADER}{rows}"));
     network.write("opt-outs.csv", &format!("person\n{opt_outs}"));
-    let code =
-        first_of(|| crate::after_a_restore::code_in(&run(network, "hospital-1", "batches", &[]).stderr));
+    let code = first_of(|| code_in(&run(network, "hospital-1", "batches", &[]).stderr));
     let words =
         ["--batch", name, "--refresh", "--opt-outs", "opt-outs.csv", "--answer", &code, "visits=present.csv"];
     run(network, "hospital-1", "upload", &words).succeeds();
@@ -237,7 +237,6 @@ fn nothing_comes_back_unasked_when_all_three_go_back() {
     assert_eq!(run(&network, "hospital-1", "batches", &[]).code, Some(4));
     let rows = String::from_iter((1..=30).map(|person| format!("{person},1,2021-03-01,a,{person}\n")));
     refresh(&network, "present", &rows, "7\n");
-    end_study();
     run(&network, "hospital-1", "batches", &[]).succeeds();
 
     operate(&network, 0, "reopen").fails(2, &["would be back", "--accept-loss"]);
@@ -250,7 +249,26 @@ fn nothing_comes_back_unasked_when_all_three_go_back() {
     assert_count(&network, 29);
     ask(&network, "fetch", &[&ticket]).fails(2, &["no query with the ticket"]);
     approve(&network, "ended", &[]);
+
+    // See journal/bugs/U5.
+    let confirm = |words: &[&str]| run(&network, "steward", "steward confirm", words);
+    confirm(&["--answer", "0123456789ab"]).fails(2, &["--answer"]);
+    ask(&network, "query", &[MOST]).fails(3, &["suspended", "steward confirm"]);
+    network.kill(|node| node["party"] == 0);
+    shell(&network, "mkdir image; cp -a party-0/store party-0/catalog image");
+    start(&network);
+    end_study();
+    confirm(&["--answer", &code_in(&confirm(&[]).stderr).unwrap()]).succeeds();
     ask(&network, "query", &[MOST]).fails(2, &["withdrawn the study ended"]);
+    run(&network, "researcher", "approvals remove", &["ended"]).succeeds();
+    approve(&network, "next", &[]);
+    ask(&network, "query", &[MOST]).succeeds();
+
+    // One party's old disks lack that answer.
+    wipe(&network, &[0]);
+    shell(&network, "mv image/* party-0");
+    start(&network);
+    eventually(|| ask(&network, "query", &[MOST]).code == Some(0));
 }
 
 #[test]

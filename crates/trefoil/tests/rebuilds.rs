@@ -5,8 +5,8 @@ use std::fs;
 use crate::releases::unpack;
 use crate::restores::{DISKS, founded, offline, shell};
 use crate::support::aged::start_all;
-use crate::support::eventually;
 use crate::support::site::{COUNT, Site, stop};
+use crate::support::{Ended, eventually};
 
 /// Asks for a kept snapshot until it has been made again, and returns its new number.
 fn successor_of(site: &Site, number: &str) -> String {
@@ -59,6 +59,30 @@ fn a_party_that_loses_a_part_of_its_store_is_ready_only_with_its_shares() {
         let store = site.folder.path().join("store-1");
         assert!(!files.is_empty() && files.lines().all(|file| store.join(file).exists()), "{part}");
     }
+}
+
+/// See journal/bugs/U6.
+#[test]
+fn disks_that_are_replaced_on_a_scrub_s_word_take_no_last_sound_copy_with_them() {
+    let mut site = founded(None);
+    // Nothing reads a batch that is merged. The files keep their names and lengths.
+    let damage = |parties: &str| {
+        format!(
+            "for file in $(find store-[{parties}]/uploads -type f); do
+                 printf damaged! | dd of=$file bs=1 seek=$(($(stat -c %s $file) - 8)) conv=notrunc status=none; done"
+        )
+    };
+    shell(&site, &damage("1"));
+    site.ok("status --profile ada");
+    (0..2).for_each(|party| {
+        _ = site.expect(&format!("scrub --config coordinator-{party}"), 0, "may be replaced")
+    });
+    offline(&mut site, "rm -r store-2 catalog-2");
+    site.ok("scrub --config coordinator-2");
+    site.ok("batches --profile 1");
+
+    shell(&site, &damage("01"));
+    Ended::of(&mut site.command("scrub --config coordinator-0")).fails(3, &["neither holder"]);
 }
 
 /// See journal/bugs/S3890.

@@ -5,6 +5,7 @@ mod claims;
 mod leases;
 mod tables;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -16,6 +17,7 @@ pub use trefoil_protocol::retention::{Lease, Stage, StoredResult, Ticket, Waitin
 use trefoil_protocol::retention::{RetentionReply, RetentionRequest, SignedTicket, sign_release};
 use trefoil_records::Body;
 use trefoil_replies::Admission;
+use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
 use trefoil_wire::message::{self, Message};
 use trefoil_wire::{Endpoint, PARTIES, Party, Profile, Service, rpc, stretched};
@@ -168,6 +170,18 @@ impl RetentionClient {
     /// For a steward: ends every approval of a study. It takes effect at each party that hears of it, even if this fails.
     pub async fn withdraw_study(&self, study: &str) -> Result<(), Failure> {
         self.certify(&self.propose(Body::WithdrawStudy(study.to_owned()))?, certify::ALL_THERE).await
+    }
+
+    /// For a steward: the restores that some party wants answered, and the studies that all three know to be withdrawn.
+    pub async fn unanswered_restores(&self) -> Result<(BTreeSet<Digest>, BTreeSet<String>), Failure> {
+        let restores = self.all::<BTreeSet<Digest>>(&RetentionRequest::Restores).await?;
+        let [first, second, third] = self.all::<BTreeSet<String>>(&RetentionRequest::Withdrawals).await?;
+        Ok((restores.into_iter().flatten().collect(), &(&first & &second) & &third))
+    }
+
+    /// For a steward: says that no study is left to withdraw again after these `restores`.
+    pub async fn answer_restores(&self, restores: BTreeSet<Digest>) -> Result<(), Failure> {
+        self.all::<()>(&RetentionRequest::AnswerRestores(restores.into_iter().collect())).await.map(drop)
     }
 
     pub(crate) async fn all<T: Message>(&self, request: &RetentionRequest) -> Result<[T; PARTIES], Failure> {

@@ -9,6 +9,7 @@ mod lineage;
 mod model;
 mod reopening;
 mod situation;
+mod stewards;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -85,6 +86,7 @@ pub struct Continuity {
     stored: Mirrored<Record>,
     hospitals: Mirrored<Versioned<HospitalRecord>>,
     earlier: BTreeMap<u32, legacy::hospital_record::HospitalRecord>,
+    stewards: Mirrored<stewards::StewardRecord>,
     /// It is dropped when a record changes.
     withheld: parking_lot::Mutex<Option<LastWithheld>>,
     /// Held while a hospital's record is changed, and while the operator's decision is weighed against them all.
@@ -113,6 +115,7 @@ impl Continuity {
             stored: Mirrored::open(term.clone(), store, KEY).await?,
             hospitals: Mirrored::open(term.clone(), store, HOSPITALS_PREFIX).await?,
             earlier: legacy::hospital_record::HospitalRecord::read_all(term.catalog(), store).await?,
+            stewards: Mirrored::open(term.clone(), store, stewards::PREFIX).await?,
             withheld: Default::default(),
             changing: Default::default(),
             term,
@@ -245,7 +248,7 @@ impl Continuity {
                 Ok(false) => sleep(RETRY_PAUSE).await,
                 Ok(true) => {
                     sleep(PERIOD).await;
-                    _ = join(self.stored.mend(), self.hospitals.mend()).await;
+                    _ = tokio::join!(self.stored.mend(), self.hospitals.mend(), self.stewards.mend());
                     // That may have brought a write to light which had seemed to fail.
                     self.withheld.lock().take();
                 }
@@ -300,12 +303,17 @@ impl Continuity {
         }
         self.stored.put("", record).await?;
         drop(turn);
-        for &hospital in ledger.withheld().keys().filter(|_| is_caught_up) {
-            if let Err(failure) = ledger.note_losses(hospital, &[]).await {
-                tracing::warn!(hospital, %failure, "cannot note the answers that the other parties have heard");
-            }
+        if is_caught_up && let Err(failure) = self.learn_answers(ledger).await {
+            tracing::debug!(%failure, "cannot learn of the answers that the other parties have heard");
         }
         Ok(!witnessed.contains(&None))
+    }
+
+    async fn learn_answers(&self, ledger: &Arc<Ledger>) -> Result<(), Failure> {
+        for &hospital in ledger.withheld().keys() {
+            ledger.note_losses(hospital, &[]).await?;
+        }
+        self.learn_stewards_answers(ledger).await
     }
 
     /// Returns what still keeps the gap open, now that the operator has decided.
@@ -324,8 +332,11 @@ impl Continuity {
         if !matches!(repair.lacks_newest().await, Ok(false)) {
             return Ok(Some(Awaited::Timelines));
         }
-        for &hospital in decision.without.iter().filter(|_| asks_hospitals) {
-            self.change_in_turn(ledger, hospital, HospitalRecord::outlast_restores).await?;
+        if asks_hospitals {
+            for &hospital in &decision.without {
+                self.change_in_turn(ledger, hospital, HospitalRecord::outlast_restores).await?;
+            }
+            self.suspend_studies(ledger).await?;
         }
         Ok(None)
     }

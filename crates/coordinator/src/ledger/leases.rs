@@ -468,6 +468,9 @@ impl Leases {
         match form.filter(|&form| form != number) {
             _ if !self.ledger.is_leased(origin) => Failure::Refused(why),
             Some(new) => Failure::Refused(format!("{why}. It lives on without them as snapshot {new}")),
+            None if let Some(lost) = self.repair.superseded_loss_in(origin) => Failure::Refused(format!(
+                "{why}. It cannot be made again, since the shares of {lost} are lost, unless a store is restored"
+            )),
             None => Failure::Unavailable(format!(
                 "{why}. A query on it has it made again without them, and is then told the new number"
             )),

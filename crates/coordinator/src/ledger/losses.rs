@@ -89,6 +89,16 @@ impl Repair {
         Ok(false)
     }
 
+    /// A superseded batch of this snapshot whose shares are lost. It cannot be sent again, so no revision can be made.
+    pub(super) fn superseded_loss_in(&self, number: u64) -> Option<BatchName> {
+        let (lost, history) = (self.lost_batches(), self.ledger.log.history());
+        lost.into_iter().find(|name| {
+            history.batch(name).is_some_and(|(it, _)| it.kind != BatchKind::Patients)
+                && history.was_in(name, number)
+                && history.superseded_in(name).is_some()
+        })
+    }
+
     /// Whether the store lacks the newest snapshot, or this party cannot tell which that is.
     pub(crate) async fn lacks_newest(&self) -> Result<bool, Failure> {
         Ok(!self.ledger.is_caught_up()

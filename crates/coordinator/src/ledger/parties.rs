@@ -79,6 +79,10 @@ pub(crate) enum Request {
     Awaits(u32),
     /// Which of these losses has an answer of that hospital made good?
     MadeGood(u32, Vec<Loss>),
+    /// Which restores has the steward of this name answered?
+    AnsweredBy(String),
+    /// From this party's operator: read every share now, and repair what is damaged. Gives how many objects that were.
+    Scrub(Digest),
     /// Which sharings does this party's last backup have?
     Backup,
     /// Run the check of the keys that a merge adds, and give the shares of its bits.
@@ -109,6 +113,17 @@ pub(crate) async fn ask_for_backup(endpoint: &Endpoint, party: Party) -> PeerBac
     match reply.map(|reply| reply.map(decoded::<Option<Inventory>>)) {
         Ok(Ok(Ok(inventory))) => inventory.map_or(PeerBackup::Absent, PeerBackup::Known),
         _ => PeerBackup::Unknown,
+    }
+}
+
+/// Has this party's own coordinator read all its shares, for an operator's command. Returns how many objects are sound.
+pub(crate) async fn ask_for_scrub(endpoint: &Endpoint) -> Result<usize, Failure> {
+    let client = rpc::Client::<Request, Reply>::coordinator(endpoint, endpoint.party(), Service::Storage);
+    let request = Request::Scrub(Digest(trefoil_wire::random_bytes()));
+    loop {
+        if let Some(objects) = decoded(client.call(&request, CALL_TIMEOUT).await?)? {
+            return Ok(objects);
+        }
     }
 }
 
@@ -166,6 +181,11 @@ impl Storage {
                 Request::Backup => reply(self.last_backup().await),
                 Request::Awaits(hospital) => reply(self.ledger.awaits(hospital)),
                 Request::MadeGood(hospital, losses) => reply(self.ledger.made_good_among(hospital, &losses)),
+                Request::AnsweredBy(steward) => reply(Ok(self.ledger.continuity().answered_by(&steward))),
+                Request::Scrub(name) if asker == self.ledger.party => {
+                    reply(self.repair.poll_scrub(name).await)
+                }
+                Request::Scrub(_) => Err(Failure::Refused("only its own operator may ask for that".into())),
                 Request::LostBatches => reply(Ok(self.repair.lost_batches())),
                 Request::HasLostSnapshot(number) => reply(Ok(self.repair.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {
@@ -220,7 +240,7 @@ impl Ledger {
     }
 
     /// Asks one party once.
-    pub(super) async fn ask<T: DeserializeOwned>(
+    pub(crate) async fn ask<T: DeserializeOwned>(
         self: &Arc<Self>,
         party: Party,
         request: &Request,
@@ -261,7 +281,7 @@ impl Ledger {
     }
 
     /// The other two parties.
-    pub(super) fn peers(&self) -> [Party; 2] {
+    pub(crate) fn peers(&self) -> [Party; 2] {
         [(self.party + 1) % PARTIES, (self.party + 2) % PARTIES]
     }
 }

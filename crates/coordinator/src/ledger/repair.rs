@@ -71,6 +71,8 @@ pub(crate) struct Repair {
     pub(super) ledger: Arc<Ledger>,
     /// The reading of the newest timelines, before the ones that they replace are deleted.
     pub(super) inspections: Running<()>,
+    /// Those that the operator has asked for.
+    pub(super) scrubs: Running<usize>,
     /// The objects of which neither holder had a sound copy when this party last looked.
     pub(super) lost: parking_lot::Mutex<BTreeSet<ObjectId>>,
     /// Whether the objects that the log lists have been looked for, and fetched if missing.
@@ -91,6 +93,7 @@ impl Repair {
         Self {
             ledger,
             inspections,
+            scrubs: Running::default(),
             lost,
             restored,
             repairing,
@@ -396,6 +399,25 @@ impl Repair {
             tracing::warn!(objects = failed.len(), %failure, "the scrub has left objects for later");
         }
         failed
+    }
+
+    /// The number of objects, once all have been read at full speed since this `name` was first asked for, and are sound.
+    pub(super) async fn poll_scrub(self: &Arc<Self>, name: Digest) -> Result<Option<usize>, Failure> {
+        let repair = self.clone();
+        let scrub = async move {
+            repair.ledger.log_scrub_due.notify_one();
+            let objects = repair.objects_of(&repair.needed_datasets());
+            let (count, at_once) =
+                (objects.len(), OBJECTS_AT_ONCE.max(2 * repair.ledger.parts.jobs.worker_count()));
+            let read = |(id, chunk)| repair.scrub_object(id, chunk).map_ok(drop);
+            futures::stream::iter(objects).map(Ok).try_for_each_concurrent(at_once, read).await?;
+            let lost = repair.lost.lock().clone();
+            match lost.iter().find(|id| repair.is_needed(id)) {
+                Some(id) => Err(Failure::Unavailable(format!("neither holder has a sound copy of {id}"))),
+                None => Ok(count),
+            }
+        };
+        self.scrubs.poll(name, 0, scrub).await
     }
 
     /// Returns how many bytes were read and found sound.

@@ -138,6 +138,7 @@ impl Storage {
             self.commit.key_verdicts.stop_neglected();
             self.commit.key_checks.stop_neglected();
             self.repair.inspections.stop_neglected();
+            self.repair.scrubs.stop_neglected();
             tokio::time::sleep(POLL).await;
         }
     }

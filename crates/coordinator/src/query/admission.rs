@@ -154,7 +154,9 @@ impl Queries {
         }
         let is_taken_over = self.is_taken_over(query, &query.question(snapshot.position));
         let permit = if is_taken_over { Permit::of_admitted } else { Permit::of };
-        permit(basis, &self.policy_in_force(), researcher, &request.sql)
+        let permit = permit(basis, &self.policy_in_force(), researcher, &request.sql)?;
+        self.check_not_withdrawn(permit.study.as_ref())?;
+        self.check_not_suspended(basis).map(|()| permit)
     }
 
     pub(super) async fn plan(

@@ -174,6 +174,8 @@ impl Queries {
             | RetentionRequest::Receipt(..)
             | RetentionRequest::Lend(_)
             | RetentionRequest::Lineage
+            | RetentionRequest::Restores
+            | RetentionRequest::AnswerRestores(_)
             | RetentionRequest::TicketNames
             | RetentionRequest::HasRoom(_)
             | RetentionRequest::Standing(_) => {

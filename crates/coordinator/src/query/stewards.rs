@@ -6,7 +6,7 @@ use trefoil_records::Author;
 use trefoil_sandbox::permit::FOR_RELEASE;
 use trefoil_store::upload::Failure;
 use trefoil_wire::message::encode;
-use trefoil_wire::{Policy, PublicKey, Steward};
+use trefoil_wire::{Policy, PublicKey, Steward, Terms};
 
 use super::Queries;
 
@@ -37,6 +37,19 @@ impl Queries {
         }
     }
 
+    /// Fails while the steward of an approval has yet to answer a restore.
+    pub(super) fn check_not_suspended(&self, basis: &Basis) -> Result<(), Failure> {
+        let Basis::Approval(approval) = basis else { return Ok(()) };
+        let Terms { study, steward, .. } = &approval.terms;
+        if self.ledger.continuity().asked_of(steward).is_empty() {
+            return Ok(());
+        }
+        Err(Failure::Unavailable(format!(
+            "the study {study} is suspended since a restore, until its steward {steward} has run `trefoil steward confirm`; \
+             `trefoil approvals remove {study}` returns you to self-service"
+        )))
+    }
+
     /// Must pass before any share leaves. What was allowed when it was asked may have been taken back since.
     pub(super) fn check_still_allowed(
         &self,
@@ -49,6 +62,7 @@ impl Queries {
             Basis::SelfService => true,
             Basis::Approval(approval) => {
                 self.check_not_withdrawn(Some(&approval.terms.study))?;
+                self.check_not_suspended(basis)?;
                 rules.has_signer_of(approval)
             }
             Basis::Release => rules
@@ -83,6 +97,10 @@ impl Queries {
             }
             RetentionRequest::Deliver(ballot) => encode(&self.ledger.records().deliver(*ballot).await?),
             RetentionRequest::Withdrawals => encode(&self.ledger.records().state().withdrawn_studies),
+            RetentionRequest::Restores => encode(&self.ledger.continuity().asked_of(steward)),
+            RetentionRequest::AnswerRestores(restores) => encode(
+                &self.ledger.continuity().note_answer_of(steward, restores.into_iter().collect()).await?,
+            ),
             _ => return Err(Failure::Refused("a steward cannot ask that".into())),
         };
         Ok(encoded.into())

@@ -95,6 +95,21 @@ fn a_hospital_that_no_longer_knows_a_lost_list_s_patients_gives_its_retained_sna
     eventually(|| it.has_whole_backups());
 }
 
+/// See journal/bugs/B5620.
+#[test]
+fn a_retained_snapshot_whose_superseded_batch_is_lost_is_not_said_to_be_made_again() {
+    let mut it = Hospital::start(VISITS);
+    it.back_up();
+    it.upload("1", "night", "8,1");
+    let kept = it.keep();
+    it.two_go_back();
+    it.present("5,1 6,1 7,1 8,1", "7");
+    it.take("1", REFRESH);
+    it.reopen();
+    assert_eq!(it.rows(), "5,1 6,1 8,1");
+    assert!(it.rows_in(&kept).starts_with("exit 2") && it.rows_in(&kept).contains("cannot be made again"));
+}
+
 /// The machine `1` has the receipt of a lost list, and the office has stated an earlier change.
 fn reopened_on_a_wrong_statement(lost: impl Fn(&Hospital)) -> (Hospital, String) {
     let mut it = Hospital::start(VISITS);
