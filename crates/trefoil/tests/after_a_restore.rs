@@ -237,6 +237,18 @@ impl Hospital {
         }
     }
 
+    /// Gives the exit code and the message of one try.
+    fn try_query(&self, options: &str) -> (Option<i32>, String) {
+        self.site.write("asked.sql", "SELECT COUNT(*) FROM visits");
+        let ended =
+            Ended::of(&mut self.site.command(&format!("query --file asked.sql --profile ada {options}")));
+        (ended.code, unwrapped(&ended.stderr))
+    }
+
+    fn has_whole_backups(&self) -> bool {
+        (0..3).all(|p| self.site.run(&format!("backup --config coordinator-{p} --to backup-{p}")).0 == 0)
+    }
+
     #[track_caller]
     fn rows(&self) -> String {
         self.ask("SELECT person, x FROM visits ORDER BY 1, 2", "")
@@ -400,6 +412,7 @@ fn a_snapshot_that_awaits_a_withdrawal_is_not_said_to_await_a_refresh() {
     let mut it = Hospital::start(VISITS);
     let kept = it.keep();
     it.upload("1", "faulty", "8,1");
+    let with_faulty = it.keep();
     it.back_up();
     it.act("1", "withdraw --batch faulty");
     it.go_back();
@@ -409,7 +422,7 @@ fn a_snapshot_that_awaits_a_withdrawal_is_not_said_to_await_a_refresh() {
     it.present("5,1 6,1 7,1", "");
     it.take("1", REFRESH);
 
-    let said = it.rows_in(&kept);
+    let (_, said) = it.try_query(&format!("--snapshot {with_faulty}"));
     assert!(said.contains("`trefoil batches`") && !said.contains("refresh"), "{said}");
     it.follow("1", &["withdraw --batch=faulty"]);
     assert_eq!(it.rows_in(&kept), "5,1 6,1 7,1");

@@ -222,10 +222,11 @@ impl HospitalRecord {
     /// Keeps `losses`. One that is not made good outweighs any confirmation.
     pub(crate) fn note_losses(&mut self, losses: &[Loss], now: &Situation) {
         if self.losses.len() + losses.len() > MAX_LOSSES {
-            let (open, batches) = (self.open_losses(now), Vec::from_iter(self.to_withdraw(now).cloned()));
-            self.losses.retain(|loss, _| match &loss.change {
-                Lost::Withdrawal(name) if batches.iter().any(|it| it.name == *name) => true,
-                _ => open.iter().any(|it| it.snapshot == loss.snapshot),
+            let (doubtful, batches) =
+                (self.doubtful_losses(now), Vec::from_iter(self.to_withdraw(now).cloned()));
+            self.losses.retain(|loss, _| {
+                doubtful.contains(loss)
+                    || batches.iter().any(|it| loss.change == Lost::Withdrawal(it.name.clone()))
             });
         }
         let report = Report { first_answer: self.next_answer(), made_good_by: None };
@@ -238,6 +239,12 @@ impl HospitalRecord {
             .values_mut()
             .zip(by)
             .for_each(|(report, by)| report.made_good_by = by.or(report.made_good_by));
+    }
+
+    /// The open losses, with all others of their snapshots. The end of a list is known for one only beside that list.
+    pub(crate) fn doubtful_losses(&self, now: &Situation) -> Vec<Loss> {
+        let snapshots = BTreeSet::from_iter(self.open_losses(now).into_iter().map(|it| it.snapshot));
+        self.losses.keys().filter(|it| snapshots.contains(&it.snapshot)).cloned().collect()
     }
 
     /// For another party, which may have lost its record: those of its `losses` that are made good here.

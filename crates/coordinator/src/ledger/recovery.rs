@@ -111,7 +111,7 @@ impl Ledger {
     pub(crate) async fn note_losses(self: &Arc<Self>, hospital: u32, losses: &[Loss]) -> Result<(), Failure> {
         let (mut record, now) = self.record_of(hospital);
         record.note_losses(losses, &now);
-        let (open, mut made_good) = (record.open_losses(&now), BTreeSet::new());
+        let (open, mut made_good) = (record.doubtful_losses(&now), BTreeSet::new());
         if !open.is_empty() {
             let request = Request::MadeGood(hospital, open);
             let [next, other] = self.peers().map(|peer| self.ask::<BTreeSet<Loss>>(peer, &request));

@@ -4,20 +4,6 @@ use super::*;
 
 const NIGHTLY: &str = "upload --batch NAME --refresh --opt-outs FILE TABLE=FILE";
 
-impl Hospital {
-    /// Gives the exit code and the message of one try.
-    fn try_query(&self, options: &str) -> (Option<i32>, String) {
-        self.site.write("asked.sql", "SELECT COUNT(*) FROM visits");
-        let ended =
-            Ended::of(&mut self.site.command(&format!("query --file asked.sql --profile ada {options}")));
-        (ended.code, unwrapped(&ended.stderr))
-    }
-
-    fn has_whole_backups(&self) -> bool {
-        (0..3).all(|p| self.site.run(&format!("backup --config coordinator-{p} --to backup-{p}")).0 == 0)
-    }
-}
-
 /// See journal/bugs/S5100.
 #[test]
 fn neither_a_scheduled_refresh_nor_an_earlier_code_answers_a_restore() {

@@ -66,9 +66,7 @@ fn a_silent_hospital_whose_list_is_lost_is_left_out_and_the_backups_become_whole
     it.act("1", "confirm --last-sent history");
     it.name_hospital_2(&[0, 1, 2]);
     eventually(|| it.rows() == "5,1 6,1 7,1");
-    eventually(|| {
-        (0..3).all(|p| it.site.run(&format!("backup --config coordinator-{p} --to backup-{p}")).0 == 0)
-    });
+    eventually(|| it.has_whole_backups());
 }
 
 /// See journal/bugs/X5105.

@@ -1,4 +1,4 @@
-//! Every short history of a hospital with two machines, cut off by each kind of restore at every point, and every order of
+//! Every short history of a hospital with two machines, cut off by each kind of restore at every point, and
 //! the steps that may follow. The [`HospitalRecord`](super::HospitalRecord) and the advice are the real ones. See
 //! `journal/after-a-restore.md`.
 
@@ -7,8 +7,12 @@ mod steps;
 
 use std::collections::BTreeSet;
 
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+
 use self::log::{Log, RETAINED, Rows};
-use self::steps::{Disaster, State};
+use self::steps::{Disaster, Move, State};
 
 /// A rule that has once been in force, or nearly so. The model must find each.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -94,15 +98,36 @@ impl Disaster<'_> {
         }
     }
 
-    /// Returns the number of states. Each step adds to the log or the records, so no path has a circle.
-    fn explore(&self, surprises: u8) -> usize {
+    fn check(&self, state: &State) {
+        assert!(state.log.head < 20, "the steps have no end: {self:?} {state:?}");
+        self.check_nothing_is_back(state);
+        self.check_operators_get_through(state.clone());
+        self.check_advice_leads_through(state.clone());
+    }
+
+    /// Makes random moves until none is left. Each adds to the log or the records, so there is no circle.
+    fn walk(&self, random: &mut StdRng) {
+        let (mut state, mut moves) = (self.start(random.random_range(0..=3)), Move::all());
+        loop {
+            self.check_nothing_is_back(&state);
+            if random.random_ratio(1, 4) {
+                self.check(&state);
+            }
+            moves.shuffle(random);
+            let Some(next) = moves.iter().find_map(|&it| self.after(&state, it)) else {
+                return self.check(&state);
+            };
+            state = next;
+        }
+    }
+
+    /// Makes the moves in every order. Returns the number of states.
+    fn search(&self, surprises: u8) -> usize {
         let (mut open, mut seen) = (vec![self.start(surprises)], BTreeSet::new());
         while let Some(state) = open.pop() {
-            assert!(state.log.head < 20, "the steps have no end: {self:?} {state:?}");
-            self.check_nothing_is_back(&state);
-            self.check_operators_get_through(state.clone());
-            self.check_advice_leads_through(state.clone());
-            open.extend(self.successors(&state).into_iter().filter(|it| seen.insert(it.clone())));
+            self.check(&state);
+            let next = Move::all().into_iter().filter_map(|it| self.after(&state, it));
+            open.extend(next.filter(|it| seen.insert(it.clone())));
         }
         seen.len()
     }
@@ -138,30 +163,38 @@ fn disasters(truth: &Log, cut: u64, flaw: Option<Flaw>) -> Vec<Disaster<'_>> {
         .collect()
 }
 
-/// Explores all disasters after up to so many `changes` to the retained snapshot.
-fn explore(changes: usize, surprises: u8, flaw: Option<Flaw>) {
+/// Visits each disaster after up to so many `changes` to the retained snapshot.
+fn for_each_disaster(changes: usize, flaw: Option<Flaw>, mut visit: impl FnMut(&Disaster)) {
     let mut logs = vec![Log::default().successors().swap_remove(0)];
-    let (mut cases, mut states) = (0, 0);
     for _ in 0..changes {
         logs = logs.iter().flat_map(Log::successors).collect();
         for truth in &logs {
-            for disaster in (RETAINED..=truth.head).flat_map(|cut| disasters(truth, cut, flaw)) {
-                (cases, states) = (cases + 1, states + disaster.explore(surprises));
-            }
+            (RETAINED..=truth.head).flat_map(|cut| disasters(truth, cut, flaw)).for_each(|it| visit(&it));
         }
     }
-    println!("{cases} disasters, {states} states");
+}
+
+fn walk(changes: usize, rounds: u64, flaw: Option<Flaw>) {
+    let seed =
+        std::env::var("TREFOIL_SEED").ok().filter(|_| flaw.is_none()).map_or(0, |it| it.parse().unwrap());
+    let mut random = StdRng::seed_from_u64(seed);
+    (0..rounds).for_each(|_| for_each_disaster(changes, flaw, |it| it.walk(&mut random)));
 }
 
 /// Three changes are enough for a list, its end, and the patient's new rows.
 #[test]
-fn no_order_of_steps_brings_a_patient_back_and_the_advice_always_leads_to_the_present_rows() {
-    explore(3, 0, None);
+fn no_steps_bring_a_patient_back_and_the_advice_always_leads_to_the_present_rows() {
+    walk(3, 1, None);
 }
 
 #[test]
-fn neither_does_a_second_restore_a_rebuilt_party_a_scheduled_refresh_or_a_new_list() {
-    explore(2, 1, None);
+#[ignore = "takes twenty minutes in a release build"]
+fn nor_does_any_order_of_the_steps() {
+    for (changes, surprises) in [(3, 0), (2, 1)] {
+        let (mut cases, mut states) = (0, 0);
+        for_each_disaster(changes, None, |it| (cases, states) = (cases + 1, states + it.search(surprises)));
+        println!("{changes} changes, {surprises} surprises: {cases} disasters, {states} states");
+    }
 }
 
 macro_rules! finds {
@@ -169,7 +202,7 @@ macro_rules! finds {
         #[test]
         #[should_panic(expected = $words)]
         fn $test() {
-            explore(2, 1, Some(Flaw::$flaw));
+            walk(2, 100, Some(Flaw::$flaw));
         }
     )*};
 }

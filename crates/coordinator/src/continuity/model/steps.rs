@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use trefoil_store::Digest;
-use trefoil_store::recovery::{Answer, Due, Loss, Question, StatedChange, Step};
+use trefoil_store::recovery::{Answer, Due, Loss, Lost, Question, StatedChange, Step};
 
 use super::Flaw;
-use super::log::{Log, PATIENTS, Patients, Rows};
+use super::log::{Batch, Log, PATIENTS, Patients, Rows};
 use crate::continuity::{HospitalRecord, Kind, Situation};
 
 /// What has really happened.
@@ -22,6 +22,53 @@ pub(super) struct Disaster<'a> {
     /// False if some command was interrupted, and has left no receipt.
     pub(super) has_all_receipts: bool,
     pub(super) flaw: Option<Flaw>,
+}
+
+/// One step of anybody's. The numbers are those of a machine or a party.
+#[derive(Clone, Copy)]
+pub(super) enum Move {
+    Report(usize),
+    Name(usize),
+    Sign(usize),
+    Reopen(usize),
+    LeaveOut,
+    Confirm {
+        reached: usize,
+    },
+    ConfirmWhatIsListed,
+    Answer,
+    GiveUpSnapshots,
+    /// The batch with this place in the advice.
+    Withdraw(usize),
+    Surprise(Surprise),
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Surprise {
+    ScheduledJob,
+    NewList,
+    Restore,
+    RestoreOfFirstBackups,
+    Rebuild,
+}
+
+impl Move {
+    pub(super) fn all() -> Vec<Self> {
+        use Surprise::*;
+        let of_each = |at| {
+            [
+                Self::Report(at),
+                Self::Name(at),
+                Self::Sign(at),
+                Self::Reopen(at),
+                Self::Confirm { reached: at + 1 },
+                Self::Withdraw(at),
+            ]
+        };
+        let others = [Self::LeaveOut, Self::ConfirmWhatIsListed, Self::Answer, Self::GiveUpSnapshots];
+        let surprises = [ScheduledJob, NewList, Restore, RestoreOfFirstBackups, Rebuild].map(Self::Surprise);
+        (0..2).flat_map(of_each).chain(others).chain(surprises).collect()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -51,7 +98,7 @@ pub(super) struct State {
     pub(super) has_given_up: bool,
     /// Whether the other hospital's refresh waits for this one's lost batches.
     other_waits: bool,
-    /// How many more of the rare steps may happen: a second restore, a rebuild, a scheduled job or a new list.
+    /// How many more of each [`Surprise`] may happen in all.
     surprises: u8,
 }
 
@@ -127,19 +174,19 @@ impl Disaster<'_> {
 
     pub(super) fn report(&self, state: &mut State, machine: usize) {
         let was_awaited = state.is_awaited();
-        state.tell(|_, record, now| (record.note_losses(&self.machines[machine], now), true).1);
-        state.has_reported[machine] = true;
-        self.compare_records(state);
-        state.has_answered &= was_awaited || !state.is_awaited();
-    }
-
-    /// The party that stands for one asks the other two about its open losses.
-    fn compare_records(&self, state: &mut State) {
-        let (open, now) = (state.parties[1].record.open_losses(&state.now(1)), state.now(1));
-        let made_good = state.parties[0].record.clone().made_good_among(&open, &state.now(0));
+        // The party that stands for one gets the report first, and asks the other two about it.
+        let now = [0, 1].map(|at| state.now(at));
+        let [two, one] = state.parties.each_mut().map(|it| &mut it.record);
+        one.note_losses(&self.machines[machine], &now[1]);
         if !self.has(Flaw::RebuiltPartyAsksNobody) {
-            state.parties[1].record.note_made_good(&made_good, &now);
+            one.note_made_good(&two.clone().made_good_among(&one.doubtful_losses(&now[1]), &now[0]), &now[1]);
         }
+        two.note_losses(&self.machines[machine], &now[0]);
+        let is_open_at_one = one.open_losses(&now[1]);
+        let is_shared = two.open_losses(&now[0]).iter().all(|it| is_open_at_one.contains(it));
+        assert!(is_shared, "one party passes over a loss: {self:?} {state:?}");
+        state.has_reported[machine] = true;
+        state.has_answered &= was_awaited || !state.is_awaited();
     }
 
     /// The command may be interrupted when only the first `reached` of the parties have it.
@@ -171,15 +218,15 @@ impl Disaster<'_> {
         if self.has(Flaw::ListIsKnownByNameAlone) {
             let reported = (0..2).filter(|&it| state.has_reported[it]).flat_map(|it| &self.machines[it]);
             let names = reported.filter_map(|it| match &it.change {
-                trefoil_store::recovery::Lost::Withdrawal(name) => Some(name.clone()),
+                Lost::Withdrawal(name) => Some(name.clone()),
                 _ => None,
             });
             ends.extend(names);
         }
         let mut log = state.log.clone();
         log.refresh(Kind::Refresh(refresh), self.export(), opt_outs, &ends);
-        let is_ended = |it: &&super::log::Batch| ends.contains(&it.logged.name) && !it.is_lost;
-        let is_new = |it: &super::log::Batch| it.logged.time_s > self.truth.time_s;
+        let is_ended = |it: &&Batch| ends.contains(&it.logged.name) && !it.is_lost;
+        let is_new = |it: &Batch| it.logged.time_s > self.truth.time_s;
         assert!(
             !state.log.live().filter(is_ended).any(is_new),
             "a sound list is ended unasked: {self:?} {state:?}"
@@ -318,51 +365,39 @@ impl Disaster<'_> {
         (0..2).for_each(|party| self.reopen(state, party));
     }
 
-    /// The states after each single step of anybody.
-    pub(super) fn successors(&self, state: &State) -> Vec<State> {
-        let (advice, mut all) = (state.advice(), Vec::new());
-        let mut step = |change: &dyn Fn(&mut State)| {
-            let mut next = state.clone();
-            change(&mut next);
-            self.keep_up(&mut next);
-            all.extend((next != *state).then_some(next));
-        };
-        for at in 0..2 {
-            step(&|it| self.report(it, at));
-            step(&|it| self.name(it, at));
-            step(&|it| self.sign(it, at));
-            step(&|it| self.reopen(it, at));
-            step(&|it| self.confirm(it, state.last_change.clone(), at + 1));
-        }
-        step(&|it| self.leave_out(it));
-        step(&|it| self.confirm(it, state.log.last_change(), 2));
-        if advice.takes_refresh() {
-            step(&|it| _ = self.answer(it, false));
-        }
-        if !advice.lists.is_empty() {
-            step(&|it| _ = self.answer(it, true));
-        }
-        for name in advice.withdrawals() {
-            step(&|it| self.withdraw(it, name));
-        }
-        let mut surprise = |change: &dyn Fn(&mut State)| {
-            if state.surprises > 0 {
-                step(&|it| {
-                    change(it);
-                    it.surprises -= u8::from(it != state);
-                });
+    /// The state after this move, if it is possible and changes anything.
+    pub(super) fn after(&self, state: &State, chosen: Move) -> Option<State> {
+        let mut next = state.clone();
+        match chosen {
+            Move::Report(machine) => self.report(&mut next, machine),
+            Move::Name(party) => self.name(&mut next, party),
+            Move::Sign(party) => self.sign(&mut next, party),
+            Move::Reopen(party) => self.reopen(&mut next, party),
+            Move::LeaveOut => self.leave_out(&mut next),
+            Move::Confirm { reached } => self.confirm(&mut next, state.last_change.clone(), reached),
+            Move::ConfirmWhatIsListed => self.confirm(&mut next, state.log.last_change(), 2),
+            Move::Answer if state.advice().takes_refresh() => _ = self.answer(&mut next, false),
+            Move::GiveUpSnapshots if !state.advice().lists.is_empty() => _ = self.answer(&mut next, true),
+            Move::Withdraw(place) => self.withdraw(&mut next, state.advice().withdrawals().nth(place)?),
+            Move::Surprise(surprise) if state.surprises > 0 => {
+                let is_settled =
+                    || state.advice().is_empty() && state.parties.iter().all(|it| it.gaps.is_empty());
+                match surprise {
+                    Surprise::ScheduledJob => self.run_job(&mut next),
+                    Surprise::NewList => self.send_list(&mut next),
+                    Surprise::Restore => self.restore_again(&mut next, false),
+                    Surprise::RestoreOfFirstBackups if !self.spares_a_party => {
+                        self.restore_again(&mut next, true)
+                    }
+                    Surprise::Rebuild if is_settled() => self.rebuild(&mut next),
+                    _ => {}
+                }
+                next.surprises -= u8::from(next != *state);
             }
-        };
-        surprise(&|it| self.run_job(it));
-        surprise(&|it| self.send_list(it));
-        surprise(&|it| self.restore_again(it, false));
-        if !self.spares_a_party {
-            surprise(&|it| self.restore_again(it, true));
+            _ => {}
         }
-        if advice.is_empty() && state.parties.iter().all(|it| it.gaps.is_empty()) {
-            surprise(&|it| self.rebuild(it));
-        }
-        all
+        self.keep_up(&mut next);
+        (next != *state).then_some(next)
     }
 
     /// One party loses its disks, and the machines report their old losses again.
