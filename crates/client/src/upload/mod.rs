@@ -3,7 +3,6 @@
 mod advice;
 mod legacy;
 mod macs;
-mod new_keys;
 mod party;
 mod receipts;
 mod recheck;
@@ -28,7 +27,6 @@ use std::time::Duration;
 
 pub use advice::Advice;
 use futures::future::{OptionFuture, try_join, try_join_all};
-pub use new_keys::unchecked_keys;
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};
 use recheck::Recheck;

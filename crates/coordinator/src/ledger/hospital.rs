@@ -113,7 +113,7 @@ impl UploadSession {
                 Ok(Reply::Noted)
             }
             Request::Begin(begin) => self.ledger.begin(self.hospital, begin).await.map(Reply::Begun),
-            Request::Cancel(name, origin) => {
+            Request::Cancel(Begin { name, origin, .. }) => {
                 self.ledger.starts.cancel(&BatchName { hospital: self.hospital, name }, origin).await?;
                 Ok(Reply::Noted)
             }
@@ -435,6 +435,7 @@ impl UploadSession {
             (receipt_for(&history, batch, fate), batch.clone(), history.last_change_of(name))
         };
         ledger.prepare_receipts(listed_in).await?;
+        ledger.intake.keep_place(pending, &ledger.log).await?;
         let (schema, sizes) = (ledger.schema_of(&batch.manifest).await?, &batch.manifest.sizes);
         let padding = trefoil_ingest::declared_padding(&schema.version.schema, sizes);
         let sharing = LostSharing {
@@ -526,7 +527,7 @@ fn withdraws_list(history: &History, pending: &PendingChange) -> bool {
 }
 
 /// Fails if the first rows of the `lost` batch would bring back patients who were erased from it.
-fn check_lists_stand(history: &History, lost: &Batch) -> Result<(), Failure> {
+pub(super) fn check_lists_stand(history: &History, lost: &Batch) -> Result<(), Failure> {
     let BatchKind::Rewritten { through, .. } = lost.kind else { return Ok(()) };
     let added = history.batch(&lost.name).map(|(_, fate)| fate.added);
     let was_applied = |(list, fate): &(&Batch, Fate)| {
@@ -597,7 +598,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::WithdrawAt(name, _)
         | Request::Begin(Begin { name, .. })
-        | Request::Cancel(name, _)
+        | Request::Cancel(Begin { name, .. })
         | Request::Confirm(StatedChange::Sent(name) | StatedChange::Withdrew(name))
         | Request::Logged(Some(name))
         | Request::Superseded(Some(name))

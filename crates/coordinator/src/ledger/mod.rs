@@ -51,6 +51,7 @@ pub(crate) mod sync;
 mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
+mod token_keys;
 mod undoing;
 mod unique_keys;
 mod uploads;
@@ -121,6 +122,8 @@ pub struct Ledger {
     pins: Pins,
     intake: Intake,
     starts: starts::Starts,
+    repeating: unique_keys::Repeating,
+    token_keys: token_keys::Verdicts,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,
     /// Whether the log has been compared with both peers' since the start.
