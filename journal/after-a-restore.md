@@ -23,27 +23,38 @@ For a hospital that does not answer:
 | Withdraw all its batches | It erases all retained snapshots, although the hospital may answer a day later. |
 | An empty refresh by all three parties, and older snapshots are refused until it refreshes | Chosen. It needs no new kind of entry. |
 
+## Only a person's answer counts
+
+In 0.4.0 any refresh with `--opt-outs` was an answer, and the party worked out from times and names which lost steps had to be repeated. S5100, S5102, B5107 and U4 came from that, after four earlier bugs in the same function.
+
+| question | options | why |
+| --- | --- | --- |
+| How is an answer known? | A flag; a field in the log; a code in the batch's name; **a code, and an announcement of the refresh's contents**. | A flag can be left in a scheduled job. A field needs a new stored format. A fixed name cannot be changed after a refusal. An announcement by name alone would let that night's job pass for an interrupted answer. |
+| What frees a retained snapshot of a lost list's patients? | Withdraw all older batches; send the list again and end it; **have those patients in the answer's own list**. | The first erases snapshots that could be saved, and is now the way out for a hospital that no longer knows them. The second needs a merge before the refresh, which lost timelines can block. The price is a second export if some have consented again. |
+| What does leaving out do with a lost list? | Skip the lists of a hospital without rows; **end it**. | If it stayed in force, no backup would ever be whole while the hospital is silent. |
+| What does a rebuilt party make of an old receipt? | Ask again; have the client remember; **ask both other parties**. | Machines report their lost receipts for ever. Since a late report now stops queries, each rebuild would have closed the network. |
+
+**A wrong guess.** A party first sent its peers only the losses that were open. A peer that had not yet had the report then took the end of a list for that of a batch, and called it made good. Two tests on real nodes showed that, and the model now gives a report to one party first.
+
 ## The model
 
-`coordinator/src/continuity/model.rs` runs the real rules on plain sets. It takes every history of three changes after a retained snapshot: uploads, lists, their ends, withdrawals, replacements and refreshes.
-It cuts each at every point, gives each lost receipt to one of two machines or to none, and tries every order of reports, true and mistaken statements, due steps, leaving out, and reopening. That is 3,501 disasters, and under a million states.
+`coordinator/src/continuity/model` runs the real record and the real advice on plain sets. It takes every history of three changes after a retained snapshot, and cuts each at every point.
+Either all three parties go back, and each lost receipt is on one of two machines or on none. Or two go back, and the later shares are lost, with a batch of another hospital.
+Then come reports, true, mistaken and interrupted statements, answers, withdrawals, and each operator's word and each party's signature on its own. Up to three surprises fall between them: a scheduled refresh, a new list under a lost one's name, a rebuilt party, or a second restore.
 
 | when | what must hold |
 | --- | --- |
-| in every state that answers, unless a mistaken statement was believed | No snapshot has a patient who has opted out, and the newest has only present rows. |
-| once a machine has reported a loss | Nothing settles the hospital without a refresh, whatever was stated. |
-| when no step is due, and both machines have reported | The newest and the retained snapshot are just what they were before the disaster. |
-| always | Some step is possible, and the steps end. |
+| in every state, unless a mistaken statement was believed and no loss is reported | No snapshot that can be read has a patient who has opted out, or an erased row. |
+| when the empty refresh goes in | No answer of the hospital has exited 0. |
+| from every state | If the hospital does what is printed, one refresh gives it the newest and the retained snapshot as they were. If it stays silent, the operators alone get an open network. |
 
-It has no schemas, lost shares or second restore. The tests on real nodes have those.
-With four changes the search had not ended after six minutes on a loaded machine, so the test keeps to three. It had found no violation by then.
+Each check plays the advice to its end, so a state costs about 150 microseconds even in a release build. The usual test therefore makes one random walk for each disaster, and an ignored one searches every order.
+The model was not run on the rules of 0.4.0 themselves. Instead it can be given each old rule back, and a test for each shows that it then finds that bug. It has no schemas, and no command of it is overtaken by another.
 
 ## What the design had to add
 
-- **The end of a list has a place.** "In any order" holds for batches only. A refresh before the end loses the new rows of a patient who has consented again, so only a refresh at or after the end counts.
-- **A lost list that has ended** is in no opt-out file. Its patients' erased rows would be back in retained snapshots, so the list is due again while such a snapshot exists.
 - **A statement must be about the time before the restore.** If tonight's upload could go in first, it would be a true last change with a hole before it. So the parties take only a refresh until the hospital has answered.
-- **The receipt of a withdrawal has no time of its own.** An older refresh then seemed to follow it. So a loss that the hospital has not yet answered with a refresh needs one after its report.
+- **The receipt of a withdrawal has no time of its own.** An older refresh then seems to follow it. So only the answer to the last restore counts for it.
 - **A reported loss can turn out to be none**, when a newer backup is found. An existing test showed that, and a loss now names its snapshot.
 - **Naming all hospitals in `--without-hospitals`** was the advice for a party that had only restarted. That would now drop their rows, so it got an option of its own.
 - **`log resolve --accept-loss`** also loses withdrawals, and the parties used to answer at once. It now leaves a gap, as a restore does.
@@ -54,5 +65,6 @@ With four changes the search had not ended after six minutes on a loaded machine
 
 - A person can state the wrong change. If no machine has a later receipt, nothing notices.
 - A lost withdrawal of a batch, or a lost list that has ended, is noticed only by its receipt. Without that, the newest snapshot is still right, but a retained one keeps those rows. No patient who is opted out now is among them.
-- A loss that is first reported after `reopen`, or after a fork in which both sides were acknowledged, stops that hospital's batches, and no query.
+- If two parties are rebuilt before a machine first reports an old loss, the hospital is asked once more.
+- A hospital that confirms, and then never sends its lost batches again, cannot be left out. The operators then have `restore --up-to`.
 - A refresh waits while the network file moves a patient column. If a silent hospital's list holds that move up, the wait ends only when it answers, or the operators take the move back.

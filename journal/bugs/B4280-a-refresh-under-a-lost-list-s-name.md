@@ -5,4 +5,4 @@
 - **Cause.** `dues_for` in `continuity/hospital_record.rs` asked for the list under its old name, which the log now had for rows.
 - **Fixed.** The list is then due under `out-again-` and a digest of the loss, which no other list has by accident. Refusing the name would not do, since a machine without the receipts can take it before any loss is reported.
 - **Not tried.** A new list that takes a lost list's name, with other patients, counts as that list sent again.
-- **Test.** `a_lost_list_whose_name_a_refresh_has_taken_is_sent_again_under_another`.
+- **Test.** `a_lost_list_whose_name_a_refresh_has_taken_still_leaves_the_retained_snapshots`.

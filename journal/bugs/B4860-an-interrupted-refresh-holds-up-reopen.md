@@ -7,4 +7,4 @@
 - **Cause.** `HospitalRecord::await_refresh` makes a refresh due as soon as one begins, and `Standing::with_losses` counts that as a loss. The client shows only the steps that two parties ask for.
 - **Harm.** Time only. No row is lost, and no answer is wrong.
 - **To reproduce.** Back up party 0, kill it, empty its disks, restore it, and restart it and party 1. Kill a refresh of 400,000 rows once its folder appears under party 0's `store/uploads`. Run `reopen`.
-- **Fix.** A refresh that has only begun is due just if the hospitals are asked. The test is `a_refresh_that_is_only_begun_stays_due_just_if_the_hospitals_are_asked`.
+- **Fix.** A refresh that has only begun is due just if the hospitals are asked. The test is `an_answer_that_is_only_begun_stays_due_just_if_the_hospitals_are_asked`.
