@@ -71,8 +71,9 @@ impl Move {
     }
 }
 
+/// What one party keeps.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Party {
+pub(super) struct Keeper {
     pub(super) record: HospitalRecord,
     pub(super) gaps: BTreeSet<Digest>,
     /// Whether its operator has named the hospital, and whether it has signed the empty refresh.
@@ -84,7 +85,7 @@ pub(super) struct Party {
 pub(super) struct State {
     pub(super) log: Log,
     /// The first stands for two parties.
-    pub(super) parties: [Party; 2],
+    pub(super) parties: [Keeper; 2],
     pub(super) has_reported: [bool; 2],
     /// What the hospital's own records show.
     last_change: StatedChange,
@@ -402,7 +403,7 @@ impl Disaster<'_> {
 
     /// One party loses its disks, and the machines report their old losses again.
     fn rebuild(&self, state: &mut State) {
-        state.parties[1] = Party::default();
+        state.parties[1] = Keeper::default();
         let reported = state.has_reported;
         (0..2).filter(|&it| reported[it]).for_each(|machine| self.report(state, machine));
         assert!(!state.is_awaited(), "one party's catching up needs an answer: {self:?} {state:?}");
