@@ -48,6 +48,7 @@ fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
     start_all(&mut site);
     (1..=2).for_each(|hospital| crate::restores::confirm(&site, hospital));
+    crate::restores::confirm_steward(&site);
     (0..3).for_each(|p| {
         _ = site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets"))
     });
@@ -89,6 +90,7 @@ fn a_patient_whose_list_is_lost_with_the_upgrade_stays_out() {
     finalize(&site);
     site.ok(&refresh(&site));
     crate::restores::confirm(&site, 2);
+    crate::restores::confirm_steward(&site);
     (0..3).for_each(|p| {
         _ = site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets"))
     });

@@ -67,6 +67,12 @@ pub fn confirm(site: &Site, hospital: u32) {
     site.ok(&format!("confirm --profile {hospital} {}", crate::backup::last_change_in(&listed)));
 }
 
+/// The steward has no study to withdraw again.
+pub fn confirm_steward(site: &Site) {
+    let code = crate::after_a_restore::code_in(&site.expect("steward confirm --profile sam", 2, "--answer"));
+    site.ok(&format!("steward confirm --profile sam --answer {}", code.unwrap()));
+}
+
 /// Hospital 1 has answered, and hospital 2 has never joined.
 pub fn reopen(site: &Site) {
     for name in &NODES[..3] {

@@ -61,6 +61,7 @@ fn its_backups_come_back_whole() {
     for hospital in 1..=2 {
         crate::restores::confirm(&site, hospital);
     }
+    crate::restores::confirm_steward(&site);
     (0..3).for_each(|p| {
         drop(site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets")))
     });

@@ -196,9 +196,8 @@ impl HospitalRecord {
         let mut lists =
             BTreeSet::from_iter(open.iter().filter_map(|it| self.forgotten_list(it, now)).cloned());
         for (list, &is_unerased) in lost.iter().filter_map(|(name, it)| Some((now.batch(name)?, it))) {
-            // Its patients have not consented again, so they must go on in another list.
-            let is_wanted = list.is_live() && ends.insert(list.name.clone());
-            if is_wanted || is_unerased && self.answer_for(list, now).is_none() {
+            ends.extend(list.is_live().then(|| list.name.clone()));
+            if is_unerased && self.answer_for(list, now).is_none() {
                 lists.insert(list.name.clone());
             }
         }

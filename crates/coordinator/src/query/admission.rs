@@ -125,6 +125,9 @@ impl Queries {
     async fn record_and_plan(&self, query: &Query) -> Result<(Planned, SetAside), Refusal> {
         self.ledger.continuity().await_no_gap().await?;
         let snapshot = self.snapshot_for(query).await?;
+        // These pass with time, so a researcher who tries again spends no quota on them.
+        self.ledger.check_not_withheld(snapshot.position.number)?;
+        self.check_not_suspended(&query.basis)?;
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
         trail.note_proof(query.proof.clone());
         // Only what the quota has let through is logged. The text is in the audit log.
@@ -155,9 +158,7 @@ impl Queries {
         self.ledger.check_one_token_key(snapshot).await?;
         let is_taken_over = self.is_taken_over(query, &query.question(snapshot.position));
         let permit = if is_taken_over { Permit::of_admitted } else { Permit::of };
-        let permit = permit(basis, &self.policy_in_force(), researcher, &request.sql)?;
-        self.check_not_withdrawn(permit.study.as_ref())?;
-        self.check_not_suspended(basis).map(|()| permit)
+        permit(basis, &self.policy_in_force(), researcher, &request.sql)
     }
 
     pub(super) async fn plan(

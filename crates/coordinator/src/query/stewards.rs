@@ -44,6 +44,7 @@ impl Queries {
         if self.ledger.continuity().asked_of(steward).is_empty() {
             return Ok(());
         }
+        self.check_not_withdrawn(Some(study))?;
         Err(Failure::Unavailable(format!(
             "the study {study} is suspended since a restore, until its steward {steward} has run `trefoil steward confirm`; \
              `trefoil approvals remove {study}` returns you to self-service"
