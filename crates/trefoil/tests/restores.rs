@@ -48,7 +48,16 @@ pub fn refresh(site: &Site, batches: usize) {
     let (header, rows) = visits.split_once('\n').unwrap();
     site.write("present.csv", &format!("{header}\n{}", rows.repeat(batches)));
     site.write("opt-outs.csv", "person\n");
-    site.ok("upload --profile 1 --work-dir work --batch present --refresh --opt-outs opt-outs.csv visits=present.csv");
+    let code = code_for(site);
+    site.ok(&format!(
+        "upload --profile 1 --work-dir work --batch present --refresh --opt-outs opt-outs.csv --answer {code} visits=present.csv"
+    ));
+}
+
+/// What `batches` tells hospital 1 to answer with.
+pub fn code_for(site: &Site) -> String {
+    let printed = || Ended::of(&mut site.command("batches --profile 1")).stderr;
+    crate::support::first_of(|| crate::after_a_restore::code_in(&printed()))
 }
 
 /// A hospital that has lost nothing states its last change.
@@ -56,6 +65,12 @@ pub fn confirm(site: &Site, hospital: u32) {
     let list = || Ended::of(&mut site.command(&format!("batches --json --profile {hospital}")));
     let listed = crate::support::first_of(|| Some(list()).filter(|it| it.code != Some(3))).succeeds();
     site.ok(&format!("confirm --profile {hospital} {}", crate::backup::last_change_in(&listed)));
+}
+
+/// The steward has no study to withdraw again.
+pub fn confirm_steward(site: &Site) {
+    let code = crate::after_a_restore::code_in(&site.expect("steward confirm --profile sam", 2, "--answer"));
+    site.ok(&format!("steward confirm --profile sam --answer {}", code.unwrap()));
 }
 
 /// Hospital 1 has answered, and hospital 2 has never joined.

@@ -1,5 +1,6 @@
 //! What earlier releases stored. It is read at each start and never changed, so a backup of any age can be restored.
 
+pub(crate) mod hospital_record;
 mod leases;
 
 use std::collections::BTreeSet;

@@ -125,6 +125,9 @@ impl Queries {
     async fn record_and_plan(&self, query: &Query) -> Result<(Planned, SetAside), Refusal> {
         self.ledger.continuity().await_no_gap().await?;
         let snapshot = self.snapshot_for(query).await?;
+        // These pass with time, so a researcher who tries again spends no quota on them.
+        self.ledger.check_not_withheld(snapshot.position.number)?;
+        self.check_not_suspended(&query.basis)?;
         let trail = Arc::new(self.audit.admit(query.question(snapshot.position))?);
         trail.note_proof(query.proof.clone());
         // Only what the quota has let through is logged. The text is in the audit log.
@@ -166,7 +169,7 @@ impl Queries {
         max_wait: Duration,
     ) -> Result<Planned, Refusal> {
         self.check_not_withdrawn(permit.study.as_ref())?;
-        self.ledger.check_nobody_is_left_out_of(snapshot.position.number)?;
+        self.ledger.check_not_withheld(snapshot.position.number)?;
         let (job, layout, bits, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
         let output = Output { study: permit.study, bits };
         // The schema of snapshot 0 is the network file's.

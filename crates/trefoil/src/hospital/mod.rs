@@ -51,6 +51,12 @@ pub struct Upload {
     /// The table has exactly so many rows. A refresh needs that if it has under half of what it had. May be repeated
     #[arg(long, value_name = "TABLE=COUNT", requires = "refresh", value_parser = table_and_count)]
     rows: Vec<(String, u64)>,
+    /// Answer a restore or a loss, with the code that `trefoil batches` prints. --opt-outs must then have all who have opted out
+    #[arg(long, value_name = "CODE", requires = "opt_outs")]
+    answer: Option<String>,
+    /// With --answer: you no longer know the patients of a lost list, so the retained snapshots with your rows are to be erased
+    #[arg(long, requires = "answer")]
+    give_up_snapshots: bool,
     /// Add a table's rows even if they are just those of an earlier batch
     #[arg(long)]
     allow_duplicates: bool,

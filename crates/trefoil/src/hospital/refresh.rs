@@ -1,11 +1,11 @@
 //! `trefoil upload --refresh`.
 
 use trefoil_client::files::Action;
-use trefoil_client::upload::{self, Duplicates, FullExport, Matches, Refreshed};
+use trefoil_client::upload::{self, Answering, Duplicates, FullExport, Matches, Refreshed};
 use trefoil_store::BatchKind;
 
 use super::patients::check_reach;
-use super::{Upload, check, confirm, warn_if_unsaved};
+use super::{Upload, check, confirm, warn, warn_if_unsaved};
 use crate::failure::Failure;
 use crate::files::schema_of;
 
@@ -18,6 +18,9 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         tables: arguments.options.export(tables.collect())?,
         opt_outs: opt_outs.transpose()?,
         ends: arguments.end_list.into_iter().collect(),
+        answering: arguments
+            .answer
+            .map(|code| Answering { code, gives_up_snapshots: arguments.give_up_snapshots }),
     };
     export.tables.dialect.stated_rows = arguments.rows;
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
@@ -26,6 +29,7 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         return check(&profile, &exports, &workspace).await;
     };
     let duplicates = if arguments.allow_duplicates { Duplicates::Allow } else { Duplicates::Refuse };
+    let is_answer = export.answering.is_some();
     let (receipts, mut opt_outs) = (arguments.profile.notes(), None);
     let rows = arguments.sending.report(BatchKind::Rows, async |show| {
         let Refreshed { rows, list, matches } =
@@ -47,6 +51,13 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         list.acknowledgment.receipt.name.name
     );
     confirm(&text);
+    // The change is made, so a party that is away now does not fail it.
+    if is_answer
+        && let Ok(advice) = upload::advice(&profile, &receipts).await
+        && !advice.is_empty()
+    {
+        warn(&format!("Further steps are due. {advice}"));
+    }
     let schema = schema_of(&profile).await?;
     check_reach(&profile, &schema, &arguments.sending, "Leave those patients' rows out of its file.").await
 }

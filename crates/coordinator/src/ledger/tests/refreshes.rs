@@ -33,6 +33,7 @@ impl Cluster {
         let mut tables = export(tables.into());
         tables.dialect.stated_rows = vec![("visits".into(), people.len() as u64), ("notes".into(), 0)];
         let export = FullExport {
+            answering: None,
             tables,
             opt_outs: Some(export(vec![(Action::Withdraw, file("list", opt_outs))])),
             ends: Default::default(),
