@@ -293,6 +293,12 @@ impl Bucket {
         }
     }
 
+    /// Makes the deletions in a local folder durable.
+    pub(crate) async fn sync_folder(&self, folder: &str) -> Result<(), StoreError> {
+        let Some(path) = self.local_path(folder) else { return Ok(()) };
+        unless_absent(async { tokio::fs::File::open(path).await?.sync_all().await }.await)
+    }
+
     fn local_path(&self, folder: &str) -> Option<PathBuf> {
         Some(self.local_root.as_ref()?.join(Path::from(folder).as_ref()))
     }

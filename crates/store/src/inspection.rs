@@ -10,7 +10,7 @@ use trefoil_wire::stretched;
 use crate::bucket::Bucket;
 use crate::file_system::FileSystem;
 use crate::s3::{Deletion, Garbled};
-use crate::{SeaweedFs, Shares, StoreError};
+use crate::{Folder, SeaweedFs, Shares, StoreError};
 
 const FOLDER: &str = "probe";
 /// Too large to fit into the slack of a file system that is full.
@@ -58,10 +58,22 @@ impl Shares {
         })
     }
 
-    /// Has SeaweedFS erase all that was deleted before this call, and waits until it has. Other stores have no such step.
+    /// Returns once all that was deleted before this call stays so after a power cut, and SeaweedFS has erased it.
     pub async fn erase_deleted(&self) -> Result<(), StoreError> {
-        let (Some(bucket), Some(seaweedfs)) = (&self.0.s3, &self.0.seaweedfs) else { return Ok(()) };
-        seaweedfs.erase_deleted(bucket).await
+        match (&self.0.s3, &self.0.seaweedfs) {
+            (Some(bucket), Some(seaweedfs)) => seaweedfs.erase_deleted(bucket).await,
+            (Some(_), None) => Ok(()),
+            (None, _) => {
+                // Only these folders can lose some of their objects, and stay.
+                let thinned = [self.timeline_folders().await?, self.table_folders().await?].concat();
+                let roots = [Folder::UPLOADS, Folder::TIMELINES, Folder::TABLES, crate::scratch::ROOT];
+                for folder in roots.map(String::from).into_iter().chain(thinned.iter().map(Folder::to_string))
+                {
+                    self.0.sync_folder(&folder).await?;
+                }
+                Ok(())
+            }
+        }
     }
 
     /// Writes an object as a share is written, and checks that reading and listing both see it at once.

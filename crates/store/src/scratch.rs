@@ -10,7 +10,7 @@ use object_store::path::Path;
 use crate::bucket::{Bucket, has_cause};
 use crate::{Digest, StoreError};
 
-const ROOT: &str = "scratch";
+pub(crate) const ROOT: &str = "scratch";
 const TOKEN: &str = "probe/token";
 
 /// What a coordinator has put in its store, if anything. A worker that reads the same has the same store.

@@ -37,6 +37,18 @@ async fn s3_is_a_store() {
     assert!(matches!(&shares.inspect().await[..], [warning] if warning.contains("SeaweedFS")));
 }
 
+/// See journal/bugs/S5502.
+#[tokio::test]
+async fn no_deletion_is_called_erased_in_a_folder_that_cannot_be_synced() {
+    for name in ["uploads", "scratch"] {
+        let folder = TempDir::new().unwrap();
+        let shares = Shares::open(path_of(&folder)).unwrap();
+        shares.erase_deleted().await.unwrap();
+        std::os::unix::fs::symlink(name, folder.path().join(name)).unwrap();
+        shares.erase_deleted().await.unwrap_err();
+    }
+}
+
 /// See journal/bugs/S5400.
 #[tokio::test]
 async fn seaweedfs_erases_only_when_it_is_made_to() {
