@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{oneshot, watch};
-use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Plan};
+use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Plan, Sink};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::schedule::{
@@ -28,6 +28,7 @@ use super::checks::{Chunk, Homes};
 use super::crashes::Crashes;
 use super::folders::JobFolders;
 use super::job::{Job, LINGER, View};
+use super::late_writes::LateWrites;
 use super::suspicion::Suspicion;
 
 /// A worker that has been silent this long is dropped, and so are its attempts, which hold memory at the other parties.
@@ -88,6 +89,7 @@ struct Orphan {
 pub struct JobTable {
     pub(super) accounts: Accounts,
     pub(super) folders: JobFolders,
+    pub(super) late_writes: LateWrites,
     party: Party,
     scratch: Scratch,
     workers: HashMap<WorkerId, Session>,
@@ -128,6 +130,7 @@ impl JobTable {
         Self {
             accounts: Accounts::default(),
             folders: JobFolders::default(),
+            late_writes: LateWrites::default(),
             party,
             scratch,
             workers,
@@ -198,6 +201,12 @@ impl JobTable {
         }
         self.report(Report::Closed(id));
         self.command_all(&Command::End(id));
+        let has_written = job.has_scratch || !matches!(job.plan.spec.sink, Sink::Return);
+        for &worker in job.told.iter().filter(|_| has_written) {
+            if self.workers.get(&worker).is_none_or(|session| session.member.suspected) {
+                self.late_writes.note_missed_end(worker, id);
+            }
+        }
         if job.has_scratch {
             let scratch = self.scratch.clone();
             // What cannot be deleted now is swept later.
@@ -633,7 +642,16 @@ impl JobTable {
                 self.workers[&member.id].sender.post(&Command::Drop(id, name));
             }
         }
+        self.end_missed_jobs(member.id);
         self.sessions
+    }
+
+    /// Stops the attempts of the jobs that have ended while this worker was silent.
+    fn end_missed_jobs(&mut self, worker: WorkerId) {
+        for id in self.late_writes.note_back(worker).into_iter().filter(|id| !self.jobs.contains_key(id)) {
+            self.orphans.remove(&id);
+            self.workers[&worker].sender.post(&Command::End(id));
+        }
     }
 
     pub fn on_event(&mut self, worker: WorkerId, number: u64, event: WorkerEvent) {
@@ -669,6 +687,9 @@ impl JobTable {
         let member = session.offer();
         if before.suspected || member.draining != before.draining {
             self.report(Report::Member(member));
+        }
+        if before.suspected {
+            self.end_missed_jobs(worker);
         }
         match event {
             WorkerEvent::Attempt { job: id, name, state, sent_bytes } => {

@@ -12,6 +12,7 @@ mod crashes;
 mod folders;
 mod job;
 pub(crate) mod job_table;
+mod late_writes;
 mod membership;
 mod saved_plans;
 mod scratch_room;
@@ -51,6 +52,7 @@ use crate::ownership::WorkerCheck;
 
 /// Scratch files are deleted once their job has not been open for one to two such periods.
 const SWEEP_PERIOD: Duration = MAX_OUTAGE;
+const LATE_SWEEP_PERIOD: Duration = Duration::from_millis(500);
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_PAUSE: Duration = Duration::from_millis(500);
@@ -346,7 +348,7 @@ impl Jobs {
                 self.job_table.lock().tick();
             }
         };
-        tokio::join!(take_commands, watch, self.sweep_scratch());
+        tokio::join!(take_commands, watch, self.sweep_scratch(), self.sweep_late_writes());
     }
 
     /// Keeps track of the room for checkpoints, for ever. It is `limit_mib`, if the operator has set that.
@@ -379,6 +381,22 @@ impl Jobs {
         let _not_opening = tokio::time::timeout(stretched(OPENING_TIMEOUT), folder.lock()).await;
         let is_open = self.job_table.lock().job_names().iter().any(|it| it == job);
         if is_open { Ok(()) } else { self.scratch.delete_job(job).await }
+    }
+
+    /// Whether a worker that has been silent may just now be writing the shares of a job that has ended.
+    pub(crate) fn has_late_writes(&self) -> bool {
+        self.job_table.lock().late_writes.jobs().next().is_some()
+    }
+
+    async fn sweep_late_writes(&self) {
+        loop {
+            tokio::time::sleep(LATE_SWEEP_PERIOD).await;
+            let jobs = Vec::from_iter(self.job_table.lock().late_writes.jobs());
+            for job in jobs {
+                // What cannot be deleted now is swept later.
+                _ = self.delete_unless_open(&job.to_string()).await;
+            }
+        }
     }
 
     /// Deletes what the jobs of crashed coordinators left behind.

@@ -180,3 +180,50 @@ async fn a_job_opens_while_the_files_of_another_are_being_deleted() {
         _ = async { is_deleting.notified().await; jobs.open(&job).await } => {}
     }
 }
+
+/// See journal/bugs/S5504.
+#[tokio::test]
+async fn what_a_worker_writes_for_a_job_that_ended_in_its_absence_is_swept_at_its_return() {
+    write_late(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "does not sweep again")]
+async fn known_issue_a_new_coordinator_does_not_expect_a_paused_worker_s_writes() {
+    write_late(true).await;
+}
+
+async fn write_late(has_new_coordinator: bool) {
+    use trefoil_protocol::schedule::Capacity;
+    use trefoil_protocol::work::Hello;
+
+    let rig = Rig::new(SHAPE).await;
+    let config = rig.keys.coordinator(0, 0, &rig.party_dir(0)).unwrap();
+    let start = || Jobs::new(&config.endpoint().unwrap(), &config.store).unwrap();
+    let jobs = start();
+    jobs.workers_are_back.send_replace(true);
+    let id = WorkerId { run: 0, socket: ([127, 0, 0, 1], 1).into() };
+    let join = |jobs: &Jobs| {
+        let capacity = Capacity { cores: 1, memory_bytes: 1 << 30, link_mbit: None };
+        let (draining, store, held, attempts) = Default::default();
+        let hello = Hello { id, fetch_address: id.socket, capacity, draining, store, jobs: held, attempts };
+        jobs.job_table
+            .lock()
+            .welcome(hello, trefoil_wire::fuzzing::channel(trefoil_wire::Role::Worker, &[]).sender)
+    };
+    let (session, spec) = (join(&jobs), rig.spec(&stirring(1), 1, Class::Query("ada".into())));
+    let job = Prepared::new(JobSpec { sink: Sink::Store(rig.dataset.folder), ..spec });
+    let (_view, name) = (jobs.open(&job).await.unwrap(), job.id.to_string());
+    jobs.job_table.lock().part(id, session);
+    jobs.give_up(job.id, "it is over".into());
+    assert!(!jobs.has_late_writes());
+
+    let jobs = if has_new_coordinator { start() } else { jobs };
+    join(&jobs);
+    assert!(jobs.has_late_writes(), "the collector does not sweep again");
+    jobs.scratch.put(&name, "checkpoint", vec!["shares".into()]).await.unwrap();
+    tokio::select! {
+        () = jobs.sweep_late_writes() => unreachable!(),
+        () = eventually(async || jobs.scratch.list(&name).await.unwrap().is_empty()) => {}
+    }
+}
