@@ -170,6 +170,26 @@ fn an_entry_goes_just_if_all_rows_with_its_key_go_and_no_row_comes_back() {
     assert!(counts.iter().all(|&it| it > 20), "{counts:?}");
 }
 
+/// See journal/bugs/S5661.
+#[test]
+#[should_panic(expected = "the key stays")]
+fn known_issue_a_key_stays_if_its_row_is_no_longer_stored() {
+    let schema = Schema::parse(CROWDED, HOSPITALS).unwrap();
+    let (with_lists, deletions) = (schema.with_lists(), schema.tables.len() + 1);
+    let with_one = |table: usize, value: i64| {
+        let mut builder = BatchBuilder::new(&with_lists, 1);
+        builder.push(table, &[Datum::Integer(value)]).unwrap();
+        builder.finish().unwrap()
+    };
+    // Patient 2 had the row with the key 7, in a batch that is withdrawn.
+    let (stamp, list) =
+        (trefoil_ingest::Stamp { hospital: 1, turn: 1 }, with_one(with_lists.tables.len() - 1, 2));
+    let fix = Sent { schema: schema.clone(), stamp, tables: Vec::new(), batch: with_one(deletions, 7) };
+    let fix = rewrite(&schema, &[&fix], &[], (&schema, &list)).remove(0);
+    let keys = &fix.planes[with_lists.tables[deletions].table_group][0];
+    assert_eq!(rows_in(&with_lists, deletions, keys).count(), 0, "the key stays");
+}
+
 /// The first job has the newest nights, and reads all others. Each night has updates of all its tables.
 #[test_case(TIDEWATER, 800)]
 #[test_case(TIDEWATER, 20_000)]

@@ -153,11 +153,11 @@ impl Rewrite {
                     let is_due =
                         due.contains(&batch.name) || needs_earlier && oldest_due.is_some_and(|it| it < turn);
                     let reads_spared =
-                        needs_earlier && own_spared.iter().any(|it| precedes(history, it, batch));
+                        || needs_earlier && own_spared.iter().any(|it| precedes(history, it, batch));
                     is_due
                         && turn <= history.turn_of(first, 0)
-                        && !reads_spared
                         && !spared.contains(&batch.name)
+                        && !reads_spared()
                         && next_lists(history, batch).iter().all(|it| !spared.contains(&it.name))
                         && load.admits(history, batch, needs_earlier)
                 });
@@ -231,7 +231,10 @@ impl Rewrite {
     /// Adds the other batches that the deletions of this set apply to.
     fn add_earlier(&mut self, history: &History, set: usize) -> Option<()> {
         let own = || self.batches.iter().filter(|it| it.set == set);
-        let readers = Vec::from_iter(own().filter(|it| it.needs_earlier).map(|it| &it.batch));
+        let mut readers = Vec::from_iter(own().filter(|it| it.needs_earlier).map(|it| &it.batch));
+        // The newest before each refresh reaches all that the others do.
+        readers.sort_by_cached_key(|it| Reverse(history.turn_of(it, 0)));
+        readers.dedup_by_key(|it| history.superseded_in(&it.name));
         let Some(hospital) = readers.first().map(|it| it.name.hospital) else { return Some(()) };
         let lists = BTreeSet::from_iter(self.lists.iter().filter(|it| it.1 == set).map(|it| &it.0.name));
         for (batch, _) in history.batches_of(hospital) {
