@@ -88,7 +88,8 @@ impl Comparison {
     }
 
     fn token_key(&mut self, old: &Schema, new: &Schema) {
-        const SEND_AGAIN: &str = "A patient counts twice while any hospital has rows under another key";
+        const SEND_AGAIN: &str = "Queries are refused while rows under two check values are current. Rows from before the first check value \
+             are taken to have its key";
         match new.token_check {
             now if now == old.token_check => {}
             Some(now) => {
@@ -227,8 +228,8 @@ impl Comparison {
         }
         for key in now.iter().filter(|key| !before.contains(key)) {
             let description = format!(
-                "gains the {key}, which no row of a later batch may repeat. Stored rows are not checked, and any that \
-                 share it count twice until their hospital runs `trefoil upload --refresh`"
+                "gains the {key}. The change waits for as long as two stored rows of one hospital share it, and \
+                 `trefoil status` then names that hospital"
             );
             self.allow(&new.name, description);
         }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::PathBuf;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 
@@ -81,7 +81,7 @@ fn a_refresh_leaves_exactly_its_rows_less_the_patients_of_lists_in_force() {
     upload(&network, 1, "fix", &[("--delete", "people", "person 2"), ("", "notes", "person,id 1,1")])
         .succeeds();
 
-    let said = refresh(&network, "q1", &[2, 3, 4, 5], Some("person 4")).succeeds();
+    let said = refresh(&network, "q1 --rows notes=0", &[2, 3, 4, 5], Some("person 4")).succeeds();
     assert!(said.contains("q1.opt-outs"), "{said}");
     assert_holds(&network, "visits", "1,2,10,5 2,1,20,7 5,1,50,7");
     assert_eq!([rows(&network, "people"), rows(&network, "notes")], ["2,1 5,1", ""]);
@@ -134,22 +134,19 @@ fn a_bad_or_partial_refresh_changes_nothing() {
     let said = String::from_utf8_lossy(&ended.stderr);
     assert!(ended.status.code() == Some(2) && said.contains("went in after the refresh began"), "{said}");
     assert_holds(&network, "people", "1,1 2,1 9,1");
+    // Its only try was refused, so its name is free.
     refresh(&network, "q", &[1, 3], None).succeeds();
     assert_eq!(rows(&network, "people"), "1,1 3,1");
 }
 
-/// Kills a command once its resume token says where it began. Without workers its batch passes no check, so the parties
-/// forget it at their restart.
+/// Kills a command once it has shared its rows. Without workers its batch passes no check, so the parties forget it at their
+/// restart.
 fn interrupt(network: &Network, interrupted: &mut Command) {
     network.kill(|node| node["role"] == "worker");
     let mut interrupted = interrupted.spawn().unwrap();
-    // The token is first written under another name.
-    let has_start = |file: fs::DirEntry| {
-        file.path().extension().is_some_and(|it| it == "ticket")
-            && file.metadata().is_ok_and(|it| it.len() > 64)
-    };
+    let is_token = |file: fs::DirEntry| file.path().extension().is_some_and(|it| it == "ticket");
     eventually(|| {
-        fs::read_dir(network.path().join("uploads-work")).into_iter().flatten().flatten().any(has_start)
+        fs::read_dir(network.path().join("uploads-work")).into_iter().flatten().flatten().any(is_token)
     });
     interrupted.kill().and_then(|()| interrupted.wait()).unwrap();
     network.kill(|_| true);
@@ -186,7 +183,64 @@ fn the_repeat_of_an_interrupted_refresh_undoes_no_change_that_came_between() {
     upload(&network, 1, "night", &[("", "people", "person,hospital_id 9,1")]).succeeds();
     refresh(&network, "q", &[1, 2], None).fails(2, &["went in after the refresh began"]);
     assert_eq!(rows(&network, "people"), "1,1 2,1 9,1");
-    refresh(&network, "q", &[1, 2, 9], None).succeeds();
+    refresh(&network, "q", &[1, 2], None).fails(2, &["under a new name"]);
+    refresh(&network, "q2", &[1, 2, 9], None).succeeds();
+}
+
+/// See journal/bugs/L5000 and W5001.
+#[test]
+fn no_repeat_after_a_party_s_absence_removes_or_doubles_rows_on_any_machine() {
+    let network = loaded();
+    let night = |name: &str| upload(&network, 1, name, &[("", "visits", &visits("3,1,30,7"))]);
+    network.kill(|node| node["party"] == 2);
+    std::thread::scope(|threads| {
+        threads.spawn(|| night("monday").fails(3, &[]));
+        refresh(&network, "q", &[1], None).fails(3, &[]);
+    });
+    Ended::of(&mut network.dev("up")).succeeds();
+    upload(&network, 1, "tuesday", &[("", "people", "person,hospital_id 9,1")]).succeeds();
+
+    let forget_the_machine = || {
+        fs::remove_dir_all(network.path().join("profiles/hospital-1.notes")).unwrap();
+    };
+    refresh(&network, "q", &[1], Some("person 2")).fails(2, &["after the refresh began", "new name"]);
+    forget_the_machine();
+    refresh(&network, "q", &[1], None).fails(2, &["after the refresh began", "new name"]);
+    assert_eq!(rows(&network, "people"), "1,1 2,1 9,1");
+
+    refresh(&network, "q2", &[3, 9], None).succeeds();
+    for _machine in 0..2 {
+        forget_the_machine();
+        night("monday --allow-duplicates").fails(2, &["before your refresh", "new name"]);
+    }
+    assert_eq!(rows(&network, "visits"), "1,2,10,5 3,1,30,7 9,1,90,7");
+}
+
+/// See journal/bugs/W5002.
+#[test]
+fn changes_that_wait_for_a_party_keep_the_order_of_their_starts() {
+    let network = loaded();
+    let start = |name: &str, file: PathBuf| {
+        let mut command = network.client(&format!("upload --patience-s 900 --batch {name}"), "hospital-1");
+        command.arg("--update").arg(format!("visits={}", file.display()));
+        let mut waiting = command.stderr(Stdio::piped()).spawn().unwrap();
+        await_its_wait(&mut waiting);
+        waiting
+    };
+    let (pipe, header) = (network.path().join("pipe"), "person,hospital_id,id,cost\n");
+    Ended::of(Command::new("mkfifo").arg(&pipe)).succeeds();
+    network.kill(|node| node["party"] == 2);
+    let night = start("night", pipe.clone());
+    let fix = start("fix", network.write("fix.csv", &format!("{header}1,1,10,99\n")));
+    Ended::of(&mut network.dev("up")).succeeds();
+    // The night's file is read only once the correction's shares have come.
+    let uploads = || network.path().join("party-2/store/uploads").read_dir().unwrap().count();
+    eventually(|| uploads() > 2);
+    fs::write(pipe, format!("{header}1,1,10,9999\n2,1,11,9999\n")).unwrap();
+    for ended in [night, fix].map(|it| it.wait_with_output().unwrap()) {
+        assert!(ended.status.success(), "{ended:?}");
+    }
+    assert_eq!(rows(&network, "visits"), "1,1,10,99 1,2,10,5 2,1,11,9999");
 }
 
 #[test]
@@ -329,7 +383,8 @@ fn a_list_reaches_superseded_rows_whose_table_is_given_a_patient_column() {
     upload(&network, 1, "a", &[("", "people", "person 2"), ("", "labs", "who,n 1,1 2,2")]).succeeds();
     withdraw(&network, "--name out --wait", "person 1").succeeds();
     run(&network, "researcher", "snapshots keep 3").succeeds();
-    upload(&network, 1, "q --refresh", &[("", "people", "person 2"), ("", "labs", "who,n")]).succeeds();
+    upload(&network, 1, "q --refresh --rows labs=0", &[("", "people", "person 2"), ("", "labs", "who,n")])
+        .succeeds();
 
     alter(&network, &format!("{ddl} COMMENT ON COLUMN labs.who IS 'trefoil: patient';")).succeeds();
     assert!(people_in(&network, "3").stderr.contains("is erased"));
@@ -363,7 +418,8 @@ fn a_network_of_stored_format_3_says_how_a_refresh_becomes_possible() {
     await_status(&site, Some(0), "");
     let header = site.read("first.csv").lines().next().unwrap().to_owned();
     site.write("nothing.csv", &(header + "\n"));
-    let refresh = "upload --profile 1 --work-dir work-1 --batch all --refresh visits=nothing.csv";
+    let refresh =
+        "upload --profile 1 --work-dir work-1 --batch all --refresh --rows visits=0 visits=nothing.csv";
     site.expect(refresh, 2, &trefoil_wire::Release::own().to_string());
     finalize(&site);
     site.ok(refresh);
@@ -390,4 +446,25 @@ fn a_refresh_whose_own_shares_are_lost_is_sent_again_and_supersedes_nothing_more
     refresh(&network, "q", &[2, 3], Some("person 3")).succeeds();
     assert_holds(&network, "people", "2,1 9,1");
     up.wait().unwrap();
+}
+
+/// See journal/bugs/B5005. A list asks for the schema first, which only one party can give here.
+#[test]
+fn a_list_waits_for_two_parties_that_are_away() {
+    let network = loaded();
+    network.kill(|node| node["party"] != 0);
+    let mut command = network.client("withdraw --patience-s 900", "hospital-1");
+    command.arg("--patients");
+    let mut waiting =
+        command.arg(network.write("out.csv", "person\n1\n")).stderr(Stdio::piped()).spawn().unwrap();
+    await_its_wait(&mut waiting);
+    Ended::of(&mut network.dev("up")).succeeds();
+    assert!(waiting.wait_with_output().unwrap().status.success());
+    assert_eq!(rows(&network, "people"), "2,1");
+}
+
+/// Reads what a command says, until it says that it waits for a party.
+fn await_its_wait(command: &mut Child) {
+    let mut said = BufReader::new(command.stderr.as_mut().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains("Waiting for up to")));
 }

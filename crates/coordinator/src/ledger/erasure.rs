@@ -70,6 +70,11 @@ pub(super) struct Erasures {
 }
 
 impl Erasures {
+    /// Has the proposer look again for what is due.
+    pub(super) fn wake(&self) {
+        self.is_wanted.notify_one();
+    }
+
     pub(super) fn note_failure(&self) {
         *self.failed_at.lock() = Some(Instant::now());
         self.snapshots.lock().clear();
@@ -138,6 +143,7 @@ impl Commit {
         if !self.due_batches(&self.ledger.log.history()).is_empty() {
             let mut spared = self.repair.batches_lost_anywhere().await;
             spared.extend(discarded.iter().cloned());
+            spared.extend(self.batches_to_count());
             match Schemas::read(&self.ledger, &self.ledger.newest_known().manifest).await {
                 Ok(schemas) => due.extend(self.next_rewrite(schemas, &spared).map(Erasure::Batches)),
                 Err(failure) => tracing::warn!(%failure, "cannot read the schemas of the batches to rewrite"),

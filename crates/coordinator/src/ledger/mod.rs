@@ -28,6 +28,7 @@ mod intake;
 mod leases;
 mod leaving_out;
 mod losses;
+mod matches;
 pub(crate) mod merge;
 mod pacing;
 pub(crate) mod parties;
@@ -45,11 +46,13 @@ mod running;
 mod schemas;
 mod sequence;
 mod sources;
+mod starts;
 mod storage;
 pub(crate) mod sync;
 mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
+mod token_keys;
 mod undoing;
 mod unique_keys;
 mod uploads;
@@ -119,6 +122,9 @@ pub struct Ledger {
     log: Log,
     pins: Pins,
     intake: Intake,
+    starts: starts::Starts,
+    repeating: unique_keys::Repeating,
+    token_keys: token_keys::Verdicts,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,
     /// Whether the log has been compared with both peers' since the start.

@@ -327,6 +327,7 @@ impl Commit {
                 let is_more_under_way = is_announced || under_way(&pending_changes).next().is_some();
                 (admitted(&pending_changes), is_more_under_way, under_way(&pending_changes).any(is_list))
             };
+            let withdrawing = self.ledger.withdrawing_among(all.iter().map(|(.., pending)| pending));
             let admitted = self.mergeable_first(all.clone(), called_off).await;
             let (mut chosen, network) = (self.next_entry(&admitted).await, self.ledger.endpoint().network());
             let changes = || admitted.iter().map(|(.., pending)| pending);
@@ -336,6 +337,7 @@ impl Commit {
                 BTreeSet::from_iter(changes().filter(|it| !is_list(it)).map(|it| it.name().hospital));
             let could_gain = has_room
                 && changes().all(|it| matches!(it, PendingChange::Add(_)))
+                && changes().all(|it| it.refresh().is_none() || !withdrawing.contains(&it.name().hospital))
                 && senders.len() < network.hospitals.len();
             let mut ready = Ready {
                 arrivals: admitted.iter().map(|(since, ..)| *since).collect(),

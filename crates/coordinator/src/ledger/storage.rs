@@ -34,7 +34,9 @@ impl Storage {
         let (key, keys) = (parts.signing_key.clone(), parts.endpoint.network().signing_keys());
         let log =
             Log::open(LogParts { term: term.clone(), copy: LogCopy::open(store)?, party, key, keys }).await?;
-        let intake = Intake::open(term.clone(), seconds(timers.abandon_s), parts.clock.clone()).await?;
+        let intake =
+            Intake::open(term.clone(), store, seconds(timers.abandon_s), parts.clock.clone()).await?;
+        let starts = super::starts::Starts::open(term.clone()).await?;
         let custodian = Custodian::open(term, store, parts.shares.clone()).await?;
         let storage = Arc::new_cyclic(|storage| {
             let (pins, empty_entries, caught_up, conflict, log_scrub_due) = Default::default();
@@ -49,6 +51,9 @@ impl Storage {
                 log,
                 pins,
                 intake,
+                starts,
+                repeating: Default::default(),
+                token_keys: Default::default(),
                 custodian,
                 empty_entries,
                 caught_up,
@@ -99,6 +104,7 @@ impl Storage {
             never = self.uploads.watch_writes() => never,
             never = self.ledger.keep_schemas() => never,
             never = self.uploads.admit_pending_changes(), if self.ledger.party == PROPOSER => never,
+            never = self.commit.count_new_lists(), if self.ledger.party == PROPOSER => never,
             never = self.commit.propose_snapshots(), if self.ledger.party == PROPOSER => never,
         }
     }
@@ -137,6 +143,7 @@ impl Storage {
             self.commit.merges.stop_neglected();
             self.commit.key_verdicts.stop_neglected();
             self.commit.key_checks.stop_neglected();
+            self.commit.counts.jobs.stop_neglected();
             self.repair.inspections.stop_neglected();
             tokio::time::sleep(POLL).await;
         }

@@ -12,12 +12,14 @@ mod leftovers;
 mod log;
 mod losses;
 mod many_batches;
+mod matches;
 mod one_partys_word;
 mod preconditions;
 mod refreshes;
 mod results;
 mod schemas;
 mod sequence;
+mod starts;
 mod unique_keys;
 
 use std::fs;
@@ -215,6 +217,7 @@ fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Reques
                 ..Batch::default()
             },
             Default::default(),
+            None,
         ),
         objects,
     )
