@@ -93,8 +93,9 @@ async fn one_party_s_word_keeps_one_old_timeline_and_its_silence_frees_none() {
     let cluster = Cluster::start();
     cluster.upload(1, "first", &[1]).await.unwrap();
     let ledger = cluster.ledger(1);
-    let _query = ledger.newest_known();
+    let mut queries = Vec::new();
     for name in ["second", "third"] {
+        queries.push(ledger.newest_known());
         cluster.upload(1, name, &[2]).await.unwrap();
     }
     eventually(async || ledger.collector.may_drop(2, 3).await).await;
