@@ -38,6 +38,7 @@ So the hospital is told how many of a list's patients it had rows of. [The argum
 
 Batches of one schema are laid end to end before any gate, so the plan has only routes for each batch. That of 1,100 nights in ten tables takes 19 MB, and past 32,768 datasets there is no count.
 Deletions are not applied first, which would take a sort for each kind of key. So a patient whose rows were all deleted still counts.
+On a practice network with 473,000 rows in three batches, lists of 19,541 and 2,990 patients gave the numbers that a script counted in the clear. The count has not been timed on an idle machine.
 
 ## The last guard of a refresh
 

@@ -26,7 +26,7 @@ mod sink;
 mod tests;
 mod times;
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -222,8 +222,22 @@ fn read_sources(sources: &Sources, reading: &mut Reading<'_, '_>) -> Result<(), 
     }
 }
 
+/// Fails if the file is written to meanwhile. Its rows so far may pass for a whole table.
 fn read_file(path: &Path, sink: &mut Sink<'_, '_, '_>) -> Result<(), Problem> {
-    let (file, mut start) = (File::open(path).map_err(|error| sink.unreadable(error))?, Vec::new());
+    let file = File::open(path).map_err(|error| sink.unreadable(error))?;
+    let watched = file.try_clone().map_err(|error| sink.unreadable(error))?;
+    let state = || watched.metadata().ok().filter(Metadata::is_file).map(|it| (it.len(), it.modified().ok()));
+    let (before, read) = (state(), read_any_format(file, sink));
+    if state() != before {
+        return Err(
+            sink.problem("it was written to while it was read; wait until the export has ended".into())
+        );
+    }
+    read
+}
+
+fn read_any_format(file: File, sink: &mut Sink<'_, '_, '_>) -> Result<(), Problem> {
+    let mut start = Vec::new();
     (&file)
         .take(parquet::MAGIC.len() as u64)
         .read_to_end(&mut start)

@@ -1,8 +1,10 @@
 //! A table is whole, or refused.
 
+use trefoil_ingest::BatchBuilder;
 use trefoil_judge::Choices;
 
 use super::*;
+use crate::files::{Keys, STRIDE_ROWS, read_export};
 
 /// See journal/bugs/L5358.
 #[test]
@@ -56,4 +58,18 @@ fn the_folder_of_a_job_that_has_not_committed_is_refused() {
     assert_refused(read(&parts[..2]), "no _committed_7");
     assert_eq!(read(&parts[..3]).unwrap(), ["1"]);
     assert_refused(read(&parts), "no _committed_8");
+}
+
+/// See journal/bugs/L5641.
+#[test]
+fn a_file_that_is_still_being_written_is_refused() {
+    let (schema, mut file) =
+        (Schema::parse("CREATE TABLE t (n INT)", 1).unwrap(), tempfile::NamedTempFile::new().unwrap());
+    write!(file, "n\n{}", "1\n".repeat(STRIDE_ROWS as usize)).unwrap();
+    let export = Export::from(&[("t".to_owned(), file.path().to_owned())]);
+    let (mut builder, mut keys) =
+        (BatchBuilder::new(&schema, 1), Keys::new(Workspace::new("unused").spool()));
+    let problem =
+        read_export(&schema, &export, &mut builder, &mut keys, &mut |_| writeln!(file, "2")).unwrap_err();
+    assert!(problem.message.contains("while it was read"), "{problem}");
 }
