@@ -140,7 +140,7 @@ async fn stand_and_serve(
     let schema = RecordedSchema::first(SchemaVersion::first(definition_of(&config.network))?);
     let vocabularies = Vocabularies::new(own.vocabularies.clone(), endpoint.clone(), &schema.version.schema);
     let schemas = Schemas::open(&config.store, schema)?;
-    let shares = Shares::open(&config.store)?;
+    let shares = Shares::open(&config.store)?.with_seaweedfs(own.seaweedfs.clone());
     let mut challenger = Challenger::default();
     let challenge = |note: &[u8]| challenger.should_take_over(prober, note);
     let owner = Owner::new(endpoint.party(), config.network.signing_keys(), &config.store)?;
@@ -325,7 +325,7 @@ impl Coordinator {
             (Service::Enrol, _) => self.enrolment.clone().serve(channel).await,
             (Service::Query, _) => self.queries.serve(channel).await,
             (Service::Keep, _) => self.queries.serve_retention(channel).await,
-            (Service::Storage, _) => self.storage.clone().serve(channel).await,
+            (Service::Storage | Service::Starts, _) => self.storage.clone().serve(channel).await,
             (Service::Work, _) => vital::task(self.jobs.serve_worker(channel)).await,
             (Service::Repair, _) => {
                 let repair = |object: ObjectId| {

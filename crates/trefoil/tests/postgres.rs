@@ -35,6 +35,11 @@ impl Proxy {
         Ended::of(self.client("java").args(["-cp", "/usr/share/java/postgresql.jar", file]))
     }
 
+    pub fn connect(&self) -> ::postgres::Client {
+        let address = format!("host=127.0.0.1 port={} user=ada password='{PASSWORD}'", self.port);
+        ::postgres::Client::connect(&address, ::postgres::NoTls).unwrap()
+    }
+
     pub fn psql(&self, command: &str) -> Ended {
         Ended::of(self.client("psql").args(["-XAt", "-c", command]))
     }
@@ -460,8 +465,7 @@ fn another_dialect_s_clause_stops_all_of_its_text() {
 
 /// See journal/bugs/W3343.
 #[test]
-#[should_panic(expected = "a part has run")]
-fn known_issue_another_dialect_s_type_fails_only_in_its_turn() {
+fn another_dialect_s_type_stops_all_of_its_text() {
     assert_nothing_runs_before("SELECT CAST(n AS INT UNSIGNED) FROM t");
 }
 
@@ -755,6 +759,30 @@ fn a_client_is_told_of_changed_settings() {
 #[test]
 fn cursors_and_copy_send_postgresqls_messages() {
     beside_postgresql("wire.py", "cursors", false);
+}
+
+/// See journal/bugs/L5523.
+#[test]
+fn the_statements_after_a_copy_of_the_extended_protocol_are_run() {
+    beside_postgresql("wire.py", "after_a_copy", false);
+}
+
+/// See journal/bugs/W5521.
+#[test]
+fn the_style_that_reads_intervals_otherwise_is_refused() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    for setting in [
+        "SET intervalstyle = {}",
+        "SET LOCAL IntervalStyle TO {}",
+        "SELECT set_config('intervalstyle', {}, false)",
+    ] {
+        proxy.psql(&setting.replace("{}", "'iso_8601'")).succeeds();
+        proxy.psql(&setting.replace("{}", "'SQL_standard'")).fails(1, &["can only be"]);
+    }
+    let mut connecting = proxy.client("psql");
+    Ended::of(connecting.env("PGOPTIONS", "-c intervalstyle=sql_standard").args(["-Xc", "SELECT 1"]))
+        .fails(2, &["can only be"]);
 }
 
 #[test]

@@ -46,11 +46,13 @@ mod running;
 mod schemas;
 mod sequence;
 mod sources;
+mod starts;
 mod storage;
 pub(crate) mod sync;
 mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
+mod token_keys;
 mod undoing;
 mod unique_keys;
 mod uploads;
@@ -120,6 +122,9 @@ pub struct Ledger {
     log: Log,
     pins: Pins,
     intake: Intake,
+    starts: starts::Starts,
+    repeating: unique_keys::Repeating,
+    token_keys: token_keys::Verdicts,
     custodian: custody::Custodian,
     empty_entries: empty_entry::EmptyEntries,
     /// Whether the log has been compared with both peers' since the start.
@@ -151,8 +156,7 @@ impl Ledger {
         keep: &BTreeSet<Commitment>,
     ) -> Result<(), StoreError> {
         assert!(matches!(folder, Folder::Table { .. }), "all other shares are the collector's");
-        self.parts.term.confirm().await?;
-        self.parts.shares.retain(folder, keep).await
+        self.delete_shares(folder, keep).await
     }
 
     pub(crate) fn endpoint(&self) -> &Endpoint {

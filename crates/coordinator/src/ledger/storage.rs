@@ -34,7 +34,9 @@ impl Storage {
         let (key, keys) = (parts.signing_key.clone(), parts.endpoint.network().signing_keys());
         let log =
             Log::open(LogParts { term: term.clone(), copy: LogCopy::open(store)?, party, key, keys }).await?;
-        let intake = Intake::open(term.clone(), seconds(timers.abandon_s), parts.clock.clone()).await?;
+        let intake =
+            Intake::open(term.clone(), store, seconds(timers.abandon_s), parts.clock.clone()).await?;
+        let starts = super::starts::Starts::open(term.clone()).await?;
         let custodian = Custodian::open(term, store, parts.shares.clone()).await?;
         let storage = Arc::new_cyclic(|storage| {
             let (pins, empty_entries, caught_up, conflict, log_scrub_due) = Default::default();
@@ -49,6 +51,9 @@ impl Storage {
                 log,
                 pins,
                 intake,
+                starts,
+                repeating: Default::default(),
+                token_keys: Default::default(),
                 custodian,
                 empty_entries,
                 caught_up,
@@ -70,6 +75,7 @@ impl Storage {
             repair: repair.clone(),
             merges: Arc::clone(&merges),
             leftovers: Leftovers::after(ledger.head().number),
+            erasing: Default::default(),
         });
         let commit = Arc::new(Commit::new(ledger.clone(), repair.clone(), collector.clone(), merges));
         let uploads =
@@ -79,7 +85,8 @@ impl Storage {
 
     /// Does the work that nobody asks for, until it is dropped.
     pub async fn run(self: &Arc<Self>) -> Infallible {
-        futures::future::join(self.collector.erase_overdue(), self.catch_up_and_work()).await.1
+        let erasing = self.collector.keep_erasing_deleted();
+        futures::future::join3(self.collector.erase_overdue(), erasing, self.catch_up_and_work()).await.2
     }
 
     async fn catch_up_and_work(self: &Arc<Self>) -> Infallible {

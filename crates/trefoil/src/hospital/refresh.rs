@@ -20,9 +20,8 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         ends: arguments.end_list.into_iter().collect(),
     };
     export.tables.dialect.stated_rows = arguments.rows;
-    let schema = schema_of(&profile).await?;
     let Some(name) = arguments.batch.filter(|_| !arguments.check) else {
-        export.check_tables(&schema)?;
+        export.check_tables(&schema_of(&profile).await?)?;
         let exports = Vec::from_iter([&export.tables].into_iter().chain(&export.opt_outs));
         return check(&profile, &exports, &workspace).await;
     };
@@ -48,5 +47,6 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         list.acknowledgment.receipt.name.name
     );
     confirm(&text);
+    let schema = schema_of(&profile).await?;
     check_reach(&profile, &schema, &arguments.sending, "Leave those patients' rows out of its file.").await
 }

@@ -138,6 +138,9 @@ def slips() -> None:
         "SELECT LAG(n) IGNORE NULLS OVER () FROM u", "(SELECT n FROM u LIMIT 1) LIMIT 2", "((SELECT n FROM u ORDER BY 1)) ORDER BY 1", "VALUES ROW(1)",
         "SELECT 1 FROM u v CROSS APPLY u", "SELECT n FROM u v PIVOT (SUM(n) FOR n IN (1))", "SELECT TRY_CAST(n AS INT) FROM u", "SELECT SUM(n LIMIT 1) FROM u",
         "SELECT n FROM u WHERE 'a' RLIKE 'a'", "DELETE FROM u WHERE true XOR false", "SELECT n FROM u FETCH FIRST 1 PERCENT ROWS ONLY",
+        "SELECT NULLIF(n) FROM u", "SELECT COALESCE() FROM u", "SELECT LEAST(DISTINCT n) FROM u", "SELECT n::INT(11) FROM u", "SELECT CAST(n AS VARCHAR(9 OCTETS)) FROM u",
+        "SELECT CAST(n AS ENUM('a') UNSIGNED) FROM u", "SELECT 1L", "SELECT SUM(DISTINCT) FROM u", "SELECT ABS(SELECT 1)", "SELECT n FROM (u)", "VALUES ()",
+        "SELECT :n", "SELECT ROUND(1)(2)", "SELECT n FROM u GROUP BY n WITH ROLLUP", "SELECT u.'n' FROM u", "SELECT n FROM 'u'", "SELECT ABS(n : 1) FROM u",
     ]  # fmt: skip
     right = [
         "SELECT nothing FROM u", "DROP TABLE nothing", "FETCH FORWARD 2 FROM nothing", "EXECUTE nothing(1)", "SET nothing TO 1", "SELECT 1 / 0",
@@ -201,7 +204,7 @@ def public_names() -> None:
     for db in [proxy, judge]:
         db.execute("CREATE TEMP VIEW v AS SELECT 1 AS n; CREATE TEMP TABLE u AS SELECT 1 AS n")
         db.execute("DROP VIEW IF EXISTS public.v")
-        for sql in ["DROP VIEW public.v", "TRUNCATE public.u", "DELETE FROM public.u"]:
+        for sql in ["DROP VIEW public.v", "TRUNCATE public.u", "DELETE FROM public.u", "INSERT INTO public.u VALUES (2)", "SELECT * FROM public.u", "SELECT * FROM public.v"]:
             assert last_answer(db, sql) == "refused", (sql, db is judge)
     compare("SELECT * FROM u, v")
 

@@ -19,6 +19,7 @@ mod refreshes;
 mod results;
 mod schemas;
 mod sequence;
+mod starts;
 mod unique_keys;
 
 use std::fs;
@@ -216,6 +217,7 @@ fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Reques
                 ..Batch::default()
             },
             Default::default(),
+            None,
         ),
         objects,
     )
