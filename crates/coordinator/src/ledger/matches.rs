@@ -26,6 +26,7 @@ use super::proposer::random_number;
 use super::running::Running;
 use super::sources::{Input, Reader};
 use super::{Ledger, POLL, blocking};
+use crate::audit::DAY_S;
 
 /// A list is counted within this time of its entry, or never. Its hospital's rewrites wait no longer for counts.
 const TIME_LIMIT: Duration = Duration::from_secs(15 * 60);
@@ -35,6 +36,15 @@ const MAX_TRIES: usize = 4;
 const COUNTS_AT_ONCE: usize = 4;
 /// The plan has routes for each table group of each batch. Three years of nights in OMOP's tables are about 10,000.
 const MAX_DATASETS: usize = 1 << 15;
+
+/// A party keeps its shares for repeats of the command for at least so long.
+pub(super) const KEPT_S: u64 = 30 * DAY_S;
+const PREFIX: &str = "count/";
+/// Each new count deletes up to so many old ones.
+const DELETED_AT_ONCE: usize = 16;
+
+/// A party's shares of a count, after the time at which it made them.
+type Kept = (u64, CountShares);
 
 /// The proposer's word to count.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,7 +60,7 @@ pub(crate) struct CountCommand {
 pub(super) struct Counts {
     /// Each gives the lineage of the shares that it has kept.
     pub(super) jobs: Running<Digest, CountCommand>,
-    /// At the proposer: the recent lists whose counts have ended, and how.
+    /// The recent lists whose counts have ended, and how. Only the proposer knows of other endings than a failed proof.
     ended: Mutex<BTreeMap<BatchName, Result<(), Failure>>>,
     /// At the proposer: since when each hospital has always had a count to come.
     busy_since: Mutex<BTreeMap<u32, Instant>>,
@@ -79,7 +89,7 @@ impl Subject {
         if history.refresh_of(name).is_some() {
             return refuse("it came with a refresh, which counts in its own files");
         } else if !is_recent(snapshot.time_s, now_s) {
-            return refuse("no count was made in time");
+            return refuse("no count was made in time, or it is no longer kept");
         }
         let earlier = history.batches_of(name.hospital).filter(|(batch, fate)| {
             let counts = batch.kind != BatchKind::Patients
@@ -123,11 +133,21 @@ impl Ledger {
     }
 
     fn count_key(&self, list: &BatchName) -> String {
-        format!("count/{}", self.count_name(list))
+        format!("{PREFIX}{}", self.count_name(list))
     }
 
-    async fn kept_count(&self, list: &BatchName) -> Result<Option<CountShares>, Failure> {
-        Ok(self.parts.term.catalog().get(&self.count_key(list)).await?.and_then(|bytes| decode(&bytes)))
+    pub(super) async fn kept_count(&self, list: &BatchName) -> Result<Option<CountShares>, Failure> {
+        let cell = self.parts.term.catalog().get(&self.count_key(list)).await?;
+        Ok(cell.and_then(|bytes| decode::<Kept>(&bytes)).map(|(_, shares)| shares))
+    }
+
+    pub(super) async fn keep_count(&self, list: &BatchName, kept: &Kept) -> Result<(), Failure> {
+        let (key, value, cells) =
+            (self.count_key(list), encode(kept), self.parts.term.catalog().list(PREFIX).await?);
+        let is_old = |bytes: &[u8]| decode::<Kept>(bytes).is_none_or(|(time_s, _)| time_s + KEPT_S < kept.0);
+        let old = cells.iter().filter(|(other, bytes)| *other != key && is_old(bytes)).take(DELETED_AT_ONCE);
+        let writes = old.map(|(other, _)| (other.as_str(), None)).chain([(key.as_str(), Some(&value[..]))]);
+        Ok(self.parts.term.write(&Vec::from_iter(writes)).await?)
     }
 }
 
@@ -152,7 +172,7 @@ impl Commit {
                         tracing::info!(%list, %failure, "the patients of a list are not counted");
                     }
                     begun.remove(&list);
-                    self.counts.ended.lock().insert(list, ending);
+                    self.counts.ended.lock().entry(list).or_insert(ending);
                     self.counts.has_news.notify_waiters();
                     self.erasures.wake();
                 }
@@ -242,9 +262,14 @@ impl Commit {
             sink: Sink::Return,
             class: Class::Background,
         };
-        let shares = shares_in(&self.run_unless_lost(job).await?);
+        let outcome = self.run_unless_lost(job).await;
+        if let Err(tampered @ Failure::Tampered(_)) = &outcome {
+            // The hospital hears of it even if the proposer is the cheat.
+            self.counts.ended.lock().insert(order.list.clone(), Err(tampered.clone()));
+        }
+        let shares = shares_in(&outcome?);
         let shares = shares.ok_or_else(|| Failure::Unavailable("the count gave no shares".into()))?;
-        ledger.parts.term.write(&[(&ledger.count_key(&order.list), Some(&encode(&shares)))]).await?;
+        ledger.keep_count(&order.list, &(ledger.clock_s(), shares.clone())).await?;
         self.counts.has_news.notify_waiters();
         Ok(shares.lineage)
     }
@@ -258,6 +283,7 @@ impl Commit {
         let obstacle = self.counts.ended.lock().get(list).cloned().and_then(Result::err).or(obstacle);
         Ok(match (self.ledger.kept_count(list).await?, obstacle) {
             (Some(shares), _) => Reply::Counted(shares),
+            (None, Some(tampered @ Failure::Tampered(_))) => return Err(tampered),
             (None, Some(failure)) => Reply::NotCounted(failure.to_string()),
             (None, None) => {
                 _ = timeout(POLL, news).await;

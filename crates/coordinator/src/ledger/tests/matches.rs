@@ -4,7 +4,7 @@ use trefoil_client::files::Action;
 use trefoil_client::upload::{Matches, await_erasure, count_matches};
 
 use super::*;
-use crate::ledger::matches::CountCommand;
+use crate::ledger::matches::{CountCommand, KEPT_S};
 
 const RIGHT: Matches = Matches { listed: 3, with_rows: 2, listed_before: 0 };
 
@@ -61,4 +61,17 @@ async fn a_list_goes_in_and_is_erased_though_its_count_fails() {
     let counted = count_matches(&cluster.hospitals[&1], "out").await;
     assert!(matches!(counted, Err(Failure::Unavailable(_))), "{counted:?}");
     await_erasure(&cluster.hospitals[&1], "out").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_count_goes_with_the_first_that_is_made_a_month_later() {
+    let cluster = listed().await;
+    assert_eq!(count_matches(&cluster.hospitals[&1], "out").await, Ok(RIGHT));
+    let (ledger, [list, later]) =
+        (cluster.ledger(1), ["out", "later"].map(|it| BatchName { hospital: 1, name: it.into() }));
+    let shares = ledger.kept_count(&list).await.unwrap().unwrap();
+    for (after_s, is_kept) in [(KEPT_S / 2, true), (KEPT_S + 1, false)] {
+        ledger.keep_count(&later, &(now_s() + after_s, shares.clone())).await.unwrap();
+        assert_eq!(ledger.kept_count(&list).await.unwrap().is_some(), is_kept);
+    }
 }
