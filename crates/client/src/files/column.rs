@@ -59,10 +59,12 @@ impl<'a> ColumnReader<'a> {
     /// The value that `text` spells, or why it is in doubt. It `is_literal` if quotes set it apart from a mark for NULL.
     /// A text that spells no value of the column's type is passed on as text, to be refused with the row.
     pub(super) fn read(&mut self, row: RowPlace, text: &str, is_literal: bool) -> Result<Datum, String> {
-        let (within, guard) = guards::removed(text, self.dialect);
+        // The spaces at the end of a `CHAR(n)` do not count, so they hide no guard.
+        let unpadded = if self.column.is_padded { text.trim_end_matches(' ') } else { text };
+        let (within, guard) = guards::removed(unpadded, self.dialect);
         match guard.and_then(|guard| self.doubt_of_guard(&within, guard)) {
             Some(doubt) => Err(doubt),
-            None if within.len() == text.len() => self.read_unguarded(row, text, is_literal),
+            None if within.len() == unpadded.len() => self.read_unguarded(row, text, is_literal),
             None if within.is_empty() && self.is_text() && !settles_empty_texts(self.dialect) => {
                 Err(format!("within a guard, {}", null_or_text("")))
             }

@@ -64,6 +64,14 @@ impl Encoding {
         !text.contains(|character| character == char::REPLACEMENT_CHARACTER || is_undefined(character))
     }
 
+    /// Whether it is more than chance that bytes in this encoding also spell this `text` in UTF-8. Many characters of two
+    /// bytes, such as GBK's 女, are a lone letter there.
+    pub(super) fn is_belied_by(self, text: &str) -> bool {
+        let is_wide = matches!(self.0, Library::Web(web) if !web.is_single_byte());
+        !is_wide
+            || text.contains(|character: char| character.is_ascii_alphabetic() || character.len_utf8() > 2)
+    }
+
     /// What the bytes of a decoded `text` spell in UTF-8, if they are that too.
     pub(super) fn as_utf_8(self, text: &str) -> Option<String> {
         let bytes = match self.0 {

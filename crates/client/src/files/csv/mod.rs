@@ -144,7 +144,7 @@ struct Rows<'d> {
 
 /// Whether a file that is read in another encoding is UTF-8. Text in another is next to never sound as UTF-8.
 enum Garbling {
-    /// All has been ASCII.
+    /// Nothing has shown either.
     Unseen,
     /// All has been UTF-8. It has the row, the column and the message for the first text beyond ASCII.
     Suspect((RowPlace, usize, String)),
@@ -158,10 +158,10 @@ impl Garbling {
         }
         match (encoding.as_utf_8(text), &self) {
             (None, _) => *self = Garbling::Refuted,
-            (Some(meant), Garbling::Unseen) => {
+            (Some(meant), Garbling::Unseen) if encoding.is_belied_by(&meant) => {
                 let why = format!(
                     "the file seems to be UTF-8, and --encoding {} would turn {} into {}; leave the option out, or save \
-                     each UTF-8 file with a byte order mark, which prevails over it",
+                     each UTF-8 file with a byte order mark, which prevails over it. If the file is not UTF-8, convert it",
                     encoding.name(),
                     quoted(&meant),
                     quoted(text),

@@ -77,6 +77,7 @@ pub(super) struct Records<R> {
     doubts_quotes: bool,
     escapes: Option<Escapes>,
     has_mixed_line_ends: bool,
+    has_row_names: bool,
     line: u64,
     /// How the header's line ends. Another line break may be a stray one, and cut a row in two.
     line_end: Option<&'static str>,
@@ -100,6 +101,7 @@ impl<R: BufRead> Records<R> {
             doubts_quotes: false,
             escapes,
             has_mixed_line_ends,
+            has_row_names: dialect.has_row_names,
             line: 1,
             line_end: None,
             shows_cut_rows: false,
@@ -118,12 +120,13 @@ impl<R: BufRead> Records<R> {
                 self.line_end = None;
             }
         }
+        let row_names = usize::from(self.has_row_names);
         while let Some(record) = self.next()? {
             // With such a line, a file tells Excel its delimiter.
             let is_hint = record.bytes == b"sep=" && record.ends == [(4, false); 2];
             if !record.is_empty() && !is_hint {
                 let has_quotes = record.fields().any(|(_, is_quoted)| is_quoted);
-                self.spans = Spans::after_header(record.len(), has_quotes);
+                self.spans = Spans::after_header(record.len() + row_names, has_quotes);
                 self.doubts_quotes = self.escapes == Some(Escapes::Anywhere) && !has_quotes;
                 self.delimiter = Some(self.delimiter());
                 return Ok(Some(&self.record));

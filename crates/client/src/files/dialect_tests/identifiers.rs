@@ -140,3 +140,12 @@ fn utf_8_is_not_read_in_another_encoding() {
         read(CODES, b"id,code\n1,CAF\xc9\x92S\n2,M\xdcLLER\n", |it| it.encoding = "cp1252".parse().ok());
     assert_eq!(partly_sound.unwrap(), ["1,CAFÉ’S", "2,MÜLLER"]);
 }
+
+/// See journal/bugs/B5568.
+#[test]
+fn ordinary_keys_and_short_texts_of_two_bytes_are_taken() {
+    assert!(read_parts(OF_TEXTS[2].0, &[("f", &lines(["250.00", "042", "\u{b5}g"]))], NONE).is_ok());
+    let read = |file: &[u8]| read(CODES, file, |it| it.encoding = "GBK".parse().ok());
+    assert_eq!(read(b"id,code\n1,\xc5\xae\n").unwrap(), ["1,女"]);
+    assert_refused(read("id,code\n1,山田\n".as_bytes()), "seems to be UTF-8");
+}

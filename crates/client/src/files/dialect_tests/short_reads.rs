@@ -73,3 +73,14 @@ fn a_file_that_is_still_being_written_is_refused() {
         read_export(&schema, &export, &mut builder, &mut keys, &mut |_| writeln!(file, "2")).unwrap_err();
     assert!(problem.message.contains("while it was read"), "{problem}");
 }
+
+/// See journal/bugs/L5564.
+#[test]
+fn neither_row_names_nor_a_sign_of_quoting_excuse_swallowed_rows() {
+    let named = read(CODES, "id|code\n1|7|\"a\n2|8|b\"\n", |it| it.has_row_names = true);
+    assert_refused(named, "look like several rows");
+    let swallowed = "id|code\n1|\"a\n2|b\n3|c\"\n";
+    for file in [swallowed.replace("code", "\"code\""), format!("{swallowed}4|\"d\ne\"\n")] {
+        assert_refused(read(CODES, file, NONE), "lines 2 to 4");
+    }
+}

@@ -171,3 +171,11 @@ fn a_guarded_patient_is_the_same_patient() {
     assert_refused(tokens(b"id\n=\"007\"\n", &[]), "--text-guard formula");
     assert_eq!(tokens(b"id\n=\"007\"\n", &[Guard::Formula]).unwrap(), tokens(b"id\n007\n", &[]).unwrap());
 }
+
+/// See journal/bugs/W5567.
+#[test]
+fn the_padding_of_a_char_hides_no_guard() {
+    let (fixed, file) = ("id INT, code CHAR(8)", "id,code\n1,0389\u{1f}   \n");
+    assert_refused(read(fixed, file, NONE), "--text-guard invisible");
+    assert_eq!(read(fixed, file, |it| it.guards = vec![Guard::Invisible]).unwrap(), ["1,0389"]);
+}

@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 use fields::Fields;
 use regex::Regex;
 pub(super) use rounding::Rounding;
-use unicode_normalization::is_nfkc;
+use unicode_normalization::{is_nfc, is_nfkc};
 
 use super::RowPlace;
 use super::problem::quoted;
@@ -97,7 +97,7 @@ pub(super) struct Identifiers {
     codes: Option<DottedCodes>,
 }
 
-/// A key may have codes such as `250.00`, which look like a float's integers unless others are like `401.9`.
+/// A key may have codes such as `250.00`, which look like a float's integers unless others are like `401.9` or `042`.
 #[derive(Default)]
 struct DottedCodes {
     first_like_a_float: Option<(RowPlace, String)>,
@@ -137,8 +137,12 @@ impl Identifiers {
             (Some(Doubt::Number), Some(codes)) if is_dotted() => {
                 codes.first_like_a_float.get_or_insert_with(|| (row, text.to_owned()));
             }
+            // A unit such as µg is no other spelling of a code.
+            (Some(Doubt::Unnormalized), Some(_)) if is_nfc(bare) => {}
             (Some(doubt), _) => return Err(describe(text, &doubt)),
-            (None, Some(codes)) => codes.has_others = codes.has_others || bare.contains('.'),
+            (None, Some(codes)) => {
+                codes.has_others = codes.has_others || bare.contains('.') || !bare.is_empty() && is_dotted()
+            }
             (None, None) => {}
         }
         Ok(())

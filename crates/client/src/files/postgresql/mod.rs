@@ -106,7 +106,7 @@ impl<'a> Transaction<'a, '_> {
     /// Returns once all tables that the plans read are locked, here and on other servers.
     fn begin(&self) -> Result<(Link<'a>, ForeignTables), Fault> {
         let first = self.lock_local_tables(None)?;
-        let foreign = ForeignTables::of(&first)?;
+        let foreign = ForeignTables::of(&first, self.allows_row_security)?;
         if foreign.is_empty() {
             return Ok((first, foreign));
         }

@@ -258,6 +258,7 @@ fn with_foreign_tables() -> Postgres {
         DO $$ BEGIN EXECUTE format('CREATE SERVER far FOREIGN DATA WRAPPER postgres_fdw OPTIONS (host %L, port %L, dbname %L)',
             current_setting('unix_socket_directories'), current_setting('port'), current_database());
             EXECUTE format('CREATE USER MAPPING FOR CURRENT_USER SERVER far OPTIONS (user %L)', current_user); END $$;
+        ALTER SERVER far OPTIONS (ADD options '-c row_security=off');
         CREATE FOREIGN TABLE far_a (n INT) SERVER far OPTIONS (table_name 'a');
         CREATE FOREIGN TABLE far_b (n INT) SERVER far OPTIONS (table_name 'b')";
     server.load(&format!("{TABLES} {foreign}")).unwrap();
@@ -321,4 +322,21 @@ fn no_policy_hides_rows_unasked() {
     assert!(problem.message.contains("--enable-row-security") && !problem.is_transient, "{problem}");
     let dialect = Dialect { allows_row_security: true, ..Dialect::default() };
     assert_eq!(read_as(dialect, database, queries), Ok(vec![0, 1]));
+}
+
+/// See journal/bugs/L5566.
+#[test]
+fn no_policy_at_a_foreign_server_hides_rows_unasked() {
+    let mut server = with_foreign_tables();
+    let policy = "INSERT INTO b VALUES (2); ALTER TABLE b ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON b USING (n = 1);
+        CREATE ROLE remote LOGIN; GRANT USAGE ON SCHEMA public TO remote; GRANT SELECT ON a, b TO remote;
+        ALTER USER MAPPING FOR CURRENT_USER SERVER far OPTIONS (SET user 'remote')";
+    let (database, queries) = (at(server.address()), ["TABLE far_a", "TABLE far_b"]);
+    for change in [policy, "ALTER SERVER far OPTIONS (DROP options)"] {
+        server.execute(change).unwrap();
+        let problem = read(database.clone(), queries).unwrap_err();
+        assert!(problem.message.contains("row-level security") && !problem.is_transient, "{problem}");
+    }
+    let dialect = Dialect { allows_row_security: true, ..Dialect::default() };
+    assert_eq!(read_as(dialect, database, queries), Ok(vec![1, 1]));
 }
