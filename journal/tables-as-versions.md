@@ -22,7 +22,7 @@ The text for the parties is printed from the result. Only a frozen table's text 
 | How does `REVERT` stay linear? | An `INSERT` is taken off the end. Only a `DELETE`, a change of sources and a replacement keep the earlier version. | A version for each inserted row is quadratic. |
 
 **What may be forgotten.** A nightly script deletes what it inserted the night before. Its dead statements are dropped only if no refresh could revive them: neither they nor the `DELETE` have a date, no later statement has copied their rows, and they read no source but a temporary one, which a lasting table never exchanges.
-The verdict is found under a schema in which every column may be NULL. Dead statements on lasting sources stay, at about the size of their SQL, and each refresh binds them.
+The verdict is found under a schema in which every column may be NULL. Dead statements on lasting sources stay, at about the size of their SQL, and a refresh binds them again only if a source or a day has changed.
 
 ## The notes
 
@@ -42,6 +42,15 @@ Refusing a plain refresh of every frozen table with a copy would also have hit e
 ## Costs
 
 A statement that is not a list starts one more process of the planner. A refresh plans each statement again, where it planned each part.
+In processor time of the proxy and its planners, against 0.4.0, in one run on a busy machine, and with a `quick` build beside a release build:
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| 150 single rows into an empty list | 5.1 s | 6.8 s |
+| 150 more, after 2,000 | 5.3 s | 7.8 s |
+| making a chain of 11 tables | 0.8 s | 1.5 s |
+| refreshing it | 0.8 s | 1.3 s |
+
 The notes also hold the versions of sources that have changed or are gone.
 
 **A wrong guess.** `INSERT ... VALUES` takes no extract, and I took a subquery in it for a fifth wrong answer. The planner allows only constants there.

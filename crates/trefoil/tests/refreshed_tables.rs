@@ -451,3 +451,19 @@ fn a_repair_names_what_keeps_its_snapshot_from_being_made_again() {
     crate::obstacles::lose_at_two_parties(&network, &["uploads"]);
     run(&network, "REPAIR TABLES").fails(3, &["not yet been made again", "lost"]);
 }
+
+/// See journal/bugs/B5680.
+#[test]
+fn a_deleted_statement_that_the_schema_has_outdated_holds_up_no_refresh() {
+    let network = usual();
+    let script = "CREATE VIEW v AS SELECT * FROM s; CREATE TABLE t (list INT, id BIGINT, days INT);
+        INSERT INTO t SELECT 1, * FROM v; DELETE FROM t WHERE list = 1";
+    run(&network, script).succeeds();
+    alter(&network, "id BIGINT NOT NULL, days INT NOT NULL, dose INT");
+    run(&network, "INSERT INTO t SELECT 2, id, days FROM s").succeeds();
+    let list = network.write("list.csv", "id\n1\n");
+    Ended::of(network.client("withdraw --wait", "hospital-1").arg("--patients").arg(list)).succeeds();
+    for statement in ["REPAIR TABLES", "REFRESH TABLE t"] {
+        assert_eq!(value(&network, &format!("{statement}; SELECT SUM(days) FROM t")), "14");
+    }
+}

@@ -24,6 +24,13 @@ pub(super) enum Basis<'a> {
     Repeated { schema: &'a Arc<Schema>, has_new_sources: bool },
 }
 
+impl Basis<'_> {
+    /// Whether the statement has not been read on these sources before.
+    fn is_first_reading(self) -> bool {
+        !matches!(self, Basis::Repeated { has_new_sources: false, .. })
+    }
+}
+
 impl Tables<'_> {
     /// Adds the `change` to the `table`, which is to be the next version of the `subject`.
     pub(super) async fn bind(
@@ -50,8 +57,10 @@ impl Tables<'_> {
             }
             (Action::Insert { columns, query }, _) => {
                 let query = Dates::on(change.day, query).0;
+                // The table's scales may be those of later rows, and only a new source can change the query's.
+                let headings = if basis.is_first_reading() { &subject.columns[..] } else { &[] };
                 let places =
-                    assignment::check_insertion((table, &subject.columns), columns, &query, &reading).await?;
+                    assignment::check_insertion((table, headings), columns, &query, &reading).await?;
                 zoned::check_insertion(&subject.name, table, &places, &reading, change.zone())?;
                 Some(places)
             }
@@ -113,7 +122,7 @@ impl Tables<'_> {
             }
         };
         // With the same sources, only the schema can change what a view means, and the whole table is checked for that.
-        if !matches!(basis, Basis::Repeated { has_new_sources: false, .. }) {
+        if basis.is_first_reading() {
             sources::check(&views, &query, &reading.schema)?;
         }
         let zone_use = zoned::check_query(profile, &views, &query, &reading.schema, change.zone()).await;

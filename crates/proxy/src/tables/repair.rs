@@ -22,6 +22,11 @@ impl Tables<'_> {
                 (Err(lost), _) if lost.code == NOT_SUPPORTED => None,
                 (Err(error), _) => return Err(error),
                 (Ok(()), Some(&known)) => known,
+                // To ask for an erased snapshot has the parties merge it again, and a rehearsal has them compute nothing.
+                (Ok(()), None) if self.views.is_rehearsal() => RetentionClient::new(profile)?
+                    .identify(number)
+                    .await?
+                    .map(|identity| identity.present_number),
                 (Ok(()), None) => {
                     let present = RetentionClient::new(profile)?.await_present_number(number).await?;
                     *successors.entry(number).or_insert(present)

@@ -81,6 +81,10 @@ impl Replay<'_> {
                         checked => checked?,
                     }
                 }
+                if !has_new_sources && self.stays_deleted(&old, place, renewal.is_some()) {
+                    table.changes.push(earlier.clone());
+                    continue;
+                }
                 self.redate(&mut change).await?;
                 if change.action.is_printed() {
                     if matches!(change.action, Action::Frozen) {
@@ -109,6 +113,20 @@ impl Replay<'_> {
                 .find(|&(place, _)| table.rests_on(place))
                 .map_or(Ok(table), |(_, doubt)| Err(doubt))
         })
+    }
+
+    /// Whether the rows of the statement in this `place` were all deleted, and would be again if it has no new source.
+    /// That verdict holds under any schema, even one under which the statement could not be read.
+    fn stays_deleted(&self, table: &Table, place: usize, renews_sources: bool) -> bool {
+        let is_deletion = |change: &&Change| matches!(change.action, Action::Delete { .. });
+        let is_redated = |change: &Change| matches!(self.day, Day::MovesTo(_)) && change.is_dated();
+        let may_differ =
+            |deletion: &Change| is_redated(deletion) || renews_sources && deletion.read().next().is_some();
+        let change = &table.changes[place];
+        !is_deletion(&change)
+            && !table.rests_on(place)
+            && !is_redated(change)
+            && !table.changes[place..].iter().filter(is_deletion).any(may_differ)
     }
 
     /// Gives a `change` of the `table` its present sources. Returns whether any is new.
