@@ -53,7 +53,7 @@ impl Tables<'_> {
                 if given.len() != change.given.len()
                     || has_new_sources && !table.fits(&change.given, given) =>
             {
-                return Err(Error::new(NOT_SUPPORTED, "it would get other columns"));
+                return Err(Error::new(NOT_SUPPORTED, "a query of the table would give other columns"));
             }
             (Action::Insert { columns, query }, _) => {
                 let query = Dates::on(change.day, query).0;
