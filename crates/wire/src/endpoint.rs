@@ -33,9 +33,9 @@ pub(crate) const ENGINE: u32 = 40;
 /// Changes whenever this release can store something that the one before could not read.
 pub(crate) const STORED: u32 = 4;
 /// Changes whenever something does that a client sends, reads or checks.
-pub const CLIENT: u32 = 30;
+pub const CLIENT: u32 = 31;
 /// A coordinator serves clients from this version to its own [`CLIENT`].
-pub const OLDEST_CLIENT: u32 = 29;
+pub const OLDEST_CLIENT: u32 = 30;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A control connection on which the peer's machine acknowledges nothing for this long is closed.
 #[cfg(target_os = "linux")]
@@ -80,6 +80,8 @@ pub enum Service {
     Releases,
     /// An operator invites a client, and a client has its key certified.
     Enrol,
+    /// A hospital says that a command has started, even while another party is away.
+    Starts,
 }
 
 impl Service {
@@ -96,6 +98,7 @@ impl Service {
             Self::Query => peer.role.asker().is_some(),
             Self::Keep => matches!(peer.role, Role::Researcher(_) | Role::Steward(_) | Role::Coordinator),
             Self::Storage => matches!(peer.role, Role::Hospital(_) | Role::Coordinator),
+            Self::Starts => matches!(peer.role, Role::Hospital(_)),
             Self::Work | Self::Fetch | Self::Repair => peer.role == Role::Worker && peer.party == own_party,
             Self::Audit => matches!(peer.role, Role::Auditor(_) | Role::Hospital(_) | Role::Coordinator),
             Self::Releases => peer.role.is_node(),
