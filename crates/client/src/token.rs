@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::num::NonZero;
 use std::str::FromStr;
+use std::sync::{Arc, OnceLock};
 
 use aws_lc_rs::{hmac, pbkdf2};
 use trefoil_schema::TokenCheck;
@@ -20,6 +21,8 @@ pub struct TokenKey {
     mac: hmac::Key,
     /// Whether its bytes show that they were not drawn at random.
     is_weak: bool,
+    /// It is slow to compute, on purpose.
+    check: Arc<OnceLock<TokenCheck>>,
 }
 
 /// Why a text is no [`TokenKey`].
@@ -54,7 +57,7 @@ impl FromStr for TokenKey {
         // Random bytes are a text, or step in so few ways, less than once in 2^45 keys.
         let steps = BTreeSet::from_iter(bytes.windows(2).map(|pair| pair[1].wrapping_sub(pair[0])));
         let is_weak = steps.len() < KEY_BYTES / 2 || bytes.iter().all(|byte| matches!(byte, 0 | b' '..=b'~'));
-        Ok(TokenKey { mac: hmac::Key::new(hmac::HMAC_SHA256, &bytes), is_weak })
+        Ok(TokenKey { mac: hmac::Key::new(hmac::HMAC_SHA256, &bytes), is_weak, check: Arc::default() })
     }
 }
 
@@ -83,9 +86,11 @@ impl TokenKey {
         if self.is_weak {
             return Err(WeakTokenKey);
         }
-        let (salt, mut value) = (b"trefoil token key check value", [0; 8]);
-        pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, CHECK_ROUNDS, salt, &self.fingerprint(), &mut value);
-        Ok(TokenCheck(u64::from_be_bytes(value)))
+        Ok(*self.check.get_or_init(|| {
+            let (salt, mut value) = (b"trefoil token key check value", [0; 8]);
+            pbkdf2::derive(pbkdf2::PBKDF2_HMAC_SHA256, CHECK_ROUNDS, salt, &self.fingerprint(), &mut value);
+            TokenCheck(u64::from_be_bytes(value))
+        }))
     }
 
     /// As [`token`](Self::token), for an identifier whose odd spelling is meant.

@@ -31,7 +31,10 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
     }
     for table in &new.tables {
         match old.table(&table.name) {
-            Some(earlier) => comparison.tables(earlier, table),
+            Some(earlier) => {
+                comparison.tables(earlier, table);
+                comparison.new_patient(earlier, table, new.token_check.is_some());
+            }
             None => {
                 comparison.allow(&table.name, format!("is a new table, with {}", column_names(table)));
                 comparison.declarations(None, table);
@@ -101,24 +104,38 @@ impl Comparison {
         }
     }
 
-    /// Hospitals hash the patient's column, so other tables' indexes must not take that role from it.
+    /// Hospitals hash the patient's column, and the policy counts by it, so no index may take that role from it.
     fn presumed_patient(&mut self, old: &Schema, new: &Schema) {
         let mut columns = new.tables.iter().flat_map(|table| &table.columns);
         let Some(presumed) = columns.find(|column| column.is_presumed_patient) else { return };
         for table in &old.tables {
             if let Some(patient) = table.patient_column().map(|number| &table.columns[number].name)
                 && *patient != presumed.name
-                && new.table(&table.name).is_some_and(|now| now.index().first() == table.index().first())
             {
                 let subject = format!("{}.{patient}", table.name);
                 let why = format!(
                     "would cease to be the patient, since most tables are indexed by {}; add COMMENT ON COLUMN \
-                     {subject} IS 'trefoil: patient'",
+                     {subject} IS 'trefoil: patient', or declare the column that is to take its place",
                     presumed.name
                 );
                 self.refuse(&subject, why);
             }
         }
+    }
+
+    /// Whoever signs must see which stored rows the opt-out lists will miss.
+    fn new_patient(&mut self, old: &Table, new: &Table, has_token_key: bool) {
+        let Some(patient) = new.patient_column().map(|number| &new.columns[number].name) else { return };
+        let flaw = match old.column(patient) {
+            None => "is NULL",
+            Some(stored) if has_token_key && !stored.names_patients() => "was not hashed",
+            Some(_) => return,
+        };
+        let description = format!(
+            "becomes the patient, and {flaw} in stored rows. No opt-out list reaches those until their hospital has sent \
+             them again"
+        );
+        self.allow(&format!("{}.{patient}", new.name), description);
     }
 
     /// Whoever signs must see what the disclosure policy will let through.

@@ -122,6 +122,11 @@ impl Counts {
 }
 
 impl Sizes {
+    /// The numbers of the tables that have rows. Padding never fills an empty table.
+    pub fn filled_tables(&self) -> std::collections::BTreeSet<usize> {
+        (0..self.table_rows.len()).filter(|&table| self.table_rows[table] > 0).collect()
+    }
+
     /// A bound on the real rows in some cells of a table.
     pub fn rows_in(&self, schema: &Schema, table: usize, cells: &Cells) -> usize {
         let bound = |counts: &Counts| {

@@ -225,7 +225,8 @@ pub struct AtStake {
     /// For each table, the batch that changes it last, counting those that wait under other names than the new batch's.
     #[n(12)]
     pub last_changes: Option<BTreeMap<String, String>>,
-    /// Those batches of [`Request::TableMacs`] that are withdrawn, replaced or discarded.
+    /// Those batches of [`Request::TableMacs`] that are withdrawn, replaced or discarded. Only client 30 reads this
+    /// and the next three.
     #[n(16)]
     pub withdrawn: Option<Vec<String>>,
     /// Those that a refresh has superseded.
@@ -234,9 +235,42 @@ pub struct AtStake {
     /// Those that are opt-out lists in force.
     #[n(51)]
     pub lists_in_force: Option<Vec<String>>,
-    /// The number of the snapshot with the hospital's last refresh. Only client 30 reads it.
+    /// The number of the snapshot with the hospital's last refresh.
     #[n(52)]
     pub last_refresh: Option<u64>,
+    /// The batches that are stored or may go in, however old. Of very many rows that are alike, only the latest are listed.
+    #[n(70)]
+    pub stored: Option<Vec<StoredBatch>>,
+    /// The versions of the schema since the network's first batch.
+    #[n(71)]
+    pub versions: Option<BTreeSet<SchemaId>>,
+    /// For each table of [`AtStake::last_changes`], the padded rows that its last change has added.
+    #[n(72)]
+    pub last_rows: Option<BTreeMap<String, usize>>,
+}
+
+/// What shows how a batch names patients.
+#[derive(Debug, Serialize, Deserialize, Encode, Decode)]
+#[cbor(map)]
+pub struct StoredBatch {
+    /// Its name.
+    #[n(0)]
+    pub name: String,
+    /// Its nonce, which records its token key.
+    #[n(1)]
+    pub nonce: Digest,
+    /// The schema that it was encoded under.
+    #[n(2)]
+    pub schema: SchemaId,
+    /// The numbers of its tables and lists that have rows.
+    #[n(3)]
+    pub filled: BTreeSet<usize>,
+    /// True if a refresh has taken it out.
+    #[n(4)]
+    pub is_superseded: bool,
+    /// True if it is a list of patients that applies only to earlier batches.
+    #[n(5)]
+    pub spares_later_batches: bool,
 }
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.
@@ -288,7 +322,7 @@ pub enum Reply {
     Erased,
     /// The answer to [`Request::AtStake`].
     #[n(8)]
-    AtStake(#[n(0)] AtStake),
+    AtStake(#[n(0)] Box<AtStake>),
     /// The answer to [`Request::Places`].
     #[n(9)]
     Places(#[n(0)] Places),

@@ -165,9 +165,8 @@ fn no_other_column_becomes_the_patient_while_a_list_stands() {
     let tables = format!("{tables} CREATE TABLE v (person INT NOT NULL);");
     let by_visit = format!("{tables} CREATE INDEX ON t (visit); CREATE INDEX ON u (visit);");
     let declaring = |column| format!("{by_visit} COMMENT ON COLUMN t.{column} IS 'trefoil: patient';");
-    for moved in [&by_visit, &declaring("visit")] {
-        alter(&network, moved).fails(2, &["t.person", "\"list\" of hospital 1"]);
-    }
+    alter(&network, &by_visit).fails(2, &["t.person would cease to be the patient"]);
+    alter(&network, &declaring("visit")).fails(2, &["t.person", "\"list\" of hospital 1"]);
     alter(&network, &declaring("person")).succeeds();
     upload(&network, 1, "b", &[("", "v", "person 7 8")]).succeeds();
     let all_rows = || ["t", "u", "v"].map(|table| rows(&network, table));
@@ -185,7 +184,8 @@ fn a_list_that_a_new_patient_column_has_overtaken_says_so_and_takes_no_rows_by_t
         "CREATE TABLE t (person INT NOT NULL, visit INT NOT NULL); CREATE TABLE u (visit INT NOT NULL);";
     let network = Network::with_schema(&format!("{tables} CREATE INDEX ON t (person);"), &[]);
     upload(&network, 1, "a", &[("", "t", "person,visit 7,100 8,7"), ("", "u", "visit 7")]).succeeds();
-    let by_visit = format!("{tables} CREATE INDEX ON t (visit); CREATE INDEX ON u (visit);");
+    let by_visit =
+        format!("{tables} CREATE INDEX ON t (visit); COMMENT ON COLUMN t.visit IS 'trefoil: patient';");
     let overtake = |progress| {
         if matches!(progress, Progress::StandingLists(_)) {
             alter(&network, &by_visit).succeeds();

@@ -177,7 +177,8 @@ fn padded_keys_of_6f922d06_stay_deleted_and_a_patient_whom_it_missed_is_erased()
     let site = start_on_three_visits("6f922d06-padded");
     eventually(|| visits(&site) != 3);
     assert_eq!(visits(&site), 2);
-    let commands = ["--work-dir work-1 --name out --patients out.csv --wait", "--batch out"];
+    let commands =
+        ["--work-dir work-1 --name out --patients out.csv --wait --allow-other-token-key", "--batch out"];
     let commands = commands.map(|it| format!("withdraw --profile 1 {it}"));
     let waited = Ended::of(&mut site.command(&commands[0]));
     assert!(waited.code == Some(3) && waited.stderr.contains("may have missed"), "{}", waited.stderr);

@@ -169,8 +169,13 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
         {
             return Err(self.problem(doubt));
         }
-        let can_be_null =
-            |column: &Column| column.nullable && !column.has_default && column.name != HOSPITAL_COLUMN;
+        // No opt-out list could reach the rows of a file that does not say whose they are.
+        let can_be_null = |column: &Column| {
+            column.nullable
+                && !column.has_default
+                && column.name != HOSPITAL_COLUMN
+                && column.privacy != Privacy::Patient
+        };
         let may_lack = |column: &Column| {
             can_be_null(column) && (column.is_added || self.dialect().allows_missing_columns)
         };
@@ -178,7 +183,11 @@ impl<'r, 'a, 'schema> Sink<'r, 'a, 'schema> {
         match columns.find(|&(number, column)| !numbers.contains(&Some(number)) && !may_lack(column)) {
             Some((_, missing)) => refuse(
                 format!("it lacks the column {}", missing.name),
-                if can_be_null(missing) { "; --allow-missing-columns makes it NULL" } else { "" },
+                match missing.privacy {
+                    Privacy::Patient => "; that is the patient's column, by which opt-out lists find rows",
+                    _ if can_be_null(missing) => "; --allow-missing-columns makes it NULL",
+                    _ => "",
+                },
             ),
             None => Ok(numbers),
         }

@@ -51,11 +51,18 @@ impl Macs {
         let whole = whole.map(|it| self.of_whole_correction(input, it));
         let portions =
             portions.iter().map(|it| self.of_portion(it)).chain(whole).filter(|&mac| seen.insert(mac));
-        let mut bytes = portions.flatten().chain((0_u64..).flat_map(|filler| self.of(&("", filler)).0));
+        // The first filler always has a place, since it shows whose MACs these are.
+        let portions = [self.filler(0).0.as_chunks().0[0]].into_iter().chain(portions);
+        let mut bytes = portions.flatten().chain((1_u64..).flat_map(|number| self.filler(number).0));
         let packed = std::iter::repeat_with(|| {
             Digest(std::array::from_fn(|_| bytes.next().expect("they are endless")))
         });
         tables.chain(packed.take(tallies.len() + SPARE_MACS - 1)).chain([command]).collect()
+    }
+
+    /// Whether the `stored` MACs were made with this key.
+    pub fn have_made(&self, stored: &[Digest]) -> bool {
+        contains(stored, self.filler(0).0.as_chunks().0[0])
     }
 
     /// Whether these are all the rows of a table, or all the entries of a list, in the batch that has the `stored` MACs.
@@ -83,6 +90,10 @@ impl Macs {
             std::collections::BTreeSet::from_iter(it.row_key.iter().map(|&at| &it.columns[at].name))
         });
         self.of(&(self.of_portion(portion), key, "whole correction")).0.as_chunks().0[0]
+    }
+
+    fn filler(&self, number: u64) -> Digest {
+        self.of(&("", number))
     }
 
     fn of_table(&self, table: &str, tally: &TableTally) -> Digest {

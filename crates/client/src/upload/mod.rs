@@ -2,6 +2,7 @@
 
 mod legacy;
 mod macs;
+mod naming;
 mod party;
 mod receipts;
 mod recheck;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, try_join, try_join_all};
+use naming::Namings;
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};
 use recheck::Recheck;
@@ -36,11 +38,12 @@ use sharing::{Input, SharedBatch};
 use start::{Place, Start};
 use turn::Turn;
 
-use crate::files::{Action, Export};
+use crate::files::Export;
 use crate::notes::Notes;
 use crate::schema::SchemaClient;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
+use trefoil_schema::Table;
 use trefoil_store::commit::PROPOSER;
 use trefoil_store::recovery::LOST_LIST_REMEDY;
 use trefoil_store::recovery::Step;
@@ -147,6 +150,8 @@ pub struct Done {
     pub replaced: Option<String>,
     /// Whether it is a list of patients from before lists stood, and later batches may have their rows.
     pub is_outdated: bool,
+    /// If it is a list of patients that does not reach all the hospital's stored rows, the message that says so.
+    pub missed: Option<String>,
     /// Why the receipt could not be saved.
     pub unsaved: Option<std::io::Error>,
 }
@@ -155,7 +160,7 @@ impl Done {
     fn new(acknowledgment: Acknowledgment, details: Details, receipts: Option<&Notes>) -> Self {
         let (replaced, file) = (details.replaced.clone(), Saved::new(acknowledgment.clone(), details));
         let unsaved = receipts.and_then(|notes| file.save(notes).err());
-        Self { acknowledgment, replaced, is_outdated: false, unsaved }
+        Self { acknowledgment, replaced, is_outdated: false, missed: None, unsaved }
     }
 }
 
@@ -169,8 +174,8 @@ pub async fn upload(
     workspace: &Workspace,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Acknowledgment, Failure> {
-    let done = upload_after(profile, None, name, export.into(), duplicates, workspace, progress).await;
-    done.map(|done| done.acknowledgment)
+    let done = upload_after(profile, None, name, export.into(), duplicates, workspace, progress).await?;
+    done.missed.map_or(Ok(done.acknowledgment), |why| Err(Failure::Refused(why)))
 }
 
 /// As [`upload`], and saves the receipt. It first tells the parties of any `saved` receipt that their logs lack.
@@ -193,9 +198,12 @@ pub async fn upload_after(
         let schema = hospital.schema_for(&name, &export).await?;
         hospital.admit(saved, &name.name, if is_list { Step::List } else { Step::Rows }).await?;
         let input = Input::new(profile, name.clone(), export, workspace, &schema);
-        let done = send(&hospital, saved, input, place, duplicates, progress).await?;
+        let mut namings = Namings::new(&hospital, &schema);
+        let mut done =
+            send(&hospital, saved, input.clone(), place, duplicates, &mut namings, progress).await?;
         if is_list {
             hospital.check_reach(&name, &schema).await?;
+            done.missed = namings.missed_by(&done.acknowledgment.receipt, &input).await?;
         }
         Ok(done)
     };
@@ -210,6 +218,7 @@ async fn send(
     input: Input,
     place: Option<Place>,
     duplicates: Duplicates,
+    namings: &mut Namings<'_>,
     progress: impl Fn(Progress) + Sync,
 ) -> Result<Done, Failure> {
     let (name, input) = (input.name.clone(), hospital.as_first_read(input).await?);
@@ -223,15 +232,16 @@ async fn send(
     }
     progress(Progress::StandingLists(earlier.standing_lists()));
     let shared = Arc::new(shared);
-    if token_key::is_unknown(&input, &earlier) {
-        progress(Progress::UnknownTokenKey);
-    }
     let admitted = async {
+        if namings.check(&input, &shared, &earlier, None).await? {
+            progress(Progress::UnknownTokenKey);
+        }
         check_new(&input, &shared, duplicates, &earlier)?;
         // Another batch may have come meanwhile. One that is in adds nothing, and blocked uploads may be waiting for it.
         let is_compared = duplicates == Duplicates::Refuse && !earlier.has(&name.name);
         let turn = if is_compared { Turn::take(&input.workspace.folder).await? } else { None };
         let latest = hospital.earlier(&input).await?;
+        namings.check(&input, &shared, &latest, None).await?;
         check_new(&input, &shared, duplicates, &latest)?;
         Ok((turn, hospital.stamp_for(&shared, &input, place, &latest).await?, is_compared.then_some(latest)))
     };
@@ -264,7 +274,6 @@ fn check_new(
     if earlier.has(&input.name.name) {
         return Ok(());
     }
-    token_key::check(input, &shared.tallies, earlier, None)?;
     let verdict = match (&shared.bad_keys, duplicates) {
         (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
         (None, Duplicates::Refuse) => stale::check_fresh(input, shared, earlier),
@@ -603,21 +612,22 @@ impl Hospital {
     }
 
     /// An update's list is made by the table's key, and a list's file has the key's columns. So if the batch is in the log,
-    /// and its lists had other columns than they would have now, its files are read under its own schema.
+    /// and its lists had other columns than they would have now, its files are read under its own schema. So they are if
+    /// the patient was in another column, which the files may lack or a key may hash.
     async fn as_first_read(&self, input: Input) -> Result<Input, Failure> {
-        if input.schema_id.version <= 1
-            || input.export.actions().iter().all(|it| matches!(it, Action::Insert(_)))
-        {
-            return Ok(input);
-        }
-        if !self.earlier(&input).await?.has(&input.name.name) {
+        if input.schema_id.version <= 1 || !self.earlier(&input).await?.has(&input.name.name) {
             return Ok(input);
         }
         let Some(id) = self.schemas_of(|it| it.name == input.name).await?.pop_first() else {
             return Ok(input);
         };
         let first = self.under_schema(id, &input).await?;
-        Ok(if first.listed_columns() == input.listed_columns() { input } else { first })
+        let patient = |table: &Table| table.patient_column().map(|at| table.columns[at].name.clone());
+        let has_moved =
+            |then: &Table| input.schema.table(&then.name).is_some_and(|now| patient(now) != patient(then));
+        let is_read_alike =
+            first.listed_columns() == input.listed_columns() && !first.schema.tables.iter().any(has_moved);
+        Ok(if is_read_alike { input } else { first })
     }
 
     /// Adds the tallies by which batches of earlier releases are known, though a column's type has changed since.
@@ -629,7 +639,11 @@ impl Hospital {
     ) -> Result<SharedBatch, Failure> {
         if input.schema_id.version <= 1
             || earlier.has(&input.name.name)
-            || !token_key::is_unknown(input, earlier)
+            || earlier
+                .macs
+                .iter()
+                .flatten()
+                .all(|(_, (nonce, _))| token_key::is_marked(*nonce, &input.profile))
         {
             return Ok(shared);
         }

@@ -11,13 +11,14 @@ use trefoil_store::upload::{Stamp, Superseded, check_name};
 use trefoil_store::{BatchKind, Digest, OptOuts, Refresh};
 use trefoil_wire::Profile;
 
+use super::naming::Namings;
 use super::party::{Conversation, Offer};
 use super::receipts::Details;
 use super::resume_token::ResumeToken;
 use super::sharing::{Input, SharedBatch};
 use super::stale::{self, Earlier};
 use super::start::Start;
-use super::{Done, Duplicates, Failure, Hospital, Progress, Workspace, token_key, verdict};
+use super::{Done, Duplicates, Failure, Hospital, Progress, Workspace, verdict};
 use crate::files::{Action, Export};
 use crate::notes::Notes;
 
@@ -105,6 +106,7 @@ pub async fn refresh(
         let prepare = async |name: &str, export: &Export| {
             let hospital = Hospital::new(profile)?;
             let input = Input::new(profile, hospital.batch_name(name)?, export.clone(), workspace, &schema);
+            let input = hospital.as_first_read(input).await?;
             let (shared, earlier) =
                 hospital.parties[PROPOSER].announcing(hospital.prepare(&input, &progress)).await?;
             Ok::<_, Failure>(Part { hospital, input, shared, earlier })
@@ -121,7 +123,18 @@ pub async fn refresh(
             empty.shared.resume_token.spend();
         }
         let parts = || [&rows].into_iter().chain(&list);
-        let checked = parts().try_for_each(|part| part.check(duplicates, &export.ends));
+        // An earlier try's list may still wait, and gives way to this one's.
+        let (mut namings, mut ends) = (Namings::new(&hospital, &schema), export.ends.clone());
+        ends.insert(list_name.clone());
+        for Part { input, shared, earlier, .. } in parts() {
+            let checked = namings.check(input, shared, earlier, Some(&ends)).await;
+            if matches!(checked, Err(Failure::Refused(_))) {
+                parts().for_each(|part| part.shared.resume_token.spend());
+            }
+            checked?;
+        }
+        let list_input = list.as_ref().map(|part| part.input.clone());
+        let checked = parts().try_for_each(|part| part.check(duplicates));
         checked.inspect_err(|_| parts().for_each(|part| part.shared.resume_token.spend()))?;
 
         let refresh = Refresh {
@@ -159,9 +172,10 @@ pub async fn refresh(
         if !matches!(sent, Err(Failure::Unavailable(_))) {
             tokens.iter().for_each(ResumeToken::spend);
         }
-        let (rows, list) = sent?;
-        if let Some(list) = &list {
+        let (rows, mut list) = sent?;
+        if let Some((list, input)) = list.as_mut().zip(list_input) {
             hospital.check_reach(&list.acknowledgment.receipt.name, &schema).await?;
+            list.missed = namings.missed_by(&list.acknowledgment.receipt, &input).await?;
         }
         Ok(Refreshed { rows, list })
     };
@@ -172,12 +186,11 @@ pub async fn refresh(
 
 impl Part {
     /// Its rows meet no earlier ones, so they are compared only with each other. A part that is in adds nothing.
-    fn check(&self, duplicates: Duplicates, ends: &BTreeSet<String>) -> Result<(), Failure> {
+    fn check(&self, duplicates: Duplicates) -> Result<(), Failure> {
         let Self { input, shared, earlier, .. } = self;
         if earlier.has(&input.name.name) {
             return Ok(());
         }
-        token_key::check(input, &shared.tallies, earlier, Some(ends))?;
         match (&shared.bad_keys, duplicates) {
             (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
             (None, Duplicates::Refuse) => stale::check_no_copies(&shared.portions),

@@ -28,11 +28,6 @@ impl Earlier {
         self.macs.iter().any(|list| list.contains_key(name)) || waiting.any(|it| it == name)
     }
 
-    /// Whether an uploader has made the batch, and not the parties.
-    pub fn has_macs(&self, name: &str) -> bool {
-        self.macs.iter().filter_map(|list| list.get(name)).filter(|(_, macs)| !macs.is_empty()).count() >= 2
-    }
-
     /// Whether an earlier release has sent it. Its one MAC for each table then depends on the columns' types.
     pub fn has_typed_macs(&self, batch: &Receipt) -> bool {
         let lists = self.macs.iter().filter_map(|list| list.get(&batch.name.name));
@@ -146,7 +141,9 @@ pub(super) fn check_fresh(input: &Input, shared: &SharedBatch, earlier: &Earlier
         shared.portions.iter().filter_map(|it| Some((it, repeated(input, shared, earlier, &batches, it)?)));
     let mut repeats = Vec::from_iter(repeats);
     repeats.sort_by_key(|(it, _)| input.schema.table_number(it.action.table()));
-    let Some(&(first, name)) = repeats.first() else { return Ok(()) };
+    let Some(&(first, name)) = repeats.first() else {
+        return check_comparable(input, shared, earlier, &batches);
+    };
     let mut tables = Vec::from_iter(repeats.iter().filter(|it| it.1 == name).map(|it| it.0.action.table()));
     tables.dedup();
     let effect = match first.action {
@@ -168,6 +165,48 @@ pub(super) fn check_fresh(input: &Input, shared: &SharedBatch, earlier: &Earlier
          renew it, or give --allow-duplicates {effect}{waits}",
         tables.join(" and ")
     )))
+}
+
+/// Fails if a table's last batch is of just this padded size, and has MACs that this profile cannot check. The parties
+/// themselves refuse the repeated rows of a table whose key is unique.
+fn check_comparable(
+    input: &Input,
+    shared: &SharedBatch,
+    earlier: &Earlier,
+    batches: &[Known<'_>],
+) -> Result<(), Failure> {
+    let sizes = &shared.batch.manifest.sizes;
+    for ((table, rows), tally) in input.schema.tables.iter().zip(&sizes.table_rows).zip(&shared.tallies) {
+        let has_unique_key =
+            table.unique_keys.iter().any(|key| key.columns.iter().all(|&it| !table.columns[it].nullable));
+        let inserts = shared
+            .portions
+            .iter()
+            .any(|it| matches!(&it.action, Action::Insert(name) if *name == table.name));
+        let is_last = |batch: &&Known| {
+            earlier.two_say(|word| {
+                word.last_changes.iter().any(|last| last.get(&table.name) == Some(batch.name))
+                    && word.last_rows.iter().any(|last| last.get(&table.name) == Some(rows))
+            })
+        };
+        let last = Vec::from_iter(batches.iter().filter(is_last));
+        // A batch of release 0.2.0 has one MAC for each table, and nothing shows whose they are.
+        let is_own = |it: &&Known| it.macs.have_made(it.stored) || it.stored.len() <= sizes.table_rows.len();
+        if let Some(Known { name, .. }) = last.first()
+            && inserts
+            && tally.rows > 0
+            && !has_unique_key
+            && Some(*name) != input.export.replaces.as_ref()
+            && !last.iter().any(is_own)
+        {
+            return Err(Failure::Refused(format!(
+                "batch {name:?} has about as many rows of {}, and was sent with a key that this profile lacks. So the \
+                 export may be stale, and nothing was sent; if its rows are new, give --allow-duplicates this once",
+                table.name
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// The name of a batch that makes this one stale, and that the parties did not list at `first`.

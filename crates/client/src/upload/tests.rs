@@ -6,12 +6,12 @@ use trefoil_bits::Plane;
 use trefoil_ingest::BatchBuilder;
 use trefoil_node::dev::DevNetwork;
 use trefoil_store::upload::{AtStake, Failure};
-use trefoil_store::{BatchName, Digest, Object, Shares};
+use trefoil_store::{BatchName, Object, Shares};
 use trefoil_wire::{Policy, Profile, Role};
 
+use super::Workspace;
 use super::sharing::{Input, SharedBatch};
-use super::stale::{Earlier, check_replacement};
-use super::{Workspace, token_key};
+use super::stale::{Earlier, check_fresh, check_replacement};
 use crate::files::{Action, Dialect, Export, Keys, Sources, read_export};
 use crate::synth::{Format, Population, SCHEMA};
 
@@ -123,43 +123,6 @@ fn a_try_that_was_interrupted_lends_no_mask_to_another_network() {
 }
 
 #[test]
-fn a_list_after_unmarked_batches_does_not_settle_the_token_key() {
-    let (folder, ddl) =
-        (TempDir::new().unwrap(), "CREATE TABLE t (id BIGINT NOT NULL); CREATE INDEX ON t (id);");
-    let key: crate::token::TokenKey = crate::token::TokenKey::generate().parse().unwrap();
-    let ddl = key.check_value().unwrap().declaration() + ddl;
-    let profile = DevNetwork::generate(ddl, 1, Policy::Open, 1).unwrap().profile(Role::Hospital(1)).unwrap();
-    let file = folder.path().join("rows.csv");
-    std::fs::write(&file, "id\n7\n").unwrap();
-    let prepare = |action: Action, is_keyed: bool| {
-        let dialect = Dialect { token_key: is_keyed.then(|| key.clone()), ..Dialect::default() };
-        let export =
-            Export { sources: Sources::Files(vec![(action, file.clone())]), dialect, replaces: None };
-        let input = Input {
-            profile: profile.clone(),
-            name: BatchName { hospital: 1, name: "new".into() },
-            workspace: Workspace::new(folder.path()),
-            schema_id: Default::default(),
-            schema: export.batch_schema(&crate::schema::of_profile(&profile).unwrap().into()),
-            export,
-        };
-        (SharedBatch::prepare(&input, &drop).unwrap(), input)
-    };
-    let (right, input) = prepare(Action::Withdraw, true);
-    let [list, rows] =
-        [Action::Withdraw, Action::Insert("t".into())].map(|it| prepare(it, false).0.batch.nonce);
-    let unmarked = Digest([1; 32]);
-    for (nonces, warns, passes) in
-        [(vec![unmarked, list], true, true), (vec![unmarked, rows], true, false), (vec![list], false, false)]
-    {
-        let macs = nonces.into_iter().map(|it| (it.to_string(), (it, Vec::new()))).collect();
-        let earlier = Earlier { macs: vec![macs; 3], at_stake: Vec::new() };
-        assert_eq!(token_key::is_unknown(&input, &earlier), warns);
-        assert_eq!(token_key::check(&input, &right.tallies, &earlier, None).is_ok(), passes);
-    }
-}
-
-#[test]
 fn a_batch_is_replaced_only_once_two_parties_have_named_its_tables() {
     let ddl = "CREATE TABLE t (id BIGINT NOT NULL); CREATE INDEX ON t (id);";
     let profile =
@@ -188,4 +151,56 @@ fn a_batch_is_replaced_only_once_two_parties_have_named_its_tables() {
         }
     }
     assert_eq!(check(Default::default()), Ok(()), "an earlier release does not say");
+}
+
+/// The verdict on the rows `0..rows` from the `sender`'s profile, after profile 0 has sent "monday" with 100 rows, and perhaps
+/// a later batch with other rows.
+fn verdict_after_monday(sender: usize, rows: usize, has_later_batch: bool) -> Result<(), Failure> {
+    let (folder, ddl) =
+        (TempDir::new().unwrap(), "CREATE TABLE t (id BIGINT NOT NULL); CREATE INDEX ON t (id);");
+    let enrol = |()| {
+        DevNetwork::generate(ddl.into(), 1, Policy::Open, 1).unwrap().profile(Role::Hospital(1)).unwrap()
+    };
+    let profiles = [(); 2].map(enrol);
+    let prepare = |sender: usize, name: &str, rows: usize| {
+        let file = folder.path().join(name);
+        std::fs::write(&file, (0..rows).fold("id\n".to_owned(), |text, id| format!("{text}{id}\n"))).unwrap();
+        let input = Input {
+            profile: profiles[sender].clone(),
+            name: BatchName { hospital: 1, name: name.into() },
+            workspace: Workspace::new(folder.path()),
+            schema_id: Default::default(),
+            schema: crate::schema::of_profile(&profiles[sender]).unwrap().into(),
+            export: (&vec![("t".to_owned(), file)]).into(),
+        };
+        (SharedBatch::prepare(&input, &drop).unwrap(), input)
+    };
+    let mut sent = vec![prepare(0, "monday", 100).0.batch];
+    sent.extend(has_later_batch.then(|| prepare(sender, "tuesday", 101).0.batch));
+    let macs = sent.iter().map(|it| (it.name.name.clone(), (it.nonce, it.table_macs.clone()))).collect();
+    let last = sent.last().unwrap();
+    let word = |()| AtStake {
+        last_changes: Some([("t".into(), last.name.name.clone())].into()),
+        last_rows: Some([("t".into(), last.manifest.sizes.table_rows[0])].into()),
+        ..AtStake::default()
+    };
+    let (shared, input) = prepare(sender, "new", rows);
+    check_fresh(&input, &shared, &Earlier { macs: vec![macs; 3], at_stake: [(); 3].map(word).into() })
+}
+
+/// See journal/bugs/W5550.
+#[test]
+fn the_last_export_of_another_enrolment_is_not_taken_again_unasked() {
+    let is_refused_for = |verdict, why| matches!(verdict, Err(Failure::Refused(text)) if text.contains(why));
+    assert!(is_refused_for(verdict_after_monday(0, 100, false), "looks stale"));
+    assert!(is_refused_for(verdict_after_monday(1, 100, false), "a key that this profile lacks"));
+    assert_eq!(verdict_after_monday(0, 99, false), Ok(()));
+    assert_eq!(verdict_after_monday(1, 5000, false), Ok(()));
+    assert_eq!(verdict_after_monday(1, 99, true), Ok(()));
+}
+
+/// See journal/bugs/W5550.
+#[test]
+fn known_issue_an_older_export_of_another_enrolment_is_taken_again() {
+    assert_eq!(verdict_after_monday(1, 100, true), Ok(()));
 }

@@ -4,7 +4,7 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trefoil_store::upload::{AtStake, Failure, TableMacs};
+use trefoil_store::upload::{AtStake, Failure, StoredBatch, TableMacs};
 use trefoil_store::{Batch, BatchKind, BatchName, Fate, History};
 
 use super::Ledger;
@@ -71,6 +71,36 @@ impl<'a> Earlier<'a> {
         let logged =
             logged.filter(|(age, it)| *age < COMPARED_BATCHES || self.is_in_force(it)).map(|(_, it)| it);
         self.waiting.iter().copied().chain(logged)
+    }
+
+    /// All lists, and the latest batches with rows in each table under each schema. Those stand for older ones.
+    fn stored(&self, is_admissible: impl Fn(&Batch) -> bool) -> Vec<StoredBatch> {
+        let logged =
+            self.logged.iter().map(|&(batch, _)| batch).filter(|it| self.history.is_stored(&it.name));
+        let (mut counts, mut stored) = (BTreeMap::<_, usize>::new(), Vec::new());
+        for batch in self.waiting.iter().copied().filter(|it| is_admissible(it)).chain(logged) {
+            let (name, schema, filled) =
+                (&batch.name, batch.manifest.schema, batch.manifest.sizes.filled_tables());
+            let (is_list, is_superseded) =
+                (batch.kind == BatchKind::Patients, self.history.superseded_in(name).is_some());
+            let mut is_wanted = is_list;
+            for &table in &filled {
+                let count = counts.entry((schema, is_superseded, table)).or_default();
+                is_wanted |= *count < COMPARED_BATCHES;
+                *count += 1;
+            }
+            let spares_later_batches = is_list && self.history.is_stored(name) && !self.history.stands(name);
+            let (name, nonce) = (name.name.clone(), batch.nonce);
+            stored.extend(is_wanted.then_some(StoredBatch {
+                name,
+                nonce,
+                schema,
+                filled,
+                is_superseded,
+                spares_later_batches,
+            }));
+        }
+        stored
     }
 
     fn is_in_force(&self, list: &Batch) -> bool {
@@ -141,6 +171,7 @@ impl Ledger {
         replaced: Option<String>,
         own: Option<String>,
     ) -> Result<AtStake, Failure> {
+        let schemas = self.schemas_in_force();
         let (mut at_stake, replaced, latest) = {
             let (offered, history) = (self.offered_by(hospital), self.log.history());
             let earlier = Earlier::new(&history, hospital, &offered);
@@ -158,6 +189,8 @@ impl Ledger {
                 superseded: Some(earlier.names(|it| history.superseded_in(&it.name).is_some())),
                 lists_in_force: Some(earlier.names(|it| earlier.is_in_force(it))),
                 last_refresh: earlier.last_refresh().map(|(_, fate)| fate.added.number),
+                stored: Some(earlier.stored(|it| schemas.contains(&it.manifest.schema))),
+                versions: Some(schemas),
                 ..AtStake::default()
             };
             let replaced = replaced.filter(|(it, _)| history.is_live(&it.name));
@@ -174,11 +207,17 @@ impl Ledger {
         if self.stored_format().await? >= STANDING_LISTS_FORMAT {
             at_stake.standing_lists = Some(self.log.history().standing_lists(hospital).count());
         }
-        Ok(AtStake { last_changes: Some(self.last_changes(&latest).await?), ..at_stake })
+        let last_changes = self.last_changes(&latest).await?.into_iter();
+        let (names, rows) =
+            last_changes.map(|(table, (name, rows))| ((table.clone(), name), (table, rows))).unzip();
+        Ok(AtStake { last_changes: Some(names), last_rows: Some(rows), ..at_stake })
     }
 
-    /// For each table, the first of the `latest` batches that has rows or deletions for it.
-    async fn last_changes(self: &Arc<Self>, latest: &[Batch]) -> Result<BTreeMap<String, String>, Failure> {
+    /// For each table, the first of the `latest` batches that has rows or deletions for it, and its padded rows there.
+    async fn last_changes(
+        self: &Arc<Self>,
+        latest: &[Batch],
+    ) -> Result<BTreeMap<String, (String, usize)>, Failure> {
         let mut last_changes = BTreeMap::new();
         for batches in latest.chunk_by(|a, b| a.manifest.schema == b.manifest.schema) {
             let recorded = match self.schema_of(&batches[0].manifest).await {
@@ -188,10 +227,13 @@ impl Ledger {
             };
             let tables = &recorded.version.schema.tables;
             for batch in batches {
-                let with_deletions = tables.iter().chain(tables.iter().filter(|it| !it.row_key.is_empty()));
-                for (table, _) in with_deletions.zip(&batch.manifest.sizes.table_rows).filter(|it| *it.1 > 0)
-                {
-                    last_changes.entry(table.name.clone()).or_insert_with(|| batch.name.name.clone());
+                let (rows, numbered) = (&batch.manifest.sizes.table_rows, tables.iter().enumerate());
+                let with_deletions =
+                    numbered.clone().chain(numbered.filter(|(_, it)| !it.row_key.is_empty()));
+                for ((number, table), _) in with_deletions.zip(rows).filter(|it| *it.1 > 0) {
+                    last_changes
+                        .entry(table.name.clone())
+                        .or_insert_with(|| (batch.name.name.clone(), rows[number]));
                 }
             }
         }

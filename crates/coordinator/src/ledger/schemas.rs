@@ -250,12 +250,20 @@ impl Ledger {
     /// Whether a batch may be encoded under this schema: it is in force, or has been since the first batch came. From
     /// then on every version admits all the rows of those before it, so a merge can convert the batch.
     pub(super) fn has_been_in_force(&self, id: SchemaId) -> bool {
+        self.schemas_in_force().contains(&id)
+    }
+
+    /// All such schemas.
+    pub(super) fn schemas_in_force(&self) -> BTreeSet<SchemaId> {
         let history = self.log.history();
         let before_batches =
             history.after(0).take_while(|it| it.snapshot.change.added.is_empty()).count() as u64;
         match history.head().number {
-            0 => id == self.parts.schemas.first.id,
-            _ => history.after(before_batches.saturating_sub(1)).any(|it| it.snapshot.manifest.schema == id),
+            0 => [self.parts.schemas.first.id].into(),
+            _ => history
+                .after(before_batches.saturating_sub(1))
+                .map(|it| it.snapshot.manifest.schema)
+                .collect(),
         }
     }
 

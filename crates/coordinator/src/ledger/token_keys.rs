@@ -74,8 +74,8 @@ impl Ledger {
         let batches =
             history.batches().filter(|(_, fate)| fate.withdrawn.is_none_or(|it| it.number > origin));
         for (batch, _) in batches.filter(|(it, _)| history.was_in(&it.name, origin)) {
-            let tables = batch.manifest.sizes.table_rows.iter().enumerate().filter(|&(_, &rows)| rows > 0);
-            let own = tables.map(|(table, _)| (batch.name.hospital, table));
+            let own =
+                batch.manifest.sizes.filled_tables().into_iter().map(|table| (batch.name.hospital, table));
             filled.entry(batch.manifest.schema).or_default().extend(own);
         }
         filled

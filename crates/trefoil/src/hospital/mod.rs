@@ -353,14 +353,14 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
     let export =
         arguments.options.export(Vec::from_iter(arguments.patients.map(|file| (Action::Withdraw, file))))?;
     let sent = arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await;
-    let Done { acknowledgment, is_outdated, .. } =
+    let Done { acknowledgment, is_outdated, missed, .. } =
         sent.inspect_err(|_| warn(&format!("To repeat this list, give --name {name}.")))?;
     let number = acknowledgment.receipt.fate.added.number;
     warn_of_unreached_tables(&schema, "Use --replaces for those.");
     let done = format!("The patients of {name} are in no answer, since snapshot {number}.");
     if arguments.wait {
-        let _line =
-            (!is_outdated).then(|| Line::new(&format!("{done} The parties are erasing their shares")));
+        let _line = (!is_outdated && missed.is_none())
+            .then(|| Line::new(&format!("{done} The parties are erasing their shares")));
         upload::await_erasure(profile, &name).await?;
     }
     if is_outdated {
@@ -368,6 +368,9 @@ async fn withdraw_patients(profile: &Profile, arguments: Withdraw) -> Result<(),
             "{name} applies only to your batches up to snapshot {number}, and later ones may have those patients. \
              Send the list under a new name"
         )));
+    }
+    if let Some(why) = missed {
+        return Err(Failure::bad_input(format!("{why} with --name {name}")));
     }
     confirm(&if arguments.wait {
         format!("{done} All three parties have erased their shares.")

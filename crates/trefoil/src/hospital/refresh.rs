@@ -39,6 +39,9 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         warn_if_unsaved(list);
         warn_of_unreached_tables(&schema_of(&profile).await?, "Leave those patients' rows out of its file.");
         text += &format!(" Its opt-out list is {}.", list.acknowledgment.receipt.name.name);
+        if let Some(why) = &list.missed {
+            return Err(Failure::bad_input(format!("{name} is in, since snapshot {number}. {why}")));
+        }
     }
     confirm(&text);
     Ok(())

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use crate::lists::alter;
 use crate::support::{Ended, Network, trefoil};
 
 const SCHEMA: &str =
@@ -123,8 +124,12 @@ fn a_refresh_under_a_new_key_passes_no_list_and_no_list_passes_old_rows() {
 
     refresh("q --end-list out", "id\n", "id,visit\n8,2\n").succeeds();
     send("upload --batch night t=", "id,visit\n9,3\n", "b").succeeds();
-    send("withdraw --allow-other-token-key --patients=", "id\n8\n", "b").fails(2, &["\"old\"", "withdraw"]);
+    let withdraw = || send("withdraw --name nine --wait --allow-other-token-key --patients=", "id\n9\n", "b");
+    withdraw().fails(2, &["nine is in force", "\"old\" was sent with another", "withdraw"]);
+    assert_eq!(answer(&network, "SELECT visit FROM t"), "visit\n2\n");
+    withdraw().fails(2, &["nine is in force"]);
     run("withdraw --batch old", "hospital-1");
+    assert!(withdraw().succeeds().contains("erased"));
     refresh("next", "id\n7\n", rows).succeeds();
     assert_eq!(answer(&network, "SELECT visit FROM t"), "visit\n2\n");
 }
@@ -140,8 +145,14 @@ fn a_change_under_another_token_key_or_none_is_refused_unless_it_is_meant() {
     let made_with = Some(("--tokens-made-with", "a"));
     send_from(1, &network, "upload --batch by-hand-2 t=", "id,visit\n6,6\n", made_with).succeeds();
     send("upload --batch first --allow-other-token-key t=", first, Some("a")).succeeds();
-    send("withdraw --patients=", "id\n5\n", Some("a")).fails(2, &["without --token-key"]);
-    send("withdraw --patients=", "id\n5\n", None).fails(2, &["\"first\" was sent with --token-key"]);
+    send("withdraw --patients=", "id\n5\n", Some("a")).fails(2, &["in force", "without --token-key"]);
+    send("withdraw --name bare --wait --patients=", "id\n4\n", None)
+        .fails(2, &["in force", "\"first\" was sent with --token-key"]);
+    let replace = || {
+        send("upload --batch r --allow-other-token-key --replaces by-hand t=", "id,visit\n5,5\n", Some("a"))
+    };
+    replace().fails(2, &["\"bare\" was sent without --token-key"]);
+    Ended::of(&mut network.client("withdraw --batch bare", "hospital-1")).succeeds();
     send("upload --batch r --replaces by-hand t=", "id,visit\n5,5\n", Some("a")).succeeds();
     Ended::of(&mut network.client("withdraw --batch by-hand-2", "hospital-1")).succeeds();
     send("withdraw --patients=", "id\n5\n", Some("a")).succeeds();
@@ -162,8 +173,7 @@ fn a_change_under_another_token_key_or_none_is_refused_unless_it_is_meant() {
 #[test]
 fn no_change_of_schema_moves_the_hashing_to_another_column_unasked() {
     let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
-    let alter =
-        |ddl: &str| Ended::of(network.dev("alter").arg("--schema").arg(network.write("new.sql", ddl)));
+    let alter = |ddl: &str| alter(&network, ddl);
     sign_key(&network, &key_file(&network, "a"));
     send(&network, "upload --batch first t=", "id,visit\n7,1\n", Some("a")).succeeds();
     let more = ["u", "v"]
@@ -172,8 +182,9 @@ fn no_change_of_schema_moves_the_hashing_to_another_column_unasked() {
 
     let by_visit = SCHEMA.replace("t (id)", "t (visit)");
     let next = || send(&network, "upload --batch next t=", "id,visit\n7,2\n", Some("a"));
-    alter(&by_visit).succeeds();
-    next().fails(2, &["another column for the patient"]);
+    alter(&by_visit).fails(2, &["t.id would cease to be the patient"]);
+    alter(&format!("{by_visit} COMMENT ON COLUMN t.visit IS 'trefoil: patient';")).succeeds();
+    next().fails(2, &["t.visit is hashed on one side only"]);
     alter(&format!("{by_visit} COMMENT ON COLUMN t.id IS 'trefoil: patient';")).succeeds();
     next().succeeds();
 }
@@ -213,4 +224,77 @@ fn no_query_is_answered_while_rows_under_two_keys_are_current() {
     assert_eq!(people(&format!("--snapshot {}", kept.trim())).succeeds(), "p\n1\n");
     send(2, "upload --refresh --batch new t=", "b");
     assert_eq!(people("").succeeds(), "p\n1\n");
+}
+
+const LABS: &str = "CREATE TABLE t (id BIGINT NOT NULL); COMMENT ON COLUMN t.id IS 'trefoil: patient';
+    CREATE TABLE labs (subject BIGINT PRIMARY KEY, result INT);";
+
+/// See journal/bugs/S5540.
+#[test]
+fn rows_whose_new_patient_column_was_never_hashed_are_named_until_they_are_replaced() {
+    let network = Network::with_schema(LABS, &["--hospitals", "1"]);
+    let send = |command: &str, rows: &str| send(&network, command, rows, Some("a"));
+    sign_key(&network, &key_file(&network, "a"));
+    let labs = "subject,result\n7,70\n8,80\n";
+    send("upload --batch people t=", "id\n7\n8\n").succeeds();
+    send("upload --batch labs labs=", labs).succeeds();
+    let altered = alter(&network, &format!("{LABS} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';"));
+    assert!(
+        altered.code == Some(0)
+            && (altered.stdout + &altered.stderr).contains("was not hashed in stored rows")
+    );
+
+    let withdraw = || send("withdraw --name out --wait --patients=", "id\n7\n");
+    let missed = withdraw();
+    assert!(!missed.stdout.contains("erased"));
+    missed.fails(2, &["out is in force", "\"labs\" was sent", "labs.subject"]);
+    assert_eq!(answer(&network, "SELECT COUNT(*) n FROM t"), "n\n1\n");
+    send("upload --batch night labs=", "subject,result\n9,90\n").fails(2, &["labs.subject"]);
+    send("upload --batch night --delete=labs=", "subject\n8\n").fails(2, &["labs.subject"]);
+
+    send("upload --batch again --replaces labs labs=", labs).succeeds();
+    assert!(withdraw().succeeds().contains("erased"));
+    assert_eq!(answer(&network, "SELECT result FROM labs"), "result\n80\n");
+}
+
+/// See journal/bugs/S5541 and S5545.
+#[test]
+fn after_a_move_no_file_lacks_the_patient_and_no_list_claims_the_rows_that_do() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let (send, old_rows) =
+        (|command: &str, rows: &str| send(&network, command, rows, None), "id,visit\n7,1\n8,2\n");
+    send("upload --batch old t=", old_rows).succeeds();
+    Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds();
+    let moved =
+        format!("{SCHEMA} ALTER TABLE t ADD link BIGINT; COMMENT ON COLUMN t.link IS 'trefoil: patient';");
+    alter(&network, &moved).succeeds();
+    send("upload --batch old t=", old_rows).succeeds();
+
+    let withdraw = || send("withdraw --name out --wait --patients=", "link\n107\n");
+    withdraw().fails(2, &["out is in force", "\"old\" was sent before t.link"]);
+    send("upload --batch night --allow-missing-columns t=", "id,visit\n7,3\n")
+        .fails(2, &["lacks the column link"]);
+    send("upload --refresh --batch new t=", "id,link,visit\n7,107,1\n8,108,2\n").succeeds();
+    assert_eq!(answer(&network, "SELECT visit FROM t"), "visit\n2\n");
+    withdraw().fails(2, &["out is in force", "\"old\""]);
+    Ended::of(&mut network.client("withdraw --batch old", "hospital-1")).succeeds();
+    assert!(withdraw().succeeds().contains("erased"));
+}
+
+/// See journal/bugs/S5543.
+#[test]
+fn tokens_that_were_sent_without_a_key_pass_only_for_those_of_the_first() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let made_with =
+        |key, command, rows| send_from(1, &network, command, rows, Some(("--tokens-made-with", key)));
+    send(&network, "upload --batch old t=", "id,visit\n7,1\n8,2\n", None).succeeds();
+    send(&network, "withdraw --name out --patients=", "id\n7\n", None).succeeds();
+    sign_key(&network, &key_file(&network, "a"));
+    made_with("a", "upload --batch night t=", "id,visit\n9,3\n").succeeds();
+    sign_key(&network, &key_file(&network, "b"));
+    made_with("b", "upload --refresh --batch new t=", "id,visit\n17,1\n")
+        .fails(2, &["\"out\"", "--end-list"]);
+    made_with("b", "withdraw --patients=", "id\n18\n").fails(2, &["nothing was sent", "\"old\""]);
+    made_with("a", "withdraw --wait --patients=", "id\n8\n").succeeds();
+    assert_eq!(answer(&network, "SELECT visit FROM t"), "visit\n3\n");
 }
