@@ -23,22 +23,37 @@
 
 A key that can be guessed is different: the value confirms a guess, as one known pair of an identifier and its token always did, but the value is public. So a key gets none if its bytes are printable, or if they step in fewer than 16 ways, which covers repeats and counting. A random key is refused so less than once in 2^45. The hash of a password cannot be told from a random key. For that case each guess costs 600,000 HMACs, and the manual offers only `--new-key`. Whoever has the key still needs tokens to test against, and no party sees any.
 
-**A wrong guess.** The check value was to replace the marks below, since each batch names its schema. But a batch of 0.3.0 has its key only in its mark, and a list must reach the rows that exist, whatever key the network has now. So the marks stay. They no longer decide which key is right, and their option no longer lets a wrong one in.
+## A list reaches the rows that it claims
 
-## A batch records its token key
+**The problem.** A list that names patients in another column or under another key matches nothing, and that looked like an erasure. Nine bugs had this cause: [S2301](bugs/S2301-list-under-another-token-key.md), S4260, W5106, [S5540](bugs/S5540-a-new-patient-column-was-never-hashed.md) to S5543, S5545 and S5551.
+The first design was a private mark in each batch's nonce. Only the profile that made it could read it, it named one column for the whole batch, it had no column without a key, and 400 batches were compared.
 
-**The problem.** The parties cannot tell whether a list matched a row. So a list under the wrong key looked just like an erasure.
+**The invariant.** Take a list, a stored batch of its hospital, and a table of that batch. Either both name that table's patients in one column and under one key, or the later of the two has said that they do not. A later list takes effect on the other rows, and reports no erasure. Later rows are refused, and no option overrides that.
 
-**The design.** A batch's nonce was 32 random bytes. It is now a salt of 16 random bytes and two MACs of 8 bytes, under a secret from the hospital's own private key.
-The first covers the salt, and whether the batch names patients in rows, only in lists, or nowhere. The second also covers the token key's fingerprint and the hashed column's name, or says that there was no key. Uploads already fetch the latest nonces, and believe those on which two parties agree.
+**The design.** The parties list the hospital's stored and waiting batches, superseded ones too, each with its schema, its filled tables and its nonce. The uploader believes what two say, fetches the schemas by their digests, and compares table by table (`client/src/upload/naming`).
 
-**What the parties learn.** Nothing. No party has the hospital's secret, and each salt is new, so the MACs look random even to a party that has the token key. That also hides whether a key was used, and whether any row named a patient.
-The nonce only names a folder and separates MACs, for which 128 random bits suffice. A wrong key passes with a chance of 2^-64 for each comparison.
+- *The column.* A batch's schema says whether the column existed and whether a key hashed it. A file must have its patient column.
+- *The key.* Rows have the key of their schema's check value. A list may have an older one, so the nonce now ends in the check value of the command's key, behind a tag that anybody can verify.
+- *Age.* All lists are listed, and the latest 400 batches for each schema, table and state. An older batch has a listed one beside it with the same schema and table, so it has the same columns and, under a check value, the same key.
+- *Order.* Rows are compared before they are sent. A list is compared again once it is in, and at each repeat, so batches that came meanwhile count.
+
+**What the parties learn** is the check value of each batch's key. For rows that was in the schema already. For a list it is that of the hospital's earlier rows, which under 0.3.0 may never have been signed. It is as safe as a signed one, and a key that may be guessed has none, so it is recorded only as "weak". The salt has 128 random bits.
 
 | other way | why not |
 | --- | --- |
-| a note beside the profile | a list is often sent from another machine |
-| a new field in the batch | changes the stored format, and protects nobody until an upgrade is finalized |
-| every upload must agree with all batches | after one intended change, the option would stay in the nightly command, and switch the check off |
+| the schemas alone, with no mark | A list under the old key is sent under the new schema, so that an opt-out never waits. It would pass for one under the new key. |
+| the parties refuse | They would block a list from the rows that it does reach, and cannot read the marks of 0.3.0. |
+| refuse a list that misses any batch, as before | One old batch kept a withdrawn patient in all answers. |
+| hold back a schema until hospitals have sent their rows again | They can hash the new column only once it is the patient. |
+| a MAC under the token key's fingerprint | A party could test guesses at a key without the check value's 600,000 rounds. |
+| every upload must agree with all batches | After one intended change, the option would stay in the nightly command, and switch the check off. |
 
-**Limits.** Batches of 6f922d06 record nothing, and a hospital's first batch has nothing to differ from. While such old batches remain, each list warns, and counts as no evidence of the key.
+**The random test** (`naming/tests.rs`) plays 1,000 histories of keys, columns, two enrolments and both kinds of nonce, with a model of what each column really holds. It has no corrections, replacements or races.
+
+**Limits.**
+
+- A batch of 0.2.0 records no key, and neither, for other profiles, does one of 0.3.0 or 0.4.0 from before the first check value. Such rows are taken to have the first key, and a list warns.
+- A list that 0.4.0 sent without a key under the first check value passes, for other profiles, for one under that key.
+- Nobody can see that a patient column is NULL in every row, as in files that 0.4.0 took without it.
+- An upload that has passed its comparison, and is paused before it offers its batch, does not meet a list under an older key that comes meanwhile.
+- The client of 0.4.0 cannot read the new nonce, and takes such a batch for one of 0.2.0.

@@ -6,6 +6,6 @@
 
 **Cause.** Any marked batch counted as evidence, even a list that had been compared with nothing.
 
-**Fix.** [The nonce](../token-keys.md) tells rows from lists. While a batch without a mark remains, lists warn and are no evidence. `--patient-references` is still not recorded.
+**Fix.** [A list is compared only with rows](../token-keys.md), and warns while some have no mark. New rows exit 2 until a mistaken list that is in force has been ended. `--patient-references` is still not recorded.
 
-**Test.** `a_list_after_unmarked_batches_does_not_settle_the_token_key` in `client/src/upload/tests.rs`.
+**Test.** `a_list_after_unmarked_batches_does_not_settle_the_token_key` in `client/src/upload/naming/tests.rs`.

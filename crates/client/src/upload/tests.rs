@@ -201,6 +201,7 @@ fn the_last_export_of_another_enrolment_is_not_taken_again_unasked() {
 
 /// See journal/bugs/W5550.
 #[test]
+#[should_panic(expected = "it counts twice")]
 fn known_issue_an_older_export_of_another_enrolment_is_taken_again() {
-    assert_eq!(verdict_after_monday(1, 100, true), Ok(()));
+    assert!(verdict_after_monday(1, 100, true).is_err(), "it counts twice");
 }

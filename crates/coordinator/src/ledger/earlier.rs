@@ -240,3 +240,23 @@ impl Ledger {
         Ok(last_changes)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See journal/bugs/S5551.
+    #[test]
+    fn a_batch_is_listed_for_its_naming_however_many_have_followed_it() {
+        let batch = |name: String, version, table_rows: [usize; 2]| {
+            let mut batch = Batch { name: BatchName { hospital: 1, name }, ..Batch::default() };
+            (batch.manifest.schema.version, batch.manifest.sizes.table_rows) = (version, table_rows.into());
+            Arc::new(batch)
+        };
+        let nights = (0..3 * COMPARED_BATCHES).map(|night| batch(night.to_string(), 2, [16, 0]));
+        let oldest = [batch("other table".into(), 2, [16, 16]), batch("other schema".into(), 1, [16, 0])];
+        let (history, latest_first) = (History::default(), Vec::from_iter(nights.chain(oldest)));
+        let stored = Earlier::new(&history, 1, &latest_first).stored(|_| true);
+        assert!(stored[COMPARED_BATCHES..].iter().map(|it| &it.name).eq(["other table", "other schema"]));
+    }
+}

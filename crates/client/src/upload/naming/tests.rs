@@ -259,3 +259,27 @@ fn no_list_silently_misses_rows_whatever_becomes_of_schemas_keys_and_enrolments(
     }
     assert!(outcomes.len() == 5 && outcomes.values().all(|&count| count > 500), "{outcomes:?}");
 }
+
+/// See journal/bugs/S3121.
+#[test]
+fn a_list_after_unmarked_batches_does_not_settle_the_token_key() {
+    let keys = [TokenKey::generate().parse::<TokenKey>().unwrap()];
+    let design = Design { patients: [Some("id"), None], has_link: false, key: Some(0) };
+    let schema = Arc::new(definition(design, &keys).parse().unwrap());
+    let earlier = Arc::new(definition(Design { key: None, ..design }, &keys).parse().unwrap());
+    let sent = |name: &str, table: usize, key| Sent {
+        name: name.into(),
+        schema: Arc::clone(&earlier),
+        filled: [table].into(),
+        key,
+        state: State::Current,
+    };
+    let holdings = Holdings {
+        dialect: &Dialect { token_key: Some(keys[0].clone()), ..Dialect::default() },
+        newest: Arc::clone(&schema),
+        first_check: schema.token_check,
+        batches: vec![sent("rows", 0, SentUnder::Unknown), sent("mistake", TABLES.len(), SentUnder::NoKey)],
+    };
+    assert_eq!((holdings.check_list(&schema, false), holdings.missed_by("right", &schema)), (Ok(()), None));
+    assert!(holdings.has_unknown_key());
+}
