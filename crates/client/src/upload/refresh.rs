@@ -11,6 +11,7 @@ use trefoil_store::upload::{Stamp, Superseded, check_name};
 use trefoil_store::{BatchKind, Digest, OptOuts, Refresh};
 use trefoil_wire::Profile;
 
+use super::matches::{self, Matches};
 use super::naming::Namings;
 use super::party::{Conversation, Offer};
 use super::receipts::Details;
@@ -59,6 +60,8 @@ pub struct Refreshed {
     pub rows: Done,
     /// Its opt-out list, if that names anybody.
     pub list: Option<Done>,
+    /// How many patients of that list have rows in the export.
+    pub matches: Option<Matches>,
 }
 
 /// One of the two batches of a refresh, ready to be sent.
@@ -126,16 +129,26 @@ pub async fn refresh(
         // An earlier try's list may still wait, and gives way to this one's.
         let (mut namings, mut ends) = (Namings::new(&hospital, &schema), export.ends.clone());
         ends.insert(list_name.clone());
-        for Part { input, shared, earlier, .. } in parts() {
-            let checked = namings.check(input, shared, earlier, Some(&ends)).await;
-            if matches!(checked, Err(Failure::Refused(_))) {
-                parts().for_each(|part| part.shared.resume_token.spend());
+        let checked = async {
+            for part in parts() {
+                namings.check(&part.input, &part.shared, &part.earlier, Some(&ends)).await?;
+                part.check(duplicates)?;
             }
-            checked?;
+            match rows.earlier.has(name) {
+                true => Ok(()),
+                false => hospital.check_not_shrunk(&rows.input, &rows.shared).await,
+            }
+        };
+        let checked = checked.await;
+        if matches!(checked, Err(Failure::Refused(_))) {
+            parts().for_each(|part| part.shared.resume_token.spend());
         }
+        checked?;
+        let count = |list: &Part| {
+            matches::in_export((&rows.shared, &rows.input.schema), (&list.shared, &list.input.schema))
+        };
+        let matches = list.as_ref().map(count).transpose().map_err(super::cannot_compare)?;
         let list_input = list.as_ref().map(|part| part.input.clone());
-        let checked = parts().try_for_each(|part| part.check(duplicates));
-        checked.inspect_err(|_| parts().for_each(|part| part.shared.resume_token.spend()))?;
 
         let refresh = Refresh {
             name: name.to_owned(),
@@ -177,7 +190,7 @@ pub async fn refresh(
             hospital.check_reach(&list.acknowledgment.receipt.name, &schema).await?;
             list.missed = namings.missed_by(&list.acknowledgment.receipt, &input).await?;
         }
-        Ok(Refreshed { rows, list })
+        Ok(Refreshed { rows, list, matches })
     };
     let refreshed = refreshed.await;
     start.end(&hospital, &refreshed).await;

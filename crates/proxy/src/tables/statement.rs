@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use trefoil_sandbox::planning::TableColumn;
 use trefoil_sql::{MAX_EXTRACT_ROWS, MAX_ROWS};
 
-use super::change::cells;
+use super::assignment::cells;
 use super::delete::rows_left;
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::text::Text;
@@ -135,7 +135,7 @@ impl<'a> Statement<'a> {
         places.filter(|&at| text.after_schema(at) > at).map(|at| text.word(at + 2))
     }
 
-    /// `public.name` does not find a temporary table in `DROP TABLE`, `TRUNCATE` or `DELETE`.
+    /// `public.name` does not find a temporary table.
     pub fn spare_temporary(
         &mut self,
         text: &Text<'_>,
@@ -147,13 +147,12 @@ impl<'a> Statement<'a> {
                 Statement::Drop { names, is_optional: true } => {
                     names.iter().position(|it| *it == name).map(|place| names.remove(place));
                 }
-                Statement::Drop { .. } | Statement::Truncate(_) | Statement::Delete { .. } => {
+                _ => {
                     return Err(Error::new(
                         UNDEFINED_TABLE,
                         format!("table \"public.{name}\" does not exist"),
                     ));
                 }
-                _ => {}
             }
         }
         Ok(())
