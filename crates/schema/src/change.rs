@@ -115,7 +115,7 @@ impl Comparison {
                 let subject = format!("{}.{patient}", table.name);
                 let why = format!(
                     "would cease to be the patient, since most tables are indexed by {}; add COMMENT ON COLUMN \
-                     {subject} IS 'trefoil: patient', or declare the column that is to take its place",
+                     {subject} IS 'trefoil: patient'; to move the patient, declare the new column instead",
                     presumed.name
                 );
                 self.refuse(&subject, why);
