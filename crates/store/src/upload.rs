@@ -298,6 +298,7 @@ pub struct Part {
 #[derive(Debug, Serialize, Deserialize, Encode, Decode)]
 #[serde(remote = "Self")]
 #[cbor(map)]
+#[expect(clippy::large_enum_variant, reason = "a reply is sent or read at once, and none is kept")]
 pub enum Reply {
     /// Nothing to report; ask again if there is something to wait for.
     #[n(0)]
@@ -325,7 +326,7 @@ pub enum Reply {
     Erased,
     /// The answer to [`Request::AtStake`].
     #[n(8)]
-    AtStake(#[n(0)] Box<AtStake>),
+    AtStake(#[n(0)] AtStake),
     /// The answer to [`Request::Places`].
     #[n(9)]
     Places(#[n(0)] Places),

@@ -169,7 +169,7 @@ impl Conversation {
         let request = Request::AtStake(replaced, Some(name.to_owned()));
         let ask = || async {
             match self.call(&request, CALL_TIMEOUT).await? {
-                Reply::AtStake(at_stake) => Ok(Some(*at_stake)),
+                Reply::AtStake(at_stake) => Ok(Some(at_stake)),
                 _ => Ok(Some(AtStake::default())),
             }
         };

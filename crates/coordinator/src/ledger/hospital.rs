@@ -142,9 +142,7 @@ impl UploadSession {
             Request::Confirm(last) => self.ledger.confirm(self.hospital, &last).await.map(|()| Reply::Noted),
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
-            Request::AtStake(replaced, own) => {
-                self.at_stake(replaced, own).await.map(Box::new).map(Reply::AtStake)
-            }
+            Request::AtStake(replaced, own) => self.at_stake(replaced, own).await.map(Reply::AtStake),
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
             Request::LastChange => self.ledger.last_change_by(self.hospital).await.map(Reply::LastChange),
             Request::Superseded(after) => {
