@@ -11,13 +11,14 @@ use trefoil_store::{BatchKind, Digest, OptOuts, Refresh};
 use trefoil_wire::Profile;
 
 use super::matches::{self, Matches};
+use super::naming::Namings;
 use super::party::{Conversation, Offer};
 use super::receipts::Details;
 use super::resume_token::ResumeToken;
 use super::sharing::{Input, SharedBatch};
 use super::stale::{self, Earlier};
 use super::start::Start;
-use super::{Done, Duplicates, Failure, Hospital, Progress, Workspace, token_key, verdict};
+use super::{Done, Duplicates, Failure, Hospital, Progress, Workspace, verdict};
 use crate::files::{Action, Export};
 use crate::notes::Notes;
 
@@ -104,6 +105,7 @@ pub async fn refresh(
         let prepare = async |name: &str, export: &Export| {
             let hospital = Hospital::new(profile)?;
             let input = Input::new(profile, hospital.batch_name(name)?, export.clone(), workspace, &schema);
+            let input = hospital.as_first_read(input).await?;
             let (shared, earlier) =
                 hospital.parties[PROPOSER].announcing(hospital.prepare(&input, &progress)).await?;
             Ok::<_, Failure>(Part { hospital, input, shared, earlier })
@@ -120,10 +122,20 @@ pub async fn refresh(
             empty.shared.resume_token.spend();
         }
         let parts = || [&rows].into_iter().chain(&list);
-        let mut checked = parts().try_for_each(|part| part.check(duplicates, &export.ends));
-        if checked.is_ok() && !rows.earlier.has(name) {
-            checked = hospital.check_not_shrunk(&rows.input, &rows.shared).await;
-        }
+        // An earlier try's list may still wait, and gives way to this one's.
+        let (mut namings, mut ends) = (Namings::new(&hospital, &schema), export.ends.clone());
+        ends.insert(list_name.clone());
+        let checked = async {
+            for part in parts() {
+                namings.check(&part.input, &part.shared, &part.earlier, Some(&ends)).await?;
+                part.check(duplicates)?;
+            }
+            match rows.earlier.has(name) {
+                true => Ok(()),
+                false => hospital.check_not_shrunk(&rows.input, &rows.shared).await,
+            }
+        };
+        let checked = checked.await;
         if matches!(checked, Err(Failure::Refused(_))) {
             parts().for_each(|part| part.shared.resume_token.spend());
         }
@@ -132,6 +144,7 @@ pub async fn refresh(
             matches::in_export((&rows.shared, &rows.input.schema), (&list.shared, &list.input.schema))
         };
         let matches = list.as_ref().map(count).transpose().map_err(super::cannot_compare)?;
+        let list_input = list.as_ref().map(|part| part.input.clone());
 
         let refresh = Refresh {
             name: name.to_owned(),
@@ -169,9 +182,10 @@ pub async fn refresh(
         if !matches!(sent, Err(Failure::Unavailable(_))) {
             tokens.iter().for_each(ResumeToken::spend);
         }
-        let (rows, list) = sent?;
-        if let Some(list) = &list {
+        let (rows, mut list) = sent?;
+        if let Some((list, input)) = list.as_mut().zip(list_input) {
             hospital.check_reach(&list.acknowledgment.receipt.name, &schema).await?;
+            list.missed = namings.missed_by(&list.acknowledgment.receipt, &input).await?;
         }
         Ok(Refreshed { rows, list, matches })
     };
@@ -182,12 +196,11 @@ pub async fn refresh(
 
 impl Part {
     /// Its rows meet no earlier ones, so they are compared only with each other. A part that is in adds nothing.
-    fn check(&self, duplicates: Duplicates, ends: &BTreeSet<String>) -> Result<(), Failure> {
+    fn check(&self, duplicates: Duplicates) -> Result<(), Failure> {
         let Self { input, shared, earlier, .. } = self;
         if earlier.has(&input.name.name) {
             return Ok(());
         }
-        token_key::check(input, &shared.tallies, earlier, Some(ends))?;
         match (&shared.bad_keys, duplicates) {
             (Some(problem), _) => Err(Failure::Refused(problem.to_string())),
             (None, Duplicates::Refuse) => stale::check_no_copies(&shared.portions),

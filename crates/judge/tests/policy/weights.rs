@@ -211,7 +211,7 @@ fn two_rows(first: usize) -> Network {
         [(first, "5"), (20 + first, "900")].into_iter().find(|(end, _)| who < *end).map_or("", |(_, y)| y)
     };
     let rows =
-        [Vec::from_iter((0..40).flat_map(|who| [format!("{who},30,"), format!("{who},40,{}", y(who))]))];
+        [Vec::from_iter((0..60).flat_map(|who| [format!("{who},30,"), format!("{who},40,{}", y(who))]))];
     Network::of(Disclosure::self_service(11), ddl, |schema| data_of(schema, &rows))
 }
 

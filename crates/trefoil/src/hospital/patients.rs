@@ -19,12 +19,13 @@ pub(super) async fn withdraw(profile: &Profile, arguments: Withdraw) -> Result<(
         arguments.options.export(Vec::from_iter(arguments.patients.map(|file| (Action::Withdraw, file))))?;
     let sent = arguments.sending.send(&arguments.profile, &name, export, Duplicates::Allow).await;
     let say_how_to_repeat = || warn(&format!("To repeat this list, give --name {name}."));
-    let Done { acknowledgment, is_outdated, .. } = sent.inspect_err(|_| say_how_to_repeat())?;
+    let Done { acknowledgment, is_outdated, missed, .. } = sent.inspect_err(|_| say_how_to_repeat())?;
+    let reaches_all = !is_outdated && missed.is_none();
     let number = acknowledgment.receipt.fate.added.number;
     let done = format!("The patients of {name} are in no answer, since snapshot {number}.");
 
     // Nothing that is sent from here on may depend on the count.
-    let line = (!is_outdated).then(|| Line::new(&format!("{done} The parties are counting them")));
+    let line = reaches_all.then(|| Line::new(&format!("{done} The parties are counting them")));
     let counted = upload::count_matches(profile, &name).await;
     drop(line);
     let reach = check_reach(profile, &schema, &arguments.sending, "Use --replaces for those.").await;
@@ -33,8 +34,7 @@ pub(super) async fn withdraw(profile: &Profile, arguments: Withdraw) -> Result<(
         Err(failure) => format!("It is not known how many of them you had rows of ({failure})."),
     };
     if arguments.wait {
-        let _line =
-            (!is_outdated).then(|| Line::new(&format!("{done} The parties are erasing their shares")));
+        let _line = reaches_all.then(|| Line::new(&format!("{done} The parties are erasing their shares")));
         upload::await_erasure(profile, &name).await.inspect_err(|_| {
             warn(&count);
             say_how_to_repeat();
@@ -49,6 +49,10 @@ pub(super) async fn withdraw(profile: &Profile, arguments: Withdraw) -> Result<(
     match counted {
         Err(upload::Failure::Tampered(_)) => {
             return Err(Failure::new(Exit::Tampered, format!("{name} is in force. {count}")));
+        }
+        _ if let Some(why) = missed => {
+            warn(&count);
+            return Err(Failure::bad_input(format!("{why} with --name {name}")));
         }
         Ok(Matches { with_rows: 0, listed_before: 0, .. }) if !arguments.allow_unmatched => {
             return Err(Failure::new(

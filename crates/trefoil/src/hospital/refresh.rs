@@ -58,6 +58,7 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
     {
         warn(&format!("Further steps are due. {advice}"));
     }
+    list.missed.map_or(Ok(()), |why| Err(Failure::bad_input(why)))?;
     let schema = schema_of(&profile).await?;
     check_reach(&profile, &schema, &arguments.sending, "Leave those patients' rows out of its file.").await
 }
