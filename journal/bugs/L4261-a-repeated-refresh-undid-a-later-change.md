@@ -6,4 +6,4 @@ Each run asked anew for the hospital's last change. The resume token now keeps t
 
 Fixed. The test is `the_repeat_of_an_interrupted_refresh_undoes_no_change_that_came_between`.
 
-**A limit of the design.** On another machine, or once the work folder is emptied, the same command is a new refresh. It then does what a refresh promises, and makes the rows those of its export. Nothing in a file says when it was exported.
+That fix had gaps, and [L5000](L5000-a-refresh-that-exited-3-dropped-a-later-night.md) has replaced it.

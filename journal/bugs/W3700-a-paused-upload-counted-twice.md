@@ -9,6 +9,6 @@
 **Fix.** Until a party has taken the batch, the uploader offers it only after a comparison that is under 5 seconds old. That covers only the batches that are new since the first, and ends with exit 3.
 The parties see the same requests whatever the rows are, and then an upload that stops, as at Ctrl-C. Having them end a silent upload instead would fail sound ones, and discard their shares.
 
-**Limit.** The comparison and the offer are two calls. A pause of 20 seconds that falls just between them, at the last offer to two parties, is not noticed.
+That timer left a gap, and [U14](U14-an-offer-could-follow-an-old-comparison.md) has replaced it.
 
 **Test.** `an_upload_that_was_paused_is_compared_with_those_that_went_ahead` in `trefoil/tests/repeats.rs`.

@@ -325,6 +325,10 @@ fn a_schema_gains_a_key_only_once_no_stored_rows_share_it() {
     let refused = alter(&network, &keyed);
     assert!(!refused.stderr.contains("hospital 2"), "{}", refused.stderr);
     refused.fails(3, &["rows of hospital 1 share"]);
+    // The other two parties still know why, once the proposer has forgotten.
+    network.kill(|node| node["party"] == 0);
+    Ended::of(&mut network.dev("up")).succeeds();
+    eventually(|| Ended::of(&mut network.client("status", "auditor")).stdout.contains("hospital 1 share"));
     send(2, "night", "", "1,2,11,1").succeeds();
     send(1, "fix", "--update", "1,1,10,3").succeeds();
     eventually(|| alter(&network, &keyed).code == Some(0));

@@ -328,7 +328,7 @@ impl Ledger {
     pub(super) async fn wanted_schema(self: &Arc<Self>) -> Result<Option<SchemaId>, Failure> {
         let manifest = self.pin_newest().await?.manifest;
         let wanted = self.targets_after(&manifest).await?.wanted(&manifest.sizes);
-        Ok(wanted.filter(|&it| !self.is_repeated_under(it)))
+        Ok(wanted.filter(|&it| self.repeats_under(it).is_none()))
     }
 
     /// How the network file's schema stands to the one named `current`.
@@ -338,6 +338,9 @@ impl Ledger {
             _ if current == self.parts.schemas.first.id => SchemaChange::None,
             (Some(None), _) => SchemaChange::None,
             (Some(Some(Err(error))), _) => SchemaChange::Refused(error.to_string()),
+            (Some(Some(Ok(next))), _) if let Some(why) = self.repeats_under(next.id) => {
+                SchemaChange::Failed(why)
+            }
             (Some(Some(Ok(_))), Some(failure)) => SchemaChange::Failed(failure.to_string()),
             (Some(Some(Ok(_))), None) | (None, _) => SchemaChange::Pending,
         }

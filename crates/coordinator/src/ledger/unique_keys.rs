@@ -108,11 +108,13 @@ impl Input {
 }
 
 impl Ledger {
-    /// Whether stored rows are known to repeat a key that this schema gains.
-    pub(super) fn is_repeated_under(&self, schema: SchemaId) -> bool {
-        let (known, hospitals) = self.repeating.0.lock().clone();
-        known == schema
-            && hospitals.into_iter().any(|(it, last)| self.log.history().last_change_by(it) == last)
+    /// Which hospitals' stored rows are known to repeat a key that this schema gains, if any are.
+    pub(super) fn repeats_under(&self, schema: SchemaId) -> Option<String> {
+        let (known, mut hospitals) = self.repeating.0.lock().clone();
+        hospitals.retain(|&it, last| known == schema && self.log.history().last_change_by(it) == *last);
+        let reasons =
+            Vec::from_iter(hospitals.into_keys().map(|it| Judged::Stored(it).refusal().to_string()));
+        (!reasons.is_empty()).then(|| reasons.join("; "))
     }
 
     /// `None` if no key can repeat.
@@ -251,12 +253,10 @@ impl Commit {
             }
             verdict = Err(Failure::Unavailable("a change of the merge has failed its check".into()));
         }
-        if repeating.is_empty() {
-            return verdict;
+        if !repeating.is_empty() {
+            *self.ledger.repeating.0.lock() = (schema, repeating);
         }
-        let reasons = Vec::from_iter(repeating.keys().map(|&it| Judged::Stored(it).refusal().to_string()));
-        *self.ledger.repeating.0.lock() = (schema, repeating);
-        Err(Failure::Refused(reasons.join("; ")))
+        self.ledger.repeats_under(schema).map_or(verdict, |why| Err(Failure::Refused(why)))
     }
 
     /// This party's shares of the bits of an order's check.

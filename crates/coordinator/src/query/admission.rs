@@ -152,7 +152,6 @@ impl Queries {
                 || Failure::Refused("a hospital may ask only for its own totals, by `trefoil totals`".into());
             return texts.any(|sql| sql == request.sql).then(Permit::default).ok_or_else(refusal);
         }
-        self.ledger.check_one_token_key(snapshot).await?;
         let is_taken_over = self.is_taken_over(query, &query.question(snapshot.position));
         let permit = if is_taken_over { Permit::of_admitted } else { Permit::of };
         permit(basis, &self.policy_in_force(), researcher, &request.sql)
@@ -167,6 +166,9 @@ impl Queries {
     ) -> Result<Planned, Refusal> {
         self.check_not_withdrawn(permit.study.as_ref())?;
         self.ledger.check_nobody_is_left_out_of(snapshot.position.number)?;
+        if !matches!(Role::of_asker(&query.researcher), Role::Hospital(_)) {
+            self.ledger.check_one_token_key(&snapshot).await?;
+        }
         let (job, layout, bits, room) = self.compile(query, &snapshot, permit.clone(), max_wait).await?;
         let output = Output { study: permit.study, bits };
         // The schema of snapshot 0 is the network file's.
