@@ -23,6 +23,8 @@ They were weighed by reading, and only the chosen ones were built.
 - A refresh's repeat may have a newer export, as it always has with `--postgresql`. At its first place, it would have let an upload that began between its tries add the same rows again. A refresh that is in therefore counts from its last try.
 - A party that has lost its disks does not know that a change is overtaken. With two such parties, the third alone would have refused at the offer, which is exit 3 for ever. So each is asked before the offer, where one refusal is enough.
 - The first build told no party anything while one was away, since a hospital connects for an upload only once all three have said which keys are revoked. The random test found that at its first run. A start now also goes over a service of its own, which carries no share and whose replies are not used.
+- A start that only one party had heard of was checked only against changes that were offered. A later command that had only started could then come between. The random test showed the harmless half of that, a needless refusal, once in 27 runs. The party now goes by the starts.
+- A command that got its place also dated the machine's earlier ones, by the parties' time in replies that could be minutes old. They now get only a bound, and their own replies date them.
 - A call can lie at a paused party for seconds, and the age in it is then too small. A slow call is made again, and the party takes the earlier date.
 
 ## Costs

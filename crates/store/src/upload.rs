@@ -151,9 +151,6 @@ pub struct Begun {
     /// The place that it proposes.
     #[n(0)]
     pub place: u64,
-    /// The place that it would propose for a command that starts now.
-    #[n(1)]
-    pub now: u64,
     /// The hospital's [last change](crate::History::last_change_by) when it heard of the start.
     #[n(2)]
     pub after: crate::Position,

@@ -42,8 +42,11 @@ struct Command {
     origin: u64,
     started: SystemTime,
     is_repeated: bool,
-    /// Unknown until all three parties have answered this command, or a later one.
+    /// Unknown until all three parties have answered it.
     place: Option<u64>,
+    /// The highest place of the machine's earlier commands, and the lowest of its later ones, as far as they have any.
+    above: u64,
+    below: Option<u64>,
     /// See [`Place::after`]. The parties may lose it.
     after: Option<Position>,
 }
@@ -60,23 +63,33 @@ impl Unfinished {
             known.is_repeated = true;
             return known.clone();
         }
-        self.commands.push(new.clone());
+        self.commands.push(Command { above: self.last_place, ..new.clone() });
         self.commands.drain(..self.commands.len().saturating_sub(MAX_STARTS));
         new.clone()
     }
 
-    /// Gives a command and all before it their places, which rise whatever any clock says.
+    /// Gives a command the place that the parties propose, as far as the order of this machine's starts allows.
     fn place(&mut self, name: &BatchName, said: &[Begun]) -> Option<u64> {
-        let (proposed, now) = (middle(said, |it| it.place).place, middle(said, |it| it.now).now);
+        let proposed = middle(said, |it| it.place).place;
         let own = self.commands.iter().position(|it| it.name == *name)?;
-        for command in self.commands[..=own].iter_mut().filter(|it| it.place.is_none()) {
-            let by_age = now.saturating_sub(command.age().as_micros() as u64);
-            self.last_place =
-                (self.last_place + 1).max(if command.name == *name { proposed } else { by_age });
-            command.place = Some(self.last_place);
-        }
         if said.iter().filter(|it| it.is_from_elsewhere).count() >= 2 {
-            self.commands[own].place = self.commands[own].place.min(Some(proposed));
+            // It has first started on another machine, so its turn on this one says nothing.
+            let place = &mut self.commands[own].place;
+            *place = Some(place.unwrap_or(proposed).min(proposed));
+        } else if let Command { place: None, above, below, .. } = self.commands[own] {
+            // It leaves a number free for each command that has yet to get one beside it.
+            let unplaced = |all: &[Command], is_beside: &dyn Fn(&Command) -> bool| {
+                all.iter().filter(|it| it.place.is_none() && is_beside(it)).count() as u64
+            };
+            let lowest = above + unplaced(&self.commands[..=own], &|it| it.above == above);
+            let highest = below
+                .map(|limit| limit.saturating_sub(unplaced(&self.commands[own..], &|it| it.below == below)));
+            let place = proposed.min(highest.unwrap_or(u64::MAX)).max(lowest);
+            self.commands[..own]
+                .iter_mut()
+                .for_each(|it| it.below = Some(it.below.unwrap_or(place).min(place)));
+            self.commands[own + 1..].iter_mut().for_each(|it| it.above = it.above.max(place));
+            (self.commands[own].place, self.last_place) = (Some(place), self.last_place.max(place));
         }
         self.commands[own].after.get_or_insert(middle(said, |it| it.after).after);
         self.commands[own].place
@@ -102,8 +115,16 @@ impl<'a> Start<'a> {
     /// Notes that a command has started, unless an earlier try at its name has.
     pub(super) fn note(notes: Option<&'a Notes>, name: &BatchName) -> Result<Self, Failure> {
         let (origin, started) = (u64::from_le_bytes(random_bytes()), SystemTime::now());
-        let new =
-            Command { name: name.clone(), origin, started, is_repeated: false, place: None, after: None };
+        let new = Command {
+            name: name.clone(),
+            origin,
+            started,
+            is_repeated: false,
+            place: None,
+            above: 0,
+            below: None,
+            after: None,
+        };
         let Some(notes) = notes else { return Ok(Self { notes, command: new }) };
         match notes.change(FILE, |all: &mut Unfinished| all.note(&new)) {
             Ok(command) => Ok(Self { notes: Some(notes), command }),
@@ -202,29 +223,36 @@ mod tests {
 
     fn command(name: &str, started: SystemTime) -> Command {
         let name = BatchName { hospital: 1, name: name.into() };
-        Command { name, origin: 0, started, is_repeated: false, place: None, after: None }
+        Command {
+            name,
+            origin: 0,
+            started,
+            is_repeated: false,
+            place: None,
+            above: 0,
+            below: None,
+            after: None,
+        }
     }
 
     fn said(places: [u64; 3], from_elsewhere: [bool; 3]) -> Vec<Begun> {
-        let begun = |(place, is_from_elsewhere)| Begun {
-            place,
-            now: place,
-            after: Position::default(),
-            is_from_elsewhere,
-        };
+        let begun =
+            |(place, is_from_elsewhere)| Begun { place, after: Position::default(), is_from_elsewhere };
         places.into_iter().zip(from_elsewhere).map(begun).collect()
     }
 
     #[test]
     fn one_machine_s_places_rise_with_the_starts_whatever_the_clocks_say() {
-        let (now, day) = (SystemTime::now(), Duration::from_secs(86_400));
-        for starts in [[now + day, now - day, now], [now - day, now + day, now - day], [now; 3]] {
-            let (mut all, mut places) = (Unfinished::default(), Vec::new());
-            let noted = [0, 1, 2].map(|at| all.note(&command(&at.to_string(), starts[at])));
-            for (command, told) in noted.iter().rev().zip([50, 1 << 50, 7]) {
-                places.push(all.place(&command.name, &said([told; 3], [false; 3])).unwrap());
+        for _ in 0..1000 {
+            let (mut all, mut places) = (Unfinished::default(), [0; 6]);
+            let noted = [0, 1, 2, 3, 4, 5].map(|at| all.note(&command(&at.to_string(), SystemTime::now())));
+            let mut order = [0, 1, 2, 3, 4, 5].map(|at| (random_bytes::<2>(), at));
+            order.sort();
+            for ([_, told], at) in order {
+                places[at] =
+                    all.place(&noted[at].name, &said([u64::from(told % 16); 3], [false; 3])).unwrap();
             }
-            assert!(places[0] > places[1] && places[1] > places[2], "{places:?}");
+            assert!(places.is_sorted_by(|a, b| a < b), "{order:?} gave {places:?}");
         }
     }
 

@@ -314,15 +314,8 @@ impl Ledger {
 
     /// Fails if a change that has not been offered would be refused for its place.
     pub(super) async fn check_place(&self, pending: &PendingChange, mut rank: Rank) -> Result<(), Failure> {
-        let (offered, kept) = (rank.stamp.place, self.starts.place_from_elsewhere(pending.name()).await);
-        let Queue { unsettled, mut last_places, .. } = self.queue_of(pending.name().hospital);
-        // The other two parties may have missed the start, and would then put these changes first.
-        if let Some(kept) = kept.filter(|&it| it < offered) {
-            rank.stamp.place = kept;
-            let between =
-                unsettled.iter().filter(|it| it.place() < offered && it.pending.name() != pending.name());
-            between.for_each(|it| note_done(&mut last_places, it.rank));
-        }
+        rank.stamp.place = self.starts.earliest_place(pending.name(), rank.stamp.place).await?;
+        let last_places = self.queue_of(pending.name().hospital).last_places;
         let forbidden = || forbidden_by(&self.log.history(), pending, rank, &last_places);
         overtaken(pending, rank, &last_places).or_else(forbidden).map_or(Ok(()), Err)
     }

@@ -24,6 +24,8 @@ struct Start {
     origin: u64,
     /// True once it has heard another.
     has_other_origins: bool,
+    /// The later place that it has got on another machine, since the other two parties had missed its start.
+    moved_to: Option<u64>,
 }
 
 /// One hospital's starts, the oldest first. They are locked while their cell is written.
@@ -68,10 +70,26 @@ impl Starts {
         self.change(name.hospital, |starts| starts.retain(|it| !is_cancelled(it))).await
     }
 
-    /// The place that this party has kept for a command that several machines have run.
-    pub(super) async fn place_from_elsewhere(&self, name: &BatchName) -> Option<u64> {
-        let starts = self.of(name.hospital).lock_owned().await;
-        starts.iter().find(|it| it.name == name.name && it.has_other_origins).map(|it| it.place)
+    /// The earliest place that this party knows for a command that is to be `offered` at one. It fails if that move, or
+    /// another command's, would swap two starts.
+    pub(super) async fn earliest_place(&self, name: &BatchName, offered: u64) -> Result<u64, Failure> {
+        let note = |starts: &mut Vec<Start>| {
+            let is_moved = |it: &Start| it.name == name.name && it.has_other_origins && it.place < offered;
+            let earliest = starts.iter().find(|it| is_moved(it)).map_or(offered, |it| it.place);
+            let is_swapped =
+                |it: &Start| it.place < offered && (earliest < it.place || Some(offered) < it.moved_to);
+            if starts.iter().any(|it| it.name != name.name && is_swapped(it)) {
+                return None;
+            }
+            starts.iter_mut().filter(|it| is_moved(it)).for_each(|it| it.moved_to = Some(offered));
+            Some(earliest)
+        };
+        self.change(name.hospital, note).await?.ok_or_else(|| {
+            Failure::Refused(format!(
+                "{name} could pass another of your changes, since two parties have missed a start that was repeated on \
+                 another machine. It is not added. Export its rows again, and send them under a new name"
+            ))
+        })
     }
 
     #[cfg(test)]
@@ -111,6 +129,7 @@ impl Ledger {
                     after: None,
                     origin,
                     has_other_origins: false,
+                    moved_to: None,
                 });
                 starts.len() - 1
             });
@@ -123,7 +142,7 @@ impl Ledger {
             start.has_other_origins |= start.origin != origin;
             start.after = start.after.or(is_caught_up.then(|| history.last_change_by(hospital)));
             let (place, is_from_elsewhere) = (start.place, start.origin != origin);
-            let begun = start.after.map(|after| Begun { place, now, after, is_from_elsewhere });
+            let begun = start.after.map(|after| Begun { place, after, is_from_elsewhere });
             starts.retain(|it| history.batch(&BatchName { hospital, name: it.name.clone() }).is_none());
             starts.drain(..starts.len().saturating_sub(MAX_STARTS));
             begun

@@ -210,9 +210,8 @@ fn no_query_is_answered_while_rows_under_two_keys_are_current() {
 
     send(1, "upload --refresh --batch new t=", "b");
     people("").fails(2, &["two token keys", "new key: 2."]);
-    let detached = people("--detach");
-    let fetch = || Ended::of(network.client("fetch", "researcher").arg(detached.stdout.trim()));
-    if detached.code == Some(0) { fetch() } else { detached }.fails(2, &["two token keys"]);
+    Ended::of(network.client("query --detach", "researcher").arg("SELECT id FROM t"))
+        .fails(2, &["two token keys"]);
     assert_eq!(people(&format!("--snapshot {}", kept.trim())).succeeds(), "p\n1\n");
     send(2, "upload --refresh --batch new t=", "b");
     assert_eq!(people("").succeeds(), "p\n1\n");

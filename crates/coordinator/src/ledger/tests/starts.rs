@@ -127,6 +127,7 @@ struct FirstTry {
     command: Command,
     machine: usize,
     parties_reached: usize,
+    is_repeated_elsewhere: bool,
     /// The number of the newest snapshot by then.
     head: u64,
 }
@@ -153,7 +154,14 @@ async fn random_commands_take_effect_in_the_order_of_their_first_starts_or_are_r
             // Without two parties, two machines' starts are told apart only if some time lies between them.
             let machine = if present.len() < 2 { first_machine } else { random.random_range(0..2) };
             let command = Command { number: all.len(), kind, person };
-            all.push(FirstTry { command, machine, parties_reached: present.len(), head });
+            let is_repeated_elsewhere = !present.is_empty() && random.random_bool(0.5);
+            all.push(FirstTry {
+                command,
+                machine,
+                parties_reached: present.len(),
+                is_repeated_elsewhere,
+                head,
+            });
             let waits = random.random_bool(0.3);
             unfinished.push((
                 all[command.number],
@@ -168,8 +176,7 @@ async fn random_commands_take_effect_in_the_order_of_their_first_starts_or_are_r
         while unfinished.len() > if round == ROUNDS { 0 } else { 1 } {
             let together = unfinished.split_off(unfinished.len().saturating_sub(random.random_range(1..=2)));
             let finishing = together.into_iter().map(|(first, run)| {
-                let machine =
-                    if first.parties_reached > 0 { random.random_range(0..2) } else { first.machine };
+                let machine = first.machine ^ usize::from(first.is_repeated_elsewhere);
                 async move { (first, first.command.finish(cluster, machine, run).await) }
             });
             endings.extend(join_all(finishing).await);
@@ -192,10 +199,13 @@ async fn random_commands_take_effect_in_the_order_of_their_first_starts_or_are_r
                 let mut meanwhile = all.iter().filter(went_in_since);
                 let meets_refresh =
                     meanwhile.any(|it| [command.kind, it.command.kind].contains(&Kind::Refresh));
-                assert!(
-                    meets_refresh || later.any(|it| added(it).is_some() || *parties_reached == 1),
-                    "needless"
-                );
+                // A start that only one party has heard of moves if it is repeated on the other machine.
+                let has_moved = |it: &FirstTry| it.parties_reached == 1 && it.is_repeated_elsewhere;
+                let meets_move = has_moved(first) && command.number + 1 < all.len()
+                    || all[..command.number]
+                        .iter()
+                        .any(|it| has_moved(it) && added(it).is_none_or(|number| number > *head));
+                assert!(meets_refresh || meets_move || later.any(|it| added(it).is_some()), "needless");
             }
             (Err(Failure::Refused(why)), Some(_)) if why.contains("was superseded") => {}
             _ => panic!("it has ended wrongly"),
@@ -254,6 +264,33 @@ async fn replace_disks(cluster: &Cluster, parties: &[usize]) {
         cluster.start_party(party);
         cluster.await_ready();
         list_batches(&cluster.hospitals[&1]).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_start_that_only_one_party_has_heard_of_is_not_swapped_by_a_repeat_on_another_machine() {
+    for has_heard_of_the_fix in [true, false] {
+        let cluster = keyed_cluster();
+        let [night, fix] =
+            [(0, Kind::Insert), (1, Kind::Delete)].map(|(number, kind)| Command { number, kind, person: 1 });
+        [1, 2].into_iter().for_each(|party| cluster.kill_party(party));
+        drop(night.start(&cluster, 0, &[0]).await);
+        drop(fix.start(&cluster, 0, if has_heard_of_the_fix { &[0] } else { &[] }).await);
+        [1, 2].into_iter().for_each(|party| cluster.start_party(party));
+        tokio::time::sleep(2 * START_PRECISION).await;
+        cluster.await_ready();
+        if has_heard_of_the_fix {
+            assert_is_overtaken(night.finish(&cluster, 1, None).await);
+            fix.finish(&cluster, 0, None).await.unwrap();
+        } else {
+            let both = async {
+                let night = super::sequence::until_waiting(&cluster, night.run(&cluster, 1)).await;
+                assert_is_overtaken(tokio::time::timeout(LONG / 2, fix.run(&cluster, 0)).await.unwrap());
+                [night]
+            };
+            let [night] = super::sequence::without_merges(&cluster, both).await;
+            night.await.unwrap();
+        }
     }
 }
 

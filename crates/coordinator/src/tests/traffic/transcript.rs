@@ -119,7 +119,7 @@ fn blanked(field: &str, value: Value) -> Value {
         _ if UNTIMED_FIELDS.contains(&field) => Value::Null,
         time if field == "time_s" && is_now(&time, 1) => "now".into(),
         // A change's stamp comes from the parties' clocks.
-        time if ["last", "now", "place", "sent"].contains(&field) && is_now(&time, 1_000_000) => "now".into(),
+        time if ["last", "place", "sent"].contains(&field) && is_now(&time, 1_000_000) => "now".into(),
         Value::Array(times) if field == "times_s" => {
             times.into_iter().map(|it| blanked("time_s", it)).collect()
         }
