@@ -221,6 +221,8 @@ fn no_query_is_answered_while_rows_under_two_keys_are_current() {
 
     send(1, "upload --refresh --batch new t=", "b");
     people("").fails(2, &["two token keys", "new key: 2."]);
+    Ended::of(network.client("query --detach", "researcher").arg("SELECT id FROM t"))
+        .fails(2, &["two token keys"]);
     assert_eq!(people(&format!("--snapshot {}", kept.trim())).succeeds(), "p\n1\n");
     send(2, "upload --refresh --batch new t=", "b");
     assert_eq!(people("").succeeds(), "p\n1\n");
