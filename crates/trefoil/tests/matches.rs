@@ -48,6 +48,8 @@ fn a_list_says_how_many_of_its_patients_had_rows() {
             .succeeds()
             .contains("0 of the 2")
     );
+    // See journal/bugs/S5565.
+    withdraw(&network, "--wait", "person 20").fails(5, &["nobody, which matched nobody"]);
     upload(&network, 1, "b", &[("", "visits", &visits("20,1,14,1"))]).succeeds();
     assert_holds(&network, "visits", "4,1,13,3 8,2,10,5");
 }

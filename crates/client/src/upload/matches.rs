@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, HashSet};
 use std::io;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 use trefoil_bits::Plane;
 use trefoil_ingest::COUNT_BITS;
@@ -13,12 +13,15 @@ use trefoil_schema::{Column, Datum, Schema, Table, TablePrivacy, WITHDRAWN_PATIE
 use trefoil_store::upload::{CountShares, Reply};
 use trefoil_wire::{PARTIES, Profile, stretched};
 
+use super::receipts::is_list;
 use super::sharing::SharedBatch;
 use super::shrinking::Logged;
-use super::{AGREEMENT_TIMEOUT, Failure, Hospital};
+use super::{AGREEMENT_TIMEOUT, Failure, Hospital, Receipt};
 
 /// A party that has its shares answers at once, and the others hold the question open.
 const ASKING_PAUSE: Duration = Duration::from_millis(50);
+/// A month of nightly lists.
+const RECENT_LISTS: usize = 32;
 
 /// The distinct patients of one opt-out list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,22 +34,19 @@ pub struct Matches {
     pub listed_before: u64,
 }
 
+impl Matches {
+    /// Whether the list has matched neither a row nor an earlier list.
+    pub fn is_of_nobody(&self) -> bool {
+        self.with_rows + self.listed_before == 0
+    }
+}
+
 /// What the parties have counted for an acknowledged `list`. The requests are the same whatever that is.
 pub async fn count_matches(profile: &Profile, list: &str) -> Result<Matches, Failure> {
     let (hospital, mut first_shares) = (Hospital::new(profile)?, None);
     loop {
-        let mut shares = Vec::new();
-        let replies = try_join_all(hospital.parties.iter().map(|party| party.count(list))).await?;
-        for (party, reply) in replies.into_iter().enumerate() {
-            match reply {
-                Reply::Counted(own) => shares.push(own),
-                Reply::NotCounted(why) => return Err(Failure::Unavailable(format!("{why:?}")).at(party)),
-                _ => {}
-            }
-        }
-        if let Ok(all) = <&[CountShares; PARTIES]>::try_from(&shares[..])
-            && all.iter().all(|own| own.lineage == all[0].lineage)
-        {
+        let shares = hospital.shares_of_count(list).await?;
+        if let Some(all) = of_one_run(&shares) {
             return open(all);
         }
         // The job ends at all three parties together.
@@ -57,6 +57,38 @@ pub async fn count_matches(profile: &Profile, list: &str) -> Result<Matches, Fai
         }
         sleep(ASKING_PAUSE).await;
     }
+}
+
+/// The name of a recent list in force that came before this one, and has matched nobody. A patient whom that names may be
+/// misspelled in both. The requests are the same whatever any count is.
+pub async fn earlier_list_of_nobody(profile: &Profile, list: &Receipt) -> Result<Option<String>, Failure> {
+    let hospital = &Hospital::new(profile)?;
+    let batches = hospital.agreed_batches(profile).await?;
+    let earlier = batches.into_iter().rev().filter(|Logged { receipt, schema, is_live }| {
+        *is_live && is_list(receipt, schema) && receipt.fate.added < list.fate.added
+    });
+    let if_of_nobody = async |batch: Logged| {
+        let shares = hospital.shares_of_count(&batch.receipt.name.name).await.ok()?;
+        open(of_one_run(&shares)?).ok()?.is_of_nobody().then_some(batch.receipt.name.name)
+    };
+    Ok(join_all(earlier.take(RECENT_LISTS).map(if_of_nobody)).await.into_iter().flatten().next())
+}
+
+impl Hospital {
+    /// Those of the parties that have theirs by now. Fails if one never will.
+    async fn shares_of_count(&self, list: &str) -> Result<Vec<CountShares>, Failure> {
+        let replies = try_join_all(self.parties.iter().map(|party| party.count(list))).await?;
+        let shares = replies.into_iter().enumerate().filter_map(|(party, reply)| match reply {
+            Reply::Counted(own) => Some(Ok(own)),
+            Reply::NotCounted(why) => Some(Err(Failure::Unavailable(format!("{why:?}")).at(party))),
+            _ => None,
+        });
+        shares.collect()
+    }
+}
+
+fn of_one_run(shares: &[CountShares]) -> Option<&[CountShares; PARTIES]> {
+    shares.try_into().ok().filter(|_| shares.iter().all(|own| own.lineage == shares[0].lineage))
 }
 
 /// Each share comes from both its holders, so a party that lies about one is found out.

@@ -27,7 +27,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{OptionFuture, try_join, try_join_all};
-pub use matches::{Matches, count_matches, tables_no_longer_reached, unreached_tables};
+pub use matches::{
+    Matches, count_matches, earlier_list_of_nobody, tables_no_longer_reached, unreached_tables,
+};
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};
 use recheck::Recheck;

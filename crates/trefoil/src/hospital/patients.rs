@@ -26,6 +26,10 @@ pub(super) async fn withdraw(profile: &Profile, arguments: Withdraw) -> Result<(
     // Nothing that is sent from here on may depend on the count.
     let line = (!is_outdated).then(|| Line::new(&format!("{done} The parties are counting them")));
     let counted = upload::count_matches(profile, &name).await;
+    let doubted = match arguments.allow_unmatched {
+        true => None,
+        false => upload::earlier_list_of_nobody(profile, &acknowledgment.receipt).await.ok().flatten(),
+    };
     drop(line);
     let reach = check_reach(profile, &schema, &arguments.sending, "Use --replaces for those.").await;
     let count = match &counted {
@@ -50,7 +54,14 @@ pub(super) async fn withdraw(profile: &Profile, arguments: Withdraw) -> Result<(
         Err(upload::Failure::Tampered(_)) => {
             return Err(Failure::new(Exit::Tampered, format!("{name} is in force. {count}")));
         }
-        Ok(Matches { with_rows: 0, listed_before: 0, .. }) if !arguments.allow_unmatched => {
+        Ok(matches @ Matches { with_rows: 0, .. })
+            if !arguments.allow_unmatched && (matches.is_of_nobody() || doubted.is_some()) =>
+        {
+            let doubted = doubted.filter(|_| !matches.is_of_nobody());
+            let count = count
+                + &doubted
+                    .map(|list| format!(" That may be {list}, which matched nobody."))
+                    .unwrap_or_default();
             return Err(Failure::new(
                 Exit::Unmatched,
                 format!(
