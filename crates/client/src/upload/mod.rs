@@ -30,7 +30,9 @@ use std::time::Duration;
 
 pub use advice::Advice;
 use futures::future::{OptionFuture, try_join, try_join_all};
-pub use matches::{Matches, count_matches, tables_no_longer_reached, unreached_tables};
+pub use matches::{
+    Matches, count_matches, earlier_list_of_nobody, tables_no_longer_reached, unreached_tables,
+};
 use naming::Namings;
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};
