@@ -8,6 +8,7 @@ use crate::packed::{PackedRows, put};
 use crate::{BadSizes, Extra, Padding, TableTally, batch_sizes, bounds, padded};
 
 /// A batch in the clear, ready to be shared. The same rows always give the same planes.
+#[derive(Clone)]
 pub struct Batch {
     /// All that the parties learn.
     pub sizes: Sizes,
@@ -205,6 +206,18 @@ pub fn rows_in<'a>(
             .map(|(column, field)| decode(planes, row, column, field))
             .collect()
     })
+}
+
+/// As [`rows_in`], for one column.
+pub fn values_in<'a>(
+    schema: &'a Schema,
+    (table, column): (usize, usize),
+    planes: &'a [Plane],
+) -> impl Iterator<Item = Datum> {
+    let layout = schema.table_layout(table);
+    let (tags, field, column) =
+        (&planes[layout.tag], &layout.columns[column], &schema.tables[table].columns[column]);
+    (0..tags.len()).filter(|&row| tags.get(row)).map(move |row| decode(planes, row, column, field))
 }
 
 /// Undoes [`encode`].

@@ -75,6 +75,7 @@ impl Storage {
             repair: repair.clone(),
             merges: Arc::clone(&merges),
             leftovers: Leftovers::after(ledger.head().number),
+            erasing: Default::default(),
         });
         let commit = Arc::new(Commit::new(ledger.clone(), repair.clone(), collector.clone(), merges));
         let uploads =
@@ -84,7 +85,8 @@ impl Storage {
 
     /// Does the work that nobody asks for, until it is dropped.
     pub async fn run(self: &Arc<Self>) -> Infallible {
-        futures::future::join(self.collector.erase_overdue(), self.catch_up_and_work()).await.1
+        let erasing = self.collector.keep_erasing_deleted();
+        futures::future::join3(self.collector.erase_overdue(), erasing, self.catch_up_and_work()).await.2
     }
 
     async fn catch_up_and_work(self: &Arc<Self>) -> Infallible {
@@ -102,6 +104,7 @@ impl Storage {
             never = self.uploads.watch_writes() => never,
             never = self.ledger.keep_schemas() => never,
             never = self.uploads.admit_pending_changes(), if self.ledger.party == PROPOSER => never,
+            never = self.commit.count_new_lists(), if self.ledger.party == PROPOSER => never,
             never = self.commit.propose_snapshots(), if self.ledger.party == PROPOSER => never,
         }
     }
@@ -140,6 +143,7 @@ impl Storage {
             self.commit.merges.stop_neglected();
             self.commit.key_verdicts.stop_neglected();
             self.commit.key_checks.stop_neglected();
+            self.commit.counts.jobs.stop_neglected();
             self.repair.inspections.stop_neglected();
             self.repair.scrubs.stop_neglected();
             tokio::time::sleep(POLL).await;
