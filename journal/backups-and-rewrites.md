@@ -18,6 +18,23 @@ The command asks the other coordinators itself, so no coordinator remembers anot
 
 **Limits.** If a new batch is rewritten between its three first backups, they never had one sharing; only delaying the stores' erasure could mend that. The third backup fails instead, and so does one that may be the third because a party is silent. A catalog that comes back from an image tells of the backup that the party had at that time, until the next run.
 
+### A new batch that is rewritten twice between its first backups
+
+This is L2103. Backup A has two shares of the first sharing, B two of the second, and C two of the third. A second rewrite within a week takes a `--wait`, or a query on a retained snapshot of an earlier schema.
+
+**No choice of what a backup copies can mend it.** A rewrite draws fresh shares, so A's are independent of all later ones. They are of use only with the third share of the first sharing, or with something from which that follows.
+`--wait` promises that no store has any such thing once it has exited 0, and B reads only its party's store, afterwards. The same holds for B and C. So either that promise gives way, or the rewrite waits for a second backup.
+
+| attempt, on paper | why it fails |
+| --- | --- |
+| Keep only the third share of the old sharing, since one share says nothing | With A it gives the erased patient's rows, so the store has not erased them. |
+| Keep the difference between the old and the new shares | With the new shares it gives the old ones. |
+| Keep the old shares of all rows but the patient's | Which rows those are is secret, so every row must change. |
+| Let a rewrite wait while exactly one backup has the batch | It is sound, but `--wait` then lasts until another operator's next backup, and for ever if that never comes. An erasure would depend on the weakest backup schedule. |
+| The same, for an hour at most | It covers only backups that are taken together, and makes `--wait` fail its limit of two minutes without progress. |
+
+So the word stays honest instead: the third run exits 3, and a fourth makes the batch safe.
+
 ## A revision's schema
 
 A revision was merged under the newest schema, since later lists are encoded in that.

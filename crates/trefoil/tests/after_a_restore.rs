@@ -484,6 +484,26 @@ fn no_deleted_row_comes_back_when_one_of_two_lost_replacements_has_left_no_recei
     assert_eq!(it.rows(), "5,3");
 }
 
+/// See journal/bugs/S5548.
+#[test]
+fn an_erasure_that_a_restore_has_undone_is_made_again_at_once() {
+    let mut it = Hospital::start(VISITS);
+    it.withdraw("1", "first", "5");
+    // After one rewrite, the next is not due for days.
+    it.write_patients("out.csv", "6");
+    it.act("1", "withdraw --name out --patients out.csv");
+    it.back_up();
+    let files = |it: &Hospital, place: &str| {
+        let found = shell(&it.site, &format!("cd {place}; find uploads -ignore_readdir_race -type f"));
+        std::collections::BTreeSet::from_iter(found.lines().map(str::to_owned))
+    };
+    it.withdraw("1", "out", "6");
+    let erased = &files(&it, "backup-0") - &files(&it, "store-0");
+    assert!(!erased.is_empty());
+    it.go_back();
+    eventually(|| files(&it, "store-0").is_disjoint(&erased));
+}
+
 /// See journal/bugs/K1840.
 #[test]
 fn lost_withdrawals_of_batches_are_sent_again_in_any_order_and_erase_their_snapshots() {

@@ -60,6 +60,11 @@ fn the_guide_founds_a_network_with_its_steward_in_fifteen_commands() {
     // A party starts again without its keys, and with them, but never in another party's folder.
     let start = "trefoil party start --dir party-2";
     site.shell(&format!("{start} --keys keys-1.toml --network network.toml")).fails(2, &["another party's"]);
+    // See journal/bugs/B5621.
+    let before_starts = founding.split("trefoil party start").next().unwrap();
+    site.shell(&format!("mkdir other; cp schema.sql other; cd other; {before_starts}")).succeeds();
+    site.shell(&format!("{start} --keys other/keys-2.toml --network other/network.toml"))
+        .fails(2, &["another party's"]);
     site.shell(&format!("{start} --keys keys-2.toml --network network.toml --auditor ada=ada.application"))
         .fails(2, &["an application to be"]);
     site.shell(&format!(

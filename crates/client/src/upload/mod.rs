@@ -350,7 +350,10 @@ impl Listing {
             return Ok(());
         }
         let names: Vec<_> = self.lost.iter().map(|receipt| format!("{:?}", receipt.name.name)).collect();
-        let mut remedy = "Upload each again, with the same name and rows, or withdraw it".to_owned();
+        let mut remedy =
+            "Upload each again, with the same name and rows, or withdraw it. If a refresh supersedes it \
+                          first, the retained snapshots that have it can no longer be made again"
+                .to_owned();
         if !self.advice.question.ends.is_empty() {
             remedy = format!("{remedy}. {LOST_LIST_REMEDY}");
         }

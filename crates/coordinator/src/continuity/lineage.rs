@@ -96,6 +96,11 @@ impl Record {
         open.reduce(|a, b| Gap { from_s: a.from_s.min(b.from_s), until_s: a.until_s.max(b.until_s) })
     }
 
+    /// When this party was last restored, or 0.
+    pub(super) fn last_restore_s(&self) -> u64 {
+        self.gaps.values().map(|gap| gap.until_s).max().unwrap_or(0)
+    }
+
     /// Their names are random, so no statement from before a restore has them all.
     pub fn open_restores(&self) -> BTreeSet<Digest> {
         self.gaps.keys().filter(|name| !self.closed.contains(name)).copied().collect()

@@ -137,6 +137,11 @@ impl Continuity {
         self.stored.get("").map(|record| record.open_restores()).unwrap_or_default()
     }
 
+    /// In seconds since 1970, or 0 if this party was never restored.
+    pub(crate) fn last_restore_s(&self) -> u64 {
+        self.stored.get("").map_or(0, |record| record.last_restore_s())
+    }
+
     pub(crate) fn record_of(&self, hospital: u32, now: &Situation) -> HospitalRecord {
         either(self.hospitals.get(&hospital.to_string()), self.earlier.get(&hospital), now)
     }

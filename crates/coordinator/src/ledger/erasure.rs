@@ -163,14 +163,16 @@ impl Commit {
 
     /// The batches that have lists to lose, and do not rest.
     fn due_batches<'a>(&self, history: &'a History) -> BTreeSet<&'a BatchName> {
-        let now_s = self.ledger.clock_s();
+        let (now_s, restored_s) = (self.ledger.clock_s(), self.ledger.continuity().last_restore_s());
         let is_due = |batch: &&Batch| {
             let Some(list) = history.lists_to_erase_from(batch).next() else { return false };
             // One rewrite may take only some of the lists that are due. The others follow at once.
             let has_rested = batch.kind == BatchKind::Rows
                 || history.last_change_of(&list.name) < history.last_change_of(&batch.name)
                 || now_s.saturating_sub(listed_s(history, batch)) >= REWRITE_PERIOD_S;
-            has_rested || self.is_waited_for(list.name.hospital, history.turn_of(list, 0))
+            // A restore may have undone a rewrite that a hospital has waited for, and no receipt would show that.
+            let was_restored = listed_s(history, batch) <= restored_s;
+            has_rested || was_restored || self.is_waited_for(list.name.hospital, history.turn_of(list, 0))
         };
         history.unerased_batches().filter(is_due).map(|batch| &batch.name).collect()
     }

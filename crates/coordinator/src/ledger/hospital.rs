@@ -590,7 +590,8 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::Put(part) => part.bytes.len() <= PART_BYTES,
         Request::Answer(answer) => {
-            answer.lists.len() <= LOSSES_PER_REPORT && answer.lists.iter().all(|it| check_name(it).is_ok())
+            encode(&answer.lists).len() <= MAX_SIZES_BYTES
+                && answer.lists.iter().all(|it| check_name(it).is_ok())
         }
         Request::Report(losses) | Request::Ask(losses) => {
             let is_named_well = |it: &Loss| match &it.change {

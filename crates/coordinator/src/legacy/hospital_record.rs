@@ -66,7 +66,9 @@ impl HospitalRecord {
             }
             Answer::Refreshing(_) => None,
             Answer::RefreshAfter(since) => Some(Standing::Awaited { since, may_confirm: false }),
-            Answer::Awaited => Some(Standing::Awaited { since: u64::MAX, may_confirm: true }),
+            // It had no rows then, so any that it has now have followed its answer.
+            Answer::Awaited if now.has_rows() => Some(Standing::Confirmed),
+            Answer::Awaited => Some(Standing::Awaited { since: now.head, may_confirm: true }),
             Answer::Confirmed => Some(Standing::Confirmed),
         };
         record.restores.extend(self.restores.iter().filter_map(|&name| Some((name, standing?))));
@@ -135,7 +137,8 @@ mod tests {
         };
         let in_gap = Situation { restores: [restore].into(), ..before.clone() };
         assert_eq!(dues(&[0], &[], &in_gap), []);
-        assert_eq!(dues(&[1], &[], &before), [Due::ConfirmOrRefresh]);
+        assert_eq!(dues(&[1], &[], &Situation::default()), [Due::ConfirmOrRefresh]);
+        assert_eq!(dues(&[1], &[], &before), []);
         assert_eq!(dues(&[3, 1], &[], &before), []);
         for (answer, losses) in [(&[2, 1][..], &[][..]), (&[2, 1], &[&loss]), (&[0], &[&loss])] {
             assert_eq!(dues(answer, losses, &before), [Due::Refresh]);

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use rustix::process::Signal;
 use trefoil_node::{Config, Duty};
 use trefoil_protocol::status::Status;
-use trefoil_wire::{PARTIES, Party, PartyInfo, Role};
+use trefoil_wire::{PARTIES, PartyInfo, Role};
 
 use super::keys::KeysOption;
 use super::party::{self, Issue, Node, USUAL_DAYS};
@@ -86,7 +86,7 @@ pub async fn start(arguments: Start) -> Result<(), Failure> {
     DirBuilder::new().recursive(true).mode(0o700).create(&dir).or_bad_input(dir.display())?;
     let (folder, own) = (Folder::at(&dir)?, KeysOption { path: keys.clone() });
     let party = own.load()?.party();
-    folder.check_is_of(party)?;
+    folder.check_is_of(&super::agreed_file(&network)?.proposed().parties[party])?;
     let info = own.put_in_force(&network)?.parties[party].clone();
     let issue =
         |out| Issue { keys: KeysOption { path: keys.clone() }, with_earlier_keys, days: USUAL_DAYS, out };
@@ -138,13 +138,13 @@ impl Folder {
     }
 
     /// One party's keys beside another's store would put all three shares in one place.
-    fn check_is_of(&self, party: Party) -> Result<(), Failure> {
-        let Some(Config { duty: Duty::Coordinator(old), network, .. }) =
+    fn check_is_of(&self, party: &PartyInfo) -> Result<(), Failure> {
+        let Some(Config { duty: Duty::Coordinator(old), .. }) =
             files::replaced_toml(&self.settings(COORDINATOR))?
         else {
             return Ok(());
         };
-        match network.parties[party].signing_keys().contains(old.signing_key.public()) {
+        match party.signing_keys().contains(old.signing_key.public()) {
             true => Ok(()),
             false => Err(Failure::bad_input(format!("{} is another party's folder", self.path.display()))),
         }

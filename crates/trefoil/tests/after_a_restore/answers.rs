@@ -90,6 +90,8 @@ fn a_retained_snapshot_whose_superseded_batch_is_lost_is_not_said_to_be_made_aga
     let kept = it.keep();
     it.two_go_back();
     it.present("5,1 6,1 7,1 8,1", "7");
+    let listed = || unwrapped(&Ended::of(&mut it.site.command("batches --profile 1")).stderr);
+    eventually(|| listed().contains("can no longer be made again"));
     it.take("1", REFRESH);
     it.reopen();
     assert_eq!(it.rows(), "5,1 6,1 8,1");
