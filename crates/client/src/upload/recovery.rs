@@ -111,11 +111,11 @@ impl Hospital {
         self.report(&saved.unwrap_or_default()).await
     }
 
-    /// Whether the change is in. Its repeat adds nothing, or only takes the place of lost shares.
-    async fn is_done(&self, name: &str, step: Step) -> Result<bool, Failure> {
+    /// How many parties have the change. Its repeat adds nothing, or only takes the place of lost shares.
+    async fn parties_with(&self, name: &str, step: Step) -> Result<usize, Failure> {
         let is_done =
             |it: &&Receipt| it.name.name == name && (step != Step::Withdrawal || it.fate.withdrawn.is_some());
-        Ok(self.logs().await?.iter().flatten().filter(is_done).count() > 1)
+        Ok(self.logs().await?.iter().flatten().filter(is_done).count())
     }
 
     /// Fails if other steps must come before this one, which is about the batch `name`.
@@ -126,7 +126,7 @@ impl Hospital {
         step: Step,
     ) -> Result<Advice, Failure> {
         let advice = self.advice(receipts).await?;
-        if step.is_admitted(&advice.question.dues) || self.is_done(name, step).await? {
+        if step.is_admitted(&advice.question.dues) || self.parties_with(name, step).await? > 1 {
             return Ok(advice);
         }
         Err(Failure::Refused(format!("nothing was sent. {advice}")))
@@ -156,14 +156,19 @@ impl Hospital {
             Some(given) if given.gives_up_snapshots && lists.is_empty() => {
                 "No snapshot needs to be given up, so leave --give-up-snapshots out.".into()
             }
-            Some(_) if self.is_done(name, Step::Answer).await? => {
+            Some(_) if self.parties_with(name, Step::Answer).await? > 0 => {
+                // An earlier try of this answer may have gone in since the question, which has then changed.
+                if self.advice(receipts).await?.code() != advice.code() {
+                    return Ok(None);
+                }
                 return Err(Failure::Refused(format!(
                     "{name} is in already, and is no answer; choose another name"
                 )));
             }
             Some(_) => return Ok(Some(advice)),
         };
-        match self.is_done(name, Step::Rows).await? {
+        // The parties store an entry in turn, and each still refuses a new refresh that was not announced.
+        match self.parties_with(name, Step::Rows).await? > 0 {
             true => Ok(None),
             false => Err(Failure::Refused(format!("nothing was sent. {objection}"))),
         }

@@ -280,6 +280,13 @@ impl HospitalRecord {
     /// Takes a person's word that a refresh, which has yet to come, is the answer to the present question.
     pub(crate) fn announce(&mut self, answer: &Answer, now: &Situation) -> Result<(), Rejection> {
         let &Answer { code, refresh, gives_up_snapshots, .. } = answer;
+        // An earlier try of the same command may have gone in since the question.
+        if self
+            .answers(now)
+            .any(|(it, _)| it.refresh == refresh && self.step_of(refresh, now) == Step::Answer)
+        {
+            return Ok(());
+        }
         if code != self.code(now) {
             return Err(Rejection::OtherQuestion);
         }
@@ -375,9 +382,10 @@ mod tests {
         assert_eq!(record.announce(&stale, &restored(2)), Err(Rejection::OtherQuestion));
 
         let now = Situation { batches: vec![refresh(1, 1)], head: 1, ..restored(2) };
-        let repeated = Answer { code: record.code(&now), ..stale };
+        let repeated = Answer { code: record.code(&now), ..stale.clone() };
         assert_eq!(record.announce(&repeated, &now), Err(Rejection::NotNew));
         assert!(record.is_awaited(&now));
+        assert_eq!(record.announce(&stale, &Situation { restores: restored(1).restores, ..now }), Ok(()));
     }
 
     #[test]
