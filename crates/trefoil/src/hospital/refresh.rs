@@ -38,6 +38,13 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         Ok(rows)
     });
     let number = rows.await?.acknowledgment.receipt.fate.added.number;
+    // The change is made, so a party that is away now does not fail it.
+    if is_answer
+        && let Ok(advice) = upload::advice(&profile, &receipts).await
+        && !advice.is_empty()
+    {
+        warn(&format!("Further steps are due. {advice}"));
+    }
     let mut text = format!(
         "All three parties hold {name}, since snapshot {number}. It has superseded your earlier batches."
     );
@@ -51,13 +58,6 @@ pub(super) async fn run(arguments: Upload) -> Result<(), Failure> {
         list.acknowledgment.receipt.name.name
     );
     confirm(&text);
-    // The change is made, so a party that is away now does not fail it.
-    if is_answer
-        && let Ok(advice) = upload::advice(&profile, &receipts).await
-        && !advice.is_empty()
-    {
-        warn(&format!("Further steps are due. {advice}"));
-    }
     list.missed.map_or(Ok(()), |why| Err(Failure::bad_input(why)))?;
     let schema = schema_of(&profile).await?;
     check_reach(&profile, &schema, &arguments.sending, "Leave those patients' rows out of its file.").await
