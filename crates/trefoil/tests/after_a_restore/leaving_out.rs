@@ -66,9 +66,7 @@ fn a_silent_hospital_whose_list_is_lost_is_left_out_and_the_backups_become_whole
     it.act("1", "confirm --last-sent history");
     it.name_hospital_2(&[0, 1, 2]);
     eventually(|| it.rows() == "5,1 6,1 7,1");
-    eventually(|| {
-        (0..3).all(|p| it.site.run(&format!("backup --config coordinator-{p} --to backup-{p}")).0 == 0)
-    });
+    eventually(|| it.has_whole_backups());
 }
 
 /// See journal/bugs/X5105.
@@ -79,7 +77,7 @@ fn a_refresh_that_waits_for_a_silent_hospital_s_lost_batch_goes_in_once_that_hos
     it.upload("2", "night", "21,1");
     it.two_go_back();
     it.present("5,1 6,1 7,1 8,1", "");
-    let refresh = it.filled_in(REFRESH);
+    let refresh = it.filled_in("1", REFRESH);
     eventually(|| {
         unwrapped(&Ended::of(&mut it.site.command(&it.line("1", &refresh))).stderr).contains("stays pending")
     });

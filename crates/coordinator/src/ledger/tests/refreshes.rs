@@ -31,6 +31,7 @@ impl Cluster {
         let tables = [("visits", people), ("notes", &[])]
             .map(|(it, rows)| (Action::Insert(it.into()), file(it, rows)));
         let export = FullExport {
+            answering: None,
             tables: export(tables.into()),
             opt_outs: Some(export(vec![(Action::Withdraw, file("list", opt_outs))])),
             ends: Default::default(),
@@ -177,4 +178,16 @@ async fn a_batch_that_is_no_part_of_the_refresh_that_it_names_is_refused() {
             is_sound
         );
     }
+}
+
+/// See journal/bugs/B5006.
+#[tokio::test]
+async fn a_withdrawal_behind_a_refresh_does_not_wait_for_the_window() {
+    let mut cluster = Cluster::start();
+    cluster.upload(1, "old", &[1]).await.unwrap();
+    super::histories::change_network(&mut cluster, cluster::SCHEMA.into(), true).await;
+    let refreshing = until_waiting(&cluster, cluster.refresh(1, "all", &[2], &[])).await;
+    let both = futures::future::try_join(refreshing, withdraw(&cluster.hospitals[&1], "old"));
+    tokio::time::timeout(2 * LONG, both).await.expect("they wait for the window").unwrap();
+    assert_eq!(visits(&cluster).await, [2]);
 }
