@@ -37,7 +37,7 @@ const LEFT_OUT: [&str; 9] = [
 ];
 const SEIZE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Has the party of this `endpoint` read all its shares now, and repair the damaged ones. Returns how many objects it has.
+/// Has the party of this `endpoint` read all its files now, and repair the damaged ones. Returns how many share objects it has.
 pub async fn scrub(endpoint: &Endpoint) -> Result<usize, Failure> {
     ask_for_scrub(endpoint).await
 }
@@ -117,7 +117,12 @@ impl Operator<'_> {
             true => PeerBackup::Absent,
             false => ask_for_backup(&endpoint, peer).await,
         };
-        let scope = Scope { left_out: &LEFT_OUT, note, accepts_loss: allowed.accepts_loss };
+        let scope = Scope {
+            left_out: &LEFT_OUT,
+            audit_pages: crate::audit::archived_pages,
+            note,
+            accepts_loss: allowed.accepts_loss,
+        };
         let kept = async |history: &History| self.kept_snapshots(history).await;
         backup::take(&self.disks(), location, scope, kept, ask, async |last, audit_pages, now| {
             self.lost_between(last, audit_pages, now).await

@@ -7,6 +7,7 @@ mod continuity;
 pub mod enrolment;
 #[cfg(any(test, feature = "testing"))]
 pub mod fuzzing;
+mod inventory;
 pub mod jobs;
 pub mod ledger;
 mod legacy;
@@ -47,6 +48,7 @@ use crate::audit::Audit;
 use crate::clock::Clock;
 use crate::continuity::Continuity;
 use crate::enrolment::Enrolment;
+use crate::inventory::Inventory;
 use crate::jobs::Jobs;
 use crate::ledger::{Ledger, Parts, Pinned, Schemas, Storage};
 use crate::probes::{Challenger, Prober};
@@ -82,6 +84,7 @@ struct Coordinator {
     storage: Arc<Storage>,
     queries: Arc<Queries>,
     audit: Arc<Audit>,
+    inventory: Arc<Inventory>,
     upgrades: Upgrades,
     enrolment: Arc<Enrolment>,
     /// In the party that schedules.
@@ -143,7 +146,7 @@ async fn stand_and_serve(
     let shares = Shares::open(&config.store)?;
     let mut challenger = Challenger::default();
     let challenge = |note: &[u8]| challenger.should_take_over(prober, note);
-    let owner = Owner::new(endpoint.party(), config.network.signing_keys(), &config.store)?;
+    let owner = Arc::new(Owner::new(endpoint.party(), config.network.signing_keys(), &config.store)?);
     let elected = async {
         ownership::await_answer(|| owner.claim_catalog(&*catalog)).await?;
         Ok::<_, StoreError>(
@@ -211,6 +214,7 @@ async fn stand_and_serve(
         queries.hold(upgrades.has_certificate());
         queries.resume_detached();
         queries.inherit_resumable(&term).await?;
+        let inventory = Inventory::new(owner.clone(), term.clone(), &storage, audit.clone(), queries.clone());
         let coordinator = Arc::new(Coordinator {
             name: own.name.clone(),
             term: term.clone(),
@@ -222,11 +226,12 @@ async fn stand_and_serve(
             storage,
             queries,
             audit,
+            inventory,
             upgrades,
             enrolment,
             scheduler,
         });
-        let rebuild = || coordinator.queries.note_store_replaced();
+        let rebuild = || coordinator.inventory.note_loss();
         tokio::select! {
             () = coordinator.work(&endpoint, listener, schedule, monitor) => {}
             never = coordinator.inspect_storage(&shares, &own.catalog) => match never {},
@@ -277,6 +282,7 @@ impl Coordinator {
                 self.ledger.result_days(),
                 knows_revocations
             ),
+            self.inventory.keep_whole(),
             self.queries.sweep_detached(),
             self.queries.sweep_tables(),
             self.queries.keep_mending(),
@@ -401,12 +407,19 @@ impl Coordinator {
 
     /// What `trefoil status` shows. The store is listed after the question, so that a missing file is noticed.
     async fn tested_status(&self) -> Status {
-        let listed = tokio::time::timeout(stretched(SelfTest::TIMEOUT), self.queries.take_stock());
+        let listed = tokio::time::timeout(stretched(SelfTest::TIMEOUT), self.inventory.take_stock());
         let (test, listed) = tokio::join!(self.test(), listed);
         let mut status = self.status(Some(test));
-        if !matches!(listed, Ok(Ok(()))) {
-            let why = "the store could not be listed in time, so only `trefoil scrub` can tell whether it has all shares";
-            status.obstacles.push(why.into());
+        match listed {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => {
+                status.ready = false;
+                status.obstacles.push(format!("its store is not listed: {}", probes::withheld(error)));
+            }
+            Err(_) => {
+                let why = "the store could not be listed in time, so only `trefoil scrub` can tell whether it has all its files";
+                status.obstacles.push(why.into());
+            }
         }
         status
     }
@@ -433,7 +446,7 @@ impl Coordinator {
         status.obstacles.extend(self.ledger.overdue_erasure());
         status.obstacles.extend(self.upgrades.obstacles());
         status.obstacles.extend(self.queries.vocabularies.obstacle());
-        let gap = self.ledger.continuity().obstacle().or_else(|| self.queries.rebuilding());
+        let gap = self.ledger.continuity().obstacle().or_else(|| self.inventory.rebuilding());
         let gap = gap.or_else(|| self.ledger.why_newest_is_withheld());
         status.ready &= gap.is_none();
         status.obstacles.extend(gap);

@@ -64,11 +64,24 @@ impl Vocabularies {
 
     /// Keeps the network file's vocabulary here and sound, for ever.
     pub async fn keep_sound(self: &Arc<Self>) {
-        while let Some(id) = self.wanted {
-            let repaired = self.repair(id).await.inspect_err(|error| tracing::warn!(%error, "no vocabulary"));
-            *self.failure.lock() = repaired.clone().err();
+        while self.wanted.is_some() {
+            let repaired = self.repair_wanted().await;
             tokio::time::sleep(if repaired.is_ok() { SCRUB_PERIOD } else { RETRY_PAUSE }).await;
         }
+    }
+
+    /// Checks the network file's vocabulary, and fetches it if need be.
+    pub async fn repair_wanted(self: &Arc<Self>) -> Result<(), Failure> {
+        let Some(id) = self.wanted else { return Ok(()) };
+        let repaired = self.repair(id).await.inspect_err(|error| tracing::warn!(%error, "no vocabulary"));
+        *self.failure.lock() = repaired.clone().err();
+        repaired
+    }
+
+    /// Whether that vocabulary has no file, and another party may still have it.
+    pub fn lacks_a_file(&self) -> bool {
+        let has_file = |id| self.library.checked(id).is_some_and(|file| file.exists());
+        self.wanted.is_some_and(|id| !has_file(id)) && self.obstacle().is_none()
     }
 
     /// For `status`.

@@ -69,30 +69,33 @@ impl Bucket {
         Ok(self.objects.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
     }
 
-    /// Those whose names lie in a range. All names must be equally long.
-    pub(crate) async fn folders_between(
+    /// The files with the name `file` in those folders of `root` whose names lie in a range, and perhaps other files.
+    /// All folders' names must be equally long.
+    pub(crate) async fn files_between(
         &self,
-        folder: &str,
+        root: &str,
         names: Range<&str>,
+        file: &'static str,
     ) -> Result<Vec<Path>, StoreError> {
-        let is_wanted = |path: &Path| path.filename().is_some_and(|name| names.contains(&name));
         let Some(s3) = &self.s3 else {
-            return Ok(self.folders_in(folder).await?.into_iter().filter(is_wanted).collect());
+            let mut folders = self.folders_in(root).await?;
+            folders.retain(|path| path.filename().is_some_and(|name| names.contains(&name)));
+            let (this, files) = (self.clone(), folders.into_iter().map(move |folder| folder.join(file)));
+            let exists = move |file: &Path| this.local_path(file.as_ref()).is_some_and(|it| it.is_file());
+            return unless_absent(
+                tokio::task::spawn_blocking(|| files.filter(exists).collect()).await.map_err(Into::into),
+            );
         };
-        let (prefix, mut found, mut page_token) = (format!("{folder}/"), Vec::<Path>::new(), None);
+        let (prefix, mut found, mut page_token) = (format!("{root}/"), Vec::<Path>::new(), None);
+        let end = format!("{prefix}{}", names.end);
         loop {
             let offset = page_token.is_none().then(|| offset_for(&prefix, names.start));
-            let options = PaginatedListOptions {
-                offset,
-                page_token,
-                delimiter: Some("/".into()),
-                ..Default::default()
-            };
+            let options = PaginatedListOptions { offset, page_token, ..Default::default() };
             let page = s3.objects.list_paginated(Some(&prefix), options).await?;
-            found.extend(page.result.common_prefixes);
+            found.extend(page.result.objects.into_iter().map(|meta| meta.location));
             page_token = page.page_token;
-            if page_token.is_none() || found.last().and_then(Path::filename) >= Some(names.end) {
-                return Ok(found.into_iter().filter(is_wanted).collect());
+            if page_token.is_none() || found.last().is_some_and(|last| *last.as_ref() >= *end) {
+                return Ok(found);
             }
         }
     }

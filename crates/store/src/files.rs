@@ -10,6 +10,8 @@ use crate::reserve::Reserve;
 
 pub(crate) const AUDIT: &str = "audit";
 pub(crate) const SCHEMAS: &str = "schemas";
+/// Each file has a folder to itself, and this name in it.
+const CONTENT: &str = "content";
 
 /// Files that are written durably, each with a checksum, so that a bad disk is not taken for a cheat.
 #[derive(Clone)]
@@ -55,22 +57,28 @@ impl Files {
         self.bucket.get_checked(&self.path(name)).await
     }
 
-    /// The names of the files.
+    /// The names of the files that are there.
     pub async fn list(&self) -> Result<Vec<String>, StoreError> {
-        Ok(self
-            .bucket
-            .folders_in(self.root)
-            .await?
-            .iter()
-            .filter_map(Path::filename)
-            .map(str::to_owned)
-            .collect())
+        Ok(self.names_of(&self.bucket.files_in(self.root).await?).collect())
     }
 
     /// Those in a range, if all are equally long. On S3 its time does not depend on how many others there are.
     pub async fn list_between(&self, names: Range<&str>) -> Result<Vec<String>, StoreError> {
-        let folders = self.bucket.folders_between(self.root, names).await?;
+        let files = self.bucket.files_between(self.root, names.clone(), CONTENT).await?;
+        Ok(self.names_of(&files).filter(|name| names.contains(&name.as_str())).collect())
+    }
+
+    /// The names under which [`Files::delete`] may find something, such as a half-written file. Some have nothing.
+    pub async fn traces(&self) -> Result<Vec<String>, StoreError> {
+        let folders = self.bucket.folders_in(self.root).await?;
         Ok(folders.iter().filter_map(Path::filename).map(str::to_owned).collect())
+    }
+
+    fn names_of(&self, files: &[Path]) -> impl Iterator<Item = String> {
+        files.iter().filter_map(|file| match Vec::from_iter(file.as_ref().split('/'))[..] {
+            [_, name, CONTENT] => Some(name.to_owned()),
+            _ => None,
+        })
     }
 
     /// Deletes a file.
@@ -79,8 +87,12 @@ impl Files {
     }
 
     fn path(&self, name: &str) -> Path {
-        Path::from_iter([self.root, name, "content"])
+        path(self.root, name)
     }
+}
+
+pub(crate) fn path(root: &str, name: &str) -> Path {
+    Path::from_iter([root, name, CONTENT])
 }
 
 #[cfg(test)]
@@ -98,5 +110,20 @@ mod tests {
         assert_eq!(files.get("a").await.unwrap(), None);
         files.delete("a").await.unwrap();
         assert!(files.list().await.unwrap().is_empty());
+    }
+
+    /// See journal/bugs/L5546.
+    #[tokio::test]
+    async fn a_folder_does_not_pass_for_its_file() {
+        let folder = tempfile::tempdir().unwrap();
+        let files = Files::results(folder.path().to_str().unwrap()).unwrap();
+        for name in ["a", "b"] {
+            files.put(name, b"shares".to_vec()).await.unwrap();
+        }
+        let file = folder.path().join("results/a/content");
+        std::fs::rename(&file, file.with_file_name("content#1")).unwrap();
+        assert_eq!(files.list().await.unwrap(), ["b"]);
+        assert_eq!(files.list_between("a".."c").await.unwrap(), ["b"]);
+        assert_eq!(files.traces().await.unwrap().len(), 2);
     }
 }

@@ -57,8 +57,8 @@ impl Owner {
         )))
     }
 
-    /// Returns whether it is marked.
-    async fn check_store(&self) -> Result<bool, StoreError> {
+    /// Refuses a store that is another's, and returns whether it is marked.
+    pub async fn check_store(&self) -> Result<bool, StoreError> {
         let is_marked = self.is_marked("store", self.marks_in_store().await?)?;
         if !is_marked {
             self.check_unmarked_store().await?;

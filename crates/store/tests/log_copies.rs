@@ -347,7 +347,7 @@ async fn a_scrub_writes_again_what_is_damaged_or_unreadable() {
 
     let log = parties.open(0).await.unwrap();
     assert_eq!(log.history().head().number, LONG);
-    log.scrub().await.unwrap();
+    log.repair(trefoil_store::Depth::Contents).await.unwrap();
     assert_eq!(files.each_ref().map(|file| fs::read(file).unwrap()), sound);
 }
 
@@ -477,7 +477,7 @@ async fn damage_that_still_decodes_stops_nothing_and_is_repaired() {
         parties.set_cell(0, &key_of(2), Some(&in_cell)).await;
         fs::write(&file, in_file).unwrap();
         assert!(parties.restart().await);
-        parties.logs[0].scrub().await.unwrap();
+        parties.logs[0].repair(trefoil_store::Depth::Contents).await.unwrap();
         let cell = parties.catalog(0).await.get(&key_of(2)).await.unwrap().unwrap();
         assert_eq!([fs::read(&file).unwrap(), cell], sound);
     }
@@ -521,7 +521,7 @@ async fn a_scrub_of_a_running_log_finds_what_has_been_lost_since_the_last() {
     let sound = fs::read(&page).unwrap();
     fs::remove_file(&page).unwrap();
     parties.set_cell(0, "vouched", None).await;
-    parties.logs[0].scrub().await.unwrap();
+    parties.logs[0].repair(trefoil_store::Depth::Contents).await.unwrap();
     assert_eq!(fs::read(&page).unwrap(), sound);
     let note = parties.catalog(0).await.get("vouched").await.unwrap().unwrap();
     assert_eq!(decode::<(Position, Digest)>(&note).unwrap().0, head);
@@ -540,7 +540,11 @@ async fn a_rival_on_any_shelf_or_page_of_a_running_log_stops_it_and_is_not_writt
         let copy = parties.path(0, "store").join(shelf).join(file.file_name());
         fs::copy(file.path(), &copy).unwrap();
         let log = &parties.logs[0];
-        let ended = if shelf == "log-vouched" { log.check_vouched().await } else { log.scrub().await };
+        let ended = if shelf == "log-vouched" {
+            log.check_vouched().await
+        } else {
+            log.repair(trefoil_store::Depth::Contents).await
+        };
         assert!(matches!(ended, Err(LogError::Short(Shortfall::Rival(_)))), "{shelf}: {ended:?}");
         assert_eq!(fs::read(copy).unwrap(), fs::read(file.path()).unwrap());
     }

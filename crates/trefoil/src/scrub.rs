@@ -31,13 +31,13 @@ pub async fn run(Arguments { config }: Arguments) -> Result<(), Failure> {
         }
     };
     check_ready().await?;
-    let line = Line::new("Reading every share");
+    let line = Line::new("Reading every file");
     let objects = trefoil_coordinator::backup::scrub(&endpoint).await?;
     drop(line);
     check_ready().await?;
     println!(
-        "All {objects} share objects of this party are sound. Once a second party has said the same, the third party's disks \
-         may be replaced."
+        "All {objects} share objects of this party are sound, and so are its other files. Once a second party has said the \
+         same, the third party's disks may be replaced."
     );
     Ok(())
 }

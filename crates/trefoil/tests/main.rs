@@ -18,6 +18,7 @@ mod extracts;
 mod faults;
 mod faults_in_turn;
 mod first_hour;
+mod inventory;
 mod keeping;
 mod keys;
 mod links;

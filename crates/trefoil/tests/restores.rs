@@ -20,6 +20,12 @@ pub fn founded(page_entries: Option<u16>) -> Site {
     }
     site.enrol("hospital", "1", [1; 3]);
     site.enrol("researcher", "ada", [1; 3]);
+    set_pages_and_lift_quota(&mut site, page_entries);
+    upload(&site, "one");
+    site
+}
+
+pub fn set_pages_and_lift_quota(site: &mut Site, page_entries: Option<u16>) {
     for name in &NODES[..3] {
         let pages =
             page_entries.map(|entries| format!("timers.log_page_entries = {entries}\n")).unwrap_or_default();
@@ -28,8 +34,6 @@ pub fn founded(page_entries: Option<u16>) -> Site {
         site.write(name, &settings.replace("queries_per_day = 20", "queries_per_day = 100000"));
         site.spawn(name);
     }
-    upload(&site, "one");
-    site
 }
 
 /// Sends three rows, and returns the file with their receipt.

@@ -7,6 +7,7 @@ mod usage;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -22,11 +23,12 @@ use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_records::SignedVotes;
 use trefoil_store::catalog::{Term, fit_in_one_write};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Position, StoreError, decode, encode};
+use trefoil_store::{Depth, Digest, Position, StoreError, decode, encode};
 use trefoil_wire::{Party, stretched};
 
 pub(crate) use self::backed_up::page_with_lost_record;
 use self::pages::Pages;
+pub(crate) use self::pages::archived_pages;
 pub(crate) use self::restore::keep_restoring;
 pub(crate) use self::usage::SetAside;
 use self::usage::Usage;
@@ -45,6 +47,8 @@ const PAGES_AT_ONCE: usize = 16;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long it waits for one write that neither ends nor fails. A sound disk may first have gigabytes of checkpoints to write.
 const STALL_TIMEOUT: Duration = Duration::from_secs(100);
+/// How long a repair waits for the comparison with the other logs.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const CLOCK_PERIOD: Duration = Duration::from_secs(1);
 /// A clock that is set back by less than this does not have the day's queries counted again.
@@ -68,6 +72,8 @@ struct State {
     failed_writes: u64,
     /// That count at the start of the last comparison that has read both other logs to the end.
     restored_losses: Option<u64>,
+    /// That count when the store was last found to have lost a page's file.
+    lost_file_at: Option<u64>,
 }
 
 impl State {
@@ -368,6 +374,43 @@ impl Audit {
     pub fn is_restoring(&self) -> bool {
         let state = self.state.lock();
         state.restored_losses != Some(state.losses)
+    }
+
+    /// Lists the store afresh, for a file that it has lost. A page counts until its queries are back.
+    pub async fn lacks_a_file(&self) -> Result<bool, StoreError> {
+        Ok(self.pages.lack_a_file(self.newest_page()).await? || self.awaits_lost_page())
+    }
+
+    /// Makes good the files that the store has lost. At the depth of contents, it also waits until the log has all that
+    /// the other parties' logs have.
+    pub async fn repair(&self, depth: Depth) -> Result<(), Failure> {
+        self.repair_pages(std::iter::once(0..self.newest_page()), depth).await?;
+        let restored = async {
+            while self.awaits_lost_page() || depth == Depth::Contents && self.is_restoring() {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        };
+        let why = "it is still comparing its audit log with the other parties'; try again";
+        timeout(stretched(RESTORE_TIMEOUT), restored).await.map_err(|_| Failure::Unavailable(why.into()))
+    }
+
+    async fn repair_pages(
+        &self,
+        pages: impl IntoIterator<Item = Range<u64>>,
+        depth: Depth,
+    ) -> Result<(), StoreError> {
+        let note_loss = || {
+            let mut state = self.state.lock();
+            state.losses += 1;
+            state.lost_file_at = Some(state.losses);
+            self.found_loss.notify_one();
+        };
+        self.pages.repair(pages, depth, note_loss).await
+    }
+
+    fn awaits_lost_page(&self) -> bool {
+        let state = self.state.lock();
+        state.restored_losses < state.lost_file_at
     }
 
     /// One page of what is on the disk.

@@ -5,14 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt};
 use trefoil_protocol::audit::{PAGE_RECORDS, Record};
+use trefoil_store::backup::Cells;
 use trefoil_store::catalog::{Term, fit_in_one_write};
-use trefoil_store::{AuditTail, Digest, Files, Position, StoreError, decode, encode};
+use trefoil_store::{AuditTail, Depth, Digest, Files, Position, StoreError, decode, encode};
+
+use super::PAGES_AT_ONCE;
 
 const HEAD_KEY: &str = "audit/head";
 const RECORDS_PREFIX: &str = "audit/records/";
 const COMPARED_KEY: &str = "audit/compared";
-/// So many pages of the archive are listed at a time. Three years of queries fill 300,000.
+/// So many pages of the archive are listed at a time, unless all are wanted. Three years of queries fill 300,000.
 const STRETCH: u64 = 1000;
 
 /// A record's position, and its encoding.
@@ -148,35 +152,72 @@ impl Pages {
         self.tail.delete_before(newest * PAGE_RECORDS).await
     }
 
-    /// Gives the store the records that only the catalog has. Returns whether a page before `newest` has been lost.
-    /// It looks for the last stretch of those, and for an earlier one at random.
-    pub async fn scrub(&self, newest: u64) -> Result<bool, StoreError> {
-        let mut lacking = self.in_catalog().await?;
-        let in_store: BTreeSet<Position> = self.tail.read().await?.into_iter().map(|(at, _)| at).collect();
-        lacking.retain(|(at, _)| !in_store.contains(at));
-        self.tail.append(&lacking).await?;
-
-        let (recent, mut absent, mut has_lost) = (newest.saturating_sub(STRETCH), Vec::new(), false);
-        let earlier = u64::from_le_bytes(trefoil_wire::random_bytes()) % recent.max(1) / STRETCH * STRETCH;
-        for pages in
-            [earlier..recent.min(earlier + STRETCH), recent..newest].into_iter().filter(|it| !it.is_empty())
-        {
-            let archived = self.archived(pages.clone()).await?;
-            absent.extend(pages.filter(|page| !archived.contains(page)));
-        }
-        for page in absent {
-            if self.read(page).await?.is_empty() {
-                tracing::warn!(
-                    page,
-                    "a page of the audit log is lost, and will be restored from the other parties"
-                );
-                self.note_compared(None).await?;
-                self.archive.put(&name_of(page), encode(&Vec::<Vec<u8>>::new())).await?;
-                has_lost = true;
-            }
-        }
-        Ok(has_lost)
+    /// Lists the store afresh, for a file of the tail or a page before `newest` that it has lost.
+    pub async fn lack_a_file(&self, newest: u64) -> Result<bool, StoreError> {
+        Ok(self.tail.lacks_a_file().await? || !self.lost(0..newest, Depth::Names).await?.is_empty())
     }
+
+    /// Gives the store the records that only the catalog has, and puts an empty page in the place of each lost one among
+    /// `pages`. `note_loss` is called before that hides the loss.
+    pub async fn repair(
+        &self,
+        pages: impl IntoIterator<Item = Range<u64>>,
+        depth: Depth,
+        note_loss: impl Fn(),
+    ) -> Result<(), StoreError> {
+        self.tail.repair(self.in_catalog()).await?;
+        let mut lost = Vec::new();
+        for pages in pages {
+            lost.extend(self.lost(pages, depth).await?);
+        }
+        if let Some(first) = lost.first() {
+            let count = lost.len();
+            tracing::warn!(
+                first,
+                count,
+                "pages of the audit log are lost, and will be restored from the other parties"
+            );
+            note_loss();
+            self.note_compared(None).await?;
+        }
+        let put =
+            |page| async move { self.archive.put(&name_of(page), encode(&Vec::<Vec<u8>>::new())).await };
+        futures::stream::iter(lost).map(Ok).try_for_each_concurrent(PAGES_AT_ONCE, put).await
+    }
+
+    /// Those of these full pages that neither the catalog nor a file of the archive has.
+    async fn lost(&self, pages: Range<u64>, depth: Depth) -> Result<Vec<u64>, StoreError> {
+        if pages.is_empty() {
+            return Ok(Vec::new());
+        }
+        let listed = match depth {
+            Depth::Names => self.archived(pages.clone()).await?,
+            Depth::Contents => BTreeSet::new(),
+        };
+        // In this order, a page that is being moved is found in one place or the other.
+        let if_lost = |page| async move {
+            let is_lost = self.term.catalog().list(&prefix_of(page)).await?.is_empty()
+                && self.archive.get(&name_of(page)).await?.is_none();
+            Ok(is_lost.then_some(page))
+        };
+        let doubtful = Vec::from_iter(pages.filter(|page| !listed.contains(page)));
+        let found = futures::stream::iter(doubtful).map(if_lost).buffered(PAGES_AT_ONCE);
+        found.try_filter_map(|page| std::future::ready(Ok(page))).try_collect().await
+    }
+}
+
+/// The last stretch of the pages before `newest`, and an earlier one at random.
+pub(super) fn sample(newest: u64) -> [Range<u64>; 2] {
+    let recent = newest.saturating_sub(STRETCH);
+    let earlier = u64::from_le_bytes(trefoil_wire::random_bytes()) % recent.max(1) / STRETCH * STRETCH;
+    [earlier..recent.min(earlier + STRETCH), recent..newest]
+}
+
+/// The names of the pages that the archive must have, beside a catalog with these cells.
+pub(crate) fn archived_pages(cells: &Cells<'_>) -> Vec<String> {
+    let head = cells.get(HEAD_KEY).and_then(|bytes| decode::<Position>(bytes)).unwrap_or_default();
+    let in_catalog = BTreeSet::from_iter(cells.keys().filter_map(|key| page_of(key)));
+    (0..head.number / PAGE_RECORDS).filter(|page| !in_catalog.contains(page)).map(name_of).collect()
 }
 
 pub(super) fn page_of(key: &str) -> Option<u64> {
@@ -226,6 +267,12 @@ mod tests {
 
     use super::*;
 
+    async fn has_lost_the_first(pages: &Pages) -> bool {
+        let has_lost = std::cell::Cell::new(false);
+        pages.repair(sample(1), Depth::Names, || has_lost.set(true)).await.unwrap();
+        has_lost.get()
+    }
+
     #[tokio::test]
     async fn what_the_store_loses_under_a_running_coordinator_is_noticed_or_written_again() {
         let [catalog, store, new_catalog] = [(); 3].map(|()| tempfile::tempdir().unwrap());
@@ -243,10 +290,10 @@ mod tests {
         };
         pages.append(&Vec::from_iter((0..PAGE_RECORDS + 2).map(link))).await.unwrap();
         pages.archive_before(1).await.unwrap();
-        assert!(!pages.scrub(1).await.unwrap());
+        assert!(!has_lost_the_first(&pages).await);
 
         std::fs::remove_dir_all(store.path().join("audit")).unwrap();
-        assert!(pages.scrub(1).await.unwrap());
+        assert!(has_lost_the_first(&pages).await);
         assert_eq!(open(&new_catalog).await.recover().await.unwrap().0, head);
     }
 
@@ -301,7 +348,7 @@ mod tests {
         std::fs::remove_dir_all(folder.path().join("audit")).unwrap();
         assert_eq!(recovered().await, (first_page[first_page.len() - 1].0, 0));
 
-        assert!(pages.scrub(1).await.unwrap());
+        assert!(has_lost_the_first(&pages).await);
         for record in [&rest[0], &rest[3]] {
             pages.tail.append(std::slice::from_ref(record)).await.unwrap();
             assert_eq!(recovered().await, (record.0, 0));

@@ -29,7 +29,7 @@ use trefoil_protocol::audit::{
 };
 use trefoil_records::SignedVotes;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, Position, decode, encode};
+use trefoil_store::{Depth, Digest, Position, decode, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, PrivateKey, Role};
 
 use self::countersigning::{Countersigning, Found};
@@ -146,8 +146,8 @@ pub(crate) async fn keep_restoring(
     loop {
         let pass = async {
             let losses = comparison.as_ref().map_or(0, |it| it.losses);
-            if audit.pages.scrub(audit.newest_page()).await?
-                || losses != audit.state.lock().losses
+            audit.repair_pages(super::pages::sample(audit.newest_page()), Depth::Names).await?;
+            if losses != audit.state.lock().losses
                 || comparison.as_ref().is_none_or(|it| it.began.elapsed().as_secs() > DAY_S)
             {
                 // If the next fails to begin, this one must not go on.

@@ -82,7 +82,7 @@ pub(super) struct Custodian {
     _opening: AbortOnDropHandle<()>,
     record: Mirrored<Signed>,
     /// The last that an operator has made.
-    cut: Option<Cut>,
+    cut: Mirrored<Versioned<Cut>>,
     drafts: parking_lot::Mutex<Drafts>,
     /// Folders that the log does not list and nobody has asked about, and since when.
     pub(super) unclaimed: parking_lot::Mutex<BTreeMap<Folder, Instant>>,
@@ -94,7 +94,7 @@ impl Custodian {
     /// The rules stay locked until the store has shown how far earlier runs have come. That takes a listing of all
     /// folders, for which queries need not wait.
     pub(super) async fn open(term: Arc<Term>, store: &str, shares: Shares) -> Result<Self, StoreError> {
-        let cut = Mirrored::<Versioned<Cut>>::open(term.clone(), store, CUT_KEY).await?.get("");
+        let cut = Mirrored::<Versioned<Cut>>::open(term.clone(), store, CUT_KEY).await?;
         let record = Mirrored::<Signed>::open(term, store, KEY).await?;
         let Signed { number, folders } = record.get("").unwrap_or_default();
         let rules = Custody::recover(folders.into_iter().map(|folder| (folder, number)).collect());
@@ -115,7 +115,7 @@ impl Custodian {
             rules,
             _opening: AbortOnDropHandle::new(opening),
             record,
-            cut: cut.map(|it| it.value),
+            cut,
             drafts,
             unclaimed,
             lacks_room,
@@ -152,10 +152,6 @@ impl Custodian {
 
     pub(super) fn is_spoiled(&self, folder: Folder) -> bool {
         self.drafts.lock().spoiled.contains(&folder)
-    }
-
-    pub(super) async fn mend_record(&self) -> Result<(), StoreError> {
-        self.record.mend().await
     }
 }
 
@@ -255,7 +251,9 @@ impl Collector {
     /// The shares of snapshots that an operator has dropped are kept, in case a backup of the log turns up. But they may
     /// have the rows of any batch, so a later withdrawal, in the entries up to number `erasable`, outranks that.
     pub(super) async fn release_what_was_cut(&self, erasable: u64) {
-        let Some(Cut { head, highest }) = self.ledger.custodian.cut else { return };
+        let Some(Cut { head, highest }) = self.ledger.custodian.cut.get("").map(|it| it.value) else {
+            return;
+        };
         let is_outranked = {
             let history = self.ledger.log.history();
             let mut later = history.after(head).take(erasable.saturating_sub(head) as usize);

@@ -107,6 +107,10 @@ impl Ledger {
         self.timelines_of(&self.saved_numbers(&self.records().state()) | &self.ticketed_numbers())
     }
 
+    pub(super) fn ticketed_timelines(&self) -> Vec<Dataset> {
+        self.timelines_of(self.ticketed_numbers())
+    }
+
     fn timelines_of(&self, numbers: impl IntoIterator<Item = u64>) -> Vec<Dataset> {
         let history = self.log.history();
         let whole = |number| history.snapshot(number).filter(|_| history.erasure_of(number).is_none());
@@ -371,8 +375,9 @@ impl Leases {
     pub(crate) async fn repair_for_ticket(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
         self.ledger.await_caught_up().await?;
         let timelines = self.ledger.timelines_of([number]);
-        if !self.has_deleted(&timelines).await? {
-            self.repair.restore_what_is_left(&timelines).await?;
+        match self.has_deleted(&timelines).await? {
+            true => self.repair.give_up(self.ledger.missing(&timelines).await?),
+            false => self.repair.restore_what_is_left(&timelines).await?,
         }
         Ok(())
     }

@@ -508,7 +508,7 @@ impl Commit {
                 .await?;
         }
         self.repair.await_restored().await?;
-        self.ledger.restore_schemas().await?;
+        self.ledger.restore_schemas(trefoil_store::Depth::Names).await?;
         self.ledger.parts.schemas.store(&draft.schema).await?;
         let timelines = if draft.changes_no_row { &[][..] } else { &snapshot.manifest.datasets };
         let kept = timelines.iter().filter(|&timeline| !new.clone().any(|it| it == timeline));

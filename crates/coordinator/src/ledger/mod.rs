@@ -68,7 +68,7 @@ use pins::Pins;
 pub(crate) use repair::Repair;
 pub use schemas::Schemas;
 pub(crate) use storage::Storage;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use trefoil_node::Timers;
 use trefoil_store::catalog::Term;
 use trefoil_store::upload::Failure;
@@ -130,7 +130,6 @@ pub struct Ledger {
     caught_up: watch::Sender<bool>,
     /// Why the parties' logs do not agree, for as long as they do not.
     conflict: watch::Sender<Option<String>>,
-    log_scrub_due: Notify,
 }
 
 impl Ledger {

@@ -81,7 +81,7 @@ pub(crate) enum Request {
     MadeGood(u32, Vec<Loss>),
     /// Which restores has the steward of this name answered?
     AnsweredBy(String),
-    /// From this party's operator: read every share now, and repair what is damaged. Gives how many objects that were.
+    /// From this party's operator: read every file now, and repair what is damaged. Gives the number of share objects.
     Scrub(Digest),
     /// Which sharings does this party's last backup have?
     Backup,
@@ -116,7 +116,7 @@ pub(crate) async fn ask_for_backup(endpoint: &Endpoint, party: Party) -> PeerBac
     }
 }
 
-/// Has this party's own coordinator read all its shares, for an operator's command. Returns how many objects are sound.
+/// Has this party's own coordinator read all its files, for an operator's command. Returns how many objects are sound.
 pub(crate) async fn ask_for_scrub(endpoint: &Endpoint) -> Result<usize, Failure> {
     let client = rpc::Client::<Request, Reply>::coordinator(endpoint, endpoint.party(), Service::Storage);
     let request = Request::Scrub(Digest(trefoil_wire::random_bytes()));
@@ -182,9 +182,7 @@ impl Storage {
                 Request::Awaits(hospital) => reply(self.ledger.awaits(hospital)),
                 Request::MadeGood(hospital, losses) => reply(self.ledger.made_good_among(hospital, &losses)),
                 Request::AnsweredBy(steward) => reply(Ok(self.ledger.continuity().answered_by(&steward))),
-                Request::Scrub(name) if asker == self.ledger.party => {
-                    reply(self.repair.poll_scrub(name).await)
-                }
+                Request::Scrub(name) if asker == self.ledger.party => reply(self.poll_scrub(name).await),
                 Request::Scrub(_) => Err(Failure::Refused("only its own operator may ask for that".into())),
                 Request::LostBatches => reply(Ok(self.repair.lost_batches())),
                 Request::HasLostSnapshot(number) => reply(Ok(self.repair.has_lost_snapshot(number))),

@@ -58,6 +58,11 @@ impl Repairing {
     }
 }
 
+/// The reader was late, and nothing is lost.
+fn deleted(id: ObjectId) -> Failure {
+    Failure::Unavailable(format!("{id} has been replaced, and is deleted"))
+}
+
 /// How a look at one object ended.
 pub(super) enum Condition {
     Sound(usize),
@@ -71,10 +76,12 @@ pub(crate) struct Repair {
     pub(super) ledger: Arc<Ledger>,
     /// The reading of the newest timelines, before the ones that they replace are deleted.
     pub(super) inspections: Running<()>,
-    /// Those that the operator has asked for.
-    pub(super) scrubs: Running<usize>,
     /// The objects of which neither holder had a sound copy when this party last looked.
     pub(super) lost: parking_lot::Mutex<BTreeSet<ObjectId>>,
+    /// The objects of tickets' snapshots that were not to be had at the last try. The parties may have deleted them.
+    pub(super) given_up: parking_lot::Mutex<BTreeSet<ObjectId>>,
+    /// Tells when a slow reading of all shares begins.
+    pub(crate) scrub_began: Notify,
     /// Whether the objects that the log lists have been looked for, and fetched if missing.
     restored: watch::Sender<bool>,
     repairing: Repairing,
@@ -93,7 +100,8 @@ impl Repair {
         Self {
             ledger,
             inspections,
-            scrubs: Running::default(),
+            given_up: Default::default(),
+            scrub_began: Notify::new(),
             lost,
             restored,
             repairing,
@@ -113,19 +121,21 @@ impl Repair {
         await_flag(&self.restored, "it is still comparing its data with the other parties'").await
     }
 
-    /// Fetches all that is missing now. Since the start, leases may have come, or the store may have been emptied.
-    pub(crate) async fn restore_all(self: &Arc<Self>) -> Result<(), Failure> {
+    /// Fetches what is missing of the newest snapshot, the kept ones and the batches.
+    pub(crate) async fn restore_needed(self: &Arc<Self>) -> Result<(), Failure> {
         self.await_restored().await?;
+        // An old disk may not know of every lease.
+        self.ledger.records().await_caught_up().await?;
         self.restore_what_is_left(&self.needed_datasets()).await
     }
 
-    /// Lists the store afresh, for a needed object that has no file, and that its other holder may still have.
+    /// Lists the store afresh, for an object that it must hold, and that its other holder may still have.
     pub(crate) async fn lacks_a_file(&self) -> Result<bool, StoreError> {
-        let missing = self.ledger.missing(&self.needed_datasets()).await?;
+        let missing = self.ledger.missing(&self.held_datasets()).await?;
         // A merge may have replaced some during the listing.
         Ok(missing.iter().any(|id| {
             let is_lost = self.lost.lock().contains(id);
-            !is_lost && self.is_needed(id)
+            !is_lost && self.must_hold(id)
         }))
     }
 
@@ -140,18 +150,22 @@ impl Repair {
 
     /// Reads an object, and repairs it if need be.
     pub(super) async fn examine(self: &Arc<Self>, id: ObjectId) -> Result<Condition, Failure> {
-        // The reader was late, and nothing is lost.
-        let deleted = || Failure::Unavailable(format!("{id} has been replaced, and is deleted"));
-        self.examine_unless_deleted(id).await?.ok_or_else(deleted)
+        self.examine_unless_deleted(id).await?.ok_or_else(|| deleted(id))
     }
 
-    /// As [`Self::examine`], for an object of this `chunk` that gives no cause for doubt. See [`crate::jobs::Jobs::check_object`].
-    async fn verify(self: &Arc<Self>, id: ObjectId, chunk: Chunk, keep: bool) -> Result<Condition, Failure> {
+    /// Likewise for an object of this `chunk` that gives no cause for doubt, unless the parties have deleted it.
+    /// See [`crate::jobs::Jobs::check_object`].
+    async fn verify(
+        self: &Arc<Self>,
+        id: ObjectId,
+        chunk: Chunk,
+        keep: bool,
+    ) -> Result<Option<Condition>, Failure> {
         let is_lost = self.lost.lock().contains(&id);
         if !is_lost && let Some(bytes) = self.ledger.parts.jobs.check_object(id, chunk, keep).await {
-            return Ok(Condition::Sound(bytes));
+            return Ok(Some(Condition::Sound(bytes)));
         }
-        self.examine(id).await
+        self.examine_unless_deleted(id).await
     }
 
     /// This party's objects of `datasets`, chunk by chunk.
@@ -166,7 +180,11 @@ impl Repair {
     async fn examine_unless_deleted(self: &Arc<Self>, id: ObjectId) -> Result<Option<Condition>, Failure> {
         let turn = self.repairing.turn(id);
         let (_turn, _room) = (turn.lock().await, self.repairing.room.acquire().await);
-        let Some(condition) = self.read_or_fetch(id).await? else { return Ok(None) };
+        let Some(condition) = self.read_or_fetch(id).await? else {
+            self.give_up([id]);
+            return Ok(None);
+        };
+        self.given_up.lock().remove(&id);
         if !matches!(condition, Condition::Lost) {
             self.lost.lock().remove(&id);
             return Ok(Some(condition));
@@ -312,9 +330,8 @@ impl Repair {
             );
         }
         let folder_if_lost = |(id, chunk): (ObjectId, Chunk)| async move {
-            Ok::<_, Failure>(
-                matches!(repair.verify(id, chunk, keep).await?, Condition::Lost).then_some(id.folder),
-            )
+            let condition = repair.verify(id, chunk, keep).await?.ok_or_else(|| deleted(id))?;
+            Ok::<_, Failure>(matches!(condition, Condition::Lost).then_some(id.folder))
         };
         // Each worker reads one chunk's two objects at a time.
         let at_once = OBJECTS_AT_ONCE.max(2 * jobs.worker_count());
@@ -376,11 +393,8 @@ impl Repair {
     }
 
     async fn scrub_all(self: &Arc<Self>) -> Vec<(ObjectId, Chunk)> {
-        self.ledger.log_scrub_due.notify_one();
-        if let Err(error) = self.ledger.custodian.mend_record().await {
-            tracing::warn!(%error, "cannot check the record of this party's signatures");
-        }
-        self.scrub(self.objects_of(&self.needed_datasets())).await
+        self.scrub_began.notify_one();
+        self.scrub(self.objects_of(&self.held_datasets())).await
     }
 
     /// Returns the objects that could be neither read nor repaired, and are to be tried again.
@@ -401,33 +415,28 @@ impl Repair {
         failed
     }
 
-    /// The number of objects, once all have been read at full speed since this `name` was first asked for, and are sound.
-    pub(super) async fn poll_scrub(self: &Arc<Self>, name: Digest) -> Result<Option<usize>, Failure> {
-        let repair = self.clone();
-        let scrub = async move {
-            repair.ledger.log_scrub_due.notify_one();
-            let objects = repair.objects_of(&repair.needed_datasets());
-            let (count, at_once) =
-                (objects.len(), OBJECTS_AT_ONCE.max(2 * repair.ledger.parts.jobs.worker_count()));
-            let read = |(id, chunk)| repair.scrub_object(id, chunk).map_ok(drop);
-            futures::stream::iter(objects).map(Ok).try_for_each_concurrent(at_once, read).await?;
-            let lost = repair.lost.lock().clone();
-            match lost.iter().find(|id| repair.is_needed(id)) {
-                Some(id) => Err(Failure::Unavailable(format!("neither holder has a sound copy of {id}"))),
-                None => Ok(count),
-            }
-        };
-        self.scrubs.poll(name, 0, scrub).await
+    /// Reads all objects at full speed, and returns their number if all are sound or have been repaired.
+    pub(crate) async fn read_all(self: &Arc<Self>) -> Result<usize, Failure> {
+        let objects = self.objects_of(&self.held_datasets());
+        let (count, at_once) =
+            (objects.len(), OBJECTS_AT_ONCE.max(2 * self.ledger.parts.jobs.worker_count()));
+        let read = |(id, chunk)| self.scrub_object(id, chunk).map_ok(drop);
+        futures::stream::iter(objects).map(Ok).try_for_each_concurrent(at_once, read).await?;
+        let lost = self.lost.lock().clone();
+        match lost.iter().find(|id| self.is_needed(id)) {
+            Some(id) => Err(Failure::Unavailable(format!("neither holder has a sound copy of {id}"))),
+            None => Ok(count),
+        }
     }
 
     /// Returns how many bytes were read and found sound.
     async fn scrub_object(self: &Arc<Self>, id: ObjectId, chunk: Chunk) -> Result<usize, Failure> {
         // Pinned object by object, so that a long scrub keeps no replaced timeline alive.
         let _pinned = self.ledger.pin_newest().await?;
-        if !self.is_needed(&id) {
+        if !self.must_hold(&id) {
             return Ok(0);
         }
-        Ok(if let Condition::Sound(bytes) = self.verify(id, chunk, false).await? { bytes } else { 0 })
+        Ok(if let Some(Condition::Sound(bytes)) = self.verify(id, chunk, false).await? { bytes } else { 0 })
     }
 
     /// What the newest snapshot and the kept ones consist of.
@@ -436,10 +445,32 @@ impl Repair {
         self.ledger.log.history().needed_datasets(kept).cloned().collect()
     }
 
+    /// Those, and the snapshots on which a ticket's result may have to be computed again.
+    fn held_datasets(&self) -> Vec<Dataset> {
+        let (mut datasets, mut ticketed) = (self.needed_datasets(), self.ledger.ticketed_timelines());
+        ticketed.retain(|timeline| !datasets.contains(timeline));
+        datasets.extend(ticketed);
+        datasets
+    }
+
+    /// Whether the store is not whole without this object.
+    fn must_hold(&self, id: &ObjectId) -> bool {
+        self.is_needed(id)
+            || self.ledger.ticketed_timelines().iter().any(|set| has_object(set, id))
+                && !self.given_up.lock().contains(id)
+    }
+
+    /// Notes that these objects are not to be had, and forgets those that no ticket wants.
+    pub(super) fn give_up(&self, objects: impl IntoIterator<Item = ObjectId>) {
+        let ticketed = BTreeSet::from_iter(self.ledger.ticketed_timelines().iter().map(|set| set.folder));
+        let mut given_up = self.given_up.lock();
+        given_up.extend(objects);
+        given_up.retain(|id| ticketed.contains(&id.folder));
+    }
+
     /// Whether a waiting batch, a kept snapshot, or one that this party reads or can come to read, has this object.
     pub(super) fn is_needed(&self, id: &ObjectId) -> bool {
-        let lists =
-            |set: &Dataset| set.folder == id.folder && set.objects_of_share(id.share).any(|it| it == *id);
+        let lists = |set: &Dataset| has_object(set, id);
         if self.ledger.log.history().rewrite_of(id.folder).is_some() {
             return false;
         }
@@ -448,6 +479,10 @@ impl Repair {
             || self.ledger.retained_timelines().iter().any(lists)
             || self.ledger.log.history().datasets_in(id.folder, in_use).any(lists)
     }
+}
+
+fn has_object(set: &Dataset, id: &ObjectId) -> bool {
+    set.folder == id.folder && set.objects_of_share(id.share).any(|it| it == *id)
 }
 
 impl Ledger {

@@ -10,22 +10,19 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use trefoil_protocol::schema::{self, Description, SchemaChange};
 use trefoil_schema::{Definition, SchemaError, SchemaVersion, Sizes};
 use trefoil_store::upload::Failure;
-use trefoil_store::{BatchName, Files, Manifest, RecordedSchema, SchemaId, StoreError};
+use trefoil_store::{BatchName, Depth, Files, Manifest, RecordedSchema, SchemaId, StoreError};
 
 use super::merge::STANDING_LISTS_FORMAT;
 use super::parties::Request;
 use super::{Ledger, POLL, blocking};
 
-/// How often the stored records are read again, to find damage.
-const SCRUB_PERIOD: Duration = Duration::from_secs(3600);
 /// A parsed schema with large code lists takes much memory, so only the last few that were used are kept.
 const MAX_PARSED: usize = 6;
 
@@ -37,6 +34,8 @@ pub struct Schemas {
     files: Files,
     /// Those that have been written, or found sound, since the last scrub.
     verified: Mutex<BTreeSet<SchemaId>>,
+    /// Those that no stored share is read by, and that no other party sent at the last try.
+    given_up: Mutex<BTreeSet<SchemaId>>,
     /// The most recently used is last.
     parsed: Mutex<VecDeque<Arc<RecordedSchema>>>,
     /// Held while a schema is parsed, so that many queries do not do so at once.
@@ -118,6 +117,7 @@ impl Schemas {
             first: first.into(),
             files: Files::schemas(location)?,
             verified: Mutex::default(),
+            given_up: Mutex::default(),
             parsed: Mutex::default(),
             parsing: Default::default(),
             targets: Mutex::default(),
@@ -343,25 +343,43 @@ impl Ledger {
         }
     }
 
+    /// Lists the store afresh, for the record of a schema in the log that it lacks.
+    pub(crate) async fn lacks_a_schema(&self) -> Result<bool, StoreError> {
+        let (schemas, logged) = (&self.parts.schemas, self.log.history().schemas());
+        Ok(schemas.lacking(logged).await?.iter().any(|id| !schemas.given_up.lock().contains(id)))
+    }
+
     /// Stores the record of every schema in the log, if need be from the other parties.
-    pub(super) async fn restore_schemas(self: &Arc<Self>) -> Result<(), Failure> {
-        let ids: BTreeSet<SchemaId> =
-            self.log.history().after(0).map(|entry| entry.snapshot.manifest.schema).collect();
-        for id in self.parts.schemas.lacking(ids).await? {
-            self.parts.schemas.store_record(id, &self.record_from_anywhere(id).await?).await?;
+    pub(crate) async fn restore_schemas(self: &Arc<Self>, depth: Depth) -> Result<(), Failure> {
+        let (schemas, logged) = (&self.parts.schemas, self.log.history().schemas());
+        if depth == Depth::Contents {
+            schemas.verified.lock().clear();
         }
+        let mut given_up = BTreeSet::new();
+        for id in schemas.lacking(logged).await? {
+            match self.record_from_anywhere(id).await {
+                Ok(record) => schemas.store_record(id, &record).await?,
+                Err(failure) if self.needs_schema(id) => return Err(failure),
+                Err(failure) => {
+                    tracing::warn!(%failure, "a schema that is no longer in use has no record");
+                    given_up.insert(id);
+                }
+            }
+        }
+        *schemas.given_up.lock() = given_up;
         Ok(())
+    }
+
+    fn needs_schema(&self, id: SchemaId) -> bool {
+        let kept = &self.retained_numbers() | &self.ticketed_numbers();
+        self.log.history().needed_schemas(kept).contains(&id)
     }
 
     /// After each new snapshot, looks for records that this party lacks, and compares the network file with it.
     pub(super) async fn keep_schemas(self: &Arc<Self>) -> Infallible {
-        let (mut grown, mut last_scrub) = (self.log.subscribe(), Instant::now());
+        let mut grown = self.log.subscribe();
         loop {
-            if last_scrub.elapsed() > SCRUB_PERIOD {
-                self.parts.schemas.verified.lock().clear();
-                last_scrub = Instant::now();
-            }
-            let pass = async { self.restore_schemas().await.and(self.wanted_schema().await) };
+            let pass = async { self.restore_schemas(Depth::Names).await.and(self.wanted_schema().await) };
             match pass.await {
                 Ok(_) => _ = timeout(60 * POLL, grown.changed()).await,
                 Err(failure) => {

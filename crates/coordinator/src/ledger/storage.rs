@@ -1,11 +1,12 @@
 //! A party's ledger and the jobs that work on it, put together and set going.
 
 use std::convert::Infallible;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
 use tracing::Instrument;
 use trefoil_store::commit::PROPOSER;
-use trefoil_store::{Log, LogCopy, LogParts, StoreError};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Digest, Log, LogCopy, LogParts, StoreError};
 use trefoil_wire::{Channel, PARTIES, Role, rpc};
 
 use super::collect::{Collector, Leftovers};
@@ -13,8 +14,10 @@ use super::custody::Custodian;
 use super::intake::Intake;
 use super::merge::Commit;
 use super::parties::{self, Parties};
+use super::running::Running;
 use super::uploads::Uploads;
 use super::{Leases, Ledger, POLL, Parts, Repair, hospital, seconds, test_query};
+use crate::inventory::Inventory;
 
 pub(crate) struct Storage {
     pub ledger: Arc<Ledger>,
@@ -23,6 +26,10 @@ pub(crate) struct Storage {
     pub(super) collector: Arc<Collector>,
     pub commit: Arc<Commit>,
     pub uploads: Arc<Uploads>,
+    /// It is made of these parts and of others, and so comes later.
+    pub inventory: OnceLock<Weak<Inventory>>,
+    /// Those that the operator has asked for.
+    scrubs: Running<usize>,
     /// By the party that asks.
     pub(super) test_paces: [test_query::Pace; PARTIES],
 }
@@ -39,7 +46,7 @@ impl Storage {
         let starts = super::starts::Starts::open(term.clone()).await?;
         let custodian = Custodian::open(term, store, parts.shares.clone()).await?;
         let storage = Arc::new_cyclic(|storage| {
-            let (pins, empty_entries, caught_up, conflict, log_scrub_due) = Default::default();
+            let (pins, empty_entries, caught_up, conflict) = Default::default();
             let (parties, log) = (
                 Parties::new(&parts.endpoint, storage.clone()),
                 log.with_page_entries(timers.log_page_entries),
@@ -58,7 +65,6 @@ impl Storage {
                 empty_entries,
                 caught_up,
                 conflict,
-                log_scrub_due,
             }))
         });
         // Before its coordinator listens, which is what tests wait for.
@@ -79,7 +85,8 @@ impl Storage {
         let commit = Arc::new(Commit::new(ledger.clone(), repair.clone(), collector.clone(), merges));
         let uploads =
             Arc::new(Uploads::new(ledger.clone(), repair.clone(), collector.clone(), commit.clone()));
-        Self { ledger, repair, leases, collector, commit, uploads, test_paces: Default::default() }
+        let (inventory, scrubs, test_paces) = Default::default();
+        Self { ledger, repair, leases, collector, commit, uploads, inventory, scrubs, test_paces }
     }
 
     /// Does the work that nobody asks for, until it is dropped.
@@ -96,7 +103,6 @@ impl Storage {
             never = self.collector.keep_level_and_collect() => never,
             never = self.keep_stopping_neglected() => never,
             never = self.ledger.keep_log_copied() => never,
-            never = self.ledger.keep_log_scrubbed() => never,
             never = self.repair.restore_and_scrub() => never,
             never = self.repair.keep_seeking_losses() => never,
             never = self.uploads.watch_writes() => never,
@@ -133,6 +139,13 @@ impl Storage {
         }
     }
 
+    /// The number of share objects, once a [scrub](Inventory::scrub) has ended that began when `name` was first asked for.
+    pub(super) async fn poll_scrub(&self, name: Digest) -> Result<Option<usize>, Failure> {
+        let inventory = self.inventory.get().and_then(Weak::upgrade);
+        let inventory = inventory.ok_or_else(|| Failure::Unavailable("it is starting or stopping".into()))?;
+        self.scrubs.poll(name, 0, inventory.scrub()).await
+    }
+
     async fn keep_stopping_neglected(&self) -> Infallible {
         loop {
             self.uploads.checks.stop_neglected();
@@ -141,7 +154,7 @@ impl Storage {
             self.commit.key_verdicts.stop_neglected();
             self.commit.key_checks.stop_neglected();
             self.repair.inspections.stop_neglected();
-            self.repair.scrubs.stop_neglected();
+            self.scrubs.stop_neglected();
             tokio::time::sleep(POLL).await;
         }
     }

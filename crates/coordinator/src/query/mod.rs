@@ -86,7 +86,6 @@ pub(crate) struct Queries {
     in_charge_since: Instant,
     /// While it is set, new queries wait.
     is_holding: watch::Sender<bool>,
-    rebuilds: detached::Rebuilds,
 }
 
 /// It is cancelled when the last connection that is attached to it lets go.
@@ -146,7 +145,6 @@ impl Queries {
             inherited: Mutex::default(),
             in_charge_since: Instant::now(),
             is_holding: watch::Sender::new(false),
-            rebuilds: detached::Rebuilds::default(),
         })
     }
 

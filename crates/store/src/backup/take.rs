@@ -13,7 +13,8 @@ use super::{
 };
 use crate::bucket::Bucket;
 use crate::{
-    BatchName, Folder, History, LogCopy, ObjectId, Shares, StoreError, StoredLog, audit_tail, files, mirrored,
+    BatchName, Folder, History, LogCopy, ObjectId, SchemaId, Shares, StoreError, StoredLog, audit_tail,
+    files, mirrored,
 };
 
 /// The log is read again so often, if shares were replaced while they were being copied.
@@ -24,6 +25,8 @@ const PART_BYTES: usize = 16 << 20;
 pub struct Scope<'a> {
     /// The prefixes of the cells, and of the [`crate::Mirrored`] records, that must not come back.
     pub left_out: &'a [&'a str],
+    /// The names of the pages that the audit archive must have, beside a catalog with these cells.
+    pub audit_pages: fn(&Cells<'_>) -> Vec<String>,
     /// A restore hands it back.
     pub note: Vec<u8>,
     /// Whether to replace the last backup even if the party lacks something.
@@ -62,7 +65,8 @@ pub async fn take(
     disks.owner_of(disks.store)?.require_marks(disks.catalog).await?;
     let mut run = Run::begin(disks, location, scope.accepts_loss).await?;
     let last = run.last_index().await?;
-    let Cut { taken_s, history, mut objects, written_bytes } = run.copy_shares(last.as_ref(), kept).await?;
+    let Cut { taken_s, history, schemas, mut objects, written_bytes } =
+        run.copy_shares(last.as_ref(), kept).await?;
     let waits_for = run.carry_over(last.as_ref(), &history, &mut objects, &ask).await?;
 
     // The catalog is read at one instant. What leaves it later is in the store by then.
@@ -79,6 +83,13 @@ pub async fn take(
                 format!("the last backup has {record}, which this party lacks"),
             )?;
         }
+    }
+    let schemas = schemas.iter().map(|id| files::path(files::SCHEMAS, &id.digest.to_string()));
+    let pages = (scope.audit_pages)(&by_key(&cells)).into_iter().map(|name| files::path(files::AUDIT, &name));
+    let copied = BTreeSet::from_iter(permanent.iter().map(|(file, _)| &file[..]));
+    if let Some(file) = schemas.chain(pages).find(|file| !copied.contains(file.as_ref())) {
+        let why = format!("the store's file {file} is missing or damaged, and `trefoil scrub` repairs it");
+        run.tolerate(BackupError::Incomplete, why)?;
     }
 
     let log = history.after(0).cloned().collect();
@@ -118,6 +129,8 @@ struct Run<'a> {
 struct Cut {
     taken_s: u64,
     history: History,
+    /// The records by which those objects are read.
+    schemas: BTreeSet<SchemaId>,
     objects: BTreeSet<ObjectId>,
     written_bytes: u64,
 }
@@ -189,7 +202,9 @@ impl<'a> Run<'a> {
         for _ in 0..MAX_PASSES {
             let taken_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
             let history = self.read_log(last).await?;
-            let needed = objects_needed(&history, self.disks.party, kept(&history).await?);
+            let kept = kept(&history).await?;
+            let schemas = history.needed_schemas(kept.clone());
+            let needed = objects_needed(&history, self.disks.party, kept);
             let lacking = needed.iter().copied().filter(|id| !copied.sound.contains(id)).collect();
             copy_objects(&source, &target, lacking, &mut copied).await?;
 
@@ -205,7 +220,7 @@ impl<'a> Run<'a> {
                     }
                     self.runs.write(&self.name, LACKING, &missing).await?;
                 }
-                return Ok(Cut { taken_s, history, objects, written_bytes: copied.written_bytes });
+                return Ok(Cut { taken_s, history, schemas, objects, written_bytes: copied.written_bytes });
             }
             missed = missing;
         }

@@ -16,7 +16,7 @@ use trefoil_wire::Peak;
 
 use super::fence::{self, Fence, Revision};
 use super::{Catalog, Cell};
-use crate::{StoreError, decode, encode};
+use crate::{Mirrors, StoreError, decode, encode};
 
 const TERM: &str = "election/term";
 const PULSE: &str = "election/pulse";
@@ -51,6 +51,7 @@ pub struct Term {
     /// Whether the last pulse has failed.
     is_failing: AtomicBool,
     is_lost: watch::Sender<bool>,
+    mirrors: Mirrors,
 }
 
 impl Term {
@@ -88,12 +89,18 @@ impl Term {
                         renewed,
                         is_failing: false.into(),
                         is_lost: watch::Sender::new(false),
+                        mirrors: Mirrors::default(),
                     };
                 }
                 Err(error) => tracing::warn!(%error, "cannot stand for election yet"),
             }
             sleep(pulse_period).await;
         }
+    }
+
+    /// The records that are written in this term to both the catalog and the store.
+    pub fn mirrors(&self) -> &Mirrors {
+        &self.mirrors
     }
 
     /// Keeps the term alive. Returns when it has been lost, or the catalog has gone back, and says which.

@@ -9,7 +9,7 @@ use super::{Log, LogError};
 use crate::log_copy::Shelf;
 use crate::stored_log::READS_AT_ONCE;
 use crate::strays::Strays;
-use crate::{Entry, Position};
+use crate::{Depth, Entry, Position, StoreError};
 
 /// What this run has written to the store, or found there.
 #[derive(Default)]
@@ -18,6 +18,15 @@ pub(super) struct Copied {
     entries: Option<u64>,
     /// The newest that the party vouches for, in the catalog too.
     vouched: Option<Position>,
+}
+
+/// The most that the store has had in this run, and so must still have.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Had {
+    entries: u64,
+    pages: u64,
+    /// The number of the newest entry that the party has vouched for.
+    vouched: u64,
 }
 
 impl Log {
@@ -55,6 +64,7 @@ impl Log {
         if let Some(newest) = newest.filter(|it| it.number > 0 && Some(*it) != copied.vouched) {
             self.vouch(newest, vouched).await?;
             copied.vouched = Some(newest);
+            self.had.lock().vouched = newest.number;
         }
         Ok(())
     }
@@ -79,6 +89,8 @@ impl Log {
             }
             copied.entries = Some(position.number);
             self.last_in_store.store(position.number, Ordering::SeqCst);
+            let mut had = self.had.lock();
+            had.entries = had.entries.max(position.number);
         }
         copied.entries.get_or_insert(0);
         Ok(())
@@ -113,20 +125,37 @@ impl Log {
         let later = self.entries(pages * length, u64::MAX);
         self.parts.stored().fit_catalog(&self.parts.term, pages * length, &later).await?;
         *archived = Some(pages);
+        self.had.lock().pages = pages;
         Ok(())
     }
 
-    /// Reads every copy of every entry, and writes again what is lost, damaged or unreadable.
-    pub async fn scrub(&self) -> Result<(), LogError> {
-        *self.copied.lock().await = Copied::default();
-        *self.archived.lock().await = None;
-        let entries = self.entries(0, u64::MAX);
+    /// Lists the store afresh, for an entry, a page or the note of what was vouched for that it has had and lost.
+    pub async fn lacks_a_file(&self) -> Result<bool, StoreError> {
+        let (had, copy) = (*self.had.lock(), &self.parts.copy);
+        let (entries, pages) = futures::try_join!(copy.positions(Shelf::Entries), copy.page_numbers())?;
+        let lacks_an_entry =
+            self.history().positions().take(had.entries as usize).any(|it| !entries.contains(&it));
+        // No note is replaced meanwhile.
+        let _turn = self.copied.lock().await;
+        let vouched = copy.positions(Shelf::Vouched).await?.last().map_or(0, |it| it.number);
+        Ok(lacks_an_entry || (0..had.pages).any(|page| !pages.contains(&page)) || vouched < had.vouched)
+    }
+
+    /// Writes again each copy of each entry that the store has lost, or has yet to get.
+    pub async fn repair(&self, depth: Depth) -> Result<(), LogError> {
+        if depth == Depth::Contents || self.lacks_a_file().await? {
+            *self.copied.lock().await = Copied::default();
+            *self.archived.lock().await = None;
+        }
+        let entries = if depth == Depth::Contents { self.entries(0, u64::MAX) } else { Vec::new() };
         self.update_copy().await?;
         self.archive().await?;
         let repairs = futures::stream::iter(entries)
             .map(|entry| async move { self.parts.copy.repair(Shelf::Entries, &entry).await });
         repairs.buffer_unordered(READS_AT_ONCE).try_collect::<()>().await?;
-        if let Some(newest) = self.copied.lock().await.vouched {
+        if depth == Depth::Contents
+            && let Some(newest) = self.copied.lock().await.vouched
+        {
             self.parts.copy.repair(Shelf::Vouched, &self.entry(newest.number)).await?;
         }
         Ok(())

@@ -114,6 +114,7 @@ pub struct Log {
     last_in_store: AtomicU64,
     /// So many pages have been archived, or found to be. `None` until they have been looked at.
     archived: Mutex<Option<u64>>,
+    had: parking_lot::Mutex<copies::Had>,
     page_entries: u64,
     history: watch::Sender<History>,
     shortfall: watch::Sender<Option<Shortfall>>,
@@ -139,6 +140,7 @@ impl Log {
             copied: Mutex::default(),
             last_in_store: AtomicU64::default(),
             archived: Mutex::default(),
+            had: Default::default(),
             page_entries: PAGE_ENTRIES,
             history: watch::Sender::new(history),
             shortfall: watch::Sender::new(shortfall),

@@ -10,7 +10,8 @@ use trefoil_protocol::job::{Delivery, Outcome, Packed, Traffic};
 use trefoil_protocol::retention::{RetentionRequest, Standing};
 use trefoil_records::{RecordId, SignedVote, SignedVotes, Vote};
 use trefoil_replies::Admission;
-use trefoil_store::{Digest, StoreError, encode, shares_of};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Depth, Digest, StoreError, encode, shares_of};
 use trefoil_wire::{PARTIES, Party, PublicKey};
 
 use super::in_force::Checked;
@@ -101,15 +102,6 @@ pub(super) enum NoLoan {
     Unanswered,
 }
 
-/// How a round of repairs has ended.
-#[derive(Default)]
-pub(super) struct Repairs {
-    /// Each result was ready for the next party's loss before it.
-    pub were_needless: bool,
-    /// No result is lacking for want of another party's answer.
-    pub are_settled: bool,
-}
-
 impl Queries {
     /// This party's receipt for the share that `holder` has too.
     pub async fn receipt(
@@ -148,10 +140,11 @@ impl Queries {
         other_holders(self.ledger.endpoint().party()).iter().position(|&other| other == holder)
     }
 
-    /// Stores the other holders' receipts with the first outcome in the `slot`, as far as they give them.
-    pub(super) async fn collect_receipts(&self, name: &str, slot: &Slot) -> Result<(), StoreError> {
+    /// Stores the other holders' receipts with the first outcome in the `slot`, as far as they give them. Returns
+    /// whether each that was wanted has answered.
+    pub(super) async fn collect_receipts(&self, name: &str, slot: &Slot) -> Result<bool, StoreError> {
         let file = self.detached.shares(name, slot).await?;
-        let Some((mut file, lineage)) = file.zip(slot.lineages.first()) else { return Ok(()) };
+        let Some((mut file, lineage)) = file.zip(slot.lineages.first()) else { return Ok(true) };
         let (endpoint, file_name) = (self.ledger.endpoint(), file_of(name, Some(lineage)));
         let party = endpoint.party();
         let verified = |receipts: [Option<Receipt>; 2]| {
@@ -161,12 +154,14 @@ impl Queries {
             })
         };
         let mut receipts = verified(file.receipts.clone());
-        let count_before = receipts.iter().flatten().count();
+        let (count_before, mut have_answered) = (receipts.iter().flatten().count(), true);
         if count_before < 2 {
             let request = RetentionRequest::Receipt(name.into(), file.outcome.lineage);
-            let [next, previous] =
-                Peers::new(endpoint).call_within(request, READ_TIMEOUT).await.map(Option::flatten);
-            for (own, given) in receipts.iter_mut().zip(verified([previous, next])) {
+            let [next, previous] = Peers::new(endpoint).call_within(request, READ_TIMEOUT).await;
+            let replies: [Option<Option<Receipt>>; 2] = [previous, next];
+            have_answered =
+                receipts.iter().zip(&replies).all(|(own, reply)| own.is_some() || reply.is_some());
+            for (own, given) in receipts.iter_mut().zip(verified(replies.map(Option::flatten))) {
                 *own = own.take().or(given);
             }
         }
@@ -178,7 +173,7 @@ impl Queries {
         if count == 2 {
             self.detached.with_receipts.lock().insert(file_name);
         }
-        Ok(())
+        Ok(have_answered)
     }
 
     /// Stores the outcome on which both other parties have ended, if they can lend it. Returns its lineage.
@@ -238,19 +233,19 @@ impl Queries {
         }
         match self.borrow(name, record.label).await? {
             Ok(lineage) => {
-                self.collect_receipts(name, &Slot { lineages: vec![lineage], ..slot }).await.map(Ok)
+                self.collect_receipts(name, &Slot { lineages: vec![lineage], ..slot }).await.map(|_| Ok(()))
             }
             Err(why) => Ok(Err(why)),
         }
     }
 
-    /// Readies each finished result for the next party's loss.
-    pub(super) async fn repair_results(&self) -> Result<Repairs, StoreError> {
+    /// Readies each finished result for the next party's loss, and returns whether all were so before. It fails if one is
+    /// lacking for want of another party's answer.
+    pub(super) async fn repair_results(&self, depth: Depth) -> Result<bool, Failure> {
         let detached = &self.detached;
         let (slots, files) = (detached.slots.all(), detached.result_store.list().await?);
-        detached.with_receipts.lock().retain(|file| files.contains(file));
-        let mut repairs = Repairs { were_needless: true, are_settled: true };
-        let mut beyond_repair = Vec::new();
+        detached.with_receipts.lock().retain(|file| depth == Depth::Names && files.contains(file));
+        let (mut were_ready, mut are_settled, mut beyond_repair) = (true, true, Vec::new());
         // A file that has no lineage is of a format with no room for receipts.
         for (name, slot) in slots.iter().filter(|(_, it)| it.finished().is_some() && !it.lineages.is_empty())
         {
@@ -258,16 +253,18 @@ impl Queries {
                 continue;
             }
             let repaired = self.repair_result(name).await?;
-            repairs.were_needless = false;
-            repairs.are_settled &= repaired != Err(NoLoan::Unanswered);
+            were_ready = false;
+            are_settled &= repaired != Err(NoLoan::Unanswered);
             beyond_repair.extend((repaired == Err(NoLoan::Impossible)).then(|| name.clone()));
             if repaired.is_ok() {
                 let _turn = detached.repairing.lock().await;
-                self.collect_receipts(name, &detached.slots.get(name).unwrap_or_default()).await?;
+                are_settled &=
+                    self.collect_receipts(name, &detached.slots.get(name).unwrap_or_default()).await?;
             }
         }
         *detached.beyond_repair.lock() = beyond_repair.into_iter().collect();
-        Ok(repairs)
+        let why = "another party has not answered about a stored result";
+        if are_settled { Ok(were_ready) } else { Err(Failure::Unavailable(why.into())) }
     }
 }
 

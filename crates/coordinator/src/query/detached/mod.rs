@@ -34,7 +34,6 @@ use trefoil_wire::{PublicKey, Signature};
 use self::in_force::Checked;
 use self::lending::Receipt;
 use self::recompute::Recomputation;
-pub(super) use self::restore::Rebuilds;
 pub(super) use self::run::Peers;
 use self::run::Running;
 use super::stewards::with_key;
@@ -266,7 +265,7 @@ impl Detached {
 
     /// Deletes the shares that no record names.
     async fn delete_unclaimed(&self) -> Result<(), StoreError> {
-        let (files, known) = (self.result_store.list().await?, self.slots.all());
+        let (files, known) = (self.result_store.traces().await?, self.slots.all());
         if files.iter().all(|file| is_claimed(file, &known)) {
             return Ok(());
         }

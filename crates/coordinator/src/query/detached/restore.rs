@@ -4,13 +4,11 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::retention::RetentionRequest;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Digest, StoreError, encode};
+use trefoil_store::{Depth, Digest, StoreError, encode};
 
 use super::recompute::{NO_JOB, NO_LINEAGE};
 use super::run::Peers;
@@ -18,8 +16,7 @@ use super::{Detached, Record, SWEEP_PERIOD, Slot, file_of};
 use crate::audit::now_s;
 use crate::query::Queries;
 
-const FIRST_PAUSE: Duration = Duration::from_millis(100);
-const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
 
 /// What a party tells another of a query that runs, or whose result it has stored.
 #[derive(Serialize, Deserialize)]
@@ -87,84 +84,44 @@ impl Detached {
     }
 }
 
-/// Whether a party has fetched, into the store that it has now, all that it lacked of what the other two have.
-#[derive(Default)]
-pub(crate) struct Rebuilds {
-    /// How often the store has been replaced under this coordinator.
-    replacements: watch::Sender<u64>,
-    /// That count at the beginning of the last pass that fetched everything.
-    whole_after: Mutex<Option<u64>>,
-    /// Held while the store is listed, so that many who ask cause one listing at a time.
-    listing: tokio::sync::Mutex<()>,
-}
-
 impl Queries {
-    /// The store has been emptied, in whole or in part, or an old copy is in its place. The party is rebuilt, as after a start.
-    pub(crate) fn note_store_replaced(&self) {
-        tracing::warn!("the store has been emptied or replaced, or has lost files");
-        self.rebuilds.replacements.send_modify(|count| *count += 1);
-    }
-
-    /// Lists the shares and results in the store, and has the party rebuilt if one is gone. A rebuild that is under way
-    /// may have passed that file already.
-    pub(crate) async fn take_stock(&self) -> Result<(), StoreError> {
-        let (detached, _turn) = (&self.detached, self.rebuilds.listing.lock().await);
+    /// Lists the store afresh, for a finished result that has no file, and that the other parties may still lend.
+    pub(crate) async fn lacks_a_result(&self) -> Result<bool, StoreError> {
+        let detached = &self.detached;
         let (before, files) = (detached.slots.all(), detached.result_store.list().await?);
-        let lacks_a_result = before.into_iter().any(|(name, slot)| {
+        Ok(before.into_iter().any(|(name, slot)| {
             slot.finished().is_some()
                 && slot.lineages.first().is_some_and(|it| !files.contains(&file_of(&name, Some(it))))
                 && !detached.beyond_repair.lock().contains(&name)
                 && detached.slots.get(&name) == Some(slot)
-        });
-        if lacks_a_result || self.repair.lacks_a_file().await? {
-            self.note_store_replaced();
+        }))
+    }
+
+    /// Takes from the other parties the tickets that this party lacks, their results and their snapshots.
+    /// Returns whether each result was ready for the next party's loss before.
+    pub(crate) async fn repair_tickets(&self, depth: Depth) -> Result<bool, Failure> {
+        self.restore_tickets(&Peers::new(self.ledger.endpoint())).await?;
+        let mut repaired = self.repair_results(depth).await;
+        for number in self.ledger.ticketed_numbers() {
+            repaired = self.leases.repair_for_ticket(number).await.and(repaired);
         }
-        Ok(())
+        repaired
     }
 
-    /// Why the network might not outlast the loss of another party's disks.
-    pub(crate) fn rebuilding(&self) -> Option<String> {
-        let why = "it is still fetching any shares and results that it lacks, so no other party's disks may be replaced";
-        let replacements = *self.rebuilds.replacements.borrow();
-        (*self.rebuilds.whole_after.lock() != Some(replacements)).then(|| why.into())
-    }
-
-    /// At a start, and from then on now and again, since a store can go back under a running coordinator.
+    /// Tickets can be missed, and receipts can be late, without the loss of any file.
     pub(super) async fn keep_restoring_tickets(&self) -> Infallible {
-        let (peers, mut repair_pause) = (Peers::new(self.ledger.endpoint()), LONGEST_PAUSE);
-        let mut replacements = self.rebuilds.replacements.subscribe();
+        let mut pause = FIRST_PAUSE;
         loop {
-            let (began_after, mut pause) = (*replacements.borrow_and_update(), FIRST_PAUSE);
-            while let Err(failure) = self.restore_tickets(&peers).await {
-                tracing::debug!(%failure, "cannot compare tickets with the other parties");
-                tokio::time::sleep(pause).await;
-                pause = LONGEST_PAUSE.min(2 * pause);
-            }
-            pause = SWEEP_PERIOD;
-            let repairs = self
-                .repair_results()
-                .await
-                .inspect_err(|error| tracing::warn!(%error, "cannot repair the stored results"))
-                .unwrap_or_default();
-            let mut is_whole = repairs.are_settled;
-            if repairs.were_needless {
-                repair_pause = LONGEST_PAUSE;
-            } else {
-                (pause, repair_pause) = (repair_pause, SWEEP_PERIOD.min(2 * repair_pause));
-            }
-            for number in self.ledger.ticketed_numbers() {
-                if let Err(failure) = self.leases.repair_for_ticket(number).await {
-                    tracing::debug!(%failure, number, "cannot repair the snapshot of a ticket");
-                    (pause, is_whole) = (LONGEST_PAUSE, false);
+            tokio::time::sleep(pause).await;
+            pause = match self.repair_tickets(Depth::Names).await {
+                Ok(true) => SWEEP_PERIOD,
+                Ok(false) if pause == SWEEP_PERIOD => FIRST_PAUSE,
+                Ok(false) => (2 * pause).min(SWEEP_PERIOD / 2),
+                Err(failure) => {
+                    tracing::debug!(%failure, "cannot repair the tickets");
+                    FIRST_PAUSE
                 }
-            }
-            if self.rebuilding().is_some() {
-                match is_whole && self.repair.restore_all().await.is_ok() {
-                    true => *self.rebuilds.whole_after.lock() = Some(began_after),
-                    false => pause = LONGEST_PAUSE,
-                }
-            }
-            _ = tokio::time::timeout(pause, replacements.changed()).await;
+            };
         }
     }
 

@@ -5,6 +5,8 @@
 //! had been replaced. A file in the store is never overwritten, and is deleted only once a later one has all that it
 //! says. So a write or a deletion that arrives late takes nothing away.
 
+mod mirrors;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -16,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_wire::stretched;
 
+pub use self::mirrors::Mirrors;
 use crate::bucket::Bucket;
 use crate::catalog::{Catalog, Term, fit_in_one_write};
 use crate::reserve::Reserve;
@@ -28,7 +31,7 @@ const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 const REMEDY: &str = "run the release that wrote it, or restore this party from a backup";
 
 /// A value of which two copies make one, that says all that either does.
-pub trait Merge: Clone + PartialEq + Serialize + DeserializeOwned {
+pub trait Merge: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The result must not depend on the order of the copies, nor on how often each is taken.
     fn merge(&mut self, other: Self);
 }
@@ -49,7 +52,7 @@ impl<T> Versioned<T> {
     }
 }
 
-impl<T: Clone + PartialEq + Serialize + DeserializeOwned> Merge for Versioned<T> {
+impl<T: Clone + PartialEq + Serialize + DeserializeOwned + Send + Sync + 'static> Merge for Versioned<T> {
     fn merge(&mut self, other: Self) {
         if other.version > self.version {
             *self = other;
@@ -67,14 +70,19 @@ pub struct Found {
 }
 
 /// The records of one kind, by name. A kind with only one record gives it the empty name.
+/// For as long as it is held, it is among the [`Mirrors`] of its term.
 pub struct Mirrored<T> {
+    kind: Arc<Kind<T>>,
+    found: BTreeMap<String, Found>,
+}
+
+struct Kind<T> {
     term: Arc<Term>,
     bucket: Bucket,
     reserve: Reserve,
     /// A record's key in the catalog is this and its name.
     prefix: &'static str,
     values: Mutex<BTreeMap<String, T>>,
-    found: BTreeMap<String, Found>,
     /// Held throughout a write.
     places: tokio::sync::Mutex<BTreeMap<String, Places>>,
 }
@@ -83,7 +91,15 @@ pub struct Mirrored<T> {
 struct Places {
     /// The files that may be in the store.
     files: Vec<Path>,
+    /// Those of them that together say all that is known. There are none if the store is known to lack something.
+    needed: Vec<Path>,
     is_in_both: bool,
+}
+
+impl Places {
+    fn note_loss(&mut self) {
+        (self.needed, self.is_in_both) = (Vec::new(), false);
+    }
 }
 
 /// What the catalog and the store have of one record.
@@ -99,13 +115,14 @@ impl<T: Merge> Mirrored<T> {
     pub async fn open(term: Arc<Term>, location: &str, prefix: &'static str) -> Result<Self, StoreError> {
         let bucket = Bucket::open(location, true)?;
         let reserve = Reserve::of(&bucket);
-        let (values, found, places) = Default::default();
-        let mut this = Self { term, bucket, reserve, prefix, values, found, places };
-        this.found = this.read().await?;
-        if let Err(error) = this.write_where_lacking().await {
+        let (values, places) = Default::default();
+        let kind = Arc::new(Kind { term, bucket, reserve, prefix, values, places });
+        let found = kind.read().await?;
+        if let Err(error) = kind.write_where_lacking().await {
             tracing::warn!(%error, prefix, "cannot mend a record's second copy yet");
         }
-        Ok(this)
+        kind.term.mirrors().add(&kind);
+        Ok(Self { kind, found })
     }
 
     /// The records that [`Mirrored::open`] would find. Nothing is written, so it needs no term.
@@ -126,17 +143,17 @@ impl<T: Merge> Mirrored<T> {
 
     /// One record.
     pub fn get(&self, name: &str) -> Option<T> {
-        self.values.lock().get(name).cloned()
+        self.kind.get(name)
     }
 
     /// All the records.
     pub fn all(&self) -> BTreeMap<String, T> {
-        self.values.lock().clone()
+        self.kind.values.lock().clone()
     }
 
     /// Those whose names begin with `prefix`.
     pub fn starting_with(&self, prefix: &str) -> Vec<T> {
-        let values = self.values.lock();
+        let values = self.kind.values.lock();
         let from = values.range(prefix.to_owned()..);
         from.take_while(|(name, _)| name.starts_with(prefix)).map(|(_, value)| value.clone()).collect()
     }
@@ -148,52 +165,58 @@ impl<T: Merge> Mirrored<T> {
 
     /// Merges `value` into a record. After `Ok` it is durable in both places; after an error it may be in either.
     pub async fn put(&self, name: &str, value: T) -> Result<(), StoreError> {
-        let mut places = self.places.lock().await;
+        let mut places = self.kind.places.lock().await;
         let (places, before) = (places.entry(name.to_owned()).or_default(), self.get(name));
         let after = merged(before.clone(), value);
         if !places.is_in_both || before.as_ref() != Some(&after) {
-            self.write(name, &after, places).await?;
-            self.values.lock().insert(name.to_owned(), after);
+            self.kind.write(name, &after, places).await?;
+            self.kind.values.lock().insert(name.to_owned(), after);
         }
         Ok(())
     }
 
     /// Forgets a record that has no more use. An old copy may bring it back, so this must never be what a client is told.
     pub async fn remove(&self, name: &str) -> Result<(), StoreError> {
-        let mut places = self.places.lock().await;
+        let mut places = self.kind.places.lock().await;
         let Some(own) = places.get_mut(name) else { return Ok(()) };
         own.is_in_both = false;
-        self.term.write(&[(&self.key(name), None)]).await?;
-        self.bucket.delete(own.files.clone()).await?;
+        self.kind.term.write(&[(&self.kind.key(name), None)]).await?;
+        self.kind.bucket.delete(own.files.clone()).await?;
         places.remove(name);
-        self.values.lock().remove(name);
+        self.kind.values.lock().remove(name);
         Ok(())
     }
 
     /// The records as [`Mirrored::mend`] would find them, but nothing is changed. It fails if this coordinator has been
     /// replaced, so no successor had written another when it was called.
     pub async fn read_afresh(&self) -> Result<BTreeMap<String, T>, StoreError> {
-        let (copies, mut values) = (self.copies().await?, self.all());
+        let (copies, mut values) = (self.kind.copies().await?, self.all());
         for (name, Copies { in_catalog, in_store, .. }) in copies {
             for copy in in_catalog.into_iter().chain(in_store) {
                 let known = values.remove(&name);
                 values.insert(name.clone(), merged(known, copy));
             }
         }
-        self.term.confirm().await.map(|()| values)
+        self.kind.term.confirm().await.map(|()| values)
     }
 
     /// Reads both places again, and writes what either has lost meanwhile. To be called now and then.
     pub async fn mend(&self) -> Result<(), StoreError> {
-        self.read().await?;
-        self.write_where_lacking().await
+        self.kind.read().await?;
+        self.kind.write_where_lacking().await
+    }
+}
+
+impl<T: Merge> Kind<T> {
+    fn get(&self, name: &str) -> Option<T> {
+        self.values.lock().get(name).cloned()
     }
 
     /// Merges all copies into what is known.
     async fn read(&self) -> Result<BTreeMap<String, Found>, StoreError> {
         let mut places = self.places.lock().await;
         let (copies, mut found) = (self.copies().await?, BTreeMap::new());
-        places.values_mut().for_each(|places| places.is_in_both = false);
+        places.values_mut().for_each(Places::note_loss);
         let mut values = self.values.lock();
         for (name, Copies { in_catalog, in_store, files }) in copies {
             let all = [values.remove(&name), in_catalog.clone(), in_store.clone()];
@@ -202,7 +225,8 @@ impl<T: Merge> Mirrored<T> {
             let has_all = |copy: Option<T>| copy.as_ref() == Some(&value);
             let (in_catalog, in_store) = (has_all(in_catalog), has_all(in_store));
             found.insert(name.clone(), Found { in_catalog, in_store });
-            places.insert(name.clone(), Places { files, is_in_both: in_catalog && in_store });
+            let needed = if in_store { files.clone() } else { Vec::new() };
+            places.insert(name.clone(), Places { files, needed, is_in_both: in_catalog && in_store });
             values.insert(name, value);
         }
         Ok(found)
@@ -245,7 +269,7 @@ impl<T: Merge> Mirrored<T> {
         let file = Path::from(format!("{}/{:032x}", folder_of(self.prefix), rand::random::<u128>()));
         places.files.push(file.clone());
         self.reserve.put_checked(&file, encode(&(name, value))).await?;
-        places.is_in_both = true;
+        (places.needed, places.is_in_both) = (vec![file.clone()], true);
         // Files that cannot be deleted now say nothing new, and go with a later write.
         let deletion = self.bucket.delete(places.files[..places.files.len() - 1].to_vec());
         if let Ok(Ok(())) = tokio::time::timeout(stretched(DELETION_TIMEOUT), deletion).await {
@@ -332,16 +356,16 @@ mod tests {
         let [catalog, store, empty_store] = folders();
         let sets = open(&catalog, &store).await;
         let peek = async |store: &TempDir| {
-            Mirrored::<Set>::peek(sets.term.catalog(), store.path().to_str().unwrap(), "sets/").await
+            Mirrored::<Set>::peek(sets.kind.term.catalog(), store.path().to_str().unwrap(), "sets/").await
         };
         sets.put("a", [1].into()).await.unwrap();
-        sets.term.write(&[("sets/a", Some(&[9]))]).await.unwrap();
+        sets.kind.term.write(&[("sets/a", Some(&[9]))]).await.unwrap();
         assert_eq!(peek(&store).await.unwrap()["a"], [1].into());
         let error = peek(&empty_store).await.unwrap_err().to_string();
         assert!(error.contains("sets/a") && error.contains("empty catalog"), "{error}");
 
         let file = Path::from(format!("{}/other", folder_of("sets/")));
-        sets.reserve.put_checked(&file, encode(&("b", 9_u8))).await.unwrap();
+        sets.kind.reserve.put_checked(&file, encode(&("b", 9_u8))).await.unwrap();
         assert!(peek(&store).await.unwrap_err().to_string().contains("sets/other"));
     }
 
@@ -361,6 +385,23 @@ mod tests {
         std::fs::remove_dir_all(new_store.path().join(ROOT)).unwrap();
         sets.mend().await.unwrap();
         assert_eq!(open(&catalog, &new_store).await.get("a/b"), Some([1, 2].into()));
+    }
+
+    #[tokio::test]
+    async fn the_term_finds_and_repairs_a_record_of_any_kind_that_the_store_has_lost() {
+        let [catalog, store, new_catalog] = folders();
+        let sets = open(&catalog, &store).await;
+        let mirrors = sets.kind.term.mirrors();
+        let file = || store.path().join("records/sets").read_dir().unwrap().next().unwrap().unwrap().path();
+        sets.put("a", [1].into()).await.unwrap();
+        assert!(!mirrors.lack_a_file().await.unwrap());
+        std::fs::remove_file(file()).unwrap();
+        assert!(mirrors.lack_a_file().await.unwrap());
+        mirrors.repair(crate::Depth::Names).await.unwrap();
+        assert!(!mirrors.lack_a_file().await.unwrap());
+        std::fs::write(file(), "damaged").unwrap();
+        mirrors.repair(crate::Depth::Contents).await.unwrap();
+        assert_eq!(open(&new_catalog, &store).await.get("a"), Some([1].into()));
     }
 
     #[tokio::test]
@@ -390,10 +431,10 @@ mod tests {
         let sets = open(&catalog, &store).await;
         sets.put("", [1, 2].into()).await.unwrap();
         for old in [None, Some(encode(&Set::from([1])))] {
-            sets.term.write(&[("sets/", old.as_deref())]).await.unwrap();
+            sets.kind.term.write(&[("sets/", old.as_deref())]).await.unwrap();
             std::fs::remove_dir_all(store.path().join(ROOT)).unwrap();
             sets.mend().await.unwrap();
-            let Copies { in_catalog, in_store, .. } = sets.copies().await.unwrap().remove("").unwrap();
+            let Copies { in_catalog, in_store, .. } = sets.kind.copies().await.unwrap().remove("").unwrap();
             assert_eq!([in_catalog, in_store], [Some([1, 2].into()), Some([1, 2].into())]);
         }
     }
@@ -403,8 +444,8 @@ mod tests {
         let [catalog, store] = folders();
         let sets = open(&catalog, &store).await;
         for value in [1, 2] {
-            let file = Path::from(format!("{}/{value}", folder_of(sets.prefix)));
-            sets.reserve.put_checked(&file, encode(&("", Set::from([value])))).await.unwrap();
+            let file = Path::from(format!("{}/{value}", folder_of(sets.kind.prefix)));
+            sets.kind.reserve.put_checked(&file, encode(&("", Set::from([value])))).await.unwrap();
         }
         let sets = open(&catalog, &store).await;
         assert_eq!(sets.get(""), Some([1, 2].into()));
