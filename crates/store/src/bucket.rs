@@ -69,23 +69,27 @@ impl Bucket {
         Ok(self.objects.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
     }
 
-    /// The files with the name `file` in those folders of `root` whose names lie in a range, and perhaps other files.
-    /// All folders' names must be equally long.
-    pub(crate) async fn files_between(
+    /// The files with the name `file` in the folders of `root`, even unreadable ones, and perhaps other files. If only the
+    /// folders with a range of `names` are wanted, all must be equally long.
+    pub(crate) async fn files_named(
         &self,
         root: &str,
-        names: Range<&str>,
         file: &'static str,
+        names: Option<Range<&str>>,
     ) -> Result<Vec<Path>, StoreError> {
         let Some(s3) = &self.s3 else {
             let mut folders = self.folders_in(root).await?;
-            folders.retain(|path| path.filename().is_some_and(|name| names.contains(&name)));
+            folders.retain(|it| names.iter().zip(it.filename()).all(|(names, name)| names.contains(&name)));
             let (this, files) = (self.clone(), folders.into_iter().map(move |folder| folder.join(file)));
-            let exists = move |file: &Path| this.local_path(file.as_ref()).is_some_and(|it| it.is_file());
+            let is_absent = |path: PathBuf| {
+                path.symlink_metadata().is_err_and(|error| error.kind() == std::io::ErrorKind::NotFound)
+            };
+            let exists = move |file: &Path| !this.local_path(file.as_ref()).is_some_and(is_absent);
             return unless_absent(
                 tokio::task::spawn_blocking(|| files.filter(exists).collect()).await.map_err(Into::into),
             );
         };
+        let Some(names) = names else { return self.files_in(root).await };
         let (prefix, mut found, mut page_token) = (format!("{root}/"), Vec::<Path>::new(), None);
         let end = format!("{prefix}{}", names.end);
         loop {

@@ -59,12 +59,12 @@ impl Files {
 
     /// The names of the files that are there.
     pub async fn list(&self) -> Result<Vec<String>, StoreError> {
-        Ok(self.names_of(&self.bucket.files_in(self.root).await?).collect())
+        Ok(self.names_of(&self.bucket.files_named(self.root, CONTENT, None).await?).collect())
     }
 
     /// Those in a range, if all are equally long. On S3 its time does not depend on how many others there are.
     pub async fn list_between(&self, names: Range<&str>) -> Result<Vec<String>, StoreError> {
-        let files = self.bucket.files_between(self.root, names.clone(), CONTENT).await?;
+        let files = self.bucket.files_named(self.root, CONTENT, Some(names.clone())).await?;
         Ok(self.names_of(&files).filter(|name| names.contains(&name.as_str())).collect())
     }
 
