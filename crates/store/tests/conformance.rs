@@ -257,7 +257,11 @@ async fn a_listing_of_etcd_outlasts_compactions_and_is_still_of_one_moment() {
 async fn etcd_may_know_its_clients_by_certificate_and_have_one_for_servers_only() {
     const CATALOG: &str = "TREFOIL_TEST_CATALOG";
     if let Ok(location) = std::env::var(CATALOG) {
+        // See journal/bugs/X5401. The file first has a certificate that etcd refuses, and is then renewed.
+        std::fs::copy("server", "identity").unwrap();
         let catalog = open(&location).await;
+        catalog.get("key").await.unwrap_err();
+        std::fs::copy("root", "identity").unwrap();
         swaps_all_or_nothing(&*catalog).await;
         return catalog.compact().await.unwrap();
     }
@@ -290,8 +294,9 @@ async fn etcd_may_know_its_clients_by_certificate_and_have_one_for_servers_only(
     }
     let mut child = Command::new(std::env::current_exe().unwrap());
     child.arg("etcd_may_know_its_clients").current_dir(&folder);
-    let ended =
-        child.envs([(CATALOG, &*url), ("TREFOIL_ETCD_CA", "ca"), ("TREFOIL_ETCD_IDENTITY", "root")]).output();
+    let ended = child
+        .envs([(CATALOG, &*url), ("TREFOIL_ETCD_CA", "ca"), ("TREFOIL_ETCD_IDENTITY", "identity")])
+        .output();
     let said = String::from_utf8(ended.unwrap().stdout).unwrap();
     assert!(said.contains("1 passed"), "{said}");
 }

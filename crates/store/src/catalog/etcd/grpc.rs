@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use prost::Message;
 use reqwest::{Body, Certificate, Client, Identity, Url, redirect};
 use trefoil_wire::stretched;
@@ -43,10 +44,22 @@ impl From<CallError> for StoreError {
     }
 }
 
-pub struct Grpc(Client);
+/// What the files in the two variables hold.
+#[derive(PartialEq)]
+struct Pems {
+    authority: Option<Vec<u8>>,
+    identity: Option<Vec<u8>>,
+}
 
-impl Grpc {
-    pub fn new() -> Result<Self, StoreError> {
+impl Pems {
+    fn read() -> Result<Self, StoreError> {
+        Ok(Self {
+            authority: file_named_by(AUTHORITY_VARIABLE)?,
+            identity: file_named_by(IDENTITY_VARIABLE)?,
+        })
+    }
+
+    fn client(&self) -> Result<Client, StoreError> {
         let mut builder = Client::builder()
             .no_proxy()
             .redirect(redirect::Policy::none())
@@ -58,23 +71,54 @@ impl Grpc {
         {
             builder = builder.tcp_user_timeout(stretched(LINK_TIMEOUT));
         }
-        if let Some(pem) = file_named_by(AUTHORITY_VARIABLE)? {
-            builder = builder.tls_certs_only(Certificate::from_pem_bundle(&pem).map_err(CallError::from)?);
+        if let Some(pem) = &self.authority {
+            builder = builder.tls_certs_only(Certificate::from_pem_bundle(pem).map_err(CallError::from)?);
         }
-        if let Some(pem) = file_named_by(IDENTITY_VARIABLE)? {
-            builder = builder.identity(Identity::from_pem(&pem).map_err(CallError::from)?);
+        if let Some(pem) = &self.identity {
+            builder = builder.identity(Identity::from_pem(pem).map_err(CallError::from)?);
         }
-        Ok(Self(builder.build().map_err(CallError::from)?))
+        Ok(builder.build().map_err(CallError::from)?)
+    }
+}
+
+pub struct Grpc(Mutex<(Pems, Client)>);
+
+impl Grpc {
+    pub fn new() -> Result<Self, StoreError> {
+        let pems = Pems::read()?;
+        let client = pems.client()?;
+        Ok(Self(Mutex::new((pems, client))))
     }
 
+    /// After a failure, the next call has the certificates that are now in the files.
     pub async fn call<C: Call>(
         &self,
         member: &Url,
         call: &C,
         timeout: Duration,
     ) -> Result<C::Reply, CallError> {
+        let reply = self.post(member, call, timeout).await;
+        if let Err(CallError::Other(_)) = reply
+            && let Err(error) = self.renew()
+        {
+            tracing::warn!(%error, "the certificates for etcd cannot be read again, so the old ones stay");
+        }
+        reply
+    }
+
+    fn renew(&self) -> Result<(), StoreError> {
+        let (pems, mut current) = (Pems::read()?, self.0.lock());
+        if pems != current.0 {
+            let client = pems.client()?;
+            *current = (pems, client);
+            tracing::info!("took the renewed certificates for etcd");
+        }
+        Ok(())
+    }
+
+    async fn post<C: Call>(&self, member: &Url, call: &C, timeout: Duration) -> Result<C::Reply, CallError> {
         let body = [&[0][..], &(call.encoded_len() as u32).to_be_bytes(), &call.encode_to_vec()].concat();
-        let request = self.0.post(member.origin().ascii_serialization() + C::METHOD);
+        let request = self.0.lock().1.post(member.origin().ascii_serialization() + C::METHOD);
         let request = request.header("content-type", "application/grpc").header("te", "trailers");
         let reply = request.timeout(timeout).body(body).send().await?.error_for_status()?;
         let headers = reply.headers().clone();
