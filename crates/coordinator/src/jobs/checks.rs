@@ -1,7 +1,7 @@
 //! Has workers read stored objects, so that a whole timeline does not pass through the coordinator's link.
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use trefoil_protocol::job::{Class, Plan};
 use trefoil_protocol::schedule::WorkerId;
@@ -14,6 +14,8 @@ use super::Jobs;
 
 /// A worker that has not answered by then is taken to have found nothing.
 const TIMEOUT: Duration = Duration::from_secs(20);
+/// A worker that takes longer to find nothing is not asked again for a while. Damage shows sooner.
+const STALL: Duration = Duration::from_secs(5);
 const MAX_HOMES: usize = 1 << 20;
 
 /// A chunk's number, and the number of chunks in its dataset.
@@ -45,8 +47,13 @@ impl Jobs {
     /// Has a chunk's home read all of one of its objects, and `keep` the planes if it has room. Returns the object's
     /// size if it is sound. With `None` it may be damaged, or no worker could tell.
     pub async fn check_object(&self, object: ObjectId, chunk: Chunk, keep: bool) -> Option<usize> {
-        let answer = self.job_table.lock().check_object(object, chunk, keep)?;
-        tokio::time::timeout(stretched(TIMEOUT), answer).await.ok()?.ok()?
+        let (worker, answer) = self.job_table.lock().check_object(object, chunk, keep)?;
+        let asked = Instant::now();
+        let size = tokio::time::timeout(stretched(TIMEOUT), answer).await.ok().and_then(Result::ok).flatten();
+        if size.is_none() && asked.elapsed() > stretched(STALL) {
+            self.job_table.lock().note_stalled_check(worker);
+        }
+        size
     }
 
     /// Tells the workers that the timelines outside these folders need not stay in their caches.

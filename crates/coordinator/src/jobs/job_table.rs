@@ -66,11 +66,23 @@ struct Session {
     failures: Option<(u32, Instant)>,
     /// Who waits for each of its checks of stored objects.
     checks: HashMap<u64, oneshot::Sender<Option<usize>>>,
+    /// When it last kept a check waiting in vain.
+    stalled_check: Option<Instant>,
 }
 
 impl Session {
     fn is_failing(&self) -> bool {
         self.failures.is_some_and(|(count, _)| count >= FAILING_AFTER)
+    }
+
+    fn lacks_store(&self) -> bool {
+        self.impaired_links.contains(&ImpairedLink { to: Target::Store, impairment: Impairment::Dead })
+    }
+
+    fn takes_checks(&self) -> bool {
+        let (member, has_stalled) =
+            (self.offer(), self.stalled_check.is_some_and(|it| it.elapsed() < PROBATION));
+        !(member.suspected || member.draining || self.lacks_store() || has_stalled)
     }
 
     /// As the scheduler is to see it.
@@ -543,16 +555,21 @@ impl JobTable {
         object: ObjectId,
         chunk: Chunk,
         keep: bool,
-    ) -> Option<oneshot::Receiver<Option<usize>>> {
-        let fit = self.workers.values().map(Session::offer).filter(|it| !it.suspected && !it.draining);
-        let session = self.workers.get_mut(&self.homes.choose(chunk, fit.map(|it| it.id).collect())?)?;
+    ) -> Option<(WorkerId, oneshot::Receiver<Option<usize>>)> {
+        let fit = self.workers.values().filter(|it| it.takes_checks()).map(|it| it.member.id);
+        let session = self.workers.get_mut(&self.homes.choose(chunk, fit.collect())?)?;
         // The number is random, since a worker may yet answer the last coordinator's checks.
         let (number, (sender, answer)) =
             (u64::from_le_bytes(trefoil_wire::random_bytes()), oneshot::channel());
         session.checks.retain(|_, waiting| !waiting.is_closed());
         session.checks.insert(number, sender);
         session.sender.post(&Command::Check { number, object, keep });
-        Some(answer)
+        Some((session.member.id, answer))
+    }
+
+    /// The worker gets no checks for [`PROBATION`]. Its link to the store may take connections, and yet carry nothing.
+    pub fn note_stalled_check(&mut self, worker: WorkerId) {
+        self.workers.entry(worker).and_modify(|session| session.stalled_check = Some(Instant::now()));
     }
 
     /// Tells the workers whose links to watch, given the other parties' `neighbours`. Returns where they take fetches.
@@ -568,8 +585,7 @@ impl JobTable {
             self.command_all(&Command::Neighbours(neighbours.clone()));
             self.neighbours = neighbours;
         }
-        let dead = ImpairedLink { to: Target::Store, impairment: Impairment::Dead };
-        self.lacks_store = lacks_store || self.workers.values().all(|it| it.impaired_links.contains(&dead));
+        self.lacks_store = lacks_store || self.workers.values().all(Session::lacks_store);
         self.workers.values().map(|session| session.fetch_address).collect()
     }
 
@@ -604,6 +620,7 @@ impl JobTable {
             impaired_links: Vec::new(),
             failures: self.crashes.are_frequent(now).then_some((FAILING_AFTER, now)),
             checks: HashMap::new(),
+            stalled_check: None,
         };
         self.max_task_bytes = self.max_task_bytes.max(Some(hello.capacity.max_task_bytes()));
         session.sender.post(&Command::Neighbours(self.neighbours.clone()));
@@ -766,18 +783,40 @@ mod tests {
 
     use super::*;
 
+    fn join(table: &mut JobTable, run: u64) -> (WorkerId, u64) {
+        let id = WorkerId { run, socket: ([127, 0, 0, 1], 1 + run as u16).into() };
+        let capacity = Capacity { cores: 1, memory_bytes: 1, link_mbit: None };
+        let (draining, store, jobs, attempts) = Default::default();
+        let hello = Hello { id, fetch_address: id.socket, capacity, draining, store, jobs, attempts };
+        (id, table.welcome(hello, trefoil_wire::fuzzing::channel(trefoil_wire::Role::Worker, &[]).sender))
+    }
+
+    /// See journal/bugs/X5003.
+    #[tokio::test]
+    async fn no_check_goes_to_a_worker_that_cannot_read_the_store() {
+        use trefoil_store::{ChunkSize, Digest, Folder};
+
+        let store = tempfile::tempdir().unwrap();
+        let mut table = JobTable::new(1, Scratch::open(store.path().to_str().unwrap()).unwrap());
+        let (folder, commitment) = (Folder::Upload(Digest::default()), Digest::default());
+        let object = ObjectId { folder, commitment, share: 1, size: ChunkSize { planes: 1, rows: 1 } };
+        let checker =
+            |table: &mut JobTable| table.check_object(object, (0, 1), false).map(|(worker, _)| worker);
+        (0..2).for_each(|run| _ = join(&mut table, run));
+        let first = checker(&mut table).unwrap();
+        let dead = ImpairedLink { to: Target::Store, impairment: Impairment::Dead };
+        table.workers.get_mut(&first).unwrap().impaired_links.push(dead);
+        let second = checker(&mut table).unwrap();
+        assert_ne!(second, first);
+        table.note_stalled_check(second);
+        assert_eq!(checker(&mut table), None);
+    }
+
     /// See journal/bugs/X2609.
     #[tokio::test]
     async fn a_worker_that_keeps_dying_gets_no_work_that_another_can_do() {
         let store = tempfile::tempdir().unwrap();
         let mut table = JobTable::new(1, Scratch::open(store.path().to_str().unwrap()).unwrap());
-        let join = |table: &mut JobTable, run| {
-            let id = WorkerId { run, socket: ([127, 0, 0, 1], 1 + run as u16).into() };
-            let capacity = Capacity { cores: 1, memory_bytes: 1, link_mbit: None };
-            let (draining, store, jobs, attempts) = Default::default();
-            let hello = Hello { id, fetch_address: id.socket, capacity, draining, store, jobs, attempts };
-            (id, table.welcome(hello, trefoil_wire::fuzzing::channel(trefoil_wire::Role::Worker, &[]).sender))
-        };
         let (sound, _) = join(&mut table, 0);
         for run in 1..=4 {
             let (id, session) = join(&mut table, run);
