@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use trefoil_store::{Entry, Manifest, decode};
+use trefoil_wire::Release;
 
 use crate::releases::finalize;
 use crate::rich_release::{answers_alike, started};
 use crate::support::aged::shell;
-use crate::support::eventually;
 use crate::support::site::Site;
+use crate::support::{Ended, eventually};
 
 fn newest(site: &Site) -> Manifest {
     let files = site.folder.path().join("store-0/log").read_dir().unwrap().flatten();
@@ -36,6 +37,29 @@ fn a_night_before_finalize_stores_no_structure() {
     assert_eq!((sizes.structures, sizes.unread), Default::default());
     assert_eq!(datasets.len(), sizes.table_groups.len());
     answers_alike(&site);
+}
+
+/// See journal/bugs/B4882.
+#[test]
+fn an_upload_waits_for_a_party_that_is_slow_to_hear_of_finalize() {
+    let site = started();
+    let vote = |p| site.ok(&format!("upgrade finalize {} --config coordinator-{p}", Release::own()));
+    let has_logged = |p, words| site.read(&format!("coordinator-{p}.log")).contains(words);
+    let votes_at_0 = || shell(&site, "ls store-0/records/releases 2>/dev/null || true");
+    let before = votes_at_0();
+    vote(2);
+    eventually(|| votes_at_0() != before);
+    // Party 2 has shown its own vote, and can store no other.
+    site.harm(|| shell(&site, "cd store-2/records; mv releases ../../votes; touch releases"));
+    [0, 1].into_iter().for_each(|p| _ = vote(p));
+    eventually(|| vote(0).contains(&format!("storing format {}", Release::own().stored)));
+
+    site.write("night.csv", "person,day,ward,code,cost\n4,2024-01-14,icu,1,7\n");
+    let mut upload = site.command("upload --profile 1 --work-dir work-1 --batch night visits=night.csv");
+    let upload = std::thread::spawn(move || Ended::of(&mut upload));
+    eventually(|| upload.is_finished() || has_logged(0, "merges wait until"));
+    shell(&site, "rm store-2/records/releases");
+    upload.join().unwrap().succeeds();
 }
 
 #[test]

@@ -89,6 +89,8 @@ pub(crate) enum Request {
     Keys { order: MergeCommand, round: u64 },
     /// From the proposer: which superseded batches would this party discard?
     Discardable,
+    /// The latest stored format that this party knows all three to have voted for.
+    FinalizedFormat,
 }
 
 impl Request {
@@ -184,6 +186,7 @@ impl Storage {
                 Request::AnsweredBy(steward) => reply(Ok(self.ledger.continuity().answered_by(&steward))),
                 Request::Scrub(name) if asker == self.ledger.party => reply(self.poll_scrub(name).await),
                 Request::Scrub(_) => Err(Failure::Refused("only its own operator may ask for that".into())),
+                Request::FinalizedFormat => reply(Ok(self.ledger.parts.finalized_format.now())),
                 Request::LostBatches => reply(Ok(self.repair.lost_batches())),
                 Request::HasLostSnapshot(number) => reply(Ok(self.repair.has_lost_snapshot(number))),
                 Request::EmptyEntry(number) => {

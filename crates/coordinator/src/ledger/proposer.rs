@@ -72,6 +72,7 @@ impl Commit {
                 head_since = (self.ledger.next_number(), Instant::now());
                 called_off.clear();
             }
+            let format = self.ledger.parts.finalized_format.now();
             let order = match interrupted.take() {
                 Some(order) => order,
                 None => match self.next_order(schema_failed_at, head_since.1, &called_off).await {
@@ -81,7 +82,7 @@ impl Commit {
             };
             let (began, is_empty) = (Instant::now(), order.is_empty(&self.ledger.newest_known().manifest));
             self.pacing.lock().note_begun(order.pending_changes.clone());
-            let ending = self.ledger.persevere("a merge", || self.try_order(&order, is_empty)).await;
+            let ending = self.ledger.persevere("a merge", || self.try_order(&order, is_empty, format)).await;
             self.pacing.lock().note_ended(Instant::now());
             match ending {
                 Ok(Ending::Committed) if is_empty => {
@@ -123,8 +124,14 @@ impl Commit {
         }
     }
 
-    /// One try, and after a failure a look at whether the same order is worth another.
-    async fn try_order(self: &Arc<Self>, order: &MergeCommand, is_empty: bool) -> Result<Ending, Failure> {
+    /// One try, and after a failure a look at whether the same order is worth another. It was made when `format` was the
+    /// last one finalized.
+    async fn try_order(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        is_empty: bool,
+        format: u32,
+    ) -> Result<Ending, Failure> {
         // What is abandoned meanwhile leaves the intake.
         let hospitals = self.ledger.intake.hospitals();
         let begun = self.interrupted_order().await.filter(|it| it.first_label() == order.first_label());
@@ -136,7 +143,7 @@ impl Commit {
         let pending_changes =
             order.pending_changes.iter().filter_map(|digest| self.ledger.intake.look_up(digest));
         let pending_changes: Vec<_> = pending_changes.map(|(pending, _)| pending).collect();
-        if self.remerges.is_wanted() && !order.anew {
+        if self.await_one_format(format).await || self.remerges.is_wanted() && !order.anew {
             Ok(Ending::Postponed)
         } else if let forgotten @ [_, ..] = &self.readmit_forgotten(order).await[..] {
             Ok(Ending::Forgotten(forgotten.iter().filter_map(|it| hospitals.get(it).copied()).collect()))
@@ -146,6 +153,24 @@ impl Commit {
             Ok(Ending::Spoiled(failure))
         } else {
             self.lost_draft(&last_job).await.map(Ending::Spoiled).ok_or(failure)
+        }
+    }
+
+    /// The parties hear of the last vote to finalize one after another, and can agree on no layout meanwhile. This waits for
+    /// them as for a party that is away, and returns whether any had finalized another format than `assumed`.
+    async fn await_one_format(self: &Arc<Self>, assumed: u32) -> bool {
+        let mut has_differed = false;
+        loop {
+            let asking =
+                self.ledger.peers().map(|peer| self.ledger.ask::<u32>(peer, &Request::FinalizedFormat));
+            let (theirs, own) = (join_all(asking).await, self.ledger.parts.finalized_format.now());
+            if theirs.into_iter().flatten().all(|format| format == own) {
+                return has_differed || own != assumed;
+            }
+            if !std::mem::replace(&mut has_differed, true) {
+                tracing::info!("merges wait until all parties have heard that a format is finalized");
+            }
+            sleep(POLL / 4).await;
         }
     }
 
