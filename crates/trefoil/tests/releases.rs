@@ -40,6 +40,11 @@ fn a_network_of_2fc72f49_opens_whole() {
 }
 
 #[test]
+fn a_network_of_295a1301_opens_whole() {
+    opens_whole("295a1301");
+}
+
+#[test]
 fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     let mut site = unpack("6f922d06");
     start_all(&mut site);
@@ -48,6 +53,7 @@ fn backups_and_a_saved_table_of_6f922d06_come_back_whole() {
     (0..3).for_each(|p| drop(site.ok(&format!("restore --config coordinator-{p} --from backup-{p}"))));
     start_all(&mut site);
     (1..=2).for_each(|hospital| crate::restores::confirm(&site, hospital));
+    crate::restores::confirm_steward(&site);
     (0..3).for_each(|p| {
         _ = site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets"))
     });
@@ -89,6 +95,7 @@ fn a_patient_whose_list_is_lost_with_the_upgrade_stays_out() {
     finalize(&site);
     site.ok(&refresh(&site));
     crate::restores::confirm(&site, 2);
+    crate::restores::confirm_steward(&site);
     (0..3).for_each(|p| {
         _ = site.ok(&format!("reopen --config coordinator-{p} --accept-loss --forgive-budgets"))
     });
@@ -149,7 +156,7 @@ fn a_list_that_does_not_stand_claims_nothing_of_later_batches() {
     site.write("out.csv", "person\n999\n");
     site.write("late.csv", "person,day,ward,cost,code\n999,2024-03-01,a,1,530\n");
     let withdraw =
-        "withdraw --profile 2 --work-dir work-2 --patients out.csv --name out --allow-other-token-key";
+        "withdraw --profile 2 --work-dir work-2 --allow-other-token-key --patients out.csv --name out";
     (0..2).for_each(|_| _ = site.ok(withdraw));
     site.ok("upload --profile 2 --work-dir work-2 --batch late visits=late.csv");
     site.expect(withdraw, 2, "applies only to");
