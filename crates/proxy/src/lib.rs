@@ -16,12 +16,14 @@ mod error;
 mod handlers;
 mod hidden;
 mod login;
+mod names;
 mod parameter;
 mod prepared;
 mod request;
 mod script;
 mod session;
 mod settings;
+mod socket;
 mod sources;
 mod syntax;
 mod tables;
@@ -47,6 +49,7 @@ pub use answer::Answer;
 pub use error::{CONNECTION_FAILURE, DATA_CORRUPTED, Error};
 use handlers::Queries;
 use login::{Handlers, Secret};
+pub use names::FindNames;
 pub use script::Script;
 pub use session::{Network, Outcome, Session};
 pub use syntax::CheckSyntax;
@@ -93,7 +96,7 @@ impl Proxy {
                 connections: connections.clone(),
             };
             tokio::spawn(async move {
-                _ = pgwire::tokio::process_socket(socket, None, handlers).await;
+                _ = socket::serve(socket, handlers).await;
                 session.close().await;
             });
         }

@@ -3,6 +3,7 @@
 mod advice;
 mod legacy;
 mod macs;
+mod matches;
 mod party;
 mod receipts;
 mod recheck;
@@ -10,6 +11,7 @@ mod recovery;
 mod refresh;
 mod resume_token;
 mod sharing;
+mod shrinking;
 pub(crate) mod sorting;
 pub(crate) mod spool;
 mod stale;
@@ -27,6 +29,7 @@ use std::time::Duration;
 
 pub use advice::Advice;
 use futures::future::{OptionFuture, try_join, try_join_all};
+pub use matches::{Matches, count_matches, tables_no_longer_reached, unreached_tables};
 use party::{Conversation, Offer, Outcome};
 use receipts::{Details, Saved};
 use recheck::Recheck;

@@ -7,6 +7,7 @@
 mod by_order;
 mod erasing;
 mod keys;
+mod listed;
 mod matching;
 mod repeats;
 
@@ -24,8 +25,9 @@ use trefoil_schema::{
 };
 
 pub(crate) use self::by_order::Order;
-pub use self::erasing::erasure_graph;
+pub use self::erasing::{Erasing, RawBatch, RewriteSize, needs_earlier_batches};
 use self::keys::{KeyColumn, Target};
+pub use self::listed::{COUNT_BITS, ListCount};
 pub use self::repeats::{KeyCheck, UniqueKeys, keyed_tables};
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};
