@@ -88,32 +88,31 @@ fn files_of(site: &Site, party: usize) -> BTreeMap<String, Vec<String>> {
 
 /// What a store holds. A record gets a new file whenever it is written, so it is known by its name or its number.
 fn holdings(site: &Site, party: usize) -> BTreeSet<String> {
-    let mut held = BTreeSet::new();
-    for (kind, files) in site.harm(|| read_all(site, party)) {
-        for (file, bytes) in files.into_iter().filter(|(_, bytes)| bytes != b"damaged") {
-            if kind.starts_with("records/") {
-                held.insert(format!("{kind}: {}", decode::<String>(&bytes).unwrap()));
-            } else if kind == "audit/tail" {
-                let records = decode::<Vec<(Position, Vec<u8>)>>(&bytes).unwrap();
-                held.extend(records.iter().map(|(at, _)| format!("audit record {}", at.number)));
-            } else if kind == "audit" {
+    let (store, mut held) = (site.folder.path().join(format!("store-{party}")), BTreeSet::new());
+    let mut note = |kind: &str, file: String| {
+        let bytes = fs::read(store.join(&file)).unwrap();
+        match kind {
+            _ if bytes == b"damaged" => {}
+            "audit" => {
                 let first = file.split('/').nth(1).unwrap().parse::<u64>().unwrap() * PAGE_RECORDS;
                 held.extend((first..first + PAGE_RECORDS).map(|number| format!("audit record {number}")));
-            } else {
-                held.insert(file);
             }
+            "audit/tail" => {
+                let records = decode::<Vec<(Position, Vec<u8>)>>(&bytes).unwrap();
+                held.extend(records.iter().map(|(at, _)| format!("audit record {}", at.number)));
+            }
+            _ if kind.starts_with("records/") => {
+                held.insert(format!("{kind}: {}", decode::<String>(&bytes).unwrap()));
+            }
+            _ => _ = held.insert(file),
         }
-    }
+    };
+    site.harm(|| {
+        for (kind, files) in files_of(site, party) {
+            files.into_iter().for_each(|file| note(&kind, file));
+        }
+    });
     held
-}
-
-fn read_all(site: &Site, party: usize) -> Vec<(String, Vec<(String, Vec<u8>)>)> {
-    let store = site.folder.path().join(format!("store-{party}"));
-    let read = |file: String| (file.clone(), fs::read(store.join(file)).unwrap());
-    files_of(site, party)
-        .into_iter()
-        .map(|(kind, files)| (kind, files.into_iter().map(read).collect()))
-        .collect()
 }
 
 /// Does `harm`, and expects the store to be whole as soon as `cure` has returned.
