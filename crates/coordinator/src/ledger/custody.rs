@@ -155,7 +155,11 @@ impl Custodian {
 
     /// Whether `folder` was made for a number up to which an operator has dropped snapshots.
     pub(super) fn may_be_dropped(&self, folder: Folder) -> bool {
-        self.cut.zip(folder.made_for()).is_some_and(|(cut, number)| number <= cut.highest)
+        self.cut().zip(folder.made_for()).is_some_and(|(cut, number)| number <= cut.highest)
+    }
+
+    fn cut(&self) -> Option<Cut> {
+        self.cut.get("").map(|it| it.value)
     }
 
     pub(super) fn is_spoiled(&self, folder: Folder) -> bool {
@@ -282,7 +286,7 @@ impl Collector {
     /// The shares of snapshots that an operator has dropped are kept, in case a backup of the log turns up. But they may
     /// have the rows of any batch, so a later withdrawal, in the entries up to number `erasable`, outranks that.
     pub(super) async fn release_what_was_cut(&self, erasable: u64) {
-        let Some(Cut { head, highest }) = self.ledger.custodian.cut.get("").map(|it| it.value) else {
+        let Some(Cut { head, highest }) = self.ledger.custodian.cut() else {
             return;
         };
         let is_outranked = {
