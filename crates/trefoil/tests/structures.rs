@@ -42,7 +42,7 @@ fn a_night_before_finalize_stores_no_structure() {
 /// See journal/bugs/B4882.
 #[test]
 fn an_upload_waits_for_a_party_that_is_slow_to_hear_of_finalize() {
-    let site = started();
+    let site = started("2fc72f49");
     let vote = |p| site.ok(&format!("upgrade finalize {} --config coordinator-{p}", Release::own()));
     let has_logged = |p, words| site.read(&format!("coordinator-{p}.log")).contains(words);
     let votes_at_0 = || shell(&site, "ls store-0/records/releases 2>/dev/null || true");
