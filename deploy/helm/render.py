@@ -6,9 +6,9 @@ from pathlib import Path
 import helm_python as helm
 
 CHART = Path(__file__).parent / "trefoil-party"
-PLAIN = {"image": "registry.example.org/trefoil:0.4.0"}
+PLAIN = {"image": "registry.example.org/trefoil:0.5.0"}
 FULL = PLAIN | {
-    "otherImages": ["registry.example.org/trefoil:0.4.0"],
+    "otherImages": ["registry.example.org/trefoil:0.5.0"],
     "imagePullSecrets": [{"name": "registry"}],
     "envSecrets": ["s3"],
     "revoked": ["00" * 32, "11" * 32],
