@@ -38,6 +38,7 @@ Refusing a plain refresh of every frozen table with a copy would also have hit e
 ## Tests
 
 `replayed_tables.rs` has a model that knows only what the manual says, and has PostgreSQL replay each table. `earlier_notes.rs` reads notes that the clients of 0.3.0 and 0.4.0 have written.
+The first four seeds passed with W5151 put back, since few random deletions are decided by a source that then changes. One kind of step now does just that, and the third seed finds it.
 
 ## Costs
 

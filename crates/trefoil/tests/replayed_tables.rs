@@ -189,8 +189,8 @@ impl Run<'_> {
         let (x, y, k) = (one.name, other.name, self.random.random_range(0..3));
         let (sql, reads) = match self.random.random_range(0..6) {
             0 => (format!("SELECT p, c FROM {x} WHERE p % 3 <> {k}"), vec![one]),
-            1 | 2 => (format!("SELECT p, {k} AS c FROM {x}"), vec![one]),
-            3 => (format!("SELECT p, c FROM {x} AS {y}"), vec![one]),
+            1 => (format!("SELECT p, {k} AS c FROM {x}"), vec![one]),
+            2 | 3 => (format!("SELECT p, c FROM {x} AS {y}"), vec![one]),
             4 => (format!("SELECT p, c FROM s WHERE c IN (SELECT c FROM {y})"), vec![other]),
             _ => (format!("WITH {y} AS (SELECT {k} AS p, {k} AS c) SELECT p, c FROM {y}"), Vec::new()),
         };
@@ -320,12 +320,24 @@ impl Run<'_> {
         }
     }
 
+    /// A source of the table gets a row that a `DELETE` has just ruled out, and the table is refreshed.
+    fn outdate_a_deletion(&mut self, name: Name, k: u32) {
+        let Some(table) = self.table(name) else { return };
+        let mut sources = self.tables();
+        sources.retain(|source| *source != name && table.iter().any(|it| it.scope.contains_key(source)));
+        let Some(&source) = sources.choose(&mut self.random) else { return };
+        let constants = |sql: String| Query { sql, reads: Vec::new() };
+        self.fill(name, Some(DELETE), constants(format!("c = {k}")));
+        self.fill(source, Some(INSERT), constants(format!("VALUES ({}, {k}), ({k}, {})", k + 1, k + 1)));
+        self.refresh(vec![name]);
+    }
+
     fn step(&mut self) {
         let name = TABLES[self.random.random_range(0..TABLES.len())];
         let (name, k) = (self.meant(name), self.random.random_range(0..3));
         let query = self.query(&self.sources());
         let constants = |sql: String| Query { sql, reads: Vec::new() };
-        match self.random.random_range(0..24) {
+        match self.random.random_range(0..28) {
             0..3 => self.revert(name),
             3 => self.fill(Name { is_temporary: true, ..name }, None, query),
             4 => self.fill(EXTRACT, None, query),
@@ -338,6 +350,7 @@ impl Run<'_> {
                 let sql = format!("c = {k} AND p IN (SELECT p FROM ({}) q)", query.sql);
                 self.fill(name, Some(DELETE), Query { sql, ..query });
             }
+            24.. => self.outdate_a_deletion(name, k),
             18 => self.drop_table(if k == 0 { EXTRACT } else { name }),
             _ => {
                 let mut names = BTreeSet::from_iter(self.refreshable());
