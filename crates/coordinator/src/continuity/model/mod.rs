@@ -188,9 +188,9 @@ fn no_steps_bring_a_patient_back_and_the_advice_always_leads_to_the_present_rows
 }
 
 #[test]
-#[ignore = "takes twenty minutes in a release build"]
+#[ignore = "takes about a minute in a release build, and many in this one"]
 fn nor_does_any_order_of_the_steps() {
-    for (changes, surprises) in [(3, 0), (2, 1)] {
+    for (changes, surprises) in [(2, 0), (1, 1)] {
         let (mut cases, mut states) = (0, 0);
         for_each_disaster(changes, None, |it| (cases, states) = (cases + 1, states + it.search(surprises)));
         println!("{changes} changes, {surprises} surprises: {cases} disasters, {states} states");
