@@ -338,7 +338,7 @@ impl Conversation {
         let reply = self.client.call(request, timeout).await.map_err(|error| match request {
             Request::Announce
             | Request::Places
-            | Request::Report(_)
+            | Request::Ask(_)
             | Request::Begin(_)
             | Request::Superseded(_)
             | Request::Logged(_)
