@@ -626,8 +626,12 @@ impl Hospital {
         };
         let first = self.under_schema(id, &input).await?;
         let patient = |table: &Table| table.patient_column().map(|at| table.columns[at].name.clone());
-        let has_moved =
-            |then: &Table| input.schema.table(&then.name).is_some_and(|now| patient(now) != patient(then));
+        let has_moved = |then: &Table| {
+            let now = input.schema.table(&then.name).and_then(patient);
+            let may_lack =
+                now.as_ref().is_some_and(|name| then.column(name).is_none_or(|column| column.is_added));
+            now != patient(then) && (may_lack || input.export.dialect.token_key.is_some())
+        };
         let is_read_alike =
             first.listed_columns() == input.listed_columns() && !first.schema.tables.iter().any(has_moved);
         Ok(if is_read_alike { input } else { first })
