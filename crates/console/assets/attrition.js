@@ -55,9 +55,17 @@ export function attritionCard(title, steps, minCell, strata = []) {
   return card(title, saveButton("attrition.svg", chart), chart, notes.length > 0 && h("div.footer", {}, notes.join(" ")));
 }
 
+/** Each of `steps` goes beside the same one of `now`. The changed ones fill the gaps, and any others follow. */
+function linedUp(steps, now) {
+  const rest = [...steps];
+  const take = ({ label }) => rest.some((it) => it.label === label) && rest.splice(rest.findIndex((it) => it.label === label), 1)[0];
+  const same = now.map(take);
+  return [...same.map((it) => it || rest.shift()), ...rest];
+}
+
 /** Some `runs` side by side, the newest first. An earlier run's step is named only where it was another. */
-export function runsCard(runs) {
-  const [now] = runs;
+export function runsCard([now, ...earlier]) {
+  const runs = [now, ...earlier.map((run) => ({ ...run, steps: linedUp(run.steps, now.steps) }))];
   const cell = ({ steps }, at) => {
     const { label, patients } = steps[at] ?? {};
     return h("td.number", {}, label && [patients === null ? "masked" : count(patients), label !== now.steps[at]?.label && h("small", {}, label)]);

@@ -19,8 +19,17 @@ async function save(app, name, query, form) {
 /** A list of saved tables, to open again or to drop. */
 export function savedCard(app, title, tables, tools) {
   const fault = h("div");
+  // A comparison can have a second table, of its scores.
+  const comparisons = app.network.views.filter((view) => view.form?.tab === "study");
   const item = ({ name, snapshot, form }) => {
-    const drop = () => confirm(`Drop the table ${name}?`) && save(app, name).catch((problem) => show(fault, problemBox(problem)));
+    const dropAll = async () => {
+      for (const view of comparisons) if (view.form.definition.name === name && view.name !== name) await save(app, view.name);
+      await save(app, name);
+    };
+    const needs = ({ target, comparator, outcomes, censors }) => [target, comparator, ...[...outcomes, ...censors].map((it) => it.name)].includes(name);
+    const users = [...new Set(comparisons.map((view) => view.form.definition).filter(needs).map((it) => it.name))];
+    const warning = users.length > 0 ? ` These comparisons cannot run again without it: ${users.join(", ")}.` : "";
+    const drop = () => confirm(`Drop the table ${name}?${warning}`) && dropAll().catch((problem) => show(fault, problemBox(problem)));
     const open = form?.definition && button("Open", () => app.open(form.tab, form.definition, name), "link");
     const actions = h("span.tools", {}, open, iconButton(`Drop ${name}`, "×", drop));
     return h("div.line", { role: "group", "aria-label": name }, h("b", {}, name), h("span.tag", {}, `snapshot ${snapshot}`), actions);

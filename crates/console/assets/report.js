@@ -174,6 +174,8 @@ export async function conductStudy(app, { definition }, ask, display, signal) {
     throw { message: `The cohorts are of snapshot ${snapshot}, and snapshot ${app.snapshot()} is chosen. Save them again to compare them on that.` };
   }
   if (steps.some((step) => step.replaces && !mayReplace(step.replaces))) return;
+  // The same table serves another model too, so its form is noted even if it is not made again.
+  for (const step of steps) if (step.isKept) await api.post("form", step.makes, signal);
 
   const draw = (isWhole) => {
     const save = isWhole && button("Save the report", () => saveReport(report, `${definition.name}-snapshot-${snapshot}.html`));

@@ -124,7 +124,7 @@ export function studyTab(app) {
       [cohortsCard, outcomeCard, followUpCard].map((part) => part(app, form, study)),
       covariatesCard(form, study),
       [adjustmentCard, tableCard].map((part) => part(app, form, study)),
-      savedCard(app, "Saved comparisons", app.network.views.filter((view) => view.form?.tab === "study")),
+      savedCard(app, "Saved comparisons", app.network.views.filter((view) => view.form?.tab === "study" && view.form.definition.name === view.name)),
     ],
     prepare: (protocol, definition) => protocol && { ...protocol, definition },
   });

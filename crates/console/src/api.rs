@@ -16,6 +16,7 @@ use crate::guard::Admitted;
 use crate::history::History;
 use crate::problem::Problem;
 use crate::run::Answers;
+use crate::saved::Made;
 use crate::script::Effect;
 
 /// ATLAS's definitions describe each of their concepts, and can have thousands.
@@ -67,6 +68,7 @@ impl Api {
                 let (views, may_fit) = (View::lasting(notes)?, crate::tables::may_fit(profile));
                 written(read::<Study>(body).await?.protocol(schema, &views, may_fit))?
             }
+            ("POST", ["api", "form"]) => json(&read::<Made>(body).await?.remember(notes)?),
             ("POST", ["api", "plan"]) => json(&self.plan(read(body).await?).await?),
             ("POST", ["api", "run"]) => self.run(read(body).await?),
             ("GET", ["api", "answers", number, format]) => self.answers.export(number, format)?,

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
+use std::pin::pin;
 use std::time::Instant;
 
 use futures::future::try_join_all;
+use tokio::signal::unix::{SignalKind, signal};
 use trefoil_client::synth::{self, Population, Record, WrittenBatch};
 use trefoil_client::upload;
 use trefoil_schema::Datum;
@@ -37,12 +39,22 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     let scratch =
         tempfile::Builder::new().prefix("trefoil-demo-").tempdir().or_unavailable("a temporary folder")?;
     let (folder, files) = (Folder(scratch.path().join("network")), scratch.path().join("files"));
+    let mut terminated = signal(SignalKind::terminate()).or_unavailable("listening for SIGTERM")?;
+    let mut stop = pin!(async {
+        tokio::select! {
+            _ = tokio::signal::ctrl_c() => {}
+            _ = terminated.recv() => {}
+        }
+    });
     let outcome = tokio::select! {
         outcome = journey(&arguments, &folder, &files) => outcome,
-        _ = tokio::signal::ctrl_c() => Err(Failure::new(Exit::Interrupted, "the demo was interrupted")),
+        () = &mut stop => Err(Failure::new(Exit::Interrupted, "the demo was interrupted")),
     };
     let outcome = match outcome {
-        Ok(()) if arguments.console => explore(&folder).await,
+        Ok(()) if arguments.console => tokio::select! {
+            failed = explore(&folder) => failed,
+            () = stop => Ok(()),
+        },
         ended => ended,
     };
     let stopped = dev::down(&folder).await;
@@ -97,10 +109,7 @@ async fn journey(arguments: &Arguments, folder: &Folder, files: &Path) -> Result
 
 async fn explore(folder: &Folder) -> Result<(), Failure> {
     println!("");
-    tokio::select! {
-        failed = console::serve(network_of(&folder.profile("approved")).await?, 0) => failed,
-        _ = tokio::signal::ctrl_c() => Ok(()),
-    }
+    console::serve(network_of(&folder.profile("approved")).await?, 0).await
 }
 
 async fn step<T>(title: &str, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {

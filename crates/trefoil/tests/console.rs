@@ -181,6 +181,35 @@ fn a_second_comparison_asks_before_it_replaces_the_first() {
 }
 
 #[test]
+fn a_comparison_opens_with_its_last_model_and_names_the_cohorts_that_it_needs() {
+    in_a_small_console("forms");
+}
+
+#[test]
+fn an_earlier_run_s_count_stands_beside_its_own_step() {
+    in_a_small_console("runs");
+}
+
+/// See journal/bugs/B5703.
+#[test]
+#[should_panic(expected = "the earlier strata are gone")]
+fn known_issue_an_earlier_run_keeps_no_strata() {
+    in_a_small_console("strata");
+}
+
+#[test]
+fn a_demo_that_is_terminated_stops_its_network() {
+    let mut demo = trefoil();
+    let mut demo =
+        demo.args(["demo", "--console", "--encounters", "30000"]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(demo.stdout.take().unwrap()).lines().map_while(Result::ok);
+    assert!(lines.any(|line| line.starts_with("http://")));
+    kill_process(Pid::from_child(&demo), Signal::TERM).unwrap();
+    assert!(lines.any(|line| line.starts_with("The network is stopped")));
+    assert!(demo.wait().unwrap().success());
+}
+
+#[test]
 fn a_reload_stays_on_the_chosen_snapshot() {
     in_a_small_console("snapshots");
 }

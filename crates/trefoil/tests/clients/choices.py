@@ -42,6 +42,56 @@ def comparisons(page: Page) -> None:
     assert (len(questions), saved_comparator()) == (2, "c")
 
 
+def forms(page: Page) -> None:
+    tab = visit(page, "Compare")
+    choose(tab, "Target", "a")
+    choose(tab, "Comparator", "b")
+    # Both runs have the same table of the patients.
+    for adjustment in ["the covariates as terms", "1:1 matching on a propensity score"]:
+        choose(tab, "Adjustment", adjustment)
+        click(tab, "Run")
+        expect(tab.get_by_role("button", name="Run", exact=True)).to_be_enabled()
+    page.evaluate("localStorage.clear()")
+    page.reload()
+    tab = visit(page, "Compare")
+    choose(tab, "Adjustment", "inverse probability weights")
+    click(tab.get_by_role("group", name="analytic", exact=True), "Open")
+    expect(tab.get_by_label("Caliper")).to_be_visible()
+
+    questions: list[str] = []
+
+    def refuse(dialog: Dialog) -> None:
+        questions.append(dialog.message)
+        dialog.dismiss()
+
+    page.on("dialog", refuse)
+    for name in "bc":
+        click(visit(page, "Cohort"), f"Drop {name}")
+    assert ["analytic" in it for it in questions] == [True, False], questions
+
+
+def runs(page: Page) -> None:
+    def beside(now: list[str], before: list[str]) -> list[list[str]]:
+        steps = [{"steps": [{"label": it, "patients": ord(it)} for it in labels]} for labels in (now, before)]
+        script = """async (runs) => [...(await import('./attrition.js')).runsCard(runs).querySelectorAll('tbody tr')]
+            .map((row) => [...row.cells].map((cell) => cell.textContent))"""
+        return [row[::2] for row in page.evaluate(script, steps)]
+
+    assert beside(["a", "x", "b"], ["a", "b"]) == [["a", "97"], ["x", ""], ["b", "98"]]
+    assert beside(["a", "x", "c"], ["a", "b", "c"]) == [["a", "97"], ["x", "98b"], ["c", "99"]]
+    assert beside(["a", "c"], ["a", "b", "c"]) == [["a", "97"], ["c", "99"], ["", "98b"]]
+
+
+def strata(page: Page) -> None:
+    tab = visit(page, "Cohort")
+    click(tab, "+ stratum")
+    run(tab)
+    click(tab, "+ events")
+    run(tab)
+    expect(tab.locator(".runs").first).to_be_visible()
+    assert any("2020" in it for it in tab.locator(".runs").all_inner_texts()), "the earlier strata are gone"
+
+
 def snapshots(page: Page) -> None:
     def patients() -> list[list[str]]:
         tab = visit(page, "SQL")
@@ -64,4 +114,4 @@ def snapshots(page: Page) -> None:
 
 
 with console(sys.argv[1]) as opened:
-    {"comparisons": comparisons, "snapshots": snapshots}[sys.argv[2]](opened)
+    {it.__name__: it for it in [comparisons, forms, runs, strata, snapshots]}[sys.argv[2]](opened)

@@ -169,7 +169,9 @@ async fn interrupt_upload(cluster: &Cluster, hospital: u32) -> Folder {
         Some(folder) => !cluster.shares(0).list(folder).await.unwrap().is_empty(),
         None => false,
     };
-    let (submit, objects) = batch_of_ones(cluster, hospital, 7);
+    // A real batch's nonce says that it has no token key.
+    let nonce = cluster.log(0).await.iter().flat_map(|it| &it.change.added).next().unwrap().nonce;
+    let (submit, objects) = batch_of_ones_with(cluster, BatchName { hospital, name: "7".into() }, nonce);
     tokio::select! {
         ended = submit_to(&[0, 1], cluster, hospital, &submit, &objects) => panic!("{ended:?}"),
         () = eventually(has_shares) => {}

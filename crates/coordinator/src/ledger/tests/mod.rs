@@ -192,7 +192,10 @@ pub async fn send_ones(cluster: &Cluster, sender: u32, hospital: u32, name: u64)
 }
 
 fn batch_of_ones(cluster: &Cluster, hospital: u32, name: u64) -> (upload::Request, Vec<Object>) {
-    let (name, nonce) = (BatchName { hospital, name: name.to_string() }, Digest::default());
+    batch_of_ones_with(cluster, BatchName { hospital, name: name.to_string() }, Digest::default())
+}
+
+fn batch_of_ones_with(cluster: &Cluster, name: BatchName, nonce: Digest) -> (upload::Request, Vec<Object>) {
     let sizes = trefoil_ingest::batch_sizes(&cluster.schema, &[16, 16]).unwrap();
     let (mut objects, mut datasets) = (Vec::new(), Vec::new());
     for (table_group, extent) in cluster.schema.table_groups.iter().zip(&sizes.table_groups) {
