@@ -74,6 +74,8 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [needless-duplicates](needless-duplicates.md): choices between rows, and joins that list no pairs.
 - [one-search](one-search.md): one search over a query's parts, in place of five nested retries.
 - [lost-values](lost-values.md): one rule for the patients whose values do not reach a cell.
+- [ways-into-a-value](ways-into-a-value.md): the same rule without a list of types, and a judge by brute force.
+- [tables-as-versions](tables-as-versions.md): a saved table keeps its statements, and no text is taken apart again.
 - [saved-tables-in-time](saved-tables-in-time.md): a saved table's drop, time zone, types and sources.
 - [sql-front-end](sql-front-end.md): DataFusion's planner, behind a pass that respells the query.
 - [scan-planner](scan-planner.md): a normal form in which joins on the patient become scans.
@@ -102,6 +104,10 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [three-years](three-years.md): what grew with all of history, and what still does.
 - [refresh](refresh.md): one full export in the place of all a hospital's batches.
 - [after-a-restore](after-a-restore.md): a hospital sends its present state, and replays nothing.
+- [places-from-the-start](places-from-the-start.md): a change has its place from its command's first start.
+- [erasing-keys](erasing-keys.md): the keys of an erased patient's corrections, in jobs of a bounded size.
+- [identifiers](identifiers.md): one check of patients and keys, and a count of whom a list has matched.
+- [one-inventory](one-inventory.md): one list of all that a party's store must hold.
 - [batch-check](batch-check.md): what a hospital sends, and what the parties check.
 - [exports](exports.md): which spellings have one reading, how padding is told from prose, and keys in bounded memory.
 - [large-uploads](large-uploads.md): sorting on the hospital's disk, and resuming without using a mask twice.
