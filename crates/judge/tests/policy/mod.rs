@@ -375,12 +375,17 @@ fn a_constant_pads_no_cell_wherever_it_is_put_in() {
 fn a_constant_hides_no_large_cell() {
     for mut network in both_researchers() {
         network.answers(&[
-            "SELECT AVG(COALESCE(zip3, 500)), SUM(LEAST(birth_year, 1950)), SUM(1 - (sex = 'M')::integer) FROM patients",
+            "SELECT AVG(COALESCE(zip3, 500)), SUM(LEAST(birth_year, 1951)), SUM(1 - (sex = 'M')::integer) FROM patients",
             "SELECT SUM(COALESCE(is_man, 0)) FROM patients LEFT JOIN (SELECT DISTINCT patient_id, 1 AS is_man FROM patients
              WHERE sex = 'M') AS m USING (patient_id)",
             "SELECT SUM(w) FROM (SELECT 1 AS w FROM patients UNION ALL SELECT 0 FROM medications) AS t",
         ]);
     }
+    // All but the victim are at this cap, so the sum tells the victim's year. See journal/bugs/S5562.
+    let tied = ["SELECT SUM(LEAST(birth_year, 1950)) FROM patients"];
+    let [self_service, mut study] = both_researchers();
+    self_service.hides(&tied);
+    study.answers(&tied);
 }
 
 #[test]
