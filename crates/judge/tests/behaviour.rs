@@ -122,6 +122,19 @@ fn known_issue_a_quotient_of_a_constant_column_waits_for_a_row() {
     with_one_row().judged("WITH p AS (SELECT 0 AS k) SELECT 1 / k FROM t, p WHERE n < 0").unwrap_err();
 }
 
+/// See journal/bugs/B5360.
+#[test]
+#[should_panic(expected = "a frame that reaches '1 year' in this order is not supported")]
+fn known_issue_a_frame_of_a_year_is_refused() {
+    let mut database = Database::new().unwrap();
+    for sql in ["CREATE TABLE t (d DATE)", "INSERT INTO t VALUES (DATE '2020-02-01'), (DATE '2021-02-01')"] {
+        database.run(sql).unwrap();
+    }
+    let within = |span| format!("SELECT COUNT(*) OVER (ORDER BY d RANGE INTERVAL '{span}' PRECEDING) FROM t");
+    database.judged(&within("365 days")).unwrap();
+    database.judged(&within("1 year")).unwrap();
+}
+
 #[test]
 fn a_full_join_on_an_inequality_alone_has_the_rows_of_its_two_halves() {
     let mut database = with_one_row();

@@ -292,6 +292,16 @@ fn a_word_that_only_has_the_name_of_a_zoned_column_does_not_read_it() {
     run(&network, &format!("{in_new_york}; SELECT MIN(m) FROM m")).fails(2, &["time zone UTC"]);
 }
 
+/// See journal/bugs/B4169.
+#[test]
+#[should_panic(expected = "time zone UTC")]
+fn known_issue_another_table_s_column_counts_as_the_zoned_one_of_its_name() {
+    let network = Network::loaded(&[]);
+    run(&network, "CREATE TABLE months AS SELECT DATE_TRUNC('month', day) AS day FROM visits").succeeds();
+    let sql = "SELECT (SELECT COUNT(*) FROM months), (SELECT COUNT(visits.day) FROM visits)";
+    run(&network, &format!("SET TIME ZONE 'America/New_York'; {sql}")).succeeds();
+}
+
 /// See journal/bugs/W5151.
 #[test]
 fn a_refresh_repeats_a_deletion_that_its_earlier_sources_or_its_day_decided() {

@@ -247,7 +247,54 @@ async fn find(worker: &Worker, job: JobId, name: AttemptName) -> Result<Arc<Atte
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use trefoil_wire::{Authority, Network, PartyInfo, Policy, PrivateKey, Shaping};
+
     use super::*;
+
+    /// Two workers of one party.
+    fn endpoints() -> [Endpoint; 2] {
+        let authorities = std::array::from_fn(Authority::generate);
+        let network = Network {
+            upload_window: None,
+            hospitals: vec![1],
+            schema: String::new(),
+            capacities: Vec::new(),
+            policy: Policy::guarded(11),
+            links: Default::default(),
+            parties: authorities.each_ref().map(|authority| {
+                PartyInfo::new(authority.root().unwrap(), PrivateKey::generate().public(), Vec::new())
+            }),
+        };
+        let credentials = [(); 2].map(|()| authorities[0].enrol_node(Role::Worker).unwrap());
+        credentials.map(|credential| Endpoint::node(&network, &credential, Shaping::default()).unwrap())
+    }
+
+    /// See journal/bugs/B5201. The holder drops its first connection, and answers on any later one.
+    #[tokio::test]
+    #[should_panic(expected = "sound outputs are called lost")]
+    async fn known_issue_one_broken_connection_loses_the_outputs_that_it_asked_for() {
+        let ([reader, holder], listener) = (endpoints(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let (address, has_broken) = (listener.local_addr().unwrap(), Arc::new(AtomicBool::new(false)));
+        let broken = has_broken.clone();
+        let connection = move |_, mut channel: Channel| {
+            let is_sound = broken.swap(true, Ordering::SeqCst);
+            async move {
+                match is_sound {
+                    true => rpc::serve(channel, |_: Request| async { Answer::Outputs(Vec::new()) }).await,
+                    false => _ = channel.receiver.recv::<(u64, Request)>().await,
+                }
+            }
+        };
+        tokio::spawn(async move { holder.listen(listener, connection).await });
+        let wanted = vec![(AttemptName { task: 0, serial: 0 }, Vec::new())];
+        let request = Request::Outputs(JobId::of("a job", &0), wanted);
+        let siblings = Siblings::new(&reader);
+        let first = siblings.ask(address, &request).await;
+        assert!(has_broken.load(Ordering::SeqCst) && siblings.ask(address, &request).await.is_ok());
+        assert!(!matches!(first, Err(Fault::InputLost(..))), "sound outputs are called lost");
+    }
 
     #[test]
     fn batches_keep_the_order_of_spans_and_are_bounded() {

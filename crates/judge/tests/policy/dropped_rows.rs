@@ -509,6 +509,19 @@ fn known_issue_two_large_cells_of_one_group_differ_by_one_patient() {
     assert_ne!(shown, [[true]; 2], "one patient's charge is told");
 }
 
+/// See journal/bugs/S5720. Only one patient has a visit on the 15th.
+#[test]
+#[should_panic(expected = "one patient's charge is told")]
+fn known_issue_a_branch_of_a_union_brings_in_one_patient_s_value() {
+    let all = "SELECT hospital_id, charge FROM encounters";
+    let rare = format!("{all} WHERE EXTRACT(DAY FROM admit_date) = 15");
+    let is_shown = |rows: &str| {
+        shown_beside_many_losses(&format!("SELECT hospital_id, SUM(charge) FROM ({rows}) AS u")) == [true]
+    };
+    assert!(is_shown(all) && !is_shown(&rare));
+    assert!(!is_shown(&format!("{rare} UNION ALL {all}")), "one patient's charge is told");
+}
+
 /// See journal/bugs/S4443.
 #[test]
 fn nulls_pad_no_count_whose_condition_implies_a_value() {

@@ -260,6 +260,11 @@ fn exchanges(stages: usize, chunks: usize, each: TaskCost) -> Arc<GraphSummary> 
     Arc::new(summary)
 }
 
+fn query_that_sorts(chunks: usize, each: TaskCost) -> Arc<GraphSummary> {
+    let merge = exchanges(32, chunks, each);
+    Arc::new(GraphSummary { is_merge: false, ..Arc::into_inner(merge).unwrap() })
+}
+
 fn world_with_s3(workers: usize) -> World {
     let mut world = World::new([workers; PARTIES]);
     world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
@@ -299,8 +304,7 @@ fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
 #[test]
 #[should_panic(expected = "it has begun again")]
 fn known_issue_a_lost_worker_costs_a_query_that_sorts_all_its_work() {
-    let merge = exchanges(32, 16, cost(200, 20, 8));
-    let summary = Arc::new(GraphSummary { is_merge: false, ..Arc::into_inner(merge).unwrap() });
+    let summary = query_that_sorts(16, cost(200, 20, 8));
     let (usual, mut world) = (ask(&mut world_with_s3(2), &summary).1, world_with_s3(2));
     let job = world.submit(&summary, researcher("ada"));
     world.run_for(usual * 9 / 10);
@@ -396,6 +400,21 @@ fn a_long_query_checkpoints_only_if_that_is_cheap_or_it_takes_minutes() {
         let (job, _) = ask(&mut world, &scan_keeping(72, work_ms, [output_mib; 2]));
         assert!(world.jobs[&job].placements.iter().all(|placement| placement.checkpoint == checkpoints));
     }
+}
+
+/// See journal/bugs/B5200. Alone the sort takes less than a minute, so it begins without checkpoints.
+#[test]
+#[should_panic(expected = "it has no checkpoints")]
+fn known_issue_a_query_of_minutes_beside_others_has_no_checkpoints() {
+    let (mut world, short) = (world_with_s3(2), scan_keeping(16, 500, [0, 0]));
+    let job = world.submit(&query_that_sorts(8, cost(1400, 20, 16)), researcher("ada"));
+    world.run_for(Duration::from_secs(1));
+    while world.now < Duration::from_secs(80) {
+        let other = world.submit(&short, researcher("bo"));
+        world.finish(other);
+    }
+    assert!(world.jobs[&job].took.is_none(), "it ended too soon");
+    assert!(world.jobs[&job].placements.iter().any(|placed| placed.checkpoint), "it has no checkpoints");
 }
 
 #[test]
