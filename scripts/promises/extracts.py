@@ -55,6 +55,10 @@ def answer(judge: Any, call: Event, batches: set[corrections.Batch]) -> Any:
     return judge.plaintext.answer(f"WITH {tables.restricted_to(call['cohort'])} {call['sql']}", contents)
 
 
+def is_rightly_too_large(judge: Any, call: Event, batches: set[corrections.Batch]) -> bool:
+    return tables.is_overflow({**call, "room": ROOM}) and answer(judge, {**call, "sql": tables.ALL_ROWS}, batches)[0][0] > ROOM
+
+
 def check(judge: Any) -> None:
     for call in sorted((it for it in judge.of(*KINDS) if it.get("code") in (0, 2)), key=lambda it: (it["pinned"], it["began"])):
         number, batches = call["pinned"], judge.batches_in(call["pinned"])
@@ -70,8 +74,9 @@ def check(judge: Any) -> None:
         elif call["kind"] == "repair":
             judge.require(178, not is_refused or may_be_gone, call, f"no batch was withdrawn, but: {call['err']}")
         elif is_refused:
-            is_repaired = all(judge.acknowledged.get(("upload", it), math.inf) < call["repaired_at"] for it in lists)
-            judge.require(178 if call["repaired_at"] else 170, may_be_gone or not is_repaired, call, f"nothing was withdrawn since, but: {call['err']}")
+            repaired = {it for it in lists if judge.acknowledged.get(("upload", it), math.inf) < call["repaired_at"]}
+            has_reason = may_be_gone or repaired != lists or is_rightly_too_large(judge, call, batches | repaired)
+            judge.require(178 if call["repaired_at"] else 170, has_reason, call, f"nothing was withdrawn since, but: {call['err']}")
         else:
             snapshot = call["side"]["snapshot"]
             applied = {it for it in lists if it in judge.fates and judge.fates[it]["added"] <= snapshot}

@@ -11,6 +11,7 @@ import files
 import models
 
 Event = dict[str, Any]
+ALL_ROWS = "SELECT " + " + ".join(f"(SELECT COUNT(*) FROM {name})" for name in files.PLAIN)
 # With 4,000 encounters, some of these fit their room and some do not.
 DEFINITIONS = [
     "SELECT patient_id, hospital_id, length_of_stay AS y, provider_id AS x FROM encounters WHERE dx_group <= {}",
@@ -77,8 +78,7 @@ def restricted_to(cohort: str) -> str:
 
 def of_extract(cohort: str, definition: str, room: int) -> Event:
     """What PostgreSQL is given before a query under an extract, and the query of the rows that take up its room."""
-    return {"prefix": f"WITH {restricted_to(cohort)}, saved AS ({definition}) /* in {room} rows */ ",
-            "rows": "SELECT " + " + ".join(f"(SELECT COUNT(*) FROM {name})" for name in files.PLAIN)}
+    return {"prefix": f"WITH {restricted_to(cohort)}, saved AS ({definition}) /* in {room} rows */ ", "rows": ALL_ROWS}
 
 
 def is_overflow(call: Event) -> bool:
