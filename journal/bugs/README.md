@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-430 are fixed, 22 are open in part, 18 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+538 are fixed, 28 are open in part, 21 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -186,7 +186,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 
 | | state | the bug |
 | --- | --- | --- |
-| S2301 | open in part | A list without the token key, or with another, reports an erasure that did not happen |
+| S2301 | fixed | A list without the token key, or with another, reports an erasure that did not happen |
 | S2302 | fixed | A no-break space, or `.00`, gives another token, so the patient is not withdrawn |
 | S2303 | fixed | `--token-key` sends record numbers unhashed |
 | S2304 | fixed | `--postgresql` reads rows in the clear despite `PGSSLMODE` |
@@ -400,7 +400,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W3340 | fixed | A category of INT96 times was moved to another zone |
 | W3341 | fixed | A formula read a quoted number as a number |
 | B3342 | fixed | `relevel` missed a padded level |
-| W3343 | open in part | A text with a syntax error was committed in part |
+| W3343 | fixed | A text with a syntax error was committed in part |
 | B3344 | fixed | A warehouse's self-signed certificate was refused |
 | B3360 | fixed | `withdraw --wait` failed for many batches on a slow store |
 | B3361 | open in part | With a slow catalog and store, draining a coordinator failed queries |
@@ -545,18 +545,18 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W4163 | fixed | `REFRESH TABLE` fed a table its own rows |
 | W4164 | fixed | `REFRESH TABLE` takes a query's own `WITH` for a source |
 | L4165 | fixed | A refresh from an emptied or reused source cannot be taken back |
-| W4166 | open | A table whose zone is not noted is read as filled in UTC |
+| W4166 | open in part | A table whose zone is not noted is read as filled in UTC |
 | W4167 | fixed | An old table's temporary source is taken for a lasting one |
-| L4168 | open | `REVERT TABLE` misses a dropped table after release 0.3.0 has used the notes |
-| B4169 | open | Any word that is a zoned column's name counts as reading it |
+| L4168 | fixed | `REVERT TABLE` misses a dropped table after release 0.3.0 has used the notes |
+| B4169 | open in part | Any word that is a zoned column's name counts as reading it |
 | S4185 | a limit of the design | Another group's losses hide the one patient who loses a value |
 | B4200 | fixed | A full etcd stayed full for ten minutes if one member was slow to compact |
 | K4220 | fixed | A sum by setting within a cohort takes more gates than in 0.3.0 |
 | S4260 | fixed | A refresh under a new token key brought a withdrawn patient back |
 | L4261 | fixed | The repeat of an interrupted refresh undid a later change |
 | W4262 | fixed | A line feed in a last text column made a second row |
-| W4263 | open in part | Some guards for spreadsheets were still stored |
-| W4264 | open | The uploader of 0.3.0 does not check its token key |
+| W4263 | fixed | Some guards for spreadsheets were still stored |
+| W4264 | fixed | The uploader of 0.3.0 does not check its token key |
 | W4265 | fixed | An interrupted upload counted twice after a refresh |
 | B4266 | fixed | A lost superseded batch was to be uploaded again |
 | B4267 | fixed | A refresh that was in could not be repeated after a table was added |
@@ -605,4 +605,128 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | X4821 | open | A large merge waits for a few starved workers |
 | X4862 | open | A finished merge is thrown away |
 | X4863 | open | `status` gave up on a busy network |
-| B4882 | open | An upload can fail just after `finalize` |
+| B4882 | fixed | An upload can fail just after `finalize` |
+
+## The bugs of 295a1301 and later
+
+Those with a U are older, and had not been listed.
+
+| | state | the bug |
+| --- | --- | --- |
+| L5000 | fixed | A refresh that exited 3 dropped a later night when it was repeated |
+| W5001 | fixed | An upload that exited 3 counted twice after a refresh |
+| W5002 | fixed | Changes that waited for a party lost their order |
+| X5003 | fixed | Checks went to a worker whose link to the store was dead |
+| X5004 | fixed | `REPAIR TABLES` waited an hour for a revision that could not be made |
+| B5005 | fixed | An upload did not wait for an absent party unless the other two named the same snapshot |
+| B5006 | fixed | A withdrawal waited for the upload window behind its hospital's refresh |
+| T5007 | fixed | The outside check called the refusal of too large an extract a breach |
+| X5050 | fixed | A large batch could not be withdrawn if few rows stayed |
+| X5051 | fixed | A small night crawled after a long opt-out list |
+| X5052 | fixed | A low `join_rows` made millions of tasks |
+| S5100 | fixed | A scheduled refresh answered a restore, and erased patients were back |
+| L5101 | fixed | A hospital that had answered lost its rows to a late `reopen --without-hospitals` |
+| S5102 | fixed | Ending a lost list blocked erasure, backups and retained snapshots for good |
+| X5103 | fixed | A silent hospital's lost list kept the network closed |
+| B5104 | fixed | `party start` could not replace a party's keys without locking its members out |
+| X5105 | fixed | One hospital's refresh and `reopen --without-hospitals` waited for each other |
+| W5106 | fixed | A refresh without the token key stored record numbers |
+| B5107 | fixed | After a restore, a list that the refresh ended did not count as ended |
+| L5108 | fixed | The third backup exited 0 although no two backups had a superseded batch |
+| X5150 | fixed | A join under an extract panicked the workers of all three parties |
+| W5151 | fixed | `REFRESH TABLE` forgot a `DELETE` |
+| W5152 | fixed | A refresh of a chain depended on the order of its names |
+| W5153 | fixed | A refresh read a view that is itself refused |
+| B5154 | fixed | A table kept every table whose name was a word of its query |
+| B5155 | fixed | The advised refresh of tables of two snapshots was refused |
+| B5156 | fixed | An extract was replaced under itself |
+| B5157 | fixed | `REPAIR TABLES` failed while a temporary table hid a lasting one |
+| B5158 | fixed | The last of a chain of 17 stored tables was never stored again |
+| W5159 | fixed | The proxy of 0.3.0 read a query under an extract that nobody had set |
+| W5160 | fixed | A refresh left the extract out |
+| B5161 | fixed | A parameter beside `MODE`, `ARG_MIN` or `ARG_MAX` had no type |
+| B5200 | open | Beside other queries, a query of many minutes has no checkpoints |
+| B5201 | open | One broken connection between two sound workers restarts a whole query |
+| B5202 | open | A passing cut of a party's links costs a query outputs that nobody has lost |
+| X5203 | fixed | A slow deletion of checkpoints stopped all jobs |
+| X5250 | fixed | Two expensive queries and a long one waited for each other on idle workers |
+| S5251 | fixed | After a hundred small nights of OMOP, nobody could be erased |
+| B5252 | fixed | An open query kept every later snapshot |
+| S5300 | fixed | The keys of an erased patient's updates and deletions stayed |
+| S5301 | fixed | Person-time on dates showed one patient's days |
+| S5302 | fixed | A cap on a required column took one patient's value unmasked |
+| S5303 | fixed | `EXTRACT` of a computed date passed any weight |
+| S5304 | fixed | `SET join_rows` read a masked count through an approval for one query |
+| B5305 | fixed | One changed bit on a link was called a refusal |
+| S5350 | fixed | Tokens that R had rounded withdrew nobody |
+| S5351 | fixed | `--encoding` garbled a list in UTF-8 |
+| S5352 | fixed | A patient column of text had none of the checks of identifiers |
+| L5353 | fixed | The folder of a job that never committed was taken for the whole table |
+| W5354 | fixed | `PGTZ` was refused or lost behind PgBouncer |
+| S5355 | fixed | The empty file of a failed export counted as a list of nobody |
+| B5356 | fixed | No option settled flags and dates that were floats, or HL7's times |
+| W5357 | fixed | A console's code page was stored as control characters |
+| L5358 | fixed | Two stray quotes swallowed the rows between them |
+| L5359 | fixed | A foreign table was read as empty during a reload |
+| B5360 | open | A window's frame of months or years is refused |
+| S5361 | fixed | Row numbers in a list of one column were hashed with the identifiers |
+| W5362 | fixed | A control character before a code was stored |
+| S5400 | fixed | SeaweedFS kept the shares whose erasure was confirmed |
+| X5401 | fixed | A renewed certificate for etcd was never read |
+| B5402 | fixed | One failed listing failed every later `--wait` |
+| S5403 | fixed | Old shares went one folder at a time |
+| B5404 | fixed | One "503 Slow Down" failed a backup |
+| S5500 | fixed | A batch that was sent again could outlast the list that applied to it |
+| W5501 | open in part | The places of changes were lost with the three catalogs |
+| S5502 | fixed | Erased shares were back after a power cut |
+| B5503 | fixed | `status` missed the loss of a ticket's snapshot |
+| S5504 | open in part | A paused worker writes after an erasure |
+| W5521 | fixed | `SET intervalstyle = 'sql_standard'` was ignored |
+| W5522 | fixed | A ticket skipped the check of the time zone |
+| L5523 | fixed | Statements after a `COPY FROM` of the extended protocol were dropped |
+| S5540 | open in part | A table that got a patient column kept its withdrawn patients |
+| S5541 | fixed | A list by a new patient column missed superseded rows |
+| S5542 | fixed | A new token key passed the lists of another enrolment |
+| S5543 | fixed | Tokens that were sent without a key passed for those of any key |
+| S5544 | fixed | The shares of dropped snapshots outlasted an erasure |
+| S5545 | fixed | A file could lack the patient's column |
+| L5546 | fixed | A folder passed for the result that it had lost |
+| L5547 | fixed | A ready party lacked the records of its schemas |
+| S5548 | fixed | A restore undid an erasure that `--wait` had confirmed |
+| B5549 | fixed | A change of indexes moved the undeclared patient |
+| W5550 | open in part | A stale export counted twice under another enrolment |
+| S5551 | fixed | A list was compared with only 400 batches |
+| S5560 | fixed | The default of `LEAD` or `LAG` showed one patient's days |
+| S5561 | fixed | Rows that lost padded a patient's `MIN` or `MAX` |
+| S5562 | fixed | Ties padded the way of `GREATEST` |
+| B5563 | fixed | The year of a chosen or shifted timestamp was refused |
+| L5564 | fixed | Stray quotes still swallowed rows |
+| S5565 | fixed | A sorted list with R's row names withdrew nobody |
+| L5566 | fixed | Row-level security behind a foreign table cut a refresh short |
+| W5567 | fixed | A control character before a `CHAR`'s padding was stored |
+| B5568 | fixed | Ordinary keys and a short file in GBK were refused |
+| B5620 | fixed | A retained snapshot that could never be made again gave exit 3 |
+| B5621 | fixed | `party start` wrote over the folder of the same party of another network |
+| L5640 | fixed | Row-level security hid rows from a refresh |
+| L5641 | fixed | A file that was still being written was taken for the whole table |
+| B5660 | fixed | An opt-out list waited for the upload window |
+| S5661 | open | A key that names no stored row outlasts its patient's erasure |
+| S5662 | open | SeaweedFS can forget a deletion in an outage of its own |
+| B5680 | fixed | A deleted statement that the schema had outdated held up a repair |
+| W5700 | fixed | A comparison opened with its first model |
+| B5701 | fixed | Earlier runs were lined up by position |
+| B5702 | fixed | A terminated demo left its nodes running |
+| B5703 | open | Small faults of the console, and of a whole study |
+| S5720 | open | A branch of a union brings one patient's value into a sum |
+| U1 | fixed | A repeat knew its start only by its resume token |
+| U2 | fixed | A loss that was reported after `reopen` stopped no query |
+| U3 | fixed | An interrupted upload outlasted an erasure |
+| U4 | fixed | A new list that took the name of a lost and ended one passed for it |
+| U5 | fixed | A restore brought a withdrawn study back, unless its steward remembered it in time |
+| U6 | fixed | Disks were replaced on the word of a listing |
+| U9 | fixed | Any unknown S3 server confirmed erasures |
+| U10 | fixed | A list passed over a table that had lost its patient column, and exited 0 |
+| U12 | open in part | A new unique key was in force over rows that shared it |
+| U13 | fixed | After a change of the token key, people counted twice and no answer said so |
+| U14 | open in part | An offer could follow an old comparison, and a stale export counted twice |
+| U15 | open in part | What W3905 and W3904 had left |
