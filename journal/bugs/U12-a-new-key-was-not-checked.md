@@ -1,4 +1,4 @@
-# U12. A new unique key was in force over rows that shared it
+# U12 (open in part). A new unique key was in force over rows that shared it
 
 - **Found by** a model that read what W4440 had left.
 - **How it showed.** Two batches have one `id`, and the operators add `PRIMARY KEY`. Both rows count, and no researcher is told.
@@ -7,5 +7,5 @@
 - **Fix.** The merge that brings a key first checks each hospital's stored rows, with the circuit that checks a withdrawal of deletions. The change waits until they pass, and all else goes on. [The argument](../../crates/ingest/README.md#unique-keys-across-batches-srccorrectionsrepeatsrs) is that all three operators must sign the key, and together they could read the rows anyway.
 - **The same mistake elsewhere.** A refresh or a first batch skipped the parties' check, although it might have been encoded before the key. And a withdrawal could bring back a row that was older than the key. Both are checked now.
 - **Costs.** The check reads all raw batches of the table, so its plan grows with their number (X3402). It was not timed. Rows that share a key of 0.4.0 now hold up the withdrawal of their table's corrections, until they are updated or refreshed.
-- **What stays.** The log does not say which release has added a key, so one that 0.4.0 added stays unchecked until it is dropped and added again. The warning of `batches` is gone for the same reason.
+- **What stays.** The log does not say which release has added a key, so one that 0.4.0 added stays unchecked until it is dropped and added again. The warning of `batches` is gone for the same reason. This has no test: only the program of 0.4.0 can store a key over rows that share it, and no archive of that release has one.
 - **Tests.** `a_schema_gains_a_key_only_once_no_stored_rows_share_it` and `a_refresh_or_a_first_batch_that_waits_while_the_schema_gains_a_key_is_checked`.

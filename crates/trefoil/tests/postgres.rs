@@ -397,6 +397,19 @@ fn a_name_in_public_removes_nothing_temporary() {
     beside_postgresql("transactions.py", "public_names", false);
 }
 
+/// See journal/bugs/U15.
+#[test]
+#[should_panic(expected = "it is listed in public")]
+fn known_issue_the_catalog_lists_a_temporary_table_in_public() {
+    let network = Network::loaded(&[]);
+    let proxy = Proxy::start(&network);
+    let mut client = proxy.connect();
+    client.batch_execute("CREATE TEMP TABLE scratch (n INT)").unwrap();
+    let listing =
+        "SELECT 1 FROM information_schema.tables WHERE table_schema = 'public' AND table_name = 'scratch'";
+    assert!(client.query(listing, &[]).unwrap().is_empty(), "it is listed in public");
+}
+
 #[test]
 fn a_table_that_r_has_dropped_for_columns_that_were_refused_can_be_brought_back() {
     let network = Network::loaded(&[]);

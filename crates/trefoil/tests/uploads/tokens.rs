@@ -257,6 +257,21 @@ fn rows_whose_new_patient_column_was_never_hashed_are_named_until_they_are_repla
     assert_eq!(answer(&network, "SELECT result FROM labs"), "result\n80\n");
 }
 
+/// See journal/bugs/S5540.
+#[test]
+#[should_panic(expected = "the withdrawn patient's row counts")]
+fn known_issue_a_list_in_force_misses_the_rows_of_a_table_that_gets_a_patient_column() {
+    let network = Network::with_schema(LABS, &["--hospitals", "1"]);
+    let send = |command: &str, rows: &str| send(&network, command, rows, Some("a")).succeeds();
+    sign_key(&network, &key_file(&network, "a"));
+    send("upload --batch people t=", "id\n7\n8\n");
+    send("upload --batch labs labs=", "subject,result\n7,70\n8,80\n");
+    send("withdraw --patients=", "id\n7\n");
+    alter(&network, &format!("{LABS} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';")).succeeds();
+    let results = answer(&network, "SELECT result FROM labs ORDER BY 1");
+    assert_ne!(results, "result\n70\n80\n", "the withdrawn patient's row counts");
+}
+
 /// See journal/bugs/S5541 and S5545.
 #[test]
 fn after_a_move_no_file_lacks_the_patient_and_no_list_claims_the_rows_that_do() {

@@ -261,20 +261,34 @@ async fn replace_disks(cluster: &Cluster, parties: &[usize]) {
 #[tokio::test]
 async fn no_repeat_passes_a_refresh_or_undoes_a_change_after_all_disks_were_replaced() {
     for kinds in [[Kind::Insert, Kind::Refresh], [Kind::Refresh, Kind::Insert]] {
-        let cluster = keyed_cluster();
-        let [first, second] = [0, 1].map(|number| Command { number, kind: kinds[number], person: 1 });
-        // Without workers it passes no check, and the parties forget it at their restart.
-        (0..PARTIES).for_each(|party| cluster.kill_node(party, "worker"));
-        tokio::select! {
-            ending = first.run(&cluster, 0) => panic!("{ending:?}"),
-            () = eventually(async || !cluster.ledger(0).intake.hospitals().is_empty()) => {}
-        }
-        (0..PARTIES).for_each(|party| cluster.kill_party(party));
-        let cluster = cluster.started();
-        second.finish(&cluster, 0, None).await.unwrap();
-        replace_disks(&cluster, &[0, 1, 2]).await;
-        assert_is_overtaken(first.finish(&cluster, 0, None).await);
+        assert_is_overtaken(repeat_on_new_disks(kinds).await.1);
     }
+}
+
+/// See journal/bugs/W5501.
+#[tokio::test]
+#[should_panic(expected = "the deleted row counts")]
+async fn known_issue_an_upload_passes_a_later_correction_after_all_disks_were_replaced() {
+    let (cluster, ending) = repeat_on_new_disks([Kind::Insert, Kind::Delete]).await;
+    assert!(ending.is_err() || visits(&cluster).await.is_empty(), "the deleted row counts");
+}
+
+/// The first command is interrupted and the second goes in. Once all disks are replaced, the first is repeated.
+async fn repeat_on_new_disks(kinds: [Kind; 2]) -> (Cluster, Result<(), Failure>) {
+    let cluster = keyed_cluster();
+    let [first, second] = [0, 1].map(|number| Command { number, kind: kinds[number], person: 1 });
+    // Without workers it passes no check, and the parties forget it at their restart.
+    (0..PARTIES).for_each(|party| cluster.kill_node(party, "worker"));
+    tokio::select! {
+        ending = first.run(&cluster, 0) => panic!("{ending:?}"),
+        () = eventually(async || !cluster.ledger(0).intake.hospitals().is_empty()) => {}
+    }
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    let cluster = cluster.started();
+    second.finish(&cluster, 0, None).await.unwrap();
+    replace_disks(&cluster, &[0, 1, 2]).await;
+    let ending = first.finish(&cluster, 0, None).await;
+    (cluster, ending)
 }
 
 /// See journal/bugs/U14.
