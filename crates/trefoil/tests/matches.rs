@@ -98,4 +98,10 @@ fn a_refresh_with_under_half_of_a_table_needs_its_count_of_rows() {
     refresh(&network, "short", 30).succeeds();
     refresh(&network, "none --rows visits=0", 0).succeeds();
     assert_eq!(count(), "0");
+
+    // See journal/bugs/B5740.
+    upload(&network, 1, "trial", &[("", "visits", &visits("7,1,1,1"))]).succeeds();
+    let load = Vec::from_iter((10..100).map(|person| format!("{person},1,{person},1"))).join(" ");
+    upload(&network, 1, "load", &[("", "visits", &visits(&load))]).succeeds();
+    refresh(&network, "cut", 30).fails(2, &["visits has 30 rows", "\"load\""]);
 }

@@ -477,3 +477,48 @@ fn a_deleted_statement_that_the_schema_has_outdated_holds_up_no_refresh() {
         assert_eq!(value(&network, &format!("{statement}; SELECT SUM(days) FROM t")), "14");
     }
 }
+
+/// See journal/bugs/W5780.
+#[test]
+fn a_source_that_differs_only_in_its_columns_or_in_its_sources_names_is_read_anew() {
+    let network = usual();
+    let list = "CREATE TABLE band (low INT, high INT); INSERT INTO band (high, low) VALUES (2, 4);
+        CREATE TABLE t AS SELECT id FROM s, band WHERE days BETWEEN low AND high;
+        TRUNCATE band; INSERT INTO band (low, high) VALUES (2, 4); REFRESH TABLE t; SELECT COUNT(*) FROM t";
+    assert_eq!(value(&network, list), "2");
+
+    let arms = |few: &str, many: &str| {
+        format!(
+            "DROP TABLE IF EXISTS a, b, arms; CREATE TABLE {few} AS SELECT id FROM s WHERE id = 1;
+             CREATE TABLE {many} AS SELECT id FROM s WHERE id > 1;
+             CREATE TABLE arms AS SELECT 1 AS arm, id FROM a UNION ALL SELECT 2, id FROM b"
+        )
+    };
+    run(&network, &format!("{}; CREATE TABLE u AS SELECT id FROM arms WHERE arm = 1", arms("a", "b")))
+        .succeeds();
+    assert_eq!(value(&network, &format!("{}; REFRESH TABLE u; SELECT COUNT(*) FROM u", arms("b", "a"))), "3");
+}
+
+/// See journal/bugs/W5782.
+#[test]
+fn a_refresh_repeats_deleted_rows_that_a_deletion_has_read() {
+    let script = "CREATE VIEW w AS SELECT 1 AS wave, id FROM s;
+        CREATE TABLE t AS SELECT 0 AS wave, id FROM s WHERE id = 1; INSERT INTO t SELECT * FROM w;
+        DELETE FROM t WHERE id IN (SELECT id FROM t WHERE wave = 0); DELETE FROM t WHERE wave < 2;
+        CREATE OR REPLACE VIEW w AS SELECT 2 AS wave, id FROM s; REFRESH TABLE t; SELECT SUM(id) FROM t";
+    assert_eq!(value(&usual(), script), "9");
+}
+
+/// See journal/bugs/W5783.
+#[test]
+fn a_refresh_reads_no_temporary_view_on_a_table_that_it_no_longer_reads() {
+    let (network, view) = (usual(), "CREATE TEMP VIEW v AS SELECT id FROM s JOIN codes USING (days)");
+    for (first, second) in [("TEMP", ""), ("", "TEMP")] {
+        let script = format!(
+            "DROP TABLE IF EXISTS codes; CREATE {first} TABLE codes AS SELECT 1 AS days; {view};
+             CREATE TEMP TABLE t AS SELECT * FROM v; DROP VIEW v; DROP TABLE codes;
+             CREATE {second} TABLE codes AS SELECT 2 AS days; {view}; REFRESH TABLE t; SELECT id FROM t"
+        );
+        run(&network, &script).fails(2, &["read another \"codes\""]);
+    }
+}

@@ -43,7 +43,7 @@ impl Hospital {
         Ok(batches)
     }
 
-    /// Fails if a table of a refresh is padded to under half of what it was in the hospital's last refresh or first load,
+    /// Fails if a table of a refresh is padded to under half of what it was in the hospital's largest live batch,
     /// unless its rows are stated; or if it has other rows than are stated.
     pub(super) async fn check_not_shrunk(&self, input: &Input, shared: &SharedBatch) -> Result<(), Failure> {
         let stated = &input.export.dialect.stated_rows;
@@ -56,14 +56,15 @@ impl Hospital {
         let mut faults = Vec::new();
         for (number, table) in input.schema.tables.iter().enumerate() {
             let (name, rows) = (&table.name, shared.tallies[number].rows as u64);
-            // A first load may have come table by table.
-            let first = batches.iter().filter(|batch| batch.is_live).find_map(
+            // A first load may have come table by table, after a trial, or as a replacement.
+            let sizes = batches.iter().filter(|batch| batch.is_live).filter_map(
                 |Logged { receipt, schema, .. }| {
                     let padded = *receipt.table_rows.get(schema.table_number(name)?)?;
                     (padded > 0).then_some((&receipt.name.name, padded))
                 },
             );
-            match (stated.iter().find(|(it, _)| it.eq_ignore_ascii_case(name)), first) {
+            let largest = sizes.rev().max_by_key(|&(_, padded)| padded);
+            match (stated.iter().find(|(it, _)| it.eq_ignore_ascii_case(name)), largest) {
                 (Some((_, stated)), _) if *stated != rows => {
                     faults.push(format!("{name} has {rows} rows, and --rows says {stated}"));
                 }

@@ -44,6 +44,10 @@ impl Renewal {
         self.present.iter().find(is_alike).filter(|view| !view.is_named_as(&self.subject))
     }
 
+    fn has_lost(&self, source: &View) -> bool {
+        !self.present.iter().any(|view| view.is_named_as(source))
+    }
+
     /// The views among which a `change` is read again: all lasting ones, the sources that are gone, and only those
     /// temporary ones that it read. So no temporary table comes to hide a lasting source, or stops hiding one.
     fn scope(&self, change: &Change) -> Result<Vec<View>, Error> {
@@ -57,6 +61,13 @@ impl Renewal {
             match self.successor(source).filter(|_| source.is_temporary && self.subject.is_temporary) {
                 Some(successor) if successor.table.is_none() => {
                     wanted = used_by(&self.present, &Text::new(&successor.definition)?);
+                    let is_gone = |name: &str| earlier.iter().any(|it| it.name == name && self.has_lost(it));
+                    if let Some(View { name, .. }) = wanted.iter().find(|view| is_gone(&view.name)) {
+                        let view = &successor.name;
+                        return Err(
+                            self.refusal(format!("read another \"{name}\" than \"{view}\" now reads"))
+                        );
+                    }
                     wanted.retain(|view| {
                         !view.is_hiding() && earlier.iter().all(|it| it.name != view.name || it.is_temporary)
                     });

@@ -12,6 +12,7 @@ use super::version::{Action, Change, Link, Part, Rows, Source};
 use super::{Table, Tables, legacy, meaning};
 use crate::error::{BAD_QUERY, DATA_EXCEPTION, Error, NOT_SUPPORTED};
 use crate::session::schema_of;
+use crate::text::Text;
 use crate::views::View;
 
 /// What becomes of each `CURRENT_DATE`, in the table's sources too.
@@ -81,7 +82,7 @@ impl Replay<'_> {
                         checked => checked?,
                     }
                 }
-                if !has_new_sources && self.stays_deleted(&old, place, renewal.is_some()) {
+                if !has_new_sources && self.stays_deleted(&subject.name, &old, place) {
                     table.changes.push(earlier.clone());
                     continue;
                 }
@@ -117,11 +118,17 @@ impl Replay<'_> {
 
     /// Whether the rows of the statement in this `place` were all deleted, and would be again if it has no new source.
     /// That verdict holds under any schema, even one under which the statement could not be read.
-    fn stays_deleted(&self, table: &Table, place: usize, renews_sources: bool) -> bool {
+    fn stays_deleted(&self, name: &str, table: &Table, place: usize) -> bool {
         let is_deletion = |change: &&Change| matches!(change.action, Action::Delete { .. });
         let is_redated = |change: &Change| matches!(self.day, Day::MovesTo(_)) && change.is_dated();
-        let may_differ =
-            |deletion: &Change| is_redated(deletion) || renews_sources && deletion.read().next().is_some();
+        // A condition that reads the table itself, perhaps through a view, needs the rows that it found there.
+        let names_table = |deletion: &Change| {
+            let is_named = |text: Text<'_>| text.words().iter().any(|word| word == name);
+            matches!(&deletion.action, Action::Delete { condition } if Text::new(condition).map_or(true, is_named))
+        };
+        let may_differ = |deletion: &Change| {
+            is_redated(deletion) || deletion.read().next().is_some() || names_table(deletion)
+        };
         let change = &table.changes[place];
         !is_deletion(&change)
             && !table.rests_on(place)

@@ -5,7 +5,7 @@
 //! for the parties, follows from those by [`Tables::bind`](super::Tables::bind), and is worked out again by a refresh.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -229,12 +229,24 @@ impl Table {
     /// The table with what follows from its statements.
     pub(super) fn sealed(self) -> Table {
         let recipe = |change: &Change| {
-            let sources = Vec::from_iter(
-                change.read().map(|source| (source.is_temporary, source.recipe().into_owned())),
-            );
-            let printed = change.action.is_printed().then(|| legacy::undated(change));
-            let extract = change.extract.as_ref().map(|extract| &extract.name);
-            hash(&(&change.action, &change.zone, extract, sources, printed))
+            // A field may be left out only if it follows from the others, a snapshot and a day.
+            let Change {
+                action,
+                zone,
+                extract,
+                part: Part { query: _, targets, is_list: _ },
+                sources: _,
+                day: _,
+                reads_extract: _,
+                reads_network: _,
+                given: _,
+                rows: _,
+            } = change;
+            let source = |it: &Link| (it.name.clone(), it.is_temporary, it.recipe().into_owned());
+            let sources = BTreeSet::from_iter(change.read().map(source));
+            let places = Vec::from_iter(targets.iter().map(|(place, _)| place));
+            let printed = action.is_printed().then(|| (legacy::undated(change), places));
+            hash(&(action, zone, extract.as_ref().map(|extract| &extract.name), sources, printed))
         };
         let changes = Vec::from_iter(self.changes.iter().map(recipe));
         Table {
