@@ -1,33 +1,38 @@
 # Status
 
-This round's four stages are over. They had the known losses; memory, caps, stored moves and extracts; the slowest plans and the spliced night; and the last measurements and checks.
-
-**The goal of the hour is missed.** On the unseen `held-out-9` its median was 2.7 s, and its p95 27 and 32 s for two sets of arrivals. Under faults the p95 was 35 s, and all 300 answers were right. A night took 206 s, and the first load 500.
-The release 2fc72f49 had a p95 of 483 s on the same data and arrivals. [Where the time goes](where-the-time-goes.md) has the runs, none of which was alternated at full size.
-That set costs a mean of 201 gates a row and a p95 of 822 ([counted](first-sight.md#held-out-9)). It is lighter than the last set, whose p95 was 79 and 92 s, and that explains most of the difference.
-
-**The billion rows were uploaded, and never merged.** [The run](a-billion-rows.md) measured the goals at 238 million rows on 24 workers a party instead, and met only that of the night.
+This round has four stages: the worst bugs of 0.4.0, speed, bugs at full size, and the last checks. The first is over. [The list of bugs](bugs/README.md) has the counts, the testers' runs and each open one.
 
 ## Done
 
 | | where |
 | --- | --- |
-| `upload --refresh`, restores without a replay, token keys, saved tables and lost values | [refresh](refresh.md), [after-a-restore](after-a-restore.md), [token-keys](token-keys.md), [saved-tables-in-time](saved-tables-in-time.md), [lost-values](lost-values.md) |
-| One kind of stored structure, and one search over a query's parts | [one-structure](one-structure.md), [one-search](one-search.md) |
-| Memory by promise, a lane for expensive queries, and one line for long jobs | [the-lane](the-lane.md), [who-goes-first](who-goes-first.md) |
-| Caps, the timeline of patients, stored moves and extracts | [caps](caps.md), [timeline-of-keys](timeline-of-keys.md), [stored-moves](stored-moves.md), [extracts](extracts.md) |
-| Cheaper joins to `patients`, ranges from a discharge, totals and compactions | [weights](weights.md), [ranges-from-a-discharge](ranges-from-a-discharge.md), [totals-and-quotients](totals-and-quotients.md), [fewer-wires](fewer-wires.md) |
-| A cheaper proof of moves, and 9% off a bit | [a-bit-at-full-size](a-bit-at-full-size.md) |
-| The spliced night, also for updates | [spliced-night](spliced-night.md) |
-| Nights in one merge under faults, one entry for all rewrites, and an audit in little memory | [whole-nights](whole-nights.md), [three-years](three-years.md) |
-| Threads by cores, odd chunks, and plans in linear space | [many-workers](many-workers.md), [ten-workers](ten-workers.md) |
-| Founding in fifteen commands, charges, messages, the console, and a shorter manual | [first-hour](first-hour.md) |
+| A change has its place from its first start | [places-from-the-start](places-from-the-start.md) |
+| Only a person answers a restore | [after-a-restore](after-a-restore.md) |
+| A list says whom it has matched, and which rows it cannot reach | [identifiers](identifiers.md), [token-keys](token-keys.md) |
+| An erasure takes the patient's keys, and is confirmed only by a store that erases | [erasing-keys](erasing-keys.md) |
+| One inventory behind `status`, the rebuild and the scrubs | [one-inventory](one-inventory.md) |
+| A saved table keeps its statements | [tables-as-versions](tables-as-versions.md) |
+| The policy follows each way into a value | [ways-into-a-value](ways-into-a-value.md) |
+| The panic under an extract, the scheduler's deadlock, and lopsided merges | X5150, X5250, X5050 to X5052 |
 
-[A model that had written none of it checked the promises](promises-of-0.4.md), also after the last fixes. In 17,070 calls under 204 faults it found no wrong answer and no loss. Calls passed the limit of 120 s in six of its eight loads, on three overloaded cores.
-Others reviewed [the splice and the proofs](review-of-the-splice-and-proofs.md), and [the last changes](review-of-blocks-and-claims.md), on paper.
+The stored format is still 4, so this round's one new format is unused. Researchers' notes migrate once. A real network of 0.4.0 was upgraded, rolled back and upgraded again, with every answer right.
 
-A real network of 2fc72f49 with 200,000 encounters was switched to engine 40, finalized, and took a night from each release's uploader. All 60 queries of `held-out-8` answered as that release does, after the switch and after the nights.
-An earlier try of that met [B4882](bugs/B4882-an-upload-just-after-finalize.md). Stored format 4 is this round's one new format.
+## What this stage has not shown
+
+- **No fix was timed against 0.4.0, and none has run at full size.** These may cost much: the sort of a hospital's keys after each night under an opt-out list, the count of a list, the check of a new unique key, and the listings of `status`. Making or refreshing a chain of saved tables took about 1.8 times the processor time, in one run of a less optimised build.
+- The hour has not been simulated or run with the fix of X5250, and no tester has run that fix.
+- Many new tests with processes have had 5 to 15 runs under load, and not 20. Many were not seen to fail on the old code, though their bugs' scripts were.
+- The outside check has run only as `.ci/run` runs it, with no faults and no backups.
+- The fixes of the last testers' finds (from S5580 on, and the console's) have had no tester.
+- The plain evaluator asserts no bounds (U16). U8 and U17 to U34 are as they were, but for U20 and a part of U31, and most are still in no list here.
+- Each new tester has found new bugs, some of them caused by fixes. So the search has not converged.
+
+## Measured at 295a1301
+
+**The goal of the hour is missed.** On the unseen `held-out-9` its median was 2.7 s, and its p95 27 and 32 s for two sets of arrivals. Under faults the p95 was 35 s, and all 300 answers were right. A night took 206 s, and the first load 500.
+[Where the time goes](where-the-time-goes.md) has the runs. That set costs a mean of 201 gates a row and a p95 of 822 ([counted](first-sight.md#held-out-9)). It is lighter than the set before, whose p95 was 79 and 92 s.
+
+**The billion rows were uploaded, and never merged.** [The run](a-billion-rows.md) measured the goals at 238 million rows on 24 workers a party instead, and met only that of the night.
 
 ## What stands in the way of the hour
 
@@ -38,8 +43,7 @@ An earlier try of that met [B4882](bugs/B4882-an-upload-just-after-finalize.md).
 
 ## Left
 
-**Losses and wrong answers.** [The list](bugs/README.md) has each open one. Most concern the programs or data of earlier releases, or errors that PostgreSQL raises and Trefoil does not, or the reverse. W4263 can still store a spreadsheet's guard, and L2103 can need a fourth backup. S4185 is now a stated limit of the policy.
-B4882, X4821, X4862 and X4863 cost only time or a repeat, and have no `known_issue_` test.
+**Slow and lost workers.** B5200, B5201, B5202 and K4662 each have a `known_issue_` test. X4821, X4862 and X4863 have none.
 
 **The hour** has not been run beside a night, or with three seeds of data. Its goals for the worst wait and for faults held on that set, and those for the median, the p95 and a bit's time did not. A restore and the console were not timed.
 The machine held 107 of its 128 GB in that hour, and healthy workers are sometimes suspected under load.
@@ -54,7 +58,7 @@ Repairs still pass through coordinators. Twenty billion rows cannot run, and `tr
 
 **Extracts.** A cheap saved table is computed again when it is joined to the network's tables. Fifteen of 36 follow-ups sent more than a twentieth of their bytes on the whole network. A study with models was not timed.
 
-**The first hour.** `docs/` has 192 KB, of which the two pages of proofs are 47. A histogram is charged for its whole domain, and self-service masks a step of five of the six ATLAS presets on small data.
+**The first hour.** A histogram is charged for its whole domain, and self-service masks a step of five of the six ATLAS presets on small data.
 
 **Checks.**
 - [The last runs of `.ci/run`](test-time.md#the-last-whole-runs) are not five in a row within 12 minutes, and a dozen tests take over two minutes beside the others.

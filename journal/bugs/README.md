@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-538 are fixed, 28 are open in part, 21 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+543 are fixed, 28 are open in part, 21 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -42,6 +42,14 @@
 | cc56a4d1 | the core, against the promises | 20,506 calls under 81 faults, most of them in one run that stalled (T3883). 79 promises held, 5 were broken, and 134 were not exercised | S3880 to T3883 |
 | cc56a4d1 | the operators' tools | 132 checked answers in random histories, on folders and on S3 with etcd; no rollback, policy or TLS | S3890 to W3897 |
 | cc56a4d1 | the clients | 7,525 statements against PostgreSQL, 622 cases in drivers, 364 transactions under 50 faults; no browser or ATLAS | W3900 to W3906 |
+| 295a1301 | the core, against the promises | about 1,400 answers under about 170 faults, all right | S5500 to S5504 |
+| 295a1301 | the clients | about 9,200 comparisons | S5520 to L5523 |
+| 295a1301 | the operators' tools | 8,706 checked answers, all right | S5540 to S5551 |
+| 77976b24 | the fixes of the policy, the planner and the readers | 115 queries by hand, 322 under extracts, 70 files, 31 lopsided changes; the fix of X5250 only read | S5560 to B5568 |
+| 8f62fbeb | the fixes of order and of restores | 163 commands under kills and pauses, 6 restores, 36 new keys; no S3, etcd or rollback | S5580 to L5583 |
+| 21a87523 | the fixes of erasure, and the count of a list | 448 steps in nine histories; no lost batches, restores or rewrites of several jobs | B5740 to S5742 |
+| 21a87523 | an upgrade from 0.4.0, token keys, readiness | two upgrades with a rollback, one of them on etcd and SeaweedFS; 14 kinds of lost file, on folders | B5760 to W5763 |
+| 21a87523 | the new saved tables | 17 histories that 0.4.0 began, five killed migrations, 84 sequences around `COPY`, 161 forms of SQL | W5780 to B5784 |
 
 ## Changed tests
 
@@ -80,6 +88,13 @@
 | most tests' uploads have a work folder of their own | they waited for each other's lock | the same | as strict |
 | the outside check refuses `--upgrade-from` with `--corrections` | it took earlier lists as standing, and raised false alarms | the tester of 18ba8061 | **narrower**: such a run had shown L3665 and W3666 |
 | the eight scripts of the replay's last bugs, S4001 to W4006, are replaced by `after_a_restore.rs` | two cannot set up without the replay, and the others can pass without reaching a query | the mender of B4665, who wrote neither | as strict or stricter: each test reopens, and compares the rows |
+| the model of restores makes random walks in CI, and its search of every order is ignored | the new rules have millions of states | the tester of 8f62fbeb | **weaker.** CI now also makes the walks that find each planted flaw, and the search has not ended for three changes |
+| `repeats.rs` | U12: the old state can no longer be made | the same | stricter for new keys. **Nothing tests** a network that 0.4.0 left in the old state |
+| `stolen_keys.rs` leaves out the service of starts | L5000 | the same | **slightly weaker**: it would miss a share on that service |
+| the scripts of S5100, S5102, B5107 and X5105; the tests of restores and refreshes; the console's person-years | `--answer`, the order of changes, S5301 | the same | as strict, or stricter |
+| the tests of readers, stores and erasure; the scripts of L5359 and L5566 | new refusals, U9, B5252 | the testers of 77976b24 and of erasure | as strict, or stricter. Most tests allow an unmatched list, and so would miss a wrong exit 5. The changes of chaos, the simulator and the arena were not read |
+| token keys, lists, archives, etcd | S5540, S2301, X5401 | the tester of the upgrade | as strict |
+| earlier notes, which real releases now wrote; `REPAIR TABLES` | the new notes, U31 | the tester of saved tables | as strict, or stricter |
 
 With load averages of 300 to 490 on 32 cores, five tests failed or timed out that pass on a quiet machine: the faults that never let up (X1842), the upgrade under load, the traffic of models, and two of the judge's.
 
@@ -718,6 +733,11 @@ Those with a U are older, and had not been listed.
 | B5702 | fixed | A terminated demo left its nodes running |
 | B5703 | open | Small faults of the console, and of a whole study |
 | S5720 | open | A branch of a union brings one patient's value into a sum |
+| B5740 | fixed | The guard of a refresh went by a small night |
+| W5780 | fixed | A list for other columns passed for unchanged |
+| W5781 | fixed | Two sources with swapped names passed for unchanged |
+| W5782 | fixed | A refresh skipped rows that a deletion had read |
+| W5783 | fixed | A temporary view was refreshed on a table that it no longer read |
 | U1 | fixed | A repeat knew its start only by its resume token |
 | U2 | fixed | A loss that was reported after `reopen` stopped no query |
 | U3 | fixed | An interrupted upload outlasted an erasure |
