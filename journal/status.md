@@ -24,7 +24,8 @@ The stored format is still 4, so this round's one new format is unused. Research
 - Many new tests with processes have had 5 to 15 runs under load, and not 20. Many were not seen to fail on the old code, though their bugs' scripts were.
 - The outside check has run only as `.ci/run` runs it, with no faults and no backups.
 - The fixes of the last testers' finds (from S5580 on, and the console's) have had no tester.
-- The plain evaluator asserts no bounds (U16). U8 and U17 to U34 are as they were, but for U20 and a part of U31, and most are still in no list here.
+- The plain evaluator asserts no bounds (U16). U8 and U17 to U34 are as they were, but for parts of U20 and U31, and most are still in no list here.
+- `docs/` has grown from 192 to about 198 KB, half of it in the known issues.
 - Each new tester has found new bugs, some of them caused by fixes. So the search has not converged.
 
 ## Measured at 295a1301
