@@ -56,4 +56,4 @@ The first design was a private mark in each batch's nonce. Only the profile that
 - A list that 0.4.0 sent without a key under the first check value passes, for other profiles, for one under that key.
 - Nobody can see that a patient column is NULL in every row, as in files that 0.4.0 took without it.
 - An upload that has passed its comparison, and is paused before it offers its batch, does not meet a list under an older key that comes meanwhile.
-- The client of 0.4.0 cannot read the new nonce, and takes such a batch for one of 0.2.0.
+- The client of 0.4.0 cannot read the new nonce, and takes such a batch for one of 0.2.0. So [a new key passes such a list](bugs/S5762-a-new-key-passes-a-list-after-a-rollback.md).

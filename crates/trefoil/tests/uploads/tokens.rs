@@ -274,6 +274,40 @@ fn known_issue_a_list_in_force_misses_the_rows_of_a_table_that_gets_a_patient_co
     assert_ne!(results, "result\n70\n80\n", "the withdrawn patient's row counts");
 }
 
+/// A network in which hospital 1 has sent a token in `t.id`, which has since ceased to be the presumed patient.
+fn with_a_lapsed_patient() -> (Network, String) {
+    let first = format!("{SCHEMA} CREATE TABLE labs (subject BIGINT, result INT);");
+    let network = Network::with_schema(&first, &["--hospitals", "2"]);
+    sign_key(&network, &key_file(&network, "a"));
+    send(&network, "upload --batch first t=", "id,visit\n7,1\n", Some("a")).succeeds();
+    let next = format!("{first} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';");
+    alter(&network, &next).succeeds();
+    (network, next)
+}
+
+/// See journal/bugs/W5763.
+#[test]
+fn no_column_ceases_to_be_hashed_unasked() {
+    let (network, ddl) = with_a_lapsed_patient();
+    let send = |how: &str| send(&network, &format!("upload {how} t="), "id,visit\n7,2\n", Some("a"));
+    for how in ["--batch night", "--batch again --replaces first", "--refresh --batch all"] {
+        send(how).fails(2, &["\"first\" has tokens in t.id"]);
+    }
+    alter(&network, &format!("{ddl} COMMENT ON COLUMN t.id IS 'trefoil: patient';")).succeeds();
+    send("--batch next").succeeds();
+    assert_eq!(answer(&network, "SELECT COUNT(DISTINCT id) p, COUNT(*) n FROM t"), "p,n\n1,2\n");
+}
+
+/// See journal/bugs/W5763.
+#[test]
+#[should_panic(expected = "a bare identifier is stored")]
+fn known_issue_a_hospital_s_first_rows_are_not_hashed_after_a_patient_has_lapsed() {
+    let (network, _) = with_a_lapsed_patient();
+    send_from(2, &network, "upload --batch first t=", "id,visit\n7,2\n", Some(("--token-key", "a")));
+    let bare = answer(&network, "SELECT COUNT(*) n FROM t WHERE id = 7");
+    assert_eq!(bare, "n\n0\n", "a bare identifier is stored");
+}
+
 /// See journal/bugs/S5541 and S5545.
 #[test]
 fn after_a_move_no_file_lacks_the_patient_and_no_list_claims_the_rows_that_do() {

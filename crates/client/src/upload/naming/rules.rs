@@ -78,6 +78,8 @@ enum Difference {
     UnknownKey,
     /// A key hashes this column in only one of the two.
     Hashing(String),
+    /// The batch has tokens in this column, and the command would send identifiers.
+    Unhashed(String),
     LacksColumn(String),
     MayLackColumn(String),
 }
@@ -109,7 +111,7 @@ impl Holdings<'_> {
         Err(format!(
             "the list would not reach these rows, so nothing was sent: {}. If the network has a new key, or a batch was a \
              mistake, first erase each with `trefoil withdraw --batch NAME`",
-            self.explain(other_keys)
+            self.explain(other_keys, true)
         ))
     }
 
@@ -122,7 +124,7 @@ impl Holdings<'_> {
                 "{list} is in force, but its patients may still be in these batches: {}. Erase each with \
                  `trefoil withdraw --batch NAME`, and send its rows again unless a refresh has superseded it. Then repeat \
                  this command",
-                self.explain(missed)
+                self.explain(missed, true)
             )
         })
     }
@@ -160,15 +162,16 @@ impl Holdings<'_> {
                     "Send their patients as a new list, and end each with `trefoil withdraw --batch NAME`"
                 }
             };
-            let passed = self.explain(passed);
+            let passed = self.explain(passed, false);
             return Err(format!(
                 "these opt-out lists may keep nobody out, so nothing was sent: {passed}. {remedy}"
             ));
         }
-        let unlike = match ends {
+        let mut unlike = match ends {
             Some(_) => self.switched_keys(new),
             None => self.unlike_rows(new, replaced),
         };
+        unlike.extend(self.unlike_columns(new, ends.is_some() || replaced.is_some()));
         if unlike.is_empty() || self.dialect.allows_other_token_key {
             return Ok(());
         }
@@ -176,7 +179,7 @@ impl Holdings<'_> {
             "these patients may not match your earlier ones, so nothing was sent: {}. If the network has a new key or a new \
              patient column, or a batch was a mistake, withdraw it and send its rows again, after your lists of patients. \
              Only if the difference is meant, give --allow-other-token-key",
-            self.explain(unlike)
+            self.explain(unlike, true)
         ))
     }
 
@@ -241,20 +244,35 @@ impl Holdings<'_> {
             difference => Some(difference.map(|it| (batch, it))),
         });
         let mut unlike = keys.collect::<Option<Vec<_>>>().unwrap_or_default();
-        // A replacement is how a table's rows come to be hashed in a new column.
-        for table in new.tables_with_rows().filter(|_| replaced.is_none()) {
-            let Some(patient) = patient_in(&new.schema, &table.name) else { continue };
-            let hashings = self.current().filter_map(|batch| {
-                let difference = self.column_difference(batch.table_with_rows(&table.name)?, patient);
-                Some(difference.filter(|it| matches!(it, Difference::Hashing(_))).map(|it| (batch, it)))
-            });
-            unlike.extend(hashings.collect::<Option<Vec<_>>>().unwrap_or_default());
-        }
         for table in new.corrected_tables() {
             for batch in self.current().filter(|batch| Some(&batch.name) != replaced) {
                 let Some(rows) = batch.table_with_rows(&table.name) else { continue };
                 let differences = key_of(table).flat_map(|column| self.differences(batch, rows, column));
                 unlike.extend(differences.filter(|it| self.concerns_rows(it)).map(|it| (batch, it)));
+            }
+        }
+        unlike
+    }
+
+    /// Each column of the `new` rows has to be hashed as in some current batch that has it. Rows that supersede others
+    /// may differ, since that is how a new column comes to be hashed, but they must not lay identifiers bare.
+    fn unlike_columns(&self, new: &Sent, supersedes: bool) -> Vec<(&Sent, Difference)> {
+        let mut unlike = Vec::new();
+        for table in new.tables_with_rows() {
+            for column in &table.columns {
+                let is_bare = self.dialect.token_key.is_some() && !column.names_patients();
+                let hashings = self.current().filter_map(|batch| {
+                    let rows = batch.table_with_rows(&table.name)?;
+                    Some(match self.column_difference(rows, column) {
+                        Some(Difference::LacksColumn(_)) => return None,
+                        Some(Difference::Hashing(name)) if is_bare => {
+                            Some((batch, Difference::Unhashed(name)))
+                        }
+                        Some(hashing @ Difference::Hashing(_)) if !supersedes => Some((batch, hashing)),
+                        _ => None,
+                    })
+                });
+                unlike.extend(hashings.collect::<Option<Vec<_>>>().unwrap_or_default());
             }
         }
         unlike
@@ -328,7 +346,7 @@ impl Holdings<'_> {
 
     fn is_in_doubt(&self, difference: &Difference) -> bool {
         match difference {
-            Difference::OtherKey | Difference::LacksColumn(_) => false,
+            Difference::OtherKey | Difference::Unhashed(_) | Difference::LacksColumn(_) => false,
             Difference::Hashing(_) => self.dialect.key_of_tokens.is_some(),
             Difference::NoKey | Difference::UnknownKey | Difference::MayLackColumn(_) => true,
         }
@@ -339,7 +357,7 @@ impl Holdings<'_> {
         *difference != Difference::UnknownKey || self.newest.token_check.is_some()
     }
 
-    fn explain(&self, differences: Vec<(&Sent, Difference)>) -> String {
+    fn explain(&self, differences: Vec<(&Sent, Difference)>, has_override: bool) -> String {
         let mut names = BTreeMap::<_, BTreeSet<_>>::new();
         for (batch, difference) in differences {
             names.entry(difference).or_default().insert(format!("{:?}", batch.name));
@@ -351,12 +369,16 @@ impl Holdings<'_> {
                 count => format!("each of {} others and ", count - MAX_NAMED),
             };
             let names = Vec::from_iter(names.into_iter().take(MAX_NAMED)).join(", ");
-            format!("{subject}{names} {}", self.reason(&difference))
+            format!("{subject}{names} {}", self.reason(&difference, has_override))
         });
         Vec::from_iter(reasons).join("; ")
     }
 
-    fn reason(&self, difference: &Difference) -> String {
+    fn reason(&self, difference: &Difference, has_override: bool) -> String {
+        let advice = |case: &str| match has_override {
+            true => format!(" (if {case}, give --allow-other-token-key)"),
+            false => String::new(),
+        };
         match difference {
             Difference::OtherKey if self.dialect.key().is_none() => "was sent with --token-key".to_owned(),
             Difference::OtherKey => "was sent with another --token-key".to_owned(),
@@ -365,11 +387,14 @@ impl Holdings<'_> {
                 with `trefoil token` too, and give --tokens-made-with)"
                     .to_owned()
             }
-            Difference::UnknownKey => {
-                "does not say whether it was sent with --token-key, or with which (if rows were \
-                sent just as these are, give --allow-other-token-key)"
-                    .to_owned()
-            }
+            Difference::UnknownKey => format!(
+                "does not say whether it was sent with --token-key, or with which{}",
+                advice("rows were sent just as these are")
+            ),
+            Difference::Unhashed(column) => format!(
+                "has tokens in {column}, which the schema no longer hashes, so these rows would have bare identifiers \
+                 there (ask the operators to declare it the patient, or to tie it to one with REFERENCES)"
+            ),
             Difference::Hashing(column) => {
                 format!(
                     "was sent while the schema had another patient column or none, so {column} is hashed on one side only"
@@ -379,8 +404,8 @@ impl Holdings<'_> {
                 format!("was sent before {column} was the patient, and lacks it")
             }
             Difference::MayLackColumn(column) => format!(
-                "was sent before {column} was the patient, and may have NULL there (if it has none, give \
-                 --allow-other-token-key)"
+                "was sent before {column} was the patient, and may have NULL there{}",
+                advice("it has none")
             ),
         }
     }

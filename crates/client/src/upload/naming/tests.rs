@@ -283,3 +283,52 @@ fn a_list_after_unmarked_batches_does_not_settle_the_token_key() {
     assert_eq!((holdings.check_list(&schema, false), holdings.missed_by("right", &schema)), (Ok(()), None));
     assert!(holdings.has_unknown_key());
 }
+
+/// A batch that fills one table, or the list after the tables.
+fn current(schema: &Arc<Schema>, table: usize, key: SentUnder) -> Sent {
+    let (name, schema) = ("batch".into(), Arc::clone(schema));
+    Sent { name, schema, filled: [table].into(), key, state: State::Current }
+}
+
+/// The verdict on rows under the network's second key, beside a list of 0.4.0 from another enrolment under that key.
+fn rows_beside_an_unreadable_list() -> Result<(), String> {
+    let keys = [(); 2].map(|()| TokenKey::generate().parse::<TokenKey>().unwrap());
+    let design = Design { patients: [Some("id"), None], has_link: false, key: Some(1) };
+    let schema = Arc::new(definition(design, &keys).parse().unwrap());
+    let holdings = Holdings {
+        dialect: &Dialect { token_key: Some(keys[1].clone()), ..Dialect::default() },
+        newest: Arc::clone(&schema),
+        first_check: Some(keys[0].check_value().unwrap()),
+        batches: vec![current(&schema, TABLES.len(), SentUnder::Unknown)],
+    };
+    holdings.check_rows(&current(&schema, 0, SentUnder::SameKey), None, None)
+}
+
+/// See journal/bugs/B5761.
+#[test]
+fn a_refusal_that_no_option_overrides_advises_none() {
+    let why = rows_beside_an_unreadable_list().unwrap_err();
+    assert!(why.contains("as a new list") && !why.contains("--allow-other-token-key"), "{why}");
+}
+
+/// See journal/bugs/B5761.
+#[test]
+#[should_panic(expected = "may keep nobody out")]
+fn known_issue_a_right_list_of_another_enrolment_stops_uploads_under_a_second_key() {
+    rows_beside_an_unreadable_list().unwrap();
+}
+
+/// See journal/bugs/B5760.
+#[test]
+#[should_panic(expected = "does not say whether")]
+fn known_issue_a_list_without_a_key_is_refused_beside_another_enrolment_s_old_rows() {
+    let design = Design { patients: [Some("id"), None], ..Design::default() };
+    let schema = Arc::new(definition(design, &[]).parse().unwrap());
+    let holdings = Holdings {
+        dialect: &Dialect::default(),
+        newest: Arc::clone(&schema),
+        first_check: None,
+        batches: vec![current(&schema, 0, SentUnder::Unknown)],
+    };
+    holdings.check_list(&schema, false).unwrap();
+}
