@@ -290,7 +290,9 @@ fn with_a_lapsed_patient() -> (Network, String) {
 fn no_column_ceases_to_be_hashed_unasked() {
     let (network, ddl) = with_a_lapsed_patient();
     let send = |how: &str| send(&network, &format!("upload {how} t="), "id,visit\n7,2\n", Some("a"));
-    for how in ["--batch night", "--batch again --replaces first", "--refresh --batch all"] {
+    let refresh =
+        format!("--refresh --batch all labs={}", network.write("labs.csv", "subject,result\n").display());
+    for how in ["--batch night", "--batch again --replaces first", &refresh] {
         send(how).fails(2, &["\"first\" has tokens in t.id"]);
     }
     alter(&network, &format!("{ddl} COMMENT ON COLUMN t.id IS 'trefoil: patient';")).succeeds();
