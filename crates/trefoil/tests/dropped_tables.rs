@@ -88,6 +88,17 @@ fn a_dropped_table_whose_snapshot_is_erased_comes_back_for_a_refresh() {
     assert_eq!(run(&network, "REFRESH TABLE t; SELECT COUNT(*) AS n FROM t").succeeds(), "n\n4\n");
 }
 
+/// See journal/bugs/B5784.
+#[test]
+#[should_panic(expected = "A query on it has it made again")]
+fn known_issue_revert_fails_once_after_a_patient_has_left_the_dropped_table_s_snapshot() {
+    let network = Network::loaded(&[]);
+    run(&network, "CREATE TABLE t AS SELECT person FROM visits; DROP TABLE t").succeeds();
+    let list = network.write("list.csv", "person\n2\n");
+    Ended::of(network.client("withdraw --wait", "hospital-1").arg("--patients").arg(list)).succeeds();
+    run(&network, "REVERT TABLE t").succeeds();
+}
+
 #[test]
 fn a_table_that_the_last_release_kept_inside_its_successor_comes_back() {
     let network = Network::loaded(&[]);

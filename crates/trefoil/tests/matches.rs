@@ -105,3 +105,14 @@ fn a_refresh_with_under_half_of_a_table_needs_its_count_of_rows() {
     upload(&network, 1, "load", &[("", "visits", &visits(&load))]).succeeds();
     refresh(&network, "cut", 30).fails(2, &["visits has 30 rows", "\"load\""]);
 }
+
+/// See journal/bugs/S5741.
+#[test]
+#[should_panic(expected = "the second try passes")]
+fn known_issue_a_misspelled_list_of_a_refresh_vouches_for_its_second_try() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let options = format!("q1 --opt-outs {}", network.write("out.csv", "person\n8\n").display());
+    assert!(refresh(&network, &options, 4).succeeds().contains("rows of 0 of the 1"));
+    let again = withdraw(&network, "--name again", "person 8");
+    assert_ne!(again.code, Some(0), "the second try passes");
+}

@@ -144,6 +144,7 @@ impl Commit {
             let mut spared = self.repair.batches_lost_anywhere().await;
             spared.extend(discarded.iter().cloned());
             spared.extend(self.batches_to_count());
+            spared.extend(self.batches_behind_uploads());
             match Schemas::read(&self.ledger, &self.ledger.newest_known().manifest).await {
                 Ok(schemas) => due.extend(self.next_rewrite(schemas, &spared).map(Erasure::Batches)),
                 Err(failure) => tracing::warn!(%failure, "cannot read the schemas of the batches to rewrite"),
@@ -175,6 +176,24 @@ impl Commit {
             has_rested || was_restored || self.is_waited_for(list.name.hospital, history.turn_of(list, 0))
         };
         history.unerased_batches().filter(is_due).map(|batch| &batch.name).collect()
+    }
+
+    /// A list passes the uploads that wait for the window, and one of those may delete a row of its patients. That key
+    /// is erased only while the row is stored. So these batches wait for their hospital's uploads, for a day at most.
+    fn batches_behind_uploads(&self) -> BTreeSet<BatchName> {
+        if self.ledger.endpoint().network().upload_window.is_none() {
+            return BTreeSet::new();
+        }
+        let mut hospitals = BTreeSet::from_iter(self.ledger.intake.hospitals().into_values());
+        hospitals.retain(|&it| self.has_waiting_upload(it));
+        let (now_s, history) = (self.ledger.clock_s(), self.ledger.log.history());
+        let may_wait = |batch: &&Batch| {
+            let Some(list) = history.lists_to_erase_from(batch).next() else { return false };
+            let rest_s = if batch.kind == BatchKind::Rows { 0 } else { REWRITE_PERIOD_S };
+            now_s < listed_s(&history, list).max(listed_s(&history, batch) + rest_s) + DAY_S
+        };
+        let own = history.unerased_batches().filter(|batch| hospitals.contains(&batch.name.hospital));
+        own.filter(may_wait).map(|batch| batch.name.clone()).collect()
     }
 
     /// As many of the batches that are due as one entry rewrites, without the `spared` ones. Hospitals that wait go first.
@@ -343,13 +362,17 @@ mod tests {
 
     use super::*;
     use crate::ledger::tests::cluster::Cluster;
+    use crate::ledger::tests::histories::change_network;
+    use crate::ledger::tests::sequence::until_waiting;
+
+    const DDL: &str =
+        "CREATE TABLE visits (person INT NOT NULL, hospital_id INT NOT NULL, note INT NOT NULL);
+                       CREATE INDEX ON visits (person); COMMENT ON TABLE visits IS 'trefoil: key (note)';";
 
     /// See journal/bugs/S5251 and S5300.
     #[tokio::test]
     async fn after_failures_batches_lose_a_patient_in_small_jobs_and_never_before_a_later_deletion() {
-        let ddl = "CREATE TABLE visits (person INT NOT NULL, hospital_id INT NOT NULL, note INT NOT NULL);
-                   CREATE INDEX ON visits (person); COMMENT ON TABLE visits IS 'trefoil: key (note)';";
-        let cluster = Cluster::stopped(ddl, trefoil_wire::Policy::Open).started();
+        let cluster = Cluster::stopped(DDL, trefoil_wire::Policy::Open).started();
         let (ledger, name) = (cluster.ledger(0), |name: &str| BatchName { hospital: 1, name: name.into() });
         let send = async |name, action, people| cluster.correct(1, name, action, people, None).await.unwrap();
         send("a", Action::Insert("visits".into()), &[1][..]).await;
@@ -367,7 +390,33 @@ mod tests {
         trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
         let first = cluster.log(0).await.into_iter().find(|it| it.change.is_upkeep()).unwrap();
         let [fix] = &first.change.added[..] else { panic!("the job is no smaller") };
-        let keys = fix.manifest.datasets.iter().find(|it| !it.chunks.is_empty()).unwrap();
+        assert_eq!(keys_in(&cluster, fix).await, 1, "only the other patient's key stays");
+    }
+
+    /// See journal/bugs/S5742.
+    #[tokio::test]
+    async fn a_rewrite_waits_for_a_deletion_that_its_list_has_passed_in_the_window() {
+        let mut cluster = Cluster::stopped(DDL, trefoil_wire::Policy::Open).started();
+        cluster.correct(1, "a", Action::Insert("visits".into()), &[1, 2], None).await.unwrap();
+        change_network(&mut cluster, DDL.into(), true).await;
+        let deletion = cluster.correct(1, "fix", Action::Delete("visits".into()), &[1, 2], None);
+        let deletion = until_waiting(&cluster, deletion).await;
+        let withdrawal = async {
+            cluster.correct(1, "list", Action::Withdraw, &[1], None).await.unwrap();
+            trefoil_client::upload::count_matches(&cluster.hospitals[&1], "list").await.unwrap();
+            let commit = cluster.ledger(0).commit.clone();
+            crate::testing::eventually(async || commit.batches_to_count().is_empty()).await;
+            assert!(commit.due_erasure().await.is_none());
+            trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+        };
+        tokio::join!(deletion, withdrawal).0.unwrap();
+        let added = cluster.log(0).await.into_iter().flat_map(|it| it.change.added.clone());
+        let fix = added.rev().find(|it| it.name.name == "fix").unwrap();
+        assert_eq!(keys_in(&cluster, &fix).await, 1, "only the other patient's key stays");
+    }
+
+    async fn keys_in(cluster: &Cluster, deletion: &Batch) -> usize {
+        let keys = deletion.manifest.datasets.iter().find(|it| !it.chunks.is_empty()).unwrap();
         let mut tags = Plane::zeros(keys.size.rows);
         for share in 0..3 {
             tags = Plane::xor_all(&[
@@ -375,10 +424,6 @@ mod tests {
                 &cluster.shares(share).read(&keys.object(0, share), &[0]).await.unwrap()[0],
             ]);
         }
-        assert_eq!(
-            (0..tags.len()).filter(|&row| tags.get(row)).count(),
-            1,
-            "only the other patient's key stays"
-        );
+        (0..tags.len()).filter(|&row| tags.get(row)).count()
     }
 }

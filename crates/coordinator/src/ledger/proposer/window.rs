@@ -31,6 +31,18 @@ impl Commit {
         self.mergeable(lists).await
     }
 
+    /// Whether the hospital has a batch of rows that is checked, and only waits for its merge.
+    pub(in crate::ledger) fn has_waiting_upload(&self, hospital: u32) -> bool {
+        let (changes, _) = self.ledger.intake.changes_of(hospital);
+        let history = self.ledger.log.history();
+        changes.iter().any(|it| {
+            matches!((&it.stage, &it.pending), (Stage::Passed | Stage::Admitted(_), PendingChange::Add(_)))
+                && it.is_advancing
+                && !is_list(&it.pending)
+                && !it.pending.is_settled_in(&history)
+        })
+    }
+
     fn has_refresh_under_way(&self, hospital: u32) -> bool {
         let (changes, _) = self.ledger.intake.changes_of(hospital);
         let history = self.ledger.log.history();

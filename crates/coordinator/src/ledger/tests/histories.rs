@@ -184,7 +184,7 @@ async fn refresh_at_random(cluster: &Cluster, random: &mut StdRng, clear: &mut C
 }
 
 /// Gives all parties a network file with this schema, and perhaps an upload window that is open for an hour or more.
-pub(super) async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
+pub(in crate::ledger) async fn change_network(cluster: &mut Cluster, ddl: String, has_window: bool) {
     let hour = now_s() / 3600;
     cluster.network.upload_window =
         has_window.then(|| format!("{}:00-{}:00", hour % 24, (hour + 2) % 24).parse().unwrap());

@@ -6,7 +6,7 @@ mod corrections;
 mod deletion;
 mod erasure;
 mod failed_splice;
-mod histories;
+pub(super) mod histories;
 mod kept;
 mod leftovers;
 mod log;
@@ -18,7 +18,7 @@ mod preconditions;
 mod refreshes;
 mod results;
 mod schemas;
-mod sequence;
+pub(super) mod sequence;
 mod starts;
 mod unique_keys;
 

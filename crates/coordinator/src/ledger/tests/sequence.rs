@@ -36,7 +36,10 @@ pub(super) async fn without_merges<T>(cluster: &Cluster, work: impl Future<Outpu
 }
 
 /// Runs a command of hospital 1 until its change waits for a merge at all three parties.
-pub(super) async fn until_waiting<F: Future>(cluster: &Cluster, command: F) -> std::pin::Pin<Box<F>> {
+pub(in crate::ledger) async fn until_waiting<F: Future>(
+    cluster: &Cluster,
+    command: F,
+) -> std::pin::Pin<Box<F>> {
     let newest = |party| {
         let (changes, _) = cluster.ledger(party).intake.changes_of(1);
         let waits = |stage: &Stage| matches!((party, stage), (0, Stage::Admitted(_)) | (1.., Stage::Passed));
