@@ -23,7 +23,8 @@ The stored format is still 4, so this round's one new format is unused. Research
 - The hour has not been simulated or run with the fix of X5250, and no tester has run that fix.
 - Many new tests with processes have had 5 to 15 runs under load, and not 20. Many were not seen to fail on the old code, though their bugs' scripts were.
 - The outside check has run only as `.ci/run` runs it, with no faults and no backups.
-- The fixes of the last testers' finds (from S5580 on, and the console's) have had no tester.
+- The fixes of the second round of testers' finds, and the console's, have had no tester.
+- X5582, B5760, B5761 and S5762 were caused by this stage's fixes, and are open. No fix of X5582, S5580 or S5581 has been tried.
 - The plain evaluator asserts no bounds (U16). U8 and U17 to U34 are as they were, but for parts of U20 and U31, and most are still in no list here.
 - `docs/` has grown from 192 to about 198 KB, half of it in the known issues.
 - Each new tester has found new bugs, some of them caused by fixes. So the search has not converged.

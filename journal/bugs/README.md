@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-543 are fixed, 28 are open in part, 21 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+545 are fixed, 30 are open in part, 28 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -95,6 +95,7 @@
 | the tests of readers, stores and erasure; the scripts of L5359 and L5566 | new refusals, U9, B5252 | the testers of 77976b24 and of erasure | as strict, or stricter. Most tests allow an unmatched list, and so would miss a wrong exit 5. The changes of chaos, the simulator and the arena were not read |
 | token keys, lists, archives, etcd | S5540, S2301, X5401 | the tester of the upgrade | as strict |
 | earlier notes, which real releases now wrote; `REPAIR TABLES` | the new notes, U31 | the tester of saved tables | as strict, or stricter |
+| `a_constant_hides_no_large_cell` | it asked for the sum that S5562 masks | the mender of S5742 | right, and nearly as strict: its cap now lowers no value |
 
 With load averages of 300 to 490 on 32 cores, five tests failed or timed out that pass on a quiet machine: the faults that never let up (X1842), the upgrade under load, the traffic of models, and two of the judge's.
 
@@ -720,6 +721,10 @@ Those with a U are older, and had not been listed.
 | L5566 | fixed | Row-level security behind a foreign table cut a refresh short |
 | W5567 | fixed | A control character before a `CHAR`'s padding was stored |
 | B5568 | fixed | Ordinary keys and a short file in GBK were refused |
+| S5580 | open | Replacing all parties' disks in turn ends a steward's suspension |
+| S5581 | open | An answer whose opt-outs name nobody passes for a lost list |
+| X5582 | open | After a restore, a new key and the hospitals' answers wait for each other |
+| L5583 | fixed | `scrub` read neither detached results nor their snapshots |
 | B5620 | fixed | A retained snapshot that could never be made again gave exit 3 |
 | B5621 | fixed | `party start` wrote over the folder of the same party of another network |
 | L5640 | fixed | Row-level security hid rows from a refresh |
@@ -734,10 +739,17 @@ Those with a U are older, and had not been listed.
 | B5703 | open | Small faults of the console, and of a whole study |
 | S5720 | open | A branch of a union brings one patient's value into a sum |
 | B5740 | fixed | The guard of a refresh went by a small night |
+| S5741 | open | A misspelled list that came with a refresh vouches for its second try |
+| S5742 | fixed | A list overtook a waiting deletion, and the patient's key stayed |
+| B5760 | open | Without any token key, a list or a refresh is refused beside old batches of another enrolment |
+| B5761 | open in part | Under a second token key, a right list of 0.4.0 from another enrolment stops all uploads |
+| S5762 | open | Under the client of 0.4.0, a new token key passes a list that 0.5.0 has sent |
+| W5763 | open in part | Declaring one table's patient stopped the hashing in another |
 | W5780 | fixed | A list for other columns passed for unchanged |
 | W5781 | fixed | Two sources with swapped names passed for unchanged |
 | W5782 | fixed | A refresh skipped rows that a deletion had read |
 | W5783 | fixed | A temporary view was refreshed on a table that it no longer read |
+| B5784 | open | `REVERT TABLE` fails once if patients have left the dropped table's snapshot |
 | U1 | fixed | A repeat knew its start only by its resume token |
 | U2 | fixed | A loss that was reported after `reopen` stopped no query |
 | U3 | fixed | An interrupted upload outlasted an erasure |

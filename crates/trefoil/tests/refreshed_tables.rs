@@ -467,7 +467,7 @@ fn a_repair_names_what_keeps_its_snapshot_from_being_made_again() {
 fn a_deleted_statement_that_the_schema_has_outdated_holds_up_no_refresh() {
     let network = usual();
     let script = "CREATE VIEW v AS SELECT * FROM s; CREATE TABLE t (list INT, id BIGINT, days INT);
-        INSERT INTO t SELECT 1, * FROM v; DELETE FROM t WHERE list = 1";
+        INSERT INTO t SELECT 1, * FROM v; DELETE FROM t WHERE t.list = 1";
     run(&network, script).succeeds();
     alter(&network, "id BIGINT NOT NULL, days INT NOT NULL, dose INT");
     run(&network, "INSERT INTO t SELECT 2, id, days FROM s").succeeds();

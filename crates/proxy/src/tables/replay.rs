@@ -123,7 +123,10 @@ impl Replay<'_> {
         let is_redated = |change: &Change| matches!(self.day, Day::MovesTo(_)) && change.is_dated();
         // A condition that reads the table itself, perhaps through a view, needs the rows that it found there.
         let names_table = |deletion: &Change| {
-            let is_named = |text: Text<'_>| text.words().iter().any(|word| word == name);
+            let is_named = |text: Text<'_>| {
+                let has = |word: &str| text.words().iter().any(|it| it == word);
+                has(name) && (has("from") || has("table"))
+            };
             matches!(&deletion.action, Action::Delete { condition } if Text::new(condition).map_or(true, is_named))
         };
         let may_differ = |deletion: &Change| {
