@@ -1,5 +1,6 @@
 //! `trefoil backup`, `restore` and `reopen`, as `docs/backup.md` tells of them. `services.rs` has them with S3 and etcd.
 
+mod answers;
 mod attacks;
 mod disasters;
 mod reruns;
