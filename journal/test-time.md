@@ -148,3 +148,4 @@ These are all the runs of `.ci/run` since 93b05b7f, on 32 virtual cores. The las
 | 7f989eb6, in a fresh clone | an outside check, and some counts of costs | 1,191 | passed |
 | d5b824b8 | seven builds | 1,019 | six tests failed: four for real flaws, one that relied on B5252, and one by a stray signal |
 | 21a87523 | a few builds and small networks | 891 | three tests failed, as they would every time: one for a real flaw, and two where fixes met older tests |
+| a3853c5c | three builds, and some tests | 1,147 | passed |
