@@ -27,6 +27,7 @@ The stored format is still 4, so this round's one new format is unused. Research
 - X5582, B5760, B5761 and S5762 were caused by this stage's fixes, and are open. No fix of X5582, S5580 or S5581 has been tried.
 - The plain evaluator asserts no bounds (U16). U8 and U17 to U34 are as they were, but for parts of U20 and U31, and most are still in no list here.
 - `docs/` has grown from 192 to about 198 KB, half of it in the known issues.
+- The model of restores is weaker in CI than it was, and so is the test of stolen keys. [The changed tests](bugs/README.md#changed-tests) say how.
 - Each new tester has found new bugs, some of them caused by fixes. So the search has not converged.
 
 ## Measured at 295a1301

@@ -88,7 +88,7 @@
 | most tests' uploads have a work folder of their own | they waited for each other's lock | the same | as strict |
 | the outside check refuses `--upgrade-from` with `--corrections` | it took earlier lists as standing, and raised false alarms | the tester of 18ba8061 | **narrower**: such a run had shown L3665 and W3666 |
 | the eight scripts of the replay's last bugs, S4001 to W4006, are replaced by `after_a_restore.rs` | two cannot set up without the replay, and the others can pass without reaching a query | the mender of B4665, who wrote neither | as strict or stricter: each test reopens, and compares the rows |
-| the model of restores makes random walks in CI, and its search of every order is ignored | the new rules have millions of states | the tester of 8f62fbeb | **weaker.** CI now also makes the walks that find each planted flaw, and the search has not ended for three changes |
+| the model of restores makes random walks in CI, and its search of every order is ignored | the new rules have millions of states | the tester of 8f62fbeb | **weaker.** The planted flaws are found by other walks than CI makes without them, and those had not ended after 70 s. The search has not ended for three changes |
 | `repeats.rs` | U12: the old state can no longer be made | the same | stricter for new keys. **Nothing tests** a network that 0.4.0 left in the old state |
 | `stolen_keys.rs` leaves out the service of starts | L5000 | the same | **slightly weaker**: it would miss a share on that service |
 | the scripts of S5100, S5102, B5107 and X5105; the tests of restores and refreshes; the console's person-years | `--answer`, the order of changes, S5301 | the same | as strict, or stricter |

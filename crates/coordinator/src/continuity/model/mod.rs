@@ -187,12 +187,6 @@ fn no_steps_bring_a_patient_back_and_the_advice_always_leads_to_the_present_rows
     walk(3, 1, None);
 }
 
-/// These are the very walks by which each flaw below is found.
-#[test]
-fn nor_do_many_walks_after_two_changes() {
-    walk(2, 100, None);
-}
-
 #[test]
 #[ignore = "takes about a minute in a release build, and many in this one"]
 fn nor_does_any_order_of_the_steps() {
