@@ -3,8 +3,9 @@
 //! Each piece that a task takes from S3 costs three requests, and one exchange of a large sort has a million. So where
 //! memory is short, it goes first to the outputs that are read in many pieces.
 
-use trefoil_protocol::summary::GraphSummary;
+use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 
+use crate::admission::Grant;
 use crate::fleet::Fleet;
 use crate::job::Job;
 
@@ -37,6 +38,12 @@ impl Pieces {
     }
 }
 
+/// Where an attempt's outputs will be. See [`trefoil_protocol::schedule::Placement`].
+pub struct Keeping {
+    pub checkpoint: bool,
+    pub cached: bool,
+}
+
 /// The memory that is left for one job's checkpoints.
 #[derive(Default)]
 pub struct CacheRoom {
@@ -64,8 +71,21 @@ impl CacheRoom {
         }
     }
 
+    /// Decides where the outputs of a new attempt at `task` will be, and takes room for them.
+    pub fn keep(&mut self, job: &mut Job, task: TaskIndex, grant: &Grant, fleet: &Fleet) -> Keeping {
+        let summary = job.summary().clone();
+        let checkpoint = grant.checkpoints(job, task);
+        let is_read = summary.tasks[task].first_reader.is_some();
+        let is_scattered = job.pieces.is_scattered[summary.tasks[task].stage];
+        let cached =
+            checkpoint && is_read && self.take(summary.stage_of(task).cost.output_bytes, is_scattered);
+        job.has_outgrown_memory |= checkpoint && is_read && !cached && !fleet.has_remote_store();
+        let checkpoint = checkpoint && !(cached && job.is_between_cuts(task));
+        Keeping { checkpoint, cached }
+    }
+
     /// Takes room for one task's outputs, if there is any.
-    pub fn take(&mut self, bytes: u64, is_scattered: bool) -> bool {
+    fn take(&mut self, bytes: u64, is_scattered: bool) -> bool {
         let fits = bytes < if is_scattered { self.scattered_bytes } else { self.usual_bytes };
         if fits {
             self.usual_bytes = self.usual_bytes.saturating_sub(bytes);

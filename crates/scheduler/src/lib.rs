@@ -16,6 +16,7 @@ mod fleet;
 mod job;
 mod links;
 mod overload;
+mod placing;
 mod priority;
 mod shares;
 #[cfg(test)]
@@ -27,14 +28,13 @@ use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::query::Wait;
-use trefoil_protocol::schedule::{AttemptName, Placement, Priority, Report, SchedulerCommand};
+use trefoil_protocol::schedule::{Priority, Report, SchedulerCommand};
 use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use self::admission::Grant;
-use self::caching::CacheRoom;
+use self::fleet::Fleet;
 pub use self::fleet::memory_for_outputs;
-use self::fleet::{Fleet, Need};
 use self::job::Job;
 use self::links::Links;
 use self::overload::{Crowd, DoublingBudget, Slowdown};
@@ -347,64 +347,12 @@ impl Scheduler {
         }
         job.has_begun()
     }
-
-    /// Places what it can of the `missing` tasks. Notes whether there was room for all whose inputs are ready.
-    fn place(&mut self, id: JobId, mut missing: Vec<TaskIndex>, reserved_share: f64, now: Time) {
-        let mut cache_room = CacheRoom::of(&self.jobs[&id], self.jobs.values(), &self.fleet);
-        let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
-        let summary = job.summary().clone();
-        job.lacks_room = false;
-        let Some(grant) = job.grant.filter(|_| !job.is_starving()) else { return };
-        if summary.is_merge && grant.checkpoints_all {
-            // What these store takes a third of the room of the checkpoints that they free.
-            missing.sort_by_key(|&task| !summary.is_final(task));
-        }
-        for task in missing {
-            if !grant.allows(job, task) {
-                break;
-            }
-            let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
-            if ahead > STAGES_AHEAD {
-                continue;
-            }
-            let (chunk, chunks) = (summary.task(task).chunk, summary.stage_of(task).tasks.len());
-            let need = Need {
-                claim: job.claim(id, task, ahead),
-                chunk,
-                chunks,
-                seat: (!job.is_background()).then_some(job.seat),
-                is_overdue: job.is_overdue,
-                reserved_share,
-                avoid: job.workers_to_avoid(task),
-            };
-            let Some(workers) = self.fleet.reserve(&need) else {
-                job.lacks_room |= ahead == 0;
-                // In the background any worker would have done, so all are full.
-                if job.is_background() {
-                    break;
-                }
-                continue;
-            };
-            let name = AttemptName { task, serial: self.next_serial };
-            self.next_serial += 1;
-            let checkpoint = grant.checkpoints(job, task);
-            let is_read = summary.tasks[task].first_reader.is_some();
-            let is_scattered = job.pieces.is_scattered[summary.tasks[task].stage];
-            let cached = checkpoint && is_read && cache_room.take(need.claim.output_bytes, is_scattered);
-            job.has_outgrown_memory |= checkpoint && is_read && !cached && !self.fleet.has_remote_store();
-            let checkpoint = checkpoint && !(cached && job.is_between_cuts(task));
-            let placement = Placement { name, workers, inputs, checkpoint, cached };
-            self.doubling.note_attempt(summary.stage_of(task).cost.work, job.is_untried(task), &self.fleet);
-            job.add(placement.clone(), ahead);
-            self.commands.push(SchedulerCommand::Place(id, placement));
-        }
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
-    use trefoil_protocol::schedule::{Capacity, Member, Opened, Progress, WorkerId};
+    use trefoil_protocol::schedule::{AttemptName, Capacity, Member, Opened, Placement, Progress, WorkerId};
 
     use super::*;
 

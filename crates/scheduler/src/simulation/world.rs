@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
-use trefoil_protocol::schedule::{Capacity, Member, Opened, Progress, WorkerId};
+use trefoil_protocol::schedule::{AttemptName, Capacity, Member, Opened, Placement, Progress, WorkerId};
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_store::Digest;
 use trefoil_wire::{PARTIES, Party};

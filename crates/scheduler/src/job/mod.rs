@@ -1,14 +1,17 @@
 //! One job's attempts: which are healthy, which are missing, and which are of no more use.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+mod demand;
+mod health;
+mod lateness;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::query::Wait;
 use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
-use trefoil_protocol::summary::{GraphSummary, StageSummary, TaskCost, TaskIndex};
+use trefoil_protocol::summary::{GraphSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use crate::admission::{Grant, Profile, Space};
@@ -17,20 +20,6 @@ use crate::fleet::{Charge, Claim, Fleet};
 use crate::priority::Kind;
 use crate::{Time, cuts};
 
-/// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
-/// stage, and [`LATE_SLACK`] more. Tasks of long jobs get the processors unevenly, and so more patience.
-const LATE_FACTOR: [u32; 2] = [2, 4];
-const LATE_SLACK: Duration = Duration::from_millis(250);
-/// With nothing to compare it to, a task is late only after this long, and a generous time for its cost.
-const LATE_ALONE: Duration = Duration::from_secs(5);
-/// A task is tried again when it is late, and a third time if that attempt takes this many times as long again.
-const VERY_LATE_FACTOR: u32 = 3;
-/// One that is so many times as late is taken to be stuck, and is tried again whatever that costs others.
-const STUCK_FACTOR: u32 = 8;
-/// When all but this part of a stage has settled, the rest is late after so many times as long by the real clock.
-/// More urgent jobs hold up all of a stage's tasks, and not a few.
-const STRAGGLERS_PART: usize = 25;
-const STRAGGLER_FACTOR: u32 = 2;
 /// A stage whose tasks read so many others in all is not placed early. Each of those reads would wait as an open call.
 const MAX_EARLY_LINKS: usize = 1 << 15;
 /// A task that keeps failing waits this long before its third try, and twice as long before each further one. Later,
@@ -38,14 +27,8 @@ const MAX_EARLY_LINKS: usize = 1 << 15;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const QUICK_BACKOFFS: u32 = 5;
 const BACKOFF_GROWTH: f64 = 1.35;
-/// For a query, and for a check or a merge. That must have another try well within the 30 s that a hospital waits for it.
-const MAX_BACKOFF: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(15)];
 /// After this many attempts a task is no longer placed early: each new attempt at any input would need another.
 const EARLY_TRIES: u32 = 3;
-const HEDGING_TRIES: u32 = 8;
-/// Once a task of a merge has settled so often, faults may come faster than [cuts](crate::cuts), and all is written.
-/// Its tries would be no guide: one that is placed early is tried again whenever an input is late.
-const SETTLEMENTS_BETWEEN_CUTS: u32 = 4;
 /// Only so many attempts at a task may borrow memory. Each may be ended for that, and a task's tries are few.
 const BORROWING_TRIES: u32 = 2;
 /// A review follows every link between two tasks, and a large merge has millions. So a long job rests this long for
@@ -321,12 +304,6 @@ impl Job {
         self.grant.is_some_and(|grant| grant.checkpoints_all)
     }
 
-    /// Whether the outputs of `task` are better made again after a fault than written to the store.
-    pub fn is_between_cuts(&self, task: TaskIndex) -> bool {
-        let is_written = self.is_written[self.summary.tasks[task].stage];
-        !is_written && self.max_settlements < SETTLEMENTS_BETWEEN_CUTS && !self.has_outgrown_memory
-    }
-
     pub fn has_checkpoints(&self) -> bool {
         self.attempts.values().any(|attempt| attempt.placement.checkpoint)
     }
@@ -513,13 +490,6 @@ impl Job {
         self.tasks[task].avoid.clone()
     }
 
-    /// Whether a settled attempt's outputs are with the coordinator or in the store, and need no worker.
-    fn is_durable(&self, attempt: &Attempt) -> bool {
-        let task = self.summary.tasks.get(attempt.placement.name.task);
-        attempt.is_settled()
-            && (attempt.placement.checkpoint || task.is_some_and(|task| task.first_reader.is_none()))
-    }
-
     pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
         let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
@@ -615,182 +585,5 @@ impl Job {
         let wanted_bytes = bytes_by_stage.into_values().take(STAGES_RESERVED).max().unwrap_or(0);
         self.upcoming_bytes =
             wanted_bytes.saturating_sub(running.iter().map(|&task| cost_of(task).working_bytes).sum());
-    }
-
-    /// Whether its tasks get the processors too unevenly for their times to say much of their workers.
-    fn runs_unevenly(&self) -> bool {
-        self.is_long() || self.is_background()
-    }
-
-    /// Finds each stage's usual time once half of it has settled, and learns from it once all of it has.
-    fn time_stages(&mut self, fleet: &mut Fleet) {
-        let teaches = !self.runs_unevenly();
-        for (stage, summary) in self.stages.iter_mut().zip(&self.summary.stages) {
-            let tasks = summary.tasks.len();
-            if stage.usual.is_none() && tasks > 1 && 2 * stage.settled >= tasks {
-                stage.usual = stage.timings.iter().map(|&(time, _)| time).max();
-            }
-            if stage.usual.is_some() && stage.settled >= tasks && !stage.timings.is_empty() {
-                let mut timings = std::mem::take(&mut stage.timings);
-                timings.sort_unstable();
-                let median = timings[(timings.len() - 1) / 2].0;
-                if teaches && timings.len() >= tasks && !median.is_zero() {
-                    fleet.learn(&timings, median);
-                }
-            }
-        }
-    }
-
-    /// Settles one attempt's health, after that of its inputs.
-    fn judge(&mut self, name: AttemptName, fleet: &Fleet, now: Time) {
-        let attempt = &self.attempts[&name];
-        let Some(task) = self.summary.tasks.get(name.task) else { return };
-        let inputs = || attempt.placement.inputs.iter().map(|input| self.input(input));
-        let independent = attempt.independent
-            || attempt.is_settled()
-            || attempt.has_reached(Progress::Running)
-                && inputs().all(|input| input.is_some_and(|it| it.is_settled));
-        let ahead = if independent { None } else { inputs().flatten().map(|it| it.reader_ahead).max() };
-        let ahead = ahead.unwrap_or(0);
-        let first_late = !attempt.late && self.is_late(attempt, task.stage, fleet);
-        let mut health = self.own_health(attempt, fleet);
-        if !independent {
-            health = inputs()
-                .map(|input| input.map_or(Health::Lost, |input| input.health))
-                .fold(health, Health::min);
-        }
-        // One that still waits for its inputs has done no work, and its room is better given to another.
-        if ahead > 0 && (health == Health::Doubtful || self.is_overtaken(name.task)) {
-            health = Health::Lost;
-        }
-
-        let max_backoff = MAX_BACKOFF[usize::from(self.is_background())];
-        let attempt = self.attempts.get_mut(&name).expect("it was just read");
-        (attempt.independent, attempt.ahead, attempt.health) = (independent, ahead, health);
-        let state = &mut self.tasks[name.task];
-        if attempt.failed {
-            attempt.health = Health::Lost;
-            if health == Health::Healthy {
-                state.fail_unexplained(attempt.placement.workers, now, max_backoff);
-            }
-        } else if health != Health::Healthy || ahead > 0 {
-            // Its time tells nothing of its workers' speed while it waits for something else.
-            attempt.ready_since = None;
-        } else if first_late {
-            let (workers, since) =
-                (attempt.placement.workers, attempt.ready_since.take().unwrap_or(self.clock));
-            (attempt.late, attempt.health) = (true, Health::Doubtful);
-            state.avoid.extend(workers);
-            state.late_attempts += 1;
-            self.stages[task.stage].timings.push((now - since.real, workers));
-        } else {
-            attempt.ready_since.get_or_insert(self.clock);
-        }
-        if attempt.health == Health::Healthy {
-            let rank =
-                |name: &AttemptName| (self.attempts[name].progress.into_iter().min(), Reverse(name.serial));
-            let best = self.best_name(name.task).into_iter().chain([name]).max_by_key(rank);
-            self.best[name.task] = best.map(|best| self.attempts[&best].as_input());
-        }
-    }
-
-    /// Whether all of a task's inputs exist, be it from other attempts than those that it waits for.
-    fn is_overtaken(&self, task: TaskIndex) -> bool {
-        let mut inputs = self.summary.tasks[task].inputs.iter();
-        inputs.all(|&input| self.best[input].is_some_and(|input| input.reader_ahead == 0))
-    }
-
-    /// An attempt's health, whatever that of its inputs.
-    fn own_health(&self, attempt: &Attempt, fleet: &Fleet) -> Health {
-        if attempt.progress.contains(&None) {
-            return Health::Lost;
-        }
-        if self.is_durable(attempt) {
-            return Health::Healthy;
-        }
-        let of_worker = |(party, &worker)| match fleet.suspects(party, worker) {
-            None => Health::Lost,
-            Some(true) if self.heeds_suspicion() => Health::Doubtful,
-            Some(_) => Health::Healthy,
-        };
-        let timely = if attempt.late && !attempt.is_settled() { Health::Doubtful } else { Health::Healthy };
-        attempt.placement.workers.iter().enumerate().map(of_worker).fold(timely, Health::min)
-    }
-
-    /// Most suspicions on an overloaded machine are false. So a merge waits to be sure, and a query stops hedging
-    /// before that could use up a task's tries.
-    fn heeds_suspicion(&self) -> bool {
-        self.may_double && !self.is_background() && self.max_tries < HEDGING_TRIES
-    }
-
-    fn is_late(&self, attempt: &Attempt, stage: usize, fleet: &Fleet) -> bool {
-        let Some(since) = attempt.ready_since.filter(|_| !attempt.is_settled()) else { return false };
-        let StageSummary { tasks, cost } = &self.summary.stages[stage];
-        let limit = match self.stages[stage].usual {
-            Some(usual) => usual * LATE_FACTOR[usize::from(self.runs_unevenly())] + LATE_SLACK,
-            None => {
-                let (work, sent_bytes) =
-                    (cost.work * tasks.len() as u64, cost.sent_bytes * tasks.len() as u64);
-                let busy = fleet.time_busy(&Size { work, sent_bytes, ..Size::default() });
-                LATE_ALONE
-                    + Duration::from_millis(100) * cost.rounds
-                    + busy.max(Duration::from_nanos(cost.work)) * 20
-            }
-        };
-        let limit = match self.tasks[attempt.placement.name.task].late_attempts {
-            0 => limit,
-            1 => limit * VERY_LATE_FACTOR,
-            // If three are late, the cause is not their workers.
-            _ => return false,
-        };
-        let is_straggler = tasks.len().saturating_sub(self.stages[stage].settled)
-            < tasks.len() / STRAGGLERS_PART
-            && self.clock.real.saturating_sub(since.real) > limit * STRAGGLER_FACTOR;
-        let is_late = self.clock.own - since.own > limit * if self.may_double { 1 } else { STUCK_FACTOR };
-        (is_late || is_straggler) && fleet.has_choice()
-    }
-
-    /// Works back from the job's outputs to the tasks that lack an attempt, and the attempts worth keeping.
-    fn demand(&self) -> (Vec<TaskIndex>, BTreeSet<AttemptName>) {
-        let mut needed = vec![false; self.tasks.len()];
-        self.summary.finals.iter().for_each(|&task| needed[task] = true);
-        let (mut missing, mut kept, mut read) = (Vec::new(), BTreeSet::new(), BTreeSet::<AttemptName>::new());
-        let mut best_is_read = vec![false; self.tasks.len()];
-        // The tasks that a merge would need again if it lost all that is in memory. Their checkpoints stay.
-        let mut is_fallback = vec![false; self.tasks.len()];
-        let mut attempts = self.attempts.iter().rev().skip_while(|(name, _)| name.task >= self.tasks.len());
-        let mut next = attempts.next();
-        for (task, best) in self.best.iter().enumerate().rev() {
-            if needed[task] && best.is_none() {
-                missing.push(task);
-                self.summary.tasks[task].inputs.iter().for_each(|&input| needed[input] = true);
-            }
-            // Until one attempt at a task has settled, all that are not lost race for it.
-            let decided = best.is_some_and(|best| best.is_settled);
-            let (mut is_wanted, mut is_stored) = (is_fallback[task], false);
-            while let Some((&name, attempt)) = next.filter(|(name, _)| name.task == task) {
-                let is_best = self.if_best(&name).is_some();
-                let is_read = if is_best { best_is_read[task] } else { read.contains(&name) };
-                let is_durable = is_best && self.is_durable(attempt);
-                let wanted =
-                    is_read || needed[task] && (is_best || !decided) || is_fallback[task] && is_durable;
-                if wanted && attempt.health != Health::Lost {
-                    (is_wanted, is_stored) = (true, is_stored || is_durable);
-                    kept.insert(name);
-                    for input in if attempt.is_settled() { &[] } else { &attempt.placement.inputs[..] } {
-                        match self.if_best(input) {
-                            Some(_) => best_is_read[input.task] = true,
-                            None => _ = read.insert(*input),
-                        }
-                    }
-                }
-                next = attempts.next();
-            }
-            if self.summary.is_merge && is_wanted && !is_stored {
-                self.summary.tasks[task].inputs.iter().for_each(|&input| is_fallback[input] = true);
-            }
-        }
-        missing.reverse();
-        (missing, kept)
     }
 }
