@@ -22,6 +22,7 @@ use trefoil_wire::mesh;
 use crate::cache::Claim;
 use crate::inputs::Inputs;
 use crate::link::MeshLink;
+use crate::phases::{Phase, Phases};
 use crate::settled::{Settled, SettledInputs};
 use crate::sharing::JobShare;
 use crate::{OpenJob, Unpacked, Worker, checkpoint, seeds};
@@ -78,6 +79,7 @@ pub struct Attempt {
     cancelled: CancellationToken,
     unreported_bytes: AtomicU64,
     began: Instant,
+    pub phases: Phases,
     has_moved: AtomicBool,
     /// Whether a peer may have learnt a challenge of a proof from this party, and not all proofs have passed here.
     may_be_guess: AtomicBool,
@@ -96,6 +98,7 @@ impl Attempt {
             cancelled,
             unreported_bytes,
             began: Instant::now(),
+            phases: Phases::begin(),
             has_moved,
             may_be_guess,
         }
@@ -224,6 +227,7 @@ impl Run<'_> {
         let (pending, lineages) = Inputs::request(self);
         let lineages = lineages.shared();
         let handshake = Handshake::exchange(link.0.party, link.0.clone())?;
+        attempt.phases.end(Phase::Meeting);
         let tape = unpacked.tape(task.stage);
         let takes_turns = !self.is_negligible();
         if share.is_long() && (takes_turns || self.is_background()) {
@@ -231,6 +235,7 @@ impl Run<'_> {
             share.yield_down_to(Tier::FirstLong);
         }
         let mut inputs = self.wait(pending)?;
+        attempt.phases.end(Phase::Reading);
         let _working = worker.stored.memory.claim(cost.working_bytes.saturating_sub(cost.output_bytes));
         let claim = Arc::new(worker.stored.memory.claim(cost.output_bytes));
         worker.reports.send(attempt, AttemptState::Going(Progress::Running));
@@ -259,6 +264,7 @@ impl Run<'_> {
         link.0.give_way();
         let gates = || session.run(tape, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
+        attempt.phases.end(Phase::Gates);
         let has_readers = plan.summary.tasks[index].first_reader.is_some();
         if has_readers && attempt.placement.stays_in_memory() {
             attempt.computed.get_or_init(|| Computed {
@@ -271,6 +277,7 @@ impl Run<'_> {
         worker.reports.send(attempt, AttemptState::Going(Progress::Computed));
 
         let verified = proving.finish()?;
+        attempt.phases.end(Phase::Proofs);
         attempt.may_be_guess.store(false, Ordering::SeqCst);
         let inputs = SettledInputs::new(&inputs.ids, self.wait(lineages)?)?;
         let settled = Settled::new(self, verified, &inputs, flights + cost.proof_flights);
@@ -278,6 +285,7 @@ impl Run<'_> {
         if attempt.placement.checkpoint {
             checkpoint::write(self, &settlement, if has_readers { &outputs } else { &[] })?;
         }
+        attempt.phases.log(self);
         Ok(settlement)
     }
 

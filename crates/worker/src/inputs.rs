@@ -179,6 +179,11 @@ fn by_task<T>(tasks: &[TaskIndex], groups: Vec<Vec<T>>) -> BTreeMap<TaskIndex, T
 async fn read_made(run: &Run<'_>, source: Source, wanted: Vec<Wanted>) -> Result<Vec<Fetched>, Fault> {
     let fetch_from =
         |holder| fetch::outputs(run.worker, holder, run.attempt.job, &wanted, || run.attempt.note_move());
+    if !matches!(source, Source::Worker(it) | Source::Checkpoint(Some(it)) if it == run.worker.fetch_address)
+    {
+        let bits: usize = wanted.iter().flat_map(|(_, spans)| spans).map(|span| 2 * span.len).sum();
+        run.attempt.phases.note_fetch(bits as u64 / 8);
+    }
     match source {
         Source::Worker(holder) => fetch_from(holder).await,
         Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {

@@ -10,6 +10,7 @@ mod link;
 mod links;
 mod outbox;
 mod pace;
+mod phases;
 mod seeds;
 mod settled;
 mod sharing;
