@@ -160,9 +160,13 @@ pub enum Fault {
     /// It may be tried again.
     #[error("{0}")]
     Broken(String),
-    /// It may be tried again, once this input has been made again.
+    /// It may be tried again, once this input has been made again. Its holder has said that it does not have it, or
+    /// the store has.
     #[error("the outputs of task {task} are lost: {1}", task = .0.task)]
     InputLost(AttemptName, String),
+    /// It may be tried again. The worker that holds this input has not answered, and may well still have it.
+    #[error("the worker with the outputs of task {task} does not answer: {1}", task = .0.task)]
+    HolderSilent(AttemptName, String),
     /// It may be tried again. This worker could not read or write its party's store.
     #[error("its store: {0}")]
     Store(String),
@@ -179,6 +183,7 @@ impl Fault {
     pub fn for_others(&self) -> String {
         match self {
             Self::InputLost(input, _) => format!("the outputs of task {} are lost", input.task),
+            Self::HolderSilent(..) => "its workers cannot reach each other".into(),
             Self::Store(_) => "its store fails, and may be full".into(),
             Self::Worker(_) => "its worker fails".into(),
             Self::Broken(_) => "a link or a peer broke off".into(),
