@@ -1,8 +1,8 @@
-# X4863 (open). `status` exited 3 on a busy network with no fault in force
+# X4863. `status` exited 3 on a busy network with no fault in force
 
-- **Found by** a model's run of `scripts/promises/run --combined --tables`, with the seed 486101, on cfddd3a2. Its three cores were shared with a whole run of CI.
-- **How it shows.** 41 s after the last fault, two parties were not ready, and `status` exited 3 after 8.6 s. That happened twice within 20 s. The calls between exited 0.
-- **Cause.** Traced in part. All three self-test jobs were opened at once. One ended in 0.3 s, and two had not ended after 8 s, while later jobs of uploads and of a hospital did. Twelve queries were open, and each party had 1,024 MiB.
-  Whether those two waited for memory or for their turn is not known. On 93b05b7f a `status` took up to 7.9 s, so this may not be new.
-- **Harm.** A false report that the network cannot take work. Queries were answered meanwhile.
-- **Test.** None.
+- **Found by** a model's run of `scripts/promises/run --combined --tables`, with the seed 486101, on cfddd3a2. It also showed four times on separate machines, while the queue was long.
+- **How it showed.** Two parties were not ready, and `status` exited 3 after 8.6 s. Their self-tests had been opened, and had not ended, while queries were answered.
+- **Cause.** The test query stood in the queue like any other. It waited for admission behind a crowd, and then for memory at its chunk's home, which the running jobs filled again as fast as it was freed.
+- **Fix.** A self-test is overdue from its start. So it is admitted at once, and gets one attempt on a worker however full that is. It is one gate on one chunk, and each party may ask for four a second.
+- **Test.** `a_self_test_waits_for_no_other_job` in the scheduler's simulation.
+- **Left.** A store or a catalog that takes over 8 s for one write still fails the self-test, as it should.

@@ -156,6 +156,7 @@ pub enum Report {
     Echo(Duration),
     Store(StoreRoom),
     Member(Member),
+    /// Its connection has ended. It may come back, with all that it held.
     Gone(WorkerId),
     /// All of a worker's links that are not sound.
     Links(WorkerId, Vec<ImpairedLink>),
@@ -166,6 +167,14 @@ pub enum Report {
     Failed(JobId, AttemptName),
     /// Whether the job waits for the party's store, which is down. For that job the party is then away.
     Starving(JobId, bool),
+    /// More attempts of an open job, which a worker has brought late. They come before its [`Report::Member`].
+    Brought(Opened),
+    /// The worker of the attempt `reader` has got no answer from that of its `input`. [`Report::Failed`] follows.
+    Unanswered {
+        job: JobId,
+        reader: AttemptName,
+        input: AttemptName,
+    },
 }
 
 /// From the scheduler to a coordinator, which checks each against its own plan.

@@ -369,11 +369,6 @@ impl Fleet {
         self.take_stock();
     }
 
-    /// Whether a worker is suspected, or `None` if it has gone.
-    pub fn suspects(&self, party: Party, worker: WorkerId) -> Option<bool> {
-        self.crews[party].workers.get(&worker).map(|worker| worker.member.suspected)
-    }
-
     pub fn is_manned(&self) -> bool {
         self.crews.iter().all(|crew| !crew.workers.is_empty())
     }

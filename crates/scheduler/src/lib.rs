@@ -11,6 +11,7 @@
 
 mod admission;
 mod caching;
+mod complaints;
 mod cuts;
 mod fleet;
 mod job;
@@ -28,7 +29,7 @@ use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::query::Wait;
-use trefoil_protocol::schedule::{Priority, Report, SchedulerCommand};
+use trefoil_protocol::schedule::{Opened, Priority, Report, SchedulerCommand};
 use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
@@ -132,9 +133,16 @@ impl Scheduler {
             Report::Opened(opened) if self.jobs.len() >= MAX_JOBS && !self.jobs.contains_key(&opened.job) => {
             }
             Report::Opened(opened) => {
-                let others = self.jobs.values().take_while(|_| !opened.attempts.is_empty());
-                let room_bytes = MAX_ADOPTED_BYTES.saturating_sub(others.map(|job| job.adopted_bytes).sum());
-                self.jobs.entry(opened.job).or_default().open_at(party, opened.attempts, room_bytes)
+                self.jobs.entry(opened.job).or_default().open_at(party);
+                self.adopt(party, opened);
+            }
+            Report::Brought(brought) => self.adopt(party, brought),
+            Report::Unanswered { job, reader, input } => {
+                if let Some(job) = self.jobs.get(&job)
+                    && let [Some(reader), Some(holder)] = [reader, input].map(|it| job.worker_of(it, party))
+                {
+                    self.links.note_complaint(reader, (party, holder), job.patience(&self.fleet), now);
+                }
             }
             Report::Closed(id) => {
                 if let Some(job) = self.jobs.get_mut(&id) {
@@ -152,6 +160,14 @@ impl Scheduler {
             Report::Starving(id, starves) => {
                 _ = self.jobs.entry(id).and_modify(|job| job.starving[party] = starves)
             }
+        }
+    }
+
+    fn adopt(&mut self, party: Party, opened: Opened) {
+        let others = self.jobs.values().take_while(|_| !opened.attempts.is_empty());
+        let room_bytes = MAX_ADOPTED_BYTES.saturating_sub(others.map(|job| job.adopted_bytes).sum());
+        if let Some(job) = self.jobs.get_mut(&opened.job).filter(|job| job.open[party]) {
+            job.adopt(party, opened.attempts, room_bytes);
         }
     }
 
@@ -182,7 +198,7 @@ impl Scheduler {
 
     /// What all three parties should do now. Call it after each burst of reports, and now and then.
     pub fn commands(&mut self, now: Time) -> Vec<SchedulerCommand> {
-        self.links.steer(&mut self.fleet);
+        self.links.steer(&mut self.fleet, now);
         self.jobs.retain(|_, job| job.open.contains(&true));
         self.jobs.values_mut().for_each(|job| job.tick(now));
         if self.is_ready() {
@@ -227,7 +243,7 @@ impl Scheduler {
     fn review_job(&mut self, id: JobId, now: Time) -> Option<Vec<TaskIndex>> {
         let job = self.jobs.get_mut(&id).filter(|job| job.is_to_be_reviewed(now))?;
         job.may_double = self.doubling.has_room();
-        let review = job.review(&mut self.fleet, now);
+        let review = job.review(&mut self.fleet, &self.links, now);
         self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
         self.commands.extend(review.dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
         Some(review.missing)
@@ -352,7 +368,7 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
-    use trefoil_protocol::schedule::{AttemptName, Capacity, Member, Opened, Placement, Progress, WorkerId};
+    use trefoil_protocol::schedule::{AttemptName, Capacity, Member, Placement, Progress, WorkerId};
 
     use super::*;
 
@@ -384,7 +400,8 @@ mod tests {
                 now,
             );
         }
-        assert!((0..5000).filter_map(|run| scheduler.fleet.suspects(1, worker(run))).count() == 4096);
+        let is_known = |&run: &u64| scheduler.links.standing((1, worker(run))).takes_tasks;
+        assert_eq!(((0..5000).filter(is_known).count(), scheduler.fleet.has_choice()), (4096, true));
 
         let link = ImpairedLink { to: Target::Store, impairment: Impairment::Dead };
         let links = |run| Report::Links(worker(run), vec![link; 1 << 19]);

@@ -1,28 +1,51 @@
-//! Going round links that are dead or slow.
+//! Which workers may get new tasks, and whose outputs can be read.
 //!
-//! One end of each such link is left out of the [`Fleet`], as if that worker had gone, so that all the workers that
-//! remain can reach each other. The rest of the scheduler then need not know of links.
+//! One end of each dead or slow link is left out of the [`Fleet`], so that all the workers that get tasks can reach each
+//! other. A worker that is left out still holds its outputs. Only its own party fetches them, so no link to another
+//! party matters to those.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
 use trefoil_protocol::schedule::{Member, Report, WorkerId};
 use trefoil_wire::{PARTIES, Party};
 
+use crate::Time;
+use crate::complaints::Complaints;
 use crate::fleet::Fleet;
 
 /// Of one party. They bound what a corrupt one can make the scheduler remember.
 const MAX_WORKERS: usize = 4096;
 const MAX_LINKS: usize = 1 << 20;
 
-type Node = (Party, WorkerId);
+pub type Node = (Party, WorkerId);
+
+/// Whether a worker's outputs can be read just now.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Presence {
+    /// Its coordinator has no connection to it, or a worker that gets tasks cannot reach it. It may come back.
+    Absent,
+    Suspected,
+    Heard,
+}
+
+#[derive(Clone, Copy)]
+pub struct Standing {
+    pub presence: Presence,
+    /// Whether it is in the [`Fleet`].
+    pub takes_tasks: bool,
+}
 
 /// All the workers that the parties have, and what they say of their links.
 #[derive(Default)]
 pub struct Links {
     members: BTreeMap<Node, Member>,
     impaired: BTreeMap<Node, Vec<ImpairedLink>>,
+    complaints: Complaints,
     left_out: BTreeSet<Node>,
+    /// Those of them from which some worker that remains cannot fetch.
+    unreachable: BTreeSet<Node>,
     is_blocked: bool,
     has_changed: bool,
 }
@@ -60,24 +83,57 @@ impl Links {
         self.has_changed = true;
     }
 
+    /// Takes note of a fetch that has failed, unless the cause is known. Its job has so much `patience`.
+    pub fn note_complaint(&mut self, reader: WorkerId, holder: Node, patience: Duration, now: Time) {
+        let is_unexplained = self.standing((holder.0, reader)).takes_tasks
+            && self.standing(holder).presence == Presence::Heard
+            && reader != holder.1;
+        self.has_changed |= is_unexplained && self.complaints.note(reader, holder, patience, now);
+    }
+
+    pub fn standing(&self, node: Node) -> Standing {
+        let member = self.members.get(&node);
+        let presence = match member.filter(|_| !self.unreachable.contains(&node)) {
+            None => Presence::Absent,
+            Some(member) if member.suspected => Presence::Suspected,
+            Some(_) => Presence::Heard,
+        };
+        Standing { presence, takes_tasks: member.is_some() && !self.left_out.contains(&node) }
+    }
+
     /// Whether dead links leave no three workers, one of each party, that can reach each other.
     pub fn is_blocked(&self) -> bool {
         self.is_blocked
     }
 
     /// Takes out of `fleet` the workers that work must go round, and puts back those that it need not any more.
-    pub fn steer(&mut self, fleet: &mut Fleet) {
+    pub fn steer(&mut self, fleet: &mut Fleet, now: Time) {
+        self.has_changed |= self.complaints.forgive(now);
         if !std::mem::take(&mut self.has_changed) {
             return;
         }
         self.impaired.retain(|node, _| self.members.contains_key(node));
-        let left_out = if self.impaired.is_empty() { Some(BTreeSet::new()) } else { self.choose() };
+        self.complaints.retain(|node| self.members.contains_key(node));
+        let are_sound = self.links(Impairment::Slow).next().is_none();
+        let left_out = if are_sound { Some(BTreeSet::new()) } else { self.choose() };
         self.is_blocked = left_out.is_none();
         let before = std::mem::replace(&mut self.left_out, left_out.unwrap_or_default());
         for node in before.difference(&self.left_out) {
             self.members.get(node).inspect(|member| fleet.update(node.0, **member));
         }
         self.left_out.iter().for_each(|&(party, worker)| fleet.remove(party, worker));
+        let needed = self.dead_fetches().filter(|[reader, _]| !self.left_out.contains(reader));
+        self.unreachable = needed.map(|[_, holder]| holder).filter(|it| self.left_out.contains(it)).collect();
+    }
+
+    /// The dead links within the parties, each from the worker that cannot fetch to the one that it cannot reach.
+    fn dead_fetches(&self) -> impl Iterator<Item = [Node; 2]> {
+        self.links(Impairment::Dead).filter_map(|(from, to)| match to {
+            Target::Worker(party, id) if party == from.0 && self.members.contains_key(&(party, id)) => {
+                Some([from, (party, id)])
+            }
+            _ => None,
+        })
     }
 
     /// Slow links are gone round only if that leaves each party half of its workers. More of them than that are the
@@ -99,11 +155,19 @@ impl Links {
         let (conflicts, without_store) = (self.conflicts(at_least), self.without_store(at_least));
         let sizes: [usize; PARTIES] = std::array::from_fn(|party| self.crew(party).count());
         let mut candidates: Vec<Node> = self.members.keys().copied().collect();
-        // Of a link's two ends, keep the one that is fit, has fewer other troubles, and whose party needs it more.
+        let cannot_fetch = BTreeSet::from_iter(self.dead_fetches().map(|[reader, _]| reader));
+        // Of a link's two ends, keep the one that is fit, has fewer other troubles, and whose party needs it more. If
+        // only one cannot fetch from the other, that one is left out, and both workers' outputs can still be read.
         candidates.sort_by_cached_key(|node| {
             let Member { suspected, draining, .. } = self.members[node];
             let is_unfit = suspected || draining || without_store.contains(node);
-            (is_unfit, conflicts.count(node), sizes[node.0], self.left_out.contains(node))
+            (
+                is_unfit,
+                conflicts.count(node),
+                sizes[node.0],
+                cannot_fetch.contains(node),
+                self.left_out.contains(node),
+            )
         });
         let mut kept = BTreeSet::from(conflicts.first_sound_triple(&candidates)?);
         let mut left_out = BTreeSet::new();
@@ -119,7 +183,10 @@ impl Links {
 
     fn links(&self, at_least: Impairment) -> impl Iterator<Item = (Node, Target)> {
         let all = self.impaired.iter().flat_map(|(&from, links)| links.iter().map(move |link| (from, link)));
-        all.filter(move |(_, link)| link.impairment >= at_least).map(|(from, link)| (from, link.to))
+        let probed =
+            all.filter(move |(_, link)| link.impairment >= at_least).map(|(from, link)| (from, link.to));
+        probed
+            .chain(self.complaints.dead_links().map(|[from, (party, id)]| (from, Target::Worker(party, id))))
     }
 
     fn conflicts(&self, at_least: Impairment) -> Conflicts {
@@ -210,14 +277,14 @@ mod tests {
                 &Report::Links(id(run), to.map(|to| ImpairedLink { to, impairment: how }).collect()),
             );
         }
-        links.steer(&mut Fleet::default());
+        links.steer(&mut Fleet::default(), Time::ZERO);
         (!links.is_blocked()).then(|| links.left_out.iter().map(|(party, id)| (*party, id.run)).collect())
     }
 
     #[test]
     fn one_end_of_a_link_is_left_out_and_never_a_partys_last_worker() {
-        for how in [Impairment::Slow, Impairment::Dead] {
-            assert_eq!(left_out([2, 2, 2], &[((1, 0), Some((1, 1)))], how), Some(vec![(1, 1)]));
+        for (how, end) in [(Impairment::Slow, 1), (Impairment::Dead, 0)] {
+            assert_eq!(left_out([2, 2, 2], &[((1, 0), Some((1, 1)))], how), Some(vec![(1, end)]));
             assert_eq!(left_out([3, 1, 2], &[((1, 0), Some((0, 2)))], how), Some(vec![(0, 2)]));
             assert_eq!(left_out([2, 2, 2], &[((2, 0), None)], how), Some(vec![(2, 0)]));
             assert_eq!(left_out([2, 2, 2], &[((2, 0), None), ((2, 1), None)], how), Some(vec![]));

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use rustix::process::{Signal, getpid, kill_process};
 use tempfile::TempDir;
-use tokio::time::{sleep, timeout};
-use trefoil_store::catalog::{self, Catalog, Term};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use trefoil_store::catalog::{self, Catalog, Cell, Term};
 use trefoil_store::{Shares, StoreError};
 
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -61,6 +61,42 @@ async fn a_holder_that_gets_slower_and_slower_is_not_deposed_until_it_stops() {
         catalog.swap(&[], &[("election/pulse", Some(&[halves]))]).await.unwrap();
     }
     timeout(PATIENCE, standby).await.unwrap();
+}
+
+/// See journal/bugs/U26. The holder's pulse waits behind a write of its own, which has the file's lock.
+#[tokio::test(start_paused = true)]
+async fn a_holder_is_not_deposed_for_a_catalog_that_stalls() {
+    /// It takes no write until this time.
+    struct Stalled(Arc<dyn Catalog>, Instant);
+
+    #[async_trait::async_trait]
+    impl Catalog for Stalled {
+        async fn list(&self, prefix: &str) -> Result<Vec<(String, Vec<u8>)>, StoreError> {
+            self.0.list(prefix).await
+        }
+
+        async fn get(&self, key: &str) -> Result<Option<Vec<u8>>, StoreError> {
+            self.0.get(key).await
+        }
+
+        async fn swap(&self, expected: &[Cell<'_>], writes: &[Cell<'_>]) -> Result<bool, StoreError> {
+            sleep_until(self.1).await;
+            self.0.swap(expected, writes).await
+        }
+    }
+
+    let (folder, usual) = (TempDir::new().unwrap(), Duration::from_secs(2));
+    let catalog = open(folder.path()).await;
+    let (term, stall_end) = (Term::win(catalog.clone(), "a", usual).await, Instant::now() + 2 * usual);
+    let hold = async {
+        sleep_until(stall_end + usual / 10).await;
+        term.hold().await
+    };
+    tokio::select! {
+        _ = Term::win(Arc::new(Stalled(catalog, stall_end)), "b", usual) => panic!("the standby has taken over"),
+        lost = hold => panic!("{lost}"),
+        () = sleep(5 * usual) => {}
+    }
 }
 
 #[tokio::test]

@@ -32,6 +32,7 @@ use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
 use trefoil_protocol::job::{Delivery, JobId, Plan};
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{AttemptName, Capacity, Priority, Progress};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::{Scratch, StoreToken};
@@ -51,8 +52,8 @@ use self::sharing::{JobShare, Resources};
 /// How often a worker tells its coordinator that it is alive, while it has a job and while it has none.
 pub const HEARTBEAT: Duration = Duration::from_millis(20);
 pub const IDLE_HEARTBEAT: Duration = Duration::from_millis(200);
-/// A worker that has had no coordinator for this long forgets its jobs.
-const ORPHANED: Duration = Duration::from_secs(120);
+/// A worker that has had no coordinator for this long forgets its jobs. None waits so long for a party.
+const ORPHANED: Duration = MAX_OUTAGE.saturating_add(Duration::from_secs(120));
 /// After this long without a word from a coordinator, a worker does not count as ready.
 const COORDINATOR_SILENCE: Duration = Duration::from_secs(3);
 /// How often a worker looks whether it still has the same store, and how long a hello waits for that.
@@ -320,7 +321,7 @@ impl Worker {
 
     async fn forget_when_orphaned(&self) {
         loop {
-            tokio::time::sleep(ORPHANED / 4).await;
+            tokio::time::sleep(ORPHANED / 32).await;
             let mut holdings = self.holdings.lock();
             if holdings.last_heard.take_if(|heard| heard.elapsed() > ORPHANED).is_some() {
                 holdings.end(|_| true);

@@ -208,6 +208,11 @@ impl Job {
         });
     }
 
+    /// Whether this coordinator has neither started such an attempt nor has it on record.
+    pub fn is_new(&self, name: AttemptName) -> bool {
+        !self.names.contains(&name) && !self.attempts.contains_key(&name)
+    }
+
     /// Checks a placement against the plan, and finds its inputs. `None` if it is wrong, or names what is gone.
     pub fn check(
         &self,
@@ -216,8 +221,7 @@ impl Job {
     ) -> Option<Assignment> {
         let task = self.plan.summary.tasks.get(placement.name.task)?;
         let reads_the_right_tasks = placement.inputs.iter().map(|input| &input.task).eq(&task.inputs);
-        let is_new = !self.names.contains(&placement.name) && !self.attempts.contains_key(&placement.name);
-        if !reads_the_right_tasks || !is_new {
+        if !reads_the_right_tasks || !self.is_new(placement.name) {
             return None;
         }
         let inputs =

@@ -9,16 +9,16 @@ use tokio::sync::{oneshot, watch};
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Plan, Sink};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{
-    AttemptName, Member, Placement, Priority, Progress, Report, SchedulerCommand, StoreRoom, WorkerId,
+    AttemptName, Member, Opened, Placement, Priority, Progress, Report, SchedulerCommand, StoreRoom, WorkerId,
 };
 use trefoil_protocol::status::{Pace, Status, WorkerStatus};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::{ObjectId, Scratch};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender, stretched};
-use trefoil_worker::checkpoint::Record;
-use trefoil_worker::{IDLE_HEARTBEAT, checkpoint};
+use trefoil_worker::checkpoint::{self, Record};
 
 use super::Prepared;
 use super::accounts::Accounts;
@@ -29,14 +29,8 @@ use super::crashes::Crashes;
 use super::folders::JobFolders;
 use super::job::{Job, LINGER, View};
 use super::late_writes::LateWrites;
-use super::suspicion::Suspicion;
+use super::suspicion::{Signs, Suspicion, Verdict};
 
-/// A worker that has been silent this long is dropped, and so are its attempts, which hold memory at the other parties.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
-/// Or so many times as long as it takes to suspect one, which grows while machines are overloaded.
-const GIVE_UP_SUSPICIONS: u32 = 6;
-/// A longer gap between two ticks means that this process stood still, and silence proves nothing.
-const OWN_STALL: Duration = Duration::from_millis(60);
 const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
 /// How often it is looked whether jobs get on.
 const REVIEW_PERIOD: Duration = Duration::from_millis(250);
@@ -57,9 +51,7 @@ struct Session {
     fetch_address: SocketAddr,
     sender: Sender,
     joined: Instant,
-    last_heard: Instant,
-    /// When it was last seen to have no job. It then speaks less often.
-    last_idle: Instant,
+    suspicion: Suspicion,
     pace: Pace,
     link_is_busy: bool,
     impaired_links: Vec<ImpairedLink>,
@@ -95,6 +87,8 @@ impl Session {
 /// What workers have of a job that this coordinator has not been asked to run, or not yet.
 struct Orphan {
     since: Instant,
+    /// Since when the job could have been asked for. It cannot while a party is away.
+    unclaimed_since: Instant,
     attempts: HashMap<AttemptName, (Placement, AttemptState)>,
 }
 
@@ -106,7 +100,6 @@ pub struct JobTable {
     scratch: Scratch,
     workers: HashMap<WorkerId, Session>,
     sessions: u64,
-    suspicion: Suspicion,
     crashes: Crashes,
     homes: Homes,
     jobs: HashMap<JobId, Job>,
@@ -122,7 +115,6 @@ pub struct JobTable {
     store_room: StoreRoom,
     /// When the scheduler last said that all three parties are there.
     last_ready: Option<Instant>,
-    last_tick: Instant,
     last_review: Instant,
     last_heartbeat: Instant,
     /// What the workers were last told of each other, and of the other parties' workers.
@@ -137,8 +129,8 @@ pub struct JobTable {
 /// Jobs.
 impl JobTable {
     pub fn new(party: Party, scratch: Scratch) -> Self {
-        let (workers, sessions, suspicion, jobs, orphans, alarms, scheduler, last_ready) = Default::default();
-        let (last_tick, last_heartbeat) = (Instant::now(), Instant::now());
+        let (workers, sessions, jobs, orphans, alarms, scheduler, last_ready) = Default::default();
+        let now = Instant::now();
         Self {
             accounts: Accounts::default(),
             folders: JobFolders::default(),
@@ -147,7 +139,6 @@ impl JobTable {
             scratch,
             workers,
             sessions,
-            suspicion,
             crashes: Crashes::default(),
             homes: Homes::default(),
             jobs,
@@ -155,17 +146,16 @@ impl JobTable {
             alarms,
             given_up: [None, None],
             max_task_bytes: None,
-            last_review: last_tick,
+            last_review: now,
             scheduler,
             priorities: Vec::new(),
             store_room: StoreRoom::default(),
             last_ready,
-            last_tick,
-            last_heartbeat,
+            last_heartbeat: now,
             neighbours: Vec::new(),
             lost_workers: VecDeque::new(),
             lacks_store: false,
-            availability: Availability::new(last_tick),
+            availability: Availability::new(now),
         }
     }
 
@@ -185,7 +175,10 @@ impl JobTable {
         let capacities = self.workers.values().map(|session| session.member.capacity);
         // A large worker that is away may come back, so that is no reason to refuse the job for good.
         prepared.check_size(self.max_task_bytes.unwrap_or(u64::MAX))?;
-        if records.is_empty() && !self.workers.is_empty() {
+        // Nor is a job that has begun refused for the memory of workers that are yet to return.
+        let has_begun =
+            !records.is_empty() || self.orphans.get(&id).is_some_and(|it| !it.attempts.is_empty());
+        if !has_begun && !self.workers.is_empty() {
             prepared.check_room(trefoil_scheduler::memory_for_outputs(capacities), self.store_room)?;
         }
         let mut job = Job::new(prepared, parcel);
@@ -383,16 +376,13 @@ impl JobTable {
     /// Sends heartbeats, and acts on all that has taken too long.
     pub fn tick(&mut self) {
         let now = Instant::now();
-        if now - std::mem::replace(&mut self.last_tick, now) > OWN_STALL {
-            self.workers.values_mut().for_each(|session| session.last_heard = now);
-        }
+        let links_are_busy = self.workers.values().any(|session| session.link_is_busy);
         if now - self.last_heartbeat >= COORDINATOR_HEARTBEAT {
             self.last_heartbeat = now;
             self.report(Report::Heartbeat);
-            let links_are_busy = self.workers.values().any(|session| session.link_is_busy);
             self.command_all(&Command::Heartbeat { links_are_busy });
         }
-        self.watch_workers(now);
+        self.watch_workers(links_are_busy, now);
         self.lost_workers.pop_front_if(|(_, since)| now - *since > MISSED_FOR);
         if self.last_ready.is_some_and(|when| now - when > stretched(SCHEDULER_SILENCE)) {
             self.mark_active(None);
@@ -405,6 +395,8 @@ impl JobTable {
         abandoned.collect::<Vec<_>>().into_iter().for_each(|id| self.close(id, None));
         if self.last_ready.is_none() || self.lacks_store {
             self.availability.note_outage(now);
+            let waiting = self.orphans.values_mut().filter(|orphan| now - orphan.since < MAX_OUTAGE);
+            waiting.for_each(|orphan| orphan.unclaimed_since = now);
         }
         let is_overdue = |job: &Job| job.has_waited_too_long(now, &self.availability);
         let stalled = self.jobs.iter().filter_map(|(&id, job)| is_overdue(job).then_some(id));
@@ -417,7 +409,9 @@ impl JobTable {
             };
             self.close(id, Some(JobError::Unavailable(why.into())));
         }
-        for (id, _) in self.orphans.extract_if(|_, orphan| now - orphan.since > LINGER).collect::<Vec<_>>() {
+        for (id, _) in
+            self.orphans.extract_if(|_, orphan| now - orphan.unclaimed_since > LINGER).collect::<Vec<_>>()
+        {
             self.command_all(&Command::End(id));
         }
     }
@@ -608,8 +602,13 @@ impl JobTable {
             job.told.remove(&hello.id);
         }
         for &id in hello.jobs.iter().filter(|id| !self.jobs.contains_key(id)) {
-            self.orphans.entry(id).or_insert_with(|| Orphan { since: now, attempts: HashMap::new() });
+            self.orphans.entry(id).or_insert_with(|| Orphan {
+                since: now,
+                unclaimed_since: now,
+                attempts: HashMap::new(),
+            });
         }
+        let was_lost = self.lost_workers.iter().any(|(lost, _)| *lost == hello.id.socket);
         if let Some(place) = self.lost_workers.iter().position(|(lost, _)| lost.ip() == hello.id.socket.ip())
         {
             self.lost_workers.remove(place);
@@ -622,8 +621,7 @@ impl JobTable {
             fetch_address: hello.fetch_address,
             sender,
             joined: now,
-            last_heard: now,
-            last_idle: now,
+            suspicion: Suspicion::new(was_lost, now),
             pace: Pace::default(),
             link_is_busy: false,
             impaired_links: Vec::new(),
@@ -635,32 +633,48 @@ impl JobTable {
         session.sender.post(&Command::Neighbours(self.neighbours.clone()));
         let offer = session.offer();
         self.workers.insert(member.id, session);
+        self.end_missed_jobs(member.id);
+        self.reconcile(member.id, hello.attempts);
+        // Last, since the scheduler takes all for lost that a member has not shown.
         self.report(Report::Member(offer));
+        self.sessions
+    }
 
-        let held: HashSet<_> =
-            hello.attempts.iter().map(|(id, placement, _)| (*id, placement.name)).collect();
+    /// Fails the attempts that a worker has lost, and takes in those that it has.
+    fn reconcile(&mut self, worker: WorkerId, attempts: Vec<(JobId, Placement, AttemptState)>) {
+        let held: HashSet<_> = attempts.iter().map(|(id, placement, _)| (*id, placement.name)).collect();
         let expected =
             self.jobs.iter().flat_map(|(&id, job)| job.attempts.values().map(move |entry| (id, entry)));
         let lost = expected.filter(|(id, entry)| {
             let in_store = entry.placement.checkpoint && matches!(entry.state, AttemptState::Settled(_));
-            entry.placement.workers[self.party] == member.id
+            entry.placement.workers[self.party] == worker
                 && !in_store
                 && !held.contains(&(*id, entry.placement.name))
         });
         for (id, name) in lost.map(|(id, entry)| (id, entry.placement.name)).collect::<Vec<_>>() {
             self.fail_attempt(id, name);
         }
-        for (id, placement, state) in hello.attempts {
+        let mut brought = HashMap::<JobId, Vec<_>>::new();
+        for (id, placement, state) in attempts {
             let name = placement.name;
+            if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.is_new(name))
+                && let Some(progress) = state.progress()
+            {
+                // An earlier coordinator has started it. The scheduler drops it unless the other parties have it too.
+                job.record(placement.clone(), state);
+                brought.entry(id).or_default().push((placement, progress));
+                continue;
+            }
             if let Some(orphan) = self.orphans.get_mut(&id) {
                 orphan.attempts.insert(name, (placement, AttemptState::Going(Progress::Placed)));
             }
             if !self.update(id, name, state) {
-                self.workers[&member.id].sender.post(&Command::Drop(id, name));
+                self.workers[&worker].sender.post(&Command::Drop(id, name));
             }
         }
-        self.end_missed_jobs(member.id);
-        self.sessions
+        brought
+            .into_iter()
+            .for_each(|(job, attempts)| self.report(Report::Brought(Opened { job, attempts })));
     }
 
     /// Stops the attempts of the jobs that have ended while this worker was silent.
@@ -675,14 +689,13 @@ impl JobTable {
         let Some(session) = self.workers.get_mut(&worker).filter(|session| session.number == number) else {
             return;
         };
-        session.last_heard = Instant::now();
         let before = session.offer();
         if let WorkerEvent::Attempt {
             state: AttemptState::Failed(Fault::Store(_) | Fault::Worker(_)), ..
         } = event
         {
             let count = session.failures.map_or(0, |(count, _)| count);
-            session.failures = Some((count.saturating_add(1), session.last_heard));
+            session.failures = Some((count.saturating_add(1), Instant::now()));
         }
         session.failures.take_if(|(_, last)| last.elapsed() > PROBATION);
         if let WorkerEvent::Condition { draining, pace, link_is_busy } = event {
@@ -699,7 +712,6 @@ impl JobTable {
         }
         if std::mem::take(&mut session.member.suspected) {
             tracing::info!(worker = %worker.socket, "a suspected worker is back");
-            self.suspicion.was_false(Instant::now());
         }
         let member = session.offer();
         if before.suspected || member.draining != before.draining {
@@ -751,15 +763,19 @@ impl JobTable {
             job.stagnation.note_fault(name.task, &fault);
             job.has_missed_store |= matches!(fault, Fault::Store(_));
             job.note(|view| view.store_faults += usize::from(matches!(fault, Fault::Store(_))));
-            if let Fault::InputLost(input, _) = fault {
-                self.fail_attempt(id, input);
+            match fault {
+                Fault::InputLost(input, _) => self.fail_attempt(id, input),
+                Fault::HolderSilent(input, _) => {
+                    self.report(Report::Unanswered { job: id, reader: name, input })
+                }
+                Fault::Broken(_) | Fault::Store(_) | Fault::Worker(_) | Fault::Tampered(_) => {}
             }
             self.fail_attempt(id, name);
         }
         true
     }
 
-    /// A worker's connection has ended. The scheduler works out what is lost with it.
+    /// A worker's connection has ended. Its settled attempts stay on record, since it may come back with them.
     pub fn part(&mut self, worker: WorkerId, number: u64) {
         if self.workers.get(&worker).is_some_and(|session| session.number == number) {
             tracing::warn!(worker = %worker.socket, "a worker is gone");
@@ -777,21 +793,20 @@ impl JobTable {
         }
     }
 
-    fn watch_workers(&mut self, now: Instant) {
-        let (timeout, mut suspects) = (self.suspicion.timeout(now), Vec::new());
+    fn watch_workers(&mut self, links_are_busy: bool, now: Instant) {
+        let mut suspects = Vec::new();
         for session in self.workers.values_mut() {
-            // A result may be long on its way, and the heartbeats wait behind it.
-            session.last_heard = session.last_heard.max(session.sender.last_heard().min(now));
-            if !self.jobs.values().any(|job| job.told.contains(&session.member.id)) {
-                session.last_idle = now;
-            }
-            let due = session.last_idle.clamp(session.last_heard, session.last_heard + 2 * IDLE_HEARTBEAT);
-            if now - session.last_heard > stretched(GIVE_UP_AFTER).max(GIVE_UP_SUSPICIONS * timeout) {
-                session.sender.close();
-            } else if now - due > timeout && !session.member.suspected {
-                tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");
-                session.member.suspected = true;
-                suspects.push(session.offer());
+            let is_idle = !self.jobs.values().any(|job| job.told.contains(&session.member.id));
+            // Any byte counts. A result may be long on its way, and the heartbeats wait behind it.
+            let signs = Signs { last_heard: session.sender.last_heard(), is_idle, links_are_busy };
+            match session.suspicion.tick(signs, now) {
+                Verdict::GivenUp => session.sender.close(),
+                Verdict::Suspected if !session.member.suspected => {
+                    tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");
+                    session.member.suspected = true;
+                    suspects.push(session.offer());
+                }
+                Verdict::Suspected | Verdict::Sound => {}
             }
         }
         suspects.into_iter().for_each(|member| self.report(Report::Member(member)));
@@ -831,6 +846,22 @@ mod tests {
         assert_ne!(second, first);
         table.note_stalled_check(second);
         assert_eq!(checker(&mut table), None);
+    }
+
+    /// See journal/bugs/B6040.
+    #[tokio::test]
+    async fn work_that_nobody_asks_for_is_kept_while_a_party_is_away() {
+        let store = tempfile::tempdir().unwrap();
+        let mut table = JobTable::new(1, Scratch::open(store.path().to_str().unwrap()).unwrap());
+        let since = Instant::now() - 2 * LINGER;
+        for is_ready in [false, true] {
+            table.mark_active(is_ready.then(Vec::new));
+            table
+                .orphans
+                .insert(JobId::default(), Orphan { since, unclaimed_since: since, attempts: HashMap::new() });
+            table.tick();
+            assert_eq!(table.orphans.is_empty(), is_ready);
+        }
     }
 
     /// See journal/bugs/X2609.

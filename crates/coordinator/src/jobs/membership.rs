@@ -1,6 +1,7 @@
 //! The party's list of workers, kept in its catalog so that a new coordinator knows whom to wait for.
 //!
-//! It is only a hint. A job that is opened before a worker has returned loses that worker's attempts, and no more.
+//! It is only a hint. A job that is opened before a worker has returned loses that worker's running attempts. The
+//! scheduler keeps the settled ones, and makes them again only while the worker stays away.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

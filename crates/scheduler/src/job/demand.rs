@@ -31,6 +31,8 @@ impl Job {
         self.summary.finals.iter().for_each(|&task| needed[task] = true);
         let (mut missing, mut kept, mut read) = (Vec::new(), BTreeSet::new(), BTreeSet::<AttemptName>::new());
         let mut best_is_read = vec![false; self.tasks.len()];
+        // The tasks at which a reader waits for an attempt that may yet fail. One that has settled stays until then.
+        let mut is_waited_for = vec![false; self.tasks.len()];
         // The tasks that a merge would need again if it lost all that is in memory. Their checkpoints stay.
         let mut is_fallback = vec![false; self.tasks.len()];
         let mut attempts = self.attempts.iter().rev().skip_while(|(name, _)| name.task >= self.tasks.len());
@@ -47,12 +49,20 @@ impl Job {
                 let is_best = self.if_best(&name).is_some();
                 let is_read = if is_best { best_is_read[task] } else { read.contains(&name) };
                 let is_durable = is_best && self.is_durable(attempt);
-                let wanted =
-                    is_read || needed[task] && (is_best || !decided) || is_fallback[task] && is_durable;
+                let is_spare = is_waited_for[task] && attempt.may_be_settled();
+                let wanted = is_spare
+                    || is_read
+                    || needed[task] && (is_best || !decided)
+                    || is_fallback[task] && is_durable;
                 if wanted && attempt.health != Health::Lost {
                     (is_wanted, is_stored) = (true, is_stored || is_durable);
                     kept.insert(name);
                     for input in if attempt.is_settled() { &[] } else { &attempt.placement.inputs[..] } {
+                        if self.input(input).is_some_and(|input| !input.is_settled)
+                            && let Some(is_waited_for) = is_waited_for.get_mut(input.task)
+                        {
+                            *is_waited_for = true;
+                        }
                         match self.if_best(input) {
                             Some(_) => best_is_read[input.task] = true,
                             None => _ = read.insert(*input),

@@ -17,6 +17,7 @@ use trefoil_wire::{PARTIES, Party};
 use crate::admission::{Grant, Profile, Space};
 use crate::caching::Pieces;
 use crate::fleet::{Charge, Claim, Fleet};
+use crate::links::Links;
 use crate::priority::Kind;
 use crate::{Time, cuts};
 
@@ -78,8 +79,10 @@ struct Moment {
 enum Health {
     /// It is dropped.
     Lost,
-    /// It runs on, but another attempt is placed beside it.
+    /// It is kept, but another attempt is placed beside it.
     Doubtful,
+    /// It waits for a silent worker. Nothing is placed beside it yet, and no reader after it.
+    Awaited,
     Healthy,
 }
 
@@ -93,6 +96,8 @@ struct Attempt {
     independent: bool,
     /// Since when it has had nothing to wait for.
     ready_since: Option<Moment>,
+    /// Since when one of its workers has been silent.
+    silent_since: Option<Time>,
     /// How many stages of gates it waits for.
     ahead: u32,
     health: Health,
@@ -107,6 +112,7 @@ impl Attempt {
             late: false,
             independent: false,
             ready_since: None,
+            silent_since: None,
             ahead: 0,
             health: Health::Healthy,
         }
@@ -381,13 +387,17 @@ impl Job {
         }
     }
 
-    /// Attempts that it does not know are adopted as far as they fit in `room_bytes`. The others' tasks are run again.
-    pub fn open_at(&mut self, party: Party, attempts: Vec<(Placement, Progress)>, mut room_bytes: usize) {
+    /// The party has none of the job's attempts, except those that are [adopted](Self::adopt) next.
+    pub fn open_at(&mut self, party: Party) {
         (self.open[party], self.starving[party], self.finished) = (true, false, false);
         for attempt in self.attempts.values_mut() {
             // While a coordinator was away, no news did not mean no progress.
             (attempt.progress[party], attempt.ready_since) = (None, None);
         }
+    }
+
+    /// Attempts that it does not know are adopted as far as they fit in `room_bytes`. The others' tasks are run again.
+    pub fn adopt(&mut self, party: Party, attempts: Vec<(Placement, Progress)>, mut room_bytes: usize) {
         for (placement, progress) in attempts {
             if !self.attempts.contains_key(&placement.name) {
                 let bytes = size_of::<Attempt>() + size_of_val(&placement.inputs[..]);
@@ -433,6 +443,10 @@ impl Job {
         Some(took)
     }
 
+    pub fn worker_of(&self, name: AttemptName, party: Party) -> Option<WorkerId> {
+        self.attempts.get(&name).map(|attempt| attempt.placement.workers[party])
+    }
+
     pub fn fail(&mut self, name: AttemptName) {
         self.attempts.entry(name).and_modify(|attempt| attempt.failed = true);
     }
@@ -456,11 +470,11 @@ impl Job {
         let links = read.len() * self.summary.stage_of(task).tasks.len();
         let (may_be_early, mut ahead) = (tries < EARLY_TRIES && links <= MAX_EARLY_LINKS, 0);
         let input = |&task: &TaskIndex| {
-            let Input { serial, reader_ahead, is_settled, is_checkpoint, .. } = self.best[task]?;
+            let Input { serial, reader_ahead, is_settled, is_checkpoint, health } = self.best[task]?;
             ahead = reader_ahead.max(ahead);
             // A checkpoint is written only when it is settled.
             let can_be_read = (is_settled || !is_checkpoint) && (ahead == 0 || may_be_early);
-            can_be_read.then_some(AttemptName { task, serial })
+            (can_be_read && health == Health::Healthy).then_some(AttemptName { task, serial })
         };
         let inputs = read.iter().map(input).collect::<Option<_>>()?;
         (not_before <= now).then_some((inputs, ahead))
@@ -541,7 +555,9 @@ impl Job {
             let charge = match attempt.health {
                 _ if attempt.is_settled() => Charge::Held { bytes: cost.output_bytes, is_long },
                 Health::Lost | Health::Doubtful => Charge::Stuck { bytes: cost.working_bytes, is_long },
-                Health::Healthy => Charge::Working(self.claim(id, name.task, attempt.ahead)),
+                Health::Awaited | Health::Healthy => {
+                    Charge::Working(self.claim(id, name.task, attempt.ahead))
+                }
             };
             fleet.charge(&attempt.placement.workers, &charge);
         }
@@ -553,12 +569,12 @@ impl Job {
         evicted
     }
 
-    pub fn review(&mut self, fleet: &mut Fleet, now: Time) -> Review {
+    pub fn review(&mut self, fleet: &mut Fleet, links: &Links, now: Time) -> Review {
         self.next_review = now + self.rest;
         self.time_stages(fleet);
         self.best.fill(None);
         for name in self.attempts.keys().copied().collect::<Vec<_>>() {
-            self.judge(name, fleet, now);
+            self.judge(name, fleet, links, now);
         }
         let (missing, kept) = self.demand();
         let dropped: Vec<_> = self.attempts.extract_if(.., |name, _| !kept.contains(name)).collect();

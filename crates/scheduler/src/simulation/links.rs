@@ -57,24 +57,3 @@ fn cut_or_heal(world: &mut World, random: &mut StdRng) {
         _ => {}
     }
 }
-
-/// See journal/bugs/B5202. No process ends, so each output that was settled before the cut is still in memory after it.
-#[test]
-#[should_panic(expected = "it has begun again")]
-fn known_issue_a_passing_cut_costs_a_query_its_settled_outputs() {
-    let summary = query_that_sorts(16, cost(200, 20, 8));
-    let (usual, mut world) = (ask(&mut world_with_s3(2), &summary).1, world_with_s3(2));
-    let job = world.submit(&summary, researcher("ada"));
-    world.run_for(usual * 3 / 4);
-    // Party 0 is cut off, and its links are found dead one after another.
-    for link in 0..8 {
-        let party = 1 + link / 2 % 2;
-        world.cut([(0, worker(&world, 0, link / 4)), (party, worker(&world, party, link % 2))]);
-        world.run_for(Duration::from_millis(20));
-    }
-    world.run_for(ALLOWANCE);
-    world.heal();
-    world.finish(job);
-    let of_first_stage = world.jobs[&job].placements.iter().filter(|placed| placed.name.task < 16);
-    assert_eq!(of_first_stage.count(), 16, "it has begun again");
-}

@@ -7,7 +7,9 @@ mod isolation;
 mod large;
 mod links;
 mod liveness;
+mod outputs;
 mod overload;
+mod self_tests;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};

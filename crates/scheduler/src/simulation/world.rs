@@ -15,10 +15,14 @@ use crate::*;
 
 pub const STEP: Duration = Duration::from_millis(5);
 pub const CAPACITY: Capacity = Capacity { cores: 4, memory_bytes: 2 << 30, link_mbit: None };
-const SUSPECT_STEPS: u32 = 30;
+const SUSPECT_STEPS: u32 = 60;
 const GIVE_UP_STEPS: u32 = 600;
 /// After so many steps both ends know that a link is dead, and break off whatever waits on it.
 const PROBE_STEPS: u32 = 320;
+/// For so many steps a reader tries a fetch that gets no answer.
+const FETCH_STEPS: u32 = 800;
+/// By then the scheduler has heard that an attempt has settled, and no earlier command is on its way.
+const NEWS_TIME: Duration = STEP.saturating_mul(3);
 
 type Node = (Party, WorkerId);
 type Key = (JobId, AttemptName);
@@ -43,6 +47,11 @@ struct Real {
     flights_left: u32,
     /// The inputs that it has not yet seen settled.
     unsettled: Vec<AttemptName>,
+    /// When it last got further.
+    since: Duration,
+    unanswered_steps: u32,
+    /// The other parties may not have, so it is of no use.
+    has_missed_its_drop: bool,
 }
 
 pub struct Submitted {
@@ -62,6 +71,10 @@ pub struct World {
     /// The most that checkpoints took at once.
     pub peak_stored_bytes: u64,
     pub priorities: BTreeMap<JobId, Priority>,
+    /// The workers that live, but have no connection to their coordinator.
+    pub absent: BTreeMap<Node, Machine>,
+    /// From a reader to a holder: links that carry no fetch, though their probes pass.
+    pub mute_links: BTreeSet<[Node; 2]>,
     scheduler: Scheduler,
     attempts: BTreeMap<Key, Real>,
     reports: Vec<(Party, Report)>,
@@ -85,6 +98,8 @@ impl World {
             peak_bytes,
             peak_stored_bytes: 0,
             priorities: BTreeMap::new(),
+            absent: BTreeMap::new(),
+            mute_links: BTreeSet::new(),
             scheduler: Scheduler::new(0),
             attempts,
             reports,
@@ -127,20 +142,37 @@ impl World {
         self.report(party, Report::Gone(id));
     }
 
+    /// Ends a worker's connection to its coordinator. It keeps all that it has, until it is resumed.
+    pub fn hang_up(&mut self, party: Party, id: WorkerId) {
+        self.absent.extend(self.machines[party].get(&id).map(|machine| ((party, id), machine.clone())));
+        self.kill_worker(party, id);
+    }
+
     pub fn resume_worker(&mut self, party: Party, id: WorkerId) {
+        if let Some(machine) = self.absent.remove(&(party, id)) {
+            self.machines[party].insert(id, machine);
+            for job in Vec::from_iter(self.jobs.keys().copied()) {
+                self.report(party, Report::Brought(self.opened(job, |workers| workers[party] == id)));
+            }
+        }
         if let Some(machine) = self.machines[party].get_mut(&id) {
             machine.paused = None;
             self.report(
                 party,
                 Report::Member(Member { id, capacity: CAPACITY, suspected: false, draining: false }),
             );
+            self.report_links((party, id));
         }
     }
 
     pub fn kill_coordinator(&mut self, party: Party) {
         self.away.insert(party);
         self.reports.retain(|(from, _)| *from != party);
-        self.commands.clear();
+        for command in std::mem::take(&mut self.commands) {
+            if let SchedulerCommand::Drop(job, name) = command {
+                self.attempts.entry((job, name)).and_modify(|real| real.has_missed_its_drop = true);
+            }
+        }
         self.scheduler.disconnect(party);
     }
 
@@ -161,7 +193,8 @@ impl World {
                 draining: false,
             };
             let open = self.jobs.iter().filter(|(_, job)| job.took.is_none());
-            let jobs = open.map(|(&job, _)| self.opened(job)).collect();
+            let is_heard = |workers: &[WorkerId]| !self.absent.contains_key(&(party, workers[party]));
+            let jobs = open.map(|(&job, _)| self.opened(job, is_heard)).collect();
             self.report(
                 party,
                 Report::Hello { members: self.machines[party].iter().map(member).collect(), jobs },
@@ -207,8 +240,19 @@ impl World {
         gates.chain(fetches).filter_map(|ends| self.cuts.get(&ends).copied()).max()
     }
 
-    fn opened(&self, job: JobId) -> Opened {
-        let own = self.attempts.iter().filter(|((id, _), _)| *id == job);
+    /// A party at which an attempt's fetch gets no answer, and the input that it asks for.
+    fn unanswered(&self, job: JobId, real: &Real) -> Option<(Party, AttemptName)> {
+        let inputs = real.unsettled.iter().filter_map(|&input| self.attempts.get(&(job, input)));
+        inputs.map(|input| &input.placement).filter(|input| !input.checkpoint).find_map(|input| {
+            let ends = |party: Party| [(party, real.placement.workers[party]), (party, input.workers[party])];
+            Some(((0..PARTIES).find(|&party| self.mute_links.contains(&ends(party)))?, input.name))
+        })
+    }
+
+    /// With the attempts whose workers `are_meant`.
+    fn opened(&self, job: JobId, are_meant: impl Fn(&[WorkerId]) -> bool) -> Opened {
+        let own =
+            self.attempts.iter().filter(|((id, _), real)| *id == job && are_meant(&real.placement.workers));
         Opened { job, attempts: own.map(|(_, real)| (real.placement.clone(), real.progress)).collect() }
     }
 
@@ -222,7 +266,7 @@ impl World {
             placements: Vec::new(),
         };
         self.jobs.insert(id, job);
-        self.report_all(Report::Opened(self.opened(id)));
+        self.report_all(Report::Opened(self.opened(id, |_| true)));
         id
     }
 
@@ -242,7 +286,10 @@ impl World {
 
     pub fn step(&mut self) {
         self.now += STEP;
-        std::mem::take(&mut self.commands).into_iter().for_each(|order| self.apply(order));
+        let commands = std::mem::take(&mut self.commands);
+        let dropped = self.settled_drops(&commands);
+        commands.into_iter().for_each(|order| self.apply(order));
+        dropped.into_iter().for_each(|(job, tasks)| self.assert_not_needed(job, &tasks));
         for (party, report) in std::mem::take(&mut self.reports) {
             for (&id, job) in self.jobs.iter().filter(|(_, job)| job.took.is_none()) {
                 if party == SCHEDULING_PARTY && matches!(report, Report::Hello { .. } | Report::Opened(_)) {
@@ -261,8 +308,41 @@ impl World {
         self.assert_no_standstill();
     }
 
+    /// The tasks of which `commands` drop an attempt that the scheduler knows to be settled.
+    fn settled_drops(&self, commands: &[SchedulerCommand]) -> BTreeMap<JobId, BTreeSet<usize>> {
+        let mut dropped = BTreeMap::<_, BTreeSet<_>>::new();
+        for command in commands {
+            if let SchedulerCommand::Drop(job, name) = *command
+                && let Some(real) = self.attempts.get(&(job, name))
+                && real.progress == Progress::Settled
+                && !real.has_missed_its_drop
+                && self.now - real.since > NEWS_TIME
+            {
+                dropped.entry(job).or_default().insert(name.task);
+            }
+        }
+        dropped
+    }
+
+    /// No store or worker of this world ever says that it lacks an output. So whatever else has happened, the job must be
+    /// able to end from the settled attempts that are left, without running any of the `dropped` tasks again.
+    fn assert_not_needed(&self, job: JobId, dropped: &BTreeSet<usize>) {
+        let Submitted { summary, took: None, .. } = &self.jobs[&job] else { return };
+        let own =
+            self.attempts.iter().filter(|((id, _), real)| *id == job && real.progress == Progress::Settled);
+        let mut is_seen = vec![false; summary.tasks.len()];
+        own.for_each(|((_, name), _)| is_seen[name.task] = true);
+        let mut needed = summary.finals.clone();
+        while let Some(task) = needed.pop() {
+            if !std::mem::replace(&mut is_seen[task], true) {
+                assert!(!dropped.contains(&task), "the outputs of task {task} are dropped at {:?}", self.now);
+                needed.extend(&summary.tasks[task].inputs);
+            }
+        }
+    }
+
     /// Idle workers and an open job mean that a task is placed, or that a known timer runs. A job that has begun waits only
-    /// for its next review or try. If none has, the first may also wait until the contention has ended.
+    /// for its next review or try, or for a silent holder. If none has, the first may also wait until the contention has ended.
     fn assert_no_standstill(&mut self) {
         let runs = self.attempts.values().any(|real| real.progress < Progress::Settled);
         let open = || self.scheduler.jobs.values().filter(|job| job.can_run());
@@ -283,7 +363,7 @@ impl World {
             "the workers idle at {:?}, beside open jobs",
             self.now
         );
-        if open().any(|job| job.backs_off(self.now)) {
+        if open().any(|job| job.backs_off(self.now) || job.awaits_a_worker()) {
             self.idle_since = None;
         }
     }
@@ -305,7 +385,17 @@ impl World {
                 let cost = job.summary.stage_of(task).cost;
                 let (work_left, flights_left, unsettled) =
                     (cost.work, cost.rounds + 1, placement.inputs.clone());
-                let real = Real { placement, progress: Progress::Placed, work_left, flights_left, unsettled };
+                let (progress, since) = (Progress::Placed, self.now);
+                let real = Real {
+                    placement,
+                    progress,
+                    work_left,
+                    flights_left,
+                    unsettled,
+                    since,
+                    unanswered_steps: 0,
+                    has_missed_its_drop: false,
+                };
                 assert!(self.attempts.insert((id, real.placement.name), real).is_none());
             }
             SchedulerCommand::Finish(id, winners) => {
@@ -335,7 +425,7 @@ impl World {
                         party,
                         Report::Member(Member { id, capacity: CAPACITY, suspected: true, draining: false }),
                     ),
-                    GIVE_UP_STEPS => self.kill_worker(party, id),
+                    GIVE_UP_STEPS => self.hang_up(party, id),
                     _ => {}
                 }
             }
@@ -410,6 +500,16 @@ impl World {
             Some(_) => return,
             None => {}
         }
+        if !self.mute_links.is_empty()
+            && let Some((party, input)) = self.unanswered(job, real)
+        {
+            if real.unanswered_steps == FETCH_STEPS {
+                self.report(party, Report::Unanswered { job, reader: name, input });
+                self.fail(job, name);
+            }
+            self.attempts.entry((job, name)).and_modify(|real| real.unanswered_steps += 1);
+            return;
+        }
         let share = |(&id, machine): (_, &Machine)| {
             let rank = self.rank(job);
             let more_urgent: u64 = busy.range((id, 0)..(id, rank)).map(|(_, attempts)| attempts).sum();
@@ -442,6 +542,7 @@ impl World {
         }
         let progress = real.progress;
         if progress != before {
+            real.since = self.now;
             self.report_all(Report::Progress(job, name, progress));
         }
     }

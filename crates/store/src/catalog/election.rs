@@ -203,6 +203,19 @@ impl Restarts {
     }
 }
 
+/// A pulse may be late only because the catalog takes no writes, and the standby's may be the first that it takes again.
+/// So the standby writes the last `pulse` once more, and then leaves the holder twice the time that this has taken.
+async fn await_held_up_pulse(
+    catalog: &dyn Catalog,
+    pulse: Option<&[u8]>,
+    timeout: Duration,
+) -> Result<(), StoreError> {
+    let began = Instant::now();
+    catalog.swap(&[(PULSE, pulse)], &[(PULSE, pulse)]).await?;
+    sleep(timeout.min(2 * began.elapsed())).await;
+    Ok(())
+}
+
 /// Waits until the term can be taken, and takes it.
 async fn campaign(
     catalog: &dyn Catalog,
@@ -227,11 +240,14 @@ async fn campaign(
         let is_silent = looks >= PULSES_MISSED
             && now - *since >= timeout.max(SLOW_HOLDER_FACTOR * gaps.at(now.into_std()));
         let holder = term.as_deref().and_then(decode::<Claim>);
-        let is_vacant = holder
-            .is_none_or(|holder| holder.candidate == candidate || restarts.note(holder, timeout))
-            || is_silent;
+        let is_vacant =
+            holder.is_none_or(|holder| holder.candidate == candidate || restarts.note(holder, timeout));
+        if is_silent && !is_vacant {
+            tracing::warn!(silence = ?now - *since, "the coordinator in charge has not renewed its term");
+            await_held_up_pulse(catalog, pulse.as_deref(), timeout).await?;
+        }
         let note = pulse.as_ref().and_then(|pulse| pulse.get(NONCE_BYTES..));
-        if is_vacant || note.is_some_and(&mut *challenge) {
+        if is_vacant || is_silent || note.is_some_and(&mut *challenge) {
             let old = catalog.get(fence::KEY).await?;
             let new = Revision::of_new_term(old.as_deref());
             let expected = [(TERM, term.as_deref()), (PULSE, pulse.as_deref()), (fence::KEY, old.as_deref())];

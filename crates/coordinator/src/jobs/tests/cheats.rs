@@ -5,7 +5,7 @@ use trefoil_protocol::schedule::Placement;
 use super::puppeteer::{Puppeteer, assert_safe, name};
 use super::*;
 
-const TWO_CHUNKS: Shape = Shape { chunks: 2, len: 100 };
+pub(super) const TWO_CHUNKS: Shape = Shape { chunks: 2, len: 100 };
 
 /// Tasks 0 and 1 do a gate each, on other planes if `cheating`. Task 2 gathers them, and does no gate.
 fn gathered_products(cheating: bool) -> Graph {
@@ -52,7 +52,7 @@ async fn a_worker_tells_the_next_coordinator_of_an_alarm_that_was_not_stored() {
     eventually(async || alarmed(&rig).is_some()).await;
 }
 
-async fn open(cheat: &Puppeteer) -> (JobId, Vec<watch::Receiver<View>>) {
+pub(super) async fn open(cheat: &Puppeteer) -> (JobId, Vec<watch::Receiver<View>>) {
     let job = prepare(&cheat.rig, false, 0);
     let views = try_join_all(cheat.rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
     (job.id, views)

@@ -3,6 +3,7 @@
 mod cheats;
 mod faults;
 mod forgeries;
+mod outputs;
 mod puppeteer;
 mod rig;
 mod rogue;

@@ -88,12 +88,18 @@ impl Rig {
 
     /// Starts the job runner of `party`, in place of any that it has.
     pub fn start_coordinator(&mut self, party: Party) {
+        self.start_coordinator_after(party, |_| {});
+    }
+
+    /// The same, with something that happens before any worker can join.
+    pub fn start_coordinator_after(&mut self, party: Party, first: impl FnOnce(&Jobs)) {
         self.coordinators.remove(&party);
         let config = self.keys.coordinator(party, 0, &self.party_dir(party)).unwrap();
         let Duty::Coordinator(own) = &config.duty else { unreachable!() };
         let endpoint = Endpoint::node(&config.network, &config.credential, config.shaping).unwrap();
         let (listener, jobs) =
             (trefoil_node::listen(own.listen).unwrap().0, Jobs::new(&endpoint, &config.store).unwrap());
+        first(&jobs);
         let listed = self
             .jobs
             .insert(party, jobs.clone())
