@@ -208,6 +208,7 @@ impl Scheduler {
             self.contention.review(&mut self.jobs, is_any_new, now);
             let mut order = priority::order(&mut self.jobs, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
+            order.sort_by_key(|id| !priority::is_self_test(&self.jobs[id]));
             priority::mark_those_behind(&mut self.jobs, &order);
             let missing = self.review(now);
             self.renew_grants();

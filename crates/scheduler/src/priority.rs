@@ -6,12 +6,13 @@
 //! in the *lane*.
 //!
 //! The oldest background job is *overdue*, and so is the oldest query once it has waited long. Each gets a fixed share
-//! whatever else arrives, and every job becomes the oldest in the end.
+//! whatever else arrives, and every job becomes the oldest in the end. A self-test is overdue from its start, and
+//! goes first. It is one gate, and asks whether work can be done at all.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use trefoil_protocol::job::JobId;
+use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::schedule::{Priority, Tier};
 
 use crate::Time;
@@ -89,17 +90,21 @@ impl Contention {
 pub fn order(jobs: &mut BTreeMap<JobId, Job>, fleet: &Fleet, now: Time) -> Vec<JobId> {
     let oldest = [false, true].map(|background| {
         let of_kind = jobs.iter().filter(|(_, job)| job.can_run() && job.is_background() == background);
-        of_kind.min_by_key(|(_, job)| job.arrived).map(|(&id, _)| id)
+        of_kind.filter(|(_, job)| !is_self_test(job)).min_by_key(|(_, job)| job.arrived).map(|(&id, _)| id)
     });
     for (&id, job) in jobs.iter_mut().filter(|(_, job)| job.can_run()) {
         let (alone, age) = (fleet.time_alone(&job.size), now - job.arrived);
-        job.is_overdue =
-            oldest.contains(&Some(id)) && (job.is_background() || age > MIN_OVERDUE_AGE + 2 * alone);
+        job.is_overdue = is_self_test(job)
+            || oldest.contains(&Some(id)) && (job.is_background() || age > MIN_OVERDUE_AGE + 2 * alone);
     }
     move_up(jobs, fleet);
     let mut order = Vec::from_iter(jobs.iter().filter(|(_, job)| job.can_run()).map(|(&id, _)| id));
     order.sort_by_cached_key(|id| sort_key(&jobs[id], fleet, now));
     order
+}
+
+pub fn is_self_test(job: &Job) -> bool {
+    job.class() == Some(&Class::SELF_TEST)
 }
 
 /// Moves each long job that has begun up to the place of its work left, but past no other that has begun. That one may be

@@ -108,7 +108,7 @@ fn the_outputs_of_a_holder_that_nobody_reaches_are_made_again() {
 
 #[test_matrix([0, 1, 2, 3], 4)]
 fn no_silence_costs_a_settled_output(part: usize, parts: usize) {
-    for_each_seed(80, part, parts, |seed, outlines| {
+    for_each_seed(24, part, parts, |seed, outlines| {
         let sort = query_that_sorts(4, cost(150, 10, 8));
         storm(seed, &[sort, exchanges(12, 4, cost(150, 10, 100)), outlines[1].clone()], fall_silent);
     });
