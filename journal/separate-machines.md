@@ -1,0 +1,9 @@
+# The hour, the night and the load on separate machines
+
+## The questions
+
+Each was written before its machines were borrowed. On one machine no link is real, and all workers are equally fast, so it cannot answer them.
+Eight workers of 4 cores a party is what `docs/performance.md` prescribes for 75 million rows, so that is the smallest network that can.
+
+1. At 295a1301: do the promises hold under peak traffic when whole machines fail in the middle of long work, and which load breaks the system?
+2. Before any change of speed: for what do the tasks wait, on which machines are the late ones, and what are the bytes that workers fetch from each other?
