@@ -51,7 +51,7 @@ pub use log_copy::LogCopy;
 pub use manifest::{Manifest, RecordError, RecordedSchema, SchemaId};
 pub use mirrored::{Found, Merge, Mirrored, Mirrors, Versioned};
 pub use needs::Depth;
-pub use object::{Object, Salt, Seed};
+pub use object::{Header, Object, Salt, Seed};
 pub use owner::Owner;
 pub use refresh::{OptOuts, Refresh};
 pub use s3::SeaweedFs;

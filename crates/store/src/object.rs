@@ -11,6 +11,7 @@
 //! others. The plane hashes are unsalted and would give the share away; like the share, they never
 //! leave its two holders.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -136,7 +137,8 @@ impl Object {
 }
 
 /// A header that matches its commitment.
-pub(crate) struct Header {
+#[derive(Clone)]
+pub struct Header {
     size: ChunkSize,
     bytes: Bytes,
 }
@@ -156,7 +158,8 @@ impl Header {
         sound.then(|| Self { size, bytes: prefix.slice(..length) })
     }
 
-    pub(crate) fn salt(&self) -> Salt {
+    /// The salt that the commitment covers.
+    pub fn salt(&self) -> Salt {
         *self.bytes[..FIXED_BYTES].last_chunk().expect("a header has a salt")
     }
 
@@ -203,8 +206,19 @@ impl ChunkSize {
         self.planes > 0 && self.rows >= 8 * START_BYTES
     }
 
-    pub(crate) fn header_bytes(self) -> usize {
+    /// No header of an object of this size is longer.
+    pub fn header_bytes(self) -> usize {
         FIXED_BYTES + HASH_BYTES * self.planes.max(1)
+    }
+
+    /// The `planes`, and all that lie wholly in the blocks which those touch. An object has blocks of `block_bytes`.
+    pub fn planes_around(self, planes: &[usize], block_bytes: usize) -> Vec<usize> {
+        let blocks = |plane| {
+            let Range { start, end } = self.plane_range(plane);
+            start / block_bytes..end.div_ceil(block_bytes)
+        };
+        let touched = BTreeSet::from_iter(planes.iter().flat_map(|&plane| blocks(plane)));
+        (0..self.planes).filter(|&plane| blocks(plane).all(|block| touched.contains(&block))).collect()
     }
 
     pub(crate) fn plane_range(self, index: usize) -> Range<usize> {

@@ -10,7 +10,7 @@ use trefoil_bits::Plane;
 
 use crate::bucket::Bucket;
 use crate::object::Header;
-use crate::{Commitment, Dataset, Digest, Folder, Object, ObjectId, Salt, StoreError};
+use crate::{Commitment, Dataset, Digest, Folder, Object, ObjectId, StoreError};
 
 /// More folders than one merge ever takes in.
 const MAX_SINGLE_LISTINGS: usize = 200;
@@ -47,8 +47,17 @@ impl Shares {
 
     /// Reads and checks some planes of an object, and leaves the others on the disk.
     pub async fn read(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Plane>, StoreError> {
+        self.read_by(id, self.header(id).await?, planes).await
+    }
+
+    /// The same, for a reader that has the object's `header`.
+    pub async fn read_by(
+        &self,
+        id: &ObjectId,
+        header: Header,
+        planes: &[usize],
+    ) -> Result<Vec<Plane>, StoreError> {
         assert!(planes.iter().all(|&plane| plane < id.size.planes), "no such plane in {id}");
-        let header = self.header(id).await?;
         let wanted = planes.to_vec();
         if !header.has_body() {
             return check(*id, move |_| header.implied_planes(&wanted)).await;
@@ -58,12 +67,8 @@ impl Shares {
             .await
     }
 
-    /// The salt that an object's commitment covers.
-    pub async fn salt(&self, id: &ObjectId) -> Result<Salt, StoreError> {
-        Ok(self.header(id).await?.salt())
-    }
-
-    async fn header(&self, id: &ObjectId) -> Result<Header, StoreError> {
+    /// Reads and checks an object's header.
+    pub async fn header(&self, id: &ObjectId) -> Result<Header, StoreError> {
         let prefix = self.0.objects.get_range(&path(id), 0..id.size.header_bytes() as u64).await;
         let prefix = self.explain(id, 1, prefix).await?;
         Header::verify(id, &prefix).ok_or_else(|| StoreError::damaged(id))

@@ -18,6 +18,10 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Folder, ObjectId, Salt, Shares, StoreError};
 use trefoil_wire::{Endpoint, Service, rpc};
 
+use crate::headers::Headers;
+
+/// An S3 server takes about as long for a small read as for a block of this size, and SeaweedFS moves that whole block.
+const BLOCK_BYTES: usize = 4 << 20;
 /// What a kept plane costs beside its bits.
 const ENTRY_BYTES: u64 = 512;
 /// Each is held in memory whole.
@@ -36,6 +40,7 @@ const MAX_TWELFTHS: u64 = 5;
 pub struct Memory {
     bytes: u64,
     own_twelfths: u64,
+    is_store_remote: bool,
     /// An attempt's thread has a low priority, and so must not take the cache's lock.
     claimed_bytes: Arc<AtomicU64>,
 }
@@ -49,7 +54,7 @@ pub struct Claim {
 impl Memory {
     pub fn new(bytes: u64, is_store_remote: bool) -> Self {
         let own_twelfths = if is_store_remote { OWN_TWELFTHS_WITH_S3 } else { OWN_TWELFTHS_WITH_FOLDER };
-        Self { bytes, own_twelfths, claimed_bytes: Arc::default() }
+        Self { bytes, own_twelfths, is_store_remote, claimed_bytes: Arc::default() }
     }
 
     /// What the scheduler may give to attempts and their outputs.
@@ -88,6 +93,7 @@ pub struct StoredPlanes {
     shares: Shares,
     coordinator: rpc::Client<ObjectId, Result<(), Failure>>,
     cache: Mutex<Cache>,
+    headers: Headers,
     checks: Semaphore,
     pub memory: Memory,
 }
@@ -98,6 +104,7 @@ impl StoredPlanes {
             shares: Shares::open(store)?,
             coordinator: rpc::Client::coordinator(endpoint, endpoint.party(), Service::Repair),
             cache: Mutex::default(),
+            headers: Headers::default(),
             checks: Semaphore::new(CHECKS_AT_ONCE),
             memory,
         })
@@ -125,30 +132,42 @@ impl StoredPlanes {
     }
 
     async fn read_share(&self, object: ObjectId, planes: &[usize], keep: Keep) -> Result<Vec<Plane>, Fault> {
-        let mut found: Vec<_> = {
-            let mut cache = self.cache.lock();
-            planes.iter().map(|&plane| cache.get((object, plane))).collect()
-        };
-        let missing: Vec<_> =
-            planes.iter().zip(&found).filter(|(_, hit)| hit.is_none()).map(|(&p, _)| p).collect();
+        let kept = |&plane: &usize| Some((plane, self.cache.lock().get((object, plane))?));
+        let mut found = BTreeMap::from_iter(planes.iter().filter_map(kept));
+        let missing = Vec::from_iter(planes.iter().copied().filter(|plane| !found.contains_key(plane)));
         if !missing.is_empty() {
-            let read = self.or_repair(object, || self.shares.read(&object, &missing)).await?;
+            let asked = self.with_neighbours(object, missing, keep);
+            let read = || async {
+                self.shares.read_by(&object, self.headers.get(&self.shares, object).await?, &asked).await
+            };
+            let read = Vec::from_iter(asked.iter().copied().zip(self.or_repair(object, read).await?));
             if keep != Keep::Never {
                 let (mut cache, capacity_bytes) = (self.cache.lock(), self.memory.for_cache_bytes());
-                for (&plane, bits) in missing.iter().zip(&read) {
+                for (plane, bits) in &read {
                     if keep == Keep::Always || cache.bytes + cost(bits) <= capacity_bytes {
-                        cache.put((object, plane), bits.clone());
+                        cache.put((object, *plane), bits.clone());
                     }
                 }
                 cache.shrink_to(capacity_bytes);
             }
-            found
-                .iter_mut()
-                .filter(|hit| hit.is_none())
-                .zip(read)
-                .for_each(|(slot, bits)| *slot = Some(bits));
+            found.extend(read);
         }
-        Ok(found.into_iter().flatten().collect())
+        Ok(planes.iter().map(|plane| found[plane].clone()).collect())
+    }
+
+    /// The planes that are worth reading with the `missing` ones, if the cache has free room for them.
+    fn with_neighbours(&self, object: ObjectId, missing: Vec<usize>, keep: Keep) -> Vec<usize> {
+        if !self.memory.is_store_remote || keep == Keep::Never || object.size.rows == 0 {
+            return missing;
+        }
+        let around = object.size.planes_around(&missing, BLOCK_BYTES);
+        if around.len() <= self.room_for_planes(object) { around } else { missing }
+    }
+
+    /// How many planes of `object` would push no others out.
+    fn room_for_planes(&self, object: ObjectId) -> usize {
+        let free_bytes = self.memory.for_cache_bytes().saturating_sub(self.cache.lock().bytes);
+        (free_bytes / (object.size.rows.div_ceil(8) as u64 + ENTRY_BYTES)) as usize
     }
 
     /// Reads all of an object, and returns its size if it is sound. To `keep` its planes pushes no others out.
@@ -156,9 +175,7 @@ impl StoredPlanes {
         let _turn = self.checks.acquire().await;
         let object = self.shares.get(&id).await.ok()?;
         let size = object.bytes().len();
-        let free_bytes = self.memory.for_cache_bytes().saturating_sub(self.cache.lock().bytes);
-        let fitting = (free_bytes / (id.size.rows.div_ceil(8) as u64 + ENTRY_BYTES)) as usize;
-        let count = if keep { fitting.min(id.size.planes) } else { 0 };
+        let count = if keep { self.room_for_planes(id).min(id.size.planes) } else { 0 };
         let planes = tokio::task::spawn_blocking(move || object.planes(count)).await.ok()?;
         let mut cache = self.cache.lock();
         planes.into_iter().enumerate().for_each(|(plane, bits)| cache.put((id, plane), bits));
@@ -168,6 +185,7 @@ impl StoredPlanes {
 
     /// Drops the planes of the timelines that are in none of the `newest` folders.
     pub fn forget_replaced(&self, newest: &[Folder]) {
+        self.headers.forget_all_but(newest);
         let is_replaced = |folder| matches!(folder, Folder::Timelines { .. }) && !newest.contains(&folder);
         let Cache { bytes, planes, by_last_use, .. } = &mut *self.cache.lock();
         for (_, (last_use, plane)) in planes.extract_if(|(object, _), _| is_replaced(object.folder)) {
@@ -178,7 +196,7 @@ impl StoredPlanes {
 
     /// The secret that the two holders of an object have in common.
     pub async fn salt(&self, object: ObjectId) -> Result<Salt, Fault> {
-        self.or_repair(object, || self.shares.salt(&object)).await
+        Ok(self.or_repair(object, || self.headers.get(&self.shares, object)).await?.salt())
     }
 
     /// Reads from the store. A damaged object is first fetched again from the share's other holder.
@@ -294,6 +312,30 @@ mod tests {
             for (id, expected) in ids.into_iter().zip(expected) {
                 assert!(stored.read_share(id, &[0, 1, 2], Keep::Never).await.unwrap() == expected);
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_read_from_s3_keeps_the_rest_of_its_block_if_there_is_room() {
+        let store = tempfile::tempdir().unwrap();
+        let keys = DevNetwork::generate("CREATE TABLE t (a INT)".into(), 1, Policy::Open, 1).unwrap();
+        let endpoint = keys.worker(0, 1, 1, store.path()).unwrap().endpoint().unwrap();
+        // After the header, the planes 3 and 7 lie in two blocks each.
+        let planes =
+            Vec::from_iter((0..9).map(|it| Seed::derive(&[1; 32]).planes().plane(it, 2 * BLOCK_BYTES)));
+        let (object, folder) =
+            (Object::from_planes(0, &[2; 32], &planes), Folder::Timelines { snapshot: 1, nonce: 0 });
+        for (mib, is_remote, wanted, kept) in
+            [(99, true, 5, 4..7), (99, true, 3, 0..7), (6, true, 5, 5..6), (99, false, 5, 5..6)]
+        {
+            let memory = Memory::new(mib << 20, is_remote);
+            let stored = StoredPlanes::open(store.path().to_str().unwrap(), &endpoint, memory).unwrap();
+            let id = stored.shares.put(folder, &object).await.unwrap();
+            assert!(
+                stored.read_share(id, &[wanted], Keep::Always).await.unwrap() == [planes[wanted].clone()]
+            );
+            let cached = (0..planes.len()).filter_map(|plane| stored.cache.lock().get((id, plane)));
+            assert!(Vec::from_iter(cached) == planes[kept]);
         }
     }
 

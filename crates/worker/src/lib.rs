@@ -5,6 +5,7 @@ mod cache;
 pub mod checkpoint;
 mod cuts;
 mod fetch;
+mod headers;
 mod inputs;
 mod link;
 mod links;

@@ -21,7 +21,7 @@ async fn sign_a_faulty_timeline(cluster: &Cluster) {
         let mut planes = shares.get(&id).await.unwrap().planes(old.size.planes);
         let is_flipped = |row| (chunk, share, row) == (0, 0, 700);
         planes[tag] = Plane::from_fn(old.size.rows, |row| planes[tag].get(row) != is_flipped(row));
-        let object = Object::from_planes(share, &shares.salt(&id).await.unwrap(), &planes);
+        let object = Object::from_planes(share, &shares.header(&id).await.unwrap().salt(), &planes);
         for holder in holders_of(share) {
             cluster.shares(holder).put(new.folder, &object).await.unwrap();
         }
