@@ -26,6 +26,20 @@ Silence is never such a word. It only starts a second attempt, as lateness alway
 **What the random test is needed for.** While an output is made again, its reader is placed early on the new attempt. The task then no longer counts as needed, and the old attempt was dropped before the new one had settled.
 Without the rule for that (`is_spare` in `job/demand.rs`), `no_silence_costs_a_settled_output` fails on each of its first four seeds. With it, 300 seeds pass. The assertion is in the simulated world itself, so every other test of the scheduler makes it too.
 
+## On real processes
+
+A sort of 3 million rows, on two workers a party and three shared cores. The fault came when 267 of its 356 tasks had settled. Each cell is one run, and gives the settled tasks that ran again. Every answer was right.
+
+| fault | before | after |
+| --- | --- | --- |
+| none | 0 | 0 |
+| a worker is paused for 0.9 s | 12 | 0 |
+| the same worker is then paused for 6 s | 243 | 0 |
+| its coordinator is restarted while it is paused for 5 s | 244 | 10 |
+| all links to a party's workers are cut for 20 s | 267 | under half, which is all that the script reports |
+
+The load before those sorts had three false suspicions before, and none after.
+
 ## Suspicion
 
 The wait was 140 ms for all workers, and grew only after a false alarm, with a half-life of 3 s. That is less than TCP's least timeout, so one lost packet could raise an alarm.
