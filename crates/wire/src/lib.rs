@@ -38,6 +38,7 @@ mod shaping;
 mod slow_links;
 #[cfg(feature = "testing")]
 pub mod tap;
+mod tcp;
 #[cfg(test)]
 mod testing;
 mod tls;

@@ -11,8 +11,8 @@ use tokio_rustls::TlsConnector;
 
 use super::threads::Threads;
 use super::{Address, BAND_LIMITS, Greeting, Header, READER_NICENESS};
-use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
-use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, stretched, tls};
+use crate::endpoint::HANDSHAKE_TIMEOUT;
+use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, stretched, tcp, tls};
 
 /// A worker that takes no byte for this long is given up.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -204,7 +204,7 @@ impl Connection {
         }
         let handshake = async {
             let socket = tokio::net::TcpStream::connect(address).await?;
-            endpoint::configure((&socket).into())?;
+            tcp::configure_for_gates((&socket).into())?;
             TlsConnector::from(endpoint.dialling[peer.party].clone())
                 .connect(tls::server_name(&peer), socket)
                 .await
