@@ -155,22 +155,35 @@ impl Graph {
 
     /// The tasks whose outputs `task` reads, in order.
     pub fn dependencies(&self, task: Task) -> Vec<Task> {
-        let (mut found, mut followed) = (BTreeSet::new(), BTreeSet::new());
-        let stage = &self.stages[task.stage];
+        self.reads(task.stage, |_| 1)(task.chunk).into_keys().flatten().collect()
+    }
+
+    /// For any chunk of a stage, the bits that its task reads from each other task, and under `None` from the store.
+    /// Each bit counts as `weight` says of its plane.
+    pub fn reads<Weight: Fn(Origin) -> u64>(
+        &self,
+        stage: usize,
+        weight: Weight,
+    ) -> impl Fn(usize) -> BTreeMap<Option<Task>, u64> + use<'_, Weight> {
+        // The hundreds of planes of a merge all take one long route from the same stages, which is followed once.
+        let (stage, mut alike) = (&self.stages[stage], BTreeMap::new());
         for (index, input) in stage.inputs.iter().enumerate() {
-            // The hundreds of planes of a merge all take one long route from the same stages.
-            if !followed.insert((input.route, input.origins.iter().map(Origin::stage).collect::<Vec<_>>())) {
-                continue;
-            }
-            for piece in stage.pieces(index, task.chunk) {
-                if let Piece::Range { source, chunk, .. } = piece
-                    && let Origin::Output { stage, .. } = input.origins[source]
-                {
-                    found.insert(Task { stage, chunk });
+            let key = (input.route, input.len, Vec::from_iter(input.origins.iter().map(Origin::stage)));
+            let (_, weights) = alike.entry(key).or_insert_with(|| (index, vec![0; input.origins.len()]));
+            weights.iter_mut().zip(&input.origins).for_each(|(sum, &origin)| *sum += weight(origin));
+        }
+        move |chunk| {
+            let mut bits = BTreeMap::new();
+            for ((_, _, stages), (index, weights)) in &alike {
+                for piece in stage.pieces(*index, chunk) {
+                    if let Piece::Range { source, chunk, len, .. } = piece {
+                        let maker = stages[source].map(|stage| Task { stage, chunk });
+                        *bits.entry(maker).or_default() += weights[source] * len as u64;
+                    }
                 }
             }
+            bits
         }
-        found.into_iter().collect()
     }
 
     /// All gates and products, and the rounds of gates on the longest path of stages.

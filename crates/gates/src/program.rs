@@ -204,6 +204,17 @@ impl Program {
         })
     }
 
+    /// For each output, whether a pass has just made it. Two of its three shares are then key streams.
+    pub fn moved_outputs(&self) -> Vec<bool> {
+        let mut is_moved = vec![false; self.slots];
+        for step in &self.steps {
+            if matches!(step, Step::Rows(step) if matches!(*step.op, RowOp::Permute(_))) {
+                step.writes().iter().for_each(|&slot| is_moved[slot as usize] = true);
+            }
+        }
+        self.outputs.iter().map(|&slot| is_moved[slot as usize]).collect()
+    }
+
     /// The bits that each party sends for gates, in one chunk.
     pub fn gates(&self) -> u64 {
         self.multiplications().map(|(_, len, _)| len as u64).sum()

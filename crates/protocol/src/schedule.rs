@@ -159,6 +159,8 @@ pub enum Report {
     Gone(WorkerId),
     /// All of a worker's links that are not sound.
     Links(WorkerId, Vec<ImpairedLink>),
+    /// Of the processor time that a worker's machine has lately asked for, the percentage that its host has given it.
+    Served(WorkerId, u8),
     Opened(Opened),
     Closed(JobId),
     Progress(JobId, AttemptName, Progress),

@@ -1,14 +1,16 @@
 //! A job without its programs: which task reads which, and what each costs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use trefoil_gates::{Graph, PRODUCTS_PER_MOVED_ROW, Stage, Task};
+use trefoil_gates::{Graph, Origin, PRODUCTS_PER_MOVED_ROW, Stage, Task};
 
 use crate::job::Class;
 
 const SMALL_PLAN_BYTES: u64 = 1 << 20;
+/// A large merge has millions of reads, so the size of each has four bytes.
+const READ_UNIT_BYTES: u64 = 256;
 
 /// A task's place in [`GraphSummary::tasks`], after all the tasks that it reads from.
 pub type TaskIndex = usize;
@@ -58,8 +60,30 @@ pub struct TaskSummary {
     pub stage: usize,
     /// The tasks that it reads from, ascending.
     pub inputs: Vec<TaskIndex>,
+    /// For each of those, the most that it fetches if that ran on another worker, in units of [`READ_UNIT_BYTES`].
+    read_units: Vec<u32>,
+    /// What it reads of stored planes.
+    pub stored_bytes: u64,
     /// The first task that reads from it, of those that the job's outputs depend on.
     pub first_reader: Option<TaskIndex>,
+}
+
+impl TaskSummary {
+    fn new(stage: usize, reads: impl Iterator<Item = (TaskIndex, u64)>, stored_bytes: u64) -> Self {
+        let units = |bytes: u64| bytes.div_ceil(READ_UNIT_BYTES).try_into().unwrap_or(u32::MAX);
+        let (inputs, read_units) = reads.map(|(task, bytes)| (task, units(bytes))).unzip();
+        Self { stage, inputs, read_units, stored_bytes, first_reader: None }
+    }
+
+    /// For each of its `inputs`, the bytes that it fetches if that ran on another worker.
+    pub fn read_bytes(&self) -> impl Iterator<Item = u64> {
+        self.read_units.iter().map(|&units| u64::from(units) * READ_UNIT_BYTES)
+    }
+
+    /// The memory that it takes.
+    pub fn memory_bytes(&self) -> usize {
+        size_of_val(self) + size_of_val(&self.inputs[..]) + size_of_val(&self.read_units[..])
+    }
 }
 
 impl TaskCost {
@@ -92,20 +116,41 @@ impl TaskCost {
 impl GraphSummary {
     pub fn of(graph: &Graph, class: &Class) -> Self {
         let mut summary = Self::default();
+        let is_moved = Vec::from_iter(graph.stages.iter().map(|stage| stage.program.moved_outputs()));
+        // A share that is a key stream goes by its name.
+        let shares = |origin| match origin {
+            Origin::Output { stage, index } if is_moved[stage][index] => 1,
+            _ => 2,
+        };
         for (number, stage) in graph.stages.iter().enumerate() {
-            let inputs_of = |chunk| graph.dependencies(Task { stage: number, chunk });
-            let inputs =
-                (0..stage.chunks).map(|chunk| inputs_of(chunk).iter().map(|&t| summary.index(t)).collect());
-            summary.add_stage(TaskCost::of(stage, class), inputs.collect());
+            let reads = graph.reads(number, shares);
+            let task = |chunk| {
+                let bits = reads(chunk);
+                let made = bits.iter().filter_map(|(&task, bits)| Some((summary.index(task?), bits / 8)));
+                TaskSummary::new(number, made, bits.get(&None).map_or(0, |bits| bits / 8))
+            };
+            summary.push_stage(TaskCost::of(stage, class), (0..stage.chunks).map(task).collect());
         }
         summary.set_outputs(graph.outputs.iter().map(|group| group.stage));
         summary
     }
 
-    /// Adds a stage with one task for each list of `inputs`.
+    /// Adds a stage with one task for each list of `inputs`. Those that read a task share its outputs evenly, and one that
+    /// reads none reads as much from the store as it makes.
     pub fn add_stage(&mut self, cost: TaskCost, inputs: Vec<Vec<TaskIndex>>) {
-        let (stage, first) = (self.stages.len(), self.tasks.len());
-        self.tasks.extend(inputs.into_iter().map(|inputs| TaskSummary { stage, inputs, first_reader: None }));
+        let mut readers = BTreeMap::<TaskIndex, u64>::new();
+        inputs.iter().flatten().for_each(|&input| *readers.entry(input).or_default() += 1);
+        let read = |&input: &TaskIndex| (input, self.stage_of(input).cost.output_bytes / readers[&input]);
+        let task = |inputs: &Vec<TaskIndex>| {
+            let stored_bytes = if inputs.is_empty() { cost.output_bytes } else { 0 };
+            TaskSummary::new(self.stages.len(), inputs.iter().map(read), stored_bytes)
+        };
+        self.push_stage(cost, inputs.iter().map(task).collect());
+    }
+
+    fn push_stage(&mut self, cost: TaskCost, tasks: Vec<TaskSummary>) {
+        let first = self.tasks.len();
+        self.tasks.extend(tasks);
         self.stages.push(StageSummary { tasks: first..self.tasks.len(), cost });
     }
 
@@ -213,6 +258,19 @@ mod tests {
     use trefoil_gates::{Circuit, Piece, Route, Shape};
 
     use super::*;
+
+    #[test]
+    fn a_task_knows_how_much_it_reads_from_each_other_and_from_the_store() {
+        let (mut c, from, to) = (Circuit::new(), Shape::new(3, 1 << 14), Shape::new(2, 3 << 13));
+        let [a, b] = [0, 1].map(|plane| c.stored(0, plane, from));
+        let both = c.and(a, b);
+        let wire = c.rechunk(from, both, to);
+        let summary = GraphSummary::of(&c.finish(&[(to, vec![wire])]), &Class::Background);
+        let reads =
+            |task: &TaskSummary| (task.stored_bytes, task.inputs.clone(), task.read_bytes().collect());
+        assert_eq!(reads(&summary.tasks[0]), (8192, vec![], vec![]));
+        assert_eq!(reads(&summary.tasks[4]), (0, vec![1, 2], vec![2048, 4096]));
+    }
 
     #[test]
     fn a_task_that_keeps_little_of_large_stored_chunks_is_charged_for_them_whole() {

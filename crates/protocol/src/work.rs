@@ -81,6 +81,8 @@ pub enum WorkerEvent {
         pace: Pace,
         /// Whether it has work, and its machine sends or receives much.
         link_is_busy: bool,
+        /// See [`Report::Served`](crate::schedule::Report::Served).
+        served_percent: u8,
     },
     /// All its links that are not sound: after a hello, and whenever that changes.
     Links(Vec<ImpairedLink>),

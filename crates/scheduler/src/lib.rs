@@ -128,6 +128,7 @@ impl Scheduler {
             Report::Echo(sent_at) => self.fleet.note_round_trip(party, now.saturating_sub(sent_at)),
             Report::Store(store) => self.fleet.set_store(party, store),
             Report::Member(member) => self.fleet.update(party, member),
+            Report::Served(worker, percent) => self.fleet.set_served(party, worker, percent),
             Report::Gone(worker) => self.fleet.remove(party, worker),
             Report::Opened(opened) if self.jobs.len() >= MAX_JOBS && !self.jobs.contains_key(&opened.job) => {
             }

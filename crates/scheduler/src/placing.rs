@@ -18,32 +18,28 @@ impl Scheduler {
         let Some(grant) = job.grant.filter(|_| !job.is_starving()) else { return };
         if summary.is_merge && grant.checkpoints_all {
             // What these store takes a third of the room of the checkpoints that they free.
-            missing.sort_by_key(|&task| !summary.is_final(task));
+            missing.sort_by_cached_key(|&task| !summary.is_final(task));
         }
+        // A passing suspicion must not decide where all of a job's stages run.
+        let stages_ahead = if self.fleet.is_shorthanded() { 0 } else { STAGES_AHEAD };
         for task in missing {
             if !grant.allows(job, task) {
                 break;
             }
             let Some((inputs, ahead)) = job.inputs_for(task, now) else { continue };
-            if ahead > STAGES_AHEAD {
+            if ahead > stages_ahead {
                 continue;
             }
-            let (chunk, chunks) = (summary.task(task).chunk, summary.stage_of(task).tasks.len());
             let need = Need {
                 claim: job.claim(id, task, ahead),
-                chunk,
-                chunks,
-                seat: (!job.is_background()).then_some(job.seat),
+                dealt: job.dealt(task, &mut self.fleet, now),
+                chunks: summary.stage_of(task).tasks.len(),
                 is_overdue: job.is_overdue,
                 reserved_share,
                 avoid: job.workers_to_avoid(task),
             };
             let Some(workers) = self.fleet.reserve(&need) else {
                 job.lacks_room |= ahead == 0;
-                // In the background any worker would have done, so all are full.
-                if job.is_background() {
-                    break;
-                }
                 continue;
             };
             let name = AttemptName { task, serial: self.next_serial };

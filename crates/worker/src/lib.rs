@@ -44,7 +44,7 @@ use self::cache::{Memory, StoredPlanes};
 use self::fetch::Siblings;
 use self::links::Links;
 use self::outbox::Outbox;
-use self::pace::Stopwatch;
+use self::pace::{Host, Stopwatch};
 pub use self::seeds::check_seeds;
 use self::sharing::{JobShare, Resources};
 
@@ -70,6 +70,7 @@ struct Worker {
     links: Links,
     monitor: Monitor,
     stopwatch: Stopwatch,
+    host: Mutex<Host>,
     checkpoints: checkpoint::Reader,
     traffic: Mutex<Traffic>,
     holdings: Mutex<Holdings>,
@@ -154,6 +155,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
+        host: Mutex::default(),
         checkpoints: checkpoint::Reader::new(scratch.clone()),
         traffic: Mutex::default(),
         holdings: Mutex::default(),
@@ -297,9 +299,11 @@ impl Worker {
 
     fn report_condition(&self) {
         let is_busy = self.traffic.lock().note(traffic::machine_bytes(), std::time::Instant::now());
+        let served_percent = self.host.lock().served_percent();
         let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
         let link_is_busy = is_busy && !holdings.attempts.is_empty();
-        holdings.tell(WorkerEvent::Condition { draining: self.monitor.is_draining(), pace, link_is_busy });
+        let draining = self.monitor.is_draining();
+        holdings.tell(WorkerEvent::Condition { draining, pace, link_is_busy, served_percent });
         let has_coordinator =
             holdings.last_heard.is_some_and(|heard| heard.elapsed() < stretched(COORDINATOR_SILENCE));
         let (has_store, attempts) = (self.links.has_store(), holdings.attempts.len());

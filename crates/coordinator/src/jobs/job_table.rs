@@ -61,6 +61,8 @@ struct Session {
     /// When it was last seen to have no job. It then speaks less often.
     last_idle: Instant,
     pace: Pace,
+    /// As the scheduler was last told.
+    served_percent: u8,
     link_is_busy: bool,
     impaired_links: Vec<ImpairedLink>,
     /// How many attempts it has lately failed by itself, and when it last did.
@@ -433,6 +435,7 @@ impl JobTable {
         });
         for (&id, session) in &self.workers {
             scheduler.post(&Report::Links(id, session.impaired_links.clone()));
+            scheduler.post(&Report::Served(id, session.served_percent));
         }
         for (&id, _) in self.jobs.iter().filter(|(_, job)| job.is_starving) {
             scheduler.post(&Report::Starving(id, true));
@@ -625,6 +628,7 @@ impl JobTable {
             last_heard: now,
             last_idle: now,
             pace: Pace::default(),
+            served_percent: 100,
             link_is_busy: false,
             impaired_links: Vec::new(),
             failures: self.crashes.are_frequent(now).then_some((FAILING_AFTER, now)),
@@ -685,8 +689,11 @@ impl JobTable {
             session.failures = Some((count.saturating_add(1), session.last_heard));
         }
         session.failures.take_if(|(_, last)| last.elapsed() > PROBATION);
-        if let WorkerEvent::Condition { draining, pace, link_is_busy } = event {
+        if let WorkerEvent::Condition { draining, pace, link_is_busy, served_percent } = event {
             (session.member.draining, session.pace, session.link_is_busy) = (draining, pace, link_is_busy);
+            if std::mem::replace(&mut session.served_percent, served_percent) != served_percent {
+                self.scheduler.iter().for_each(|it| it.post(&Report::Served(worker, served_percent)));
+            }
         }
         if let WorkerEvent::Checked(number, size) = event
             && let Some(waiting) = session.checks.remove(&number)

@@ -117,7 +117,7 @@ impl Prepared {
     /// Roughly, the memory that the coordinator needs for it, without its programs.
     pub fn plan_bytes(&self) -> u64 {
         let tasks = self.plan.summary.tasks.iter();
-        let summary_bytes: usize = tasks.map(|task| size_of_val(task) + size_of_val(&task.inputs[..])).sum();
+        let summary_bytes: usize = tasks.map(|task| task.memory_bytes()).sum();
         (self.compressed.len() + summary_bytes) as u64
     }
 

@@ -56,7 +56,7 @@ impl Job {
             (attempt.late, attempt.health) = (true, Health::Doubtful);
             state.avoid.extend(workers);
             state.late_attempts += 1;
-            self.stages[task.stage].timings.push((now - since.real, workers));
+            self.stages[task.stage].note_late(name.task, since.real, workers);
         } else {
             attempt.ready_since.get_or_insert(self.clock);
         }

@@ -1,16 +1,23 @@
 //! Which attempts are late, and what the times of a stage say of the workers.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use trefoil_protocol::summary::StageSummary;
+use trefoil_protocol::schedule::{AttemptName, Progress};
+use trefoil_protocol::summary::{StageSummary, TaskIndex};
 
-use super::{Attempt, Job, Size};
-use crate::fleet::Fleet;
+use super::{Attempt, Job, Moment, Size};
+use crate::Time;
+use crate::fleet::{Fleet, Timing, Trio};
 
 /// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
 /// stage, and [`LATE_SLACK`] more. Tasks of long jobs get the processors unevenly, and so more patience.
 const LATE_FACTOR: [u32; 2] = [2, 4];
 const LATE_SLACK: Duration = Duration::from_millis(250);
+/// While workers are idle, it is late after this many times as long, by the real clock.
+const OUTRUN_FACTOR: f64 = 1.5;
+/// More urgent jobs hold up some workers more than others. So a stage teaches only if its job led for this part of the time.
+const LEADING_SHARE: f64 = 0.8;
 /// With nothing to compare it to, a task is late only after this long, and a generous time for its cost.
 const LATE_ALONE: Duration = Duration::from_secs(5);
 /// A task is tried again when it is late, and a third time if that attempt takes this many times as long again.
@@ -22,27 +29,81 @@ const STUCK_FACTOR: u32 = 8;
 const STRAGGLERS_PART: usize = 25;
 const STRAGGLER_FACTOR: u32 = 2;
 
+#[derive(Clone, Default)]
+pub(super) struct StageState {
+    timings: Vec<Timing>,
+    /// The time that it took half of the stage's tasks to settle.
+    usual: Option<Duration>,
+    settled: usize,
+    /// When the first of its timed attempts began.
+    began: Option<Moment>,
+    /// The late attempts at tasks that have yet to settle, and when they began.
+    late: Vec<(TaskIndex, Time, Trio)>,
+    /// The attempts that idle workers are to repeat.
+    outrun: BTreeSet<AttemptName>,
+}
+
+impl StageState {
+    pub fn note_late(&mut self, task: TaskIndex, began: Time, workers: Trio) {
+        self.late.push((task, began, workers));
+    }
+
+    /// An attempt has settled, which has been timed if it `began`. Those that were late would have taken as long at least.
+    pub fn note_settled(&mut self, task: TaskIndex, began: Option<Moment>, workers: Trio, now: Time) {
+        self.began = self.began.into_iter().chain(began).min_by_key(|moment| moment.real);
+        let late =
+            self.late.extract_if(.., |late| late.0 == task).map(|(_, began, workers)| (began, workers));
+        let timed = Vec::from_iter(late.chain(began.map(|began| (began.real, workers))));
+        self.timings.extend(timed.into_iter().map(|(began, workers)| Timing {
+            began,
+            took: now - began,
+            workers,
+        }));
+        self.settled += 1;
+    }
+}
+
 impl Job {
-    /// Whether its tasks get the processors too unevenly for their times to say much of their workers.
+    /// Whether its tasks get the processors unevenly.
     fn runs_unevenly(&self) -> bool {
         self.is_long() || self.is_background()
     }
 
     /// Finds each stage's usual time once half of it has settled, and learns from it once all of it has.
     pub(super) fn time_stages(&mut self, fleet: &mut Fleet) {
-        let teaches = !self.runs_unevenly();
         for (stage, summary) in self.stages.iter_mut().zip(&self.summary.stages) {
             let tasks = summary.tasks.len();
             if stage.usual.is_none() && tasks > 1 && 2 * stage.settled >= tasks {
-                stage.usual = stage.timings.iter().map(|&(time, _)| time).max();
+                stage.usual = stage.timings.iter().map(|timing| timing.took).max();
             }
             if stage.usual.is_some() && stage.settled >= tasks && !stage.timings.is_empty() {
-                let mut timings = std::mem::take(&mut stage.timings);
-                timings.sort_unstable();
-                let median = timings[(timings.len() - 1) / 2].0;
-                if teaches && timings.len() >= tasks && !median.is_zero() {
-                    fleet.learn(&timings, median);
+                let timings = std::mem::take(&mut stage.timings);
+                let has_led = |Moment { real, own }| {
+                    self.clock.own - own >= self.clock.real.saturating_sub(real).mul_f64(LEADING_SHARE)
+                };
+                if stage.began.is_some_and(has_led) {
+                    fleet.learn(&timings);
                 }
+            }
+        }
+        if self.may_double {
+            self.find_outrun(fleet);
+        }
+    }
+
+    /// Gives idle workers the attempts that are well behind their stages. A task is repeated only once for that.
+    fn find_outrun(&mut self, fleet: &mut Fleet) {
+        for (name, attempt) in &self.attempts {
+            let is_in_gates =
+                attempt.has_reached(Progress::Running) && !attempt.has_reached(Progress::Computed);
+            let Some(since) = attempt.ready_since.filter(|_| is_in_gates) else { continue };
+            let stage = &mut self.stages[self.summary.tasks[name.task].stage];
+            let limit = stage.usual.map(|usual| usual.mul_f64(OUTRUN_FACTOR) + LATE_SLACK);
+            if limit.is_some_and(|limit| self.clock.real.saturating_sub(since.real) > limit)
+                && self.tasks[name.task].late_attempts == 0
+                && fleet.take_idle_place()
+            {
+                stage.outrun.insert(*name);
             }
         }
     }
@@ -71,6 +132,7 @@ impl Job {
             < tasks.len() / STRAGGLERS_PART
             && self.clock.real.saturating_sub(since.real) > limit * STRAGGLER_FACTOR;
         let is_late = self.clock.own - since.own > limit * if self.may_double { 1 } else { STUCK_FACTOR };
-        (is_late || is_straggler) && fleet.has_choice()
+        let is_outrun = self.stages[stage].outrun.contains(&attempt.placement.name);
+        (is_late || is_straggler || is_outrun) && fleet.has_choice()
     }
 }

@@ -1,5 +1,6 @@
 //! One job's attempts: which are healthy, which are missing, and which are of no more use.
 
+mod deals;
 mod demand;
 mod health;
 mod lateness;
@@ -14,9 +15,11 @@ use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
+use self::deals::Deal;
+use self::lateness::StageState;
 use crate::admission::{Grant, Profile, Space};
 use crate::caching::Pieces;
-use crate::fleet::{Charge, Claim, Fleet};
+use crate::fleet::{Charge, Claim, Fleet, effort};
 use crate::priority::Kind;
 use crate::{Time, cuts};
 
@@ -171,14 +174,6 @@ impl TaskState {
     }
 }
 
-#[derive(Clone, Default)]
-struct StageState {
-    timings: Vec<(Duration, [WorkerId; PARTIES])>,
-    /// The time that it took half of the stage's tasks to settle.
-    usual: Option<Duration>,
-    settled: usize,
-}
-
 /// What a job needs done now.
 pub struct Review {
     /// Tasks that need an attempt, each after its inputs.
@@ -247,6 +242,8 @@ pub struct Job {
     /// For each task, the healthy attempt that had come furthest at the last review. One pass reads millions of these.
     best: Vec<Option<Input>>,
     stages: Vec<StageState>,
+    /// By their stages.
+    deals: BTreeMap<usize, Deal>,
     /// Whether the memory has lacked room for an output, where the stores are folders. All are then written, since the few
     /// that did not fit would otherwise fill the disk until the next [cut](crate::cuts).
     pub has_outgrown_memory: bool,
@@ -426,11 +423,10 @@ impl Job {
             state.settlements += 1;
             self.max_settlements = self.max_settlements.max(state.settlements);
         }
-        let took = now - attempt.ready_since.filter(|_| attempt.is_settled())?.real;
-        let stage = &mut self.stages[self.summary.tasks[name.task].stage];
-        stage.timings.push((took, attempt.placement.workers));
-        stage.settled += 1;
-        Some(took)
+        let task = self.summary.tasks.get(name.task).filter(|_| attempt.is_settled())?;
+        let began = attempt.ready_since;
+        self.stages[task.stage].note_settled(name.task, began, attempt.placement.workers, now);
+        Some(now - began?.real)
     }
 
     pub fn fail(&mut self, name: AttemptName) {
@@ -491,11 +487,20 @@ impl Job {
     }
 
     pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
-        let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
+        let cost @ TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
         let may_borrow = self.may_borrow && self.tasks[task].tries < BORROWING_TRIES;
         let is_sparing = self.is_background() || self.is_behind;
-        Claim { job: id, bytes, output_bytes, is_long: self.is_long(), is_sparing, may_borrow, ahead }
+        Claim {
+            job: id,
+            bytes,
+            output_bytes,
+            is_long: self.is_long(),
+            is_sparing,
+            may_borrow,
+            ahead,
+            effort: effort(cost),
+        }
     }
 
     /// The size of its checkpoints that are, or will be, in the workers' memory too.

@@ -2,63 +2,21 @@
 //!
 //! Fetches cost nothing here, the store is never slow and nothing fails, so real waits are longer.
 
-#[path = "../../../ingest/examples/tidewater/mod.rs"]
-mod tidewater;
-
 use rand::seq::SliceRandom;
-use trefoil_ingest::{Corrections, Source, corrected_graph, padded};
-use trefoil_sandbox::planning::{STACK_BYTES, plan};
-use trefoil_schema::{Schema, Sizes};
 
 use super::fluid::{self, Hardware};
+use super::plans::Plans;
 use super::*;
 
-const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workload");
-const HOSPITALS: usize = 100;
-/// Patients, encounters and medications.
-const ROWS: [usize; 3] = [80_000_000, 800_000_000, 120_000_000];
-const ROWS_PER_NEW_ROW: usize = 1750;
 /// A thousand an hour, for twelve minutes.
 const QUERIES: usize = 200;
 const SECONDS: u64 = 720;
 
-/// Each query as often as its weight says, and the jobs of a night.
-fn plans() -> [Vec<Arc<GraphSummary>>; 2] {
-    let ddl = std::fs::read_to_string(format!("{WORKLOAD}/schema.sql")).unwrap();
-    let schema = Schema::parse(&ddl, HOSPITALS as u32).unwrap();
-    let batch =
-        |part: usize| tidewater::batch(&schema, ROWS.map(|rows| padded(rows / HOSPITALS / part)).to_vec());
-    let (first, night) = (batch(1), batch(ROWS_PER_NEW_ROW));
-    let sizes = Sizes::sum(
-        &schema,
-        first.table_rows.iter().map(|rows| rows * HOSPITALS).collect(),
-        &[(&schema, &first); HOSPITALS],
-    );
-    let table_rows = sizes.table_rows.iter().sum::<usize>() as u64;
-
-    let files = std::fs::read_dir(format!("{WORKLOAD}/held-out-5")).unwrap().map(|file| file.unwrap().path());
-    let queries = BTreeSet::from_iter(files.filter(|file| file.extension().is_some_and(|it| it == "sql")));
-    let weighted = |file| {
-        let text = std::fs::read_to_string(file).unwrap();
-        let weight = text.lines().find_map(|line| line.strip_prefix("-- weight:")?.trim().parse().ok());
-        let graph = plan(&schema, &sizes, &text, &Default::default(), Default::default()).unwrap().graph;
-        let summary = GraphSummary::of(&graph, &researcher("ada"));
-        let summary = Arc::new(GraphSummary { plan_bytes: graph.memory_bytes(), table_rows, ..summary });
-        std::iter::repeat_n(summary, weight.unwrap_or(1))
-    };
-    let source = |sizes| Source { schema: &schema, sizes };
-    let merge =
-        corrected_graph(&schema, Some(source(&sizes)), &[source(&night); HOSPITALS], &Corrections::default());
-    let job =
-        |graph| Arc::new(GraphSummary { is_merge: true, ..GraphSummary::of(graph, &Class::Background) });
-    [queries.into_iter().flat_map(weighted).collect(), merge.into_graphs(&schema).iter().map(job).collect()]
-}
-
 #[test]
 #[ignore = "it takes many minutes"]
 fn a_night_and_a_thousand_queries_an_hour_meet_their_goals() {
-    let [mut deck, night] =
-        std::thread::Builder::new().stack_size(STACK_BYTES).spawn(plans).unwrap().join().unwrap();
+    let plans = Plans::new(800_000_000, 100);
+    let (mut deck, night) = (plans.deck("held-out-5"), plans.night());
     let mut random = StdRng::seed_from_u64(72);
     deck.shuffle(&mut random);
     let query = |(number, summary): (usize, &Arc<GraphSummary>)| {

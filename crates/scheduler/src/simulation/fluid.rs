@@ -1,8 +1,9 @@
-//! A network without faults, which is quick enough for an hour of jobs at full size.
+//! Three parties of uneven machines, in a model that is quick enough for an hour of jobs at full size.
 //!
-//! The three parties are alike, so only one is followed. Each worker's processors and link are a fluid that goes to the jobs
-//! by rank. A task takes no more of it than its rounds let it, so a job keeps a worker busy only if many of its tasks have
-//! memory. Fetches cost nothing, and a store costs only processor time.
+//! A machine's processors, and its link in each direction, are fluids. An attempt reads its inputs, runs its gates, proves them
+//! and writes its outputs, and in each phase goes at the pace of the scarcest fluid that it needs on any machine. It takes no
+//! more than its rounds let it, so a job keeps a worker busy only if many of its tasks have memory.
+//! journal/uneven-machines.md compares the model with real machines.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -13,8 +14,9 @@ use trefoil_protocol::schedule::{
     AttemptName, Capacity, Member, Opened, Placement, Progress, Report, SchedulerCommand, StoreRoom, WorkerId,
 };
 use trefoil_protocol::summary::{GraphSummary, TaskCost};
-use trefoil_wire::PARTIES;
+use trefoil_wire::{PARTIES, Party};
 
+use super::flows::{self, Uses};
 use crate::Scheduler;
 
 /// The usual [`Hardware::step`].
@@ -22,6 +24,11 @@ pub const STEP: Duration = Duration::from_millis(10);
 const FLIGHT: Duration = Duration::from_millis(5);
 /// To write a byte of a checkpoint and to read it again is as much work as so many products. It was measured.
 const CHECKPOINT_WORK_PER_BYTE: u64 = 7;
+/// Queries read different planes. Each finds this part of what a worker's cache lacked of a chunk missing still.
+const STILL_COLD: f64 = 0.7;
+
+/// When a job arrives, and what it is.
+pub type Arrival = (Duration, Arc<GraphSummary>, Class);
 
 /// What each party has.
 #[derive(Clone, Copy)]
@@ -35,6 +42,34 @@ pub struct Hardware {
     pub step: Duration,
 }
 
+/// What a worker's machine really does, whatever the worker has declared.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Machine {
+    /// The speed of its processors, where 1 is that of [`Hardware::work_ns`].
+    pub speed: f64,
+    /// In each direction.
+    pub link_mbit: f64,
+    /// The part of its processors that its host leaves it, which its worker reports. It slows the link even more.
+    pub served: f64,
+}
+
+/// What the traffic of separate machines costs.
+#[derive(Clone, Copy)]
+pub struct Wiring {
+    /// Whether fetches and the store's traffic take the links that gates do. The store is then on the workers' machines.
+    pub is_shared: bool,
+    /// Whether a link goes to the jobs by rank. If not, nor do the processors, since the links are scarcer.
+    pub goes_by_rank: bool,
+    /// The most of a link that one attempt can use.
+    pub attempt_share: f64,
+    /// What a round takes beside its bytes.
+    pub round: Duration,
+    /// What it takes more for each time that a machine's host makes it wait as long as it runs.
+    pub stolen_round: Duration,
+    /// What a read or a write of the store takes beside its bytes.
+    pub store_delay: Duration,
+}
+
 #[derive(Default)]
 pub struct Outcome {
     /// In the order of the arrivals.
@@ -43,6 +78,12 @@ pub struct Outcome {
     pub peak_bytes: u64,
     pub peak_stored_bytes: u64,
     pub written_bytes: u64,
+    /// Of one party: the gates of all attempts, those of each task's first alone, and what its workers fetched from each other
+    /// and read from the store.
+    pub sent_bytes: u64,
+    pub needed_bytes: u64,
+    pub fetched_bytes: u64,
+    pub loaded_bytes: u64,
     /// The part of all processors' time that was used.
     pub busy_share: f64,
 }
@@ -55,114 +96,210 @@ impl Outcome {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    Waiting,
+    Reading,
+    Gates,
+    Proofs,
+    Writing,
+    Settled,
+}
+
+impl Phase {
+    fn progress(self) -> Progress {
+        match self {
+            Phase::Waiting | Phase::Reading => Progress::Placed,
+            Phase::Gates => Progress::Running,
+            Phase::Proofs | Phase::Writing => Progress::Computed,
+            Phase::Settled => Progress::Settled,
+        }
+    }
+}
+
+/// What a machine has. A processor's unit is a second of work, and a link's a megabit.
+#[derive(Clone, Copy)]
+enum Fluid {
+    Cores,
+    Out,
+    In,
+}
+
+const FLUIDS: usize = 3;
+
 struct Attempt {
     placement: Placement,
     cost: TaskCost,
-    progress: Progress,
+    phase: Phase,
     /// How many of its inputs it has seen reach the progress that it waits for.
     inputs_seen: usize,
-    /// The time that it would yet take on a processor of its own, and the parts of that in which it computes and sends.
-    left: Duration,
-    duty: [f64; 2],
+    /// What its phase needs, and the part of that which is left.
+    needs: Needs,
+    left: f64,
+    /// The time that the whole phase would take on idle machines, and what it uses in each second of that.
+    time: Duration,
+    uses: Uses,
 }
 
+/// The amounts of resources that a phase takes, and what it waits for besides.
 #[derive(Default)]
-struct Network {
-    now: Duration,
-    /// The open jobs, each with its number among the arrivals.
-    jobs: BTreeMap<JobId, (usize, Arc<GraphSummary>)>,
+struct Needs {
+    amounts: BTreeMap<usize, f64>,
+    rounds: u32,
+    delay: Duration,
+}
+
+pub struct Network {
+    pub now: Duration,
+    /// Each party's, by the `run` of their workers' ids.
+    pub machines: [Vec<Machine>; PARTIES],
+    /// The machines as they were in the last step.
+    known: [Vec<Machine>; PARTIES],
+    pub wiring: Wiring,
+    hardware: Hardware,
+    scheduler: Scheduler,
+    /// The open jobs, by their numbers among the arrivals.
+    jobs: BTreeMap<usize, (JobId, Arc<GraphSummary>, Class)>,
     ranks: HashMap<JobId, u32>,
     attempts: BTreeMap<(usize, AttemptName), Attempt>,
+    /// The part of a stored chunk that a worker's cache lacks, by the worker's party and number, the chunk, and the chunks.
+    cold: HashMap<(Party, usize, usize, usize), f64>,
+    /// For all three parties.
     reports: Vec<Report>,
+    outcome: Outcome,
 }
 
-fn job_id(number: usize) -> JobId {
-    JobId::of("simulated job", &number)
+/// Runs jobs on equal machines whose fetches cost nothing, and whose store costs only processor time.
+pub fn run(hardware: Hardware, arrivals: &[Arrival]) -> Outcome {
+    Network::new(hardware).run(arrivals, |_| ())
 }
 
-/// Runs jobs that arrive at the given times, which ascend, until all have ended. Merges run one after another.
-pub fn run(hardware: Hardware, arrivals: &[(Duration, Arc<GraphSummary>, Class)]) -> Outcome {
-    let (mut scheduler, mut network) = (Scheduler::new(0), Network::default());
-    let mut outcome = Outcome { waits: vec![Duration::MAX; arrivals.len()], ..Outcome::default() };
-    let member = |run| {
-        let id = WorkerId { socket: ([127, 0, 0, 1], 1).into(), run };
-        Member { id, capacity: hardware.each, suspected: false, draining: false }
-    };
-    network
-        .reports
-        .push(Report::Hello { members: (0..hardware.workers).map(member).collect(), jobs: vec![] });
-    network.reports.push(Report::Store(hardware.store));
-    network.reports.push(Report::Echo(Duration::ZERO));
-    network.now = 2 * FLIGHT;
+fn worker_id(run: u64) -> WorkerId {
+    WorkerId { socket: ([127, 0, 0, 1], 1).into(), run }
+}
 
-    let ids = Vec::from_iter((0..arrivals.len()).map(job_id));
-    let mut busy_cores = 0.0;
-    let mut coming = [true, false].map(|is_background| {
-        arrivals
-            .iter()
-            .enumerate()
-            .filter(move |(_, it)| (it.2 == Class::Background) == is_background)
-            .peekable()
-    });
-    while coming.iter_mut().any(|jobs| jobs.peek().is_some()) || !network.jobs.is_empty() {
-        assert!(network.now < Duration::from_secs(4 * 3600), "a job is stuck");
-        let (now, [merges, queries]) = (network.now, &mut coming);
-        let is_merging = network.jobs.values().any(|&(number, _)| arrivals[number].2 == Class::Background);
-        let merge = merges.next_if(|(_, (at, ..))| *at <= now && !is_merging);
-        let queries = std::iter::from_fn(|| queries.next_if(|(_, (at, ..))| *at <= now));
-        for (number, (_, summary, class)) in merge.into_iter().chain(queries) {
-            scheduler.describe(ids[number], summary.clone(), class.clone(), network.now);
-            network.jobs.insert(ids[number], (number, summary.clone()));
-            network.reports.push(Report::Opened(Opened { job: ids[number], attempts: vec![] }));
-        }
-        for report in network.reports.drain(..) {
-            (0..PARTIES).for_each(|party| scheduler.report(party, report.clone(), network.now));
-        }
-        for command in scheduler.commands(network.now) {
-            if let Some(number) = network.apply(command, hardware, &mut outcome) {
-                outcome.waits[number] = network.now - arrivals[number].0;
-            }
-        }
-        busy_cores += network.work(&ids, hardware);
-        network.measure(&mut outcome);
-        network.now += hardware.step;
-    }
-    let cores = (hardware.workers * u64::from(hardware.each.cores)) as f64;
-    Outcome { busy_share: busy_cores / cores / network.now.div_duration_f64(hardware.step), ..outcome }
+fn megabits(bytes: u64) -> f64 {
+    bytes as f64 / 125e3
 }
 
 impl Network {
+    pub fn new(hardware: Hardware) -> Self {
+        let machine = Machine {
+            speed: 1.0,
+            served: 1.0,
+            link_mbit: hardware.each.link_mbit.map_or(f64::INFINITY, f64::from),
+        };
+        let member =
+            |run| Member { id: worker_id(run), capacity: hardware.each, suspected: false, draining: false };
+        let hello = Report::Hello { members: (0..hardware.workers).map(member).collect(), jobs: vec![] };
+        let (known, jobs, ranks, attempts, cold, outcome) = Default::default();
+        Self {
+            now: 2 * FLIGHT,
+            machines: std::array::from_fn(|_| vec![machine; hardware.workers as usize]),
+            known,
+            wiring: Wiring {
+                is_shared: false,
+                goes_by_rank: true,
+                attempt_share: 1.0,
+                round: FLIGHT,
+                stolen_round: Duration::ZERO,
+                store_delay: Duration::ZERO,
+            },
+            hardware,
+            scheduler: Scheduler::new(0),
+            jobs,
+            ranks,
+            attempts,
+            cold,
+            reports: vec![hello, Report::Store(hardware.store), Report::Echo(Duration::ZERO)],
+            outcome,
+        }
+    }
+
+    /// Runs jobs that arrive so long from now, which ascends, until all have ended. Merges run one after another.
+    /// `change` is called before each step.
+    pub fn run(&mut self, arrivals: &[Arrival], mut change: impl FnMut(&mut Self)) -> Outcome {
+        self.outcome = Outcome { waits: vec![Duration::MAX; arrivals.len()], ..Outcome::default() };
+        let (began, mut busy_cores) = (self.now - 2 * FLIGHT, 0.0);
+        let mut coming = [true, false].map(|is_background| {
+            let all = arrivals.iter().enumerate();
+            all.filter(move |(_, it)| (it.2 == Class::Background) == is_background).peekable()
+        });
+        while coming.iter_mut().any(|jobs| jobs.peek().is_some()) || !self.jobs.is_empty() {
+            change(self);
+            let (passed, [merges, queries]) = (self.now - began, &mut coming);
+            assert!(passed < Duration::from_secs(4 * 3600), "a job is stuck");
+            let is_merging = self.jobs.values().any(|(.., class)| *class == Class::Background);
+            let merge = merges.next_if(|(_, (at, ..))| *at <= passed && !is_merging);
+            let queries = std::iter::from_fn(|| queries.next_if(|(_, (at, ..))| *at <= passed));
+            for (number, (_, summary, class)) in merge.into_iter().chain(queries) {
+                let job = JobId::of("simulated job", &(began, number));
+                self.scheduler.describe(job, summary.clone(), class.clone(), self.now);
+                self.jobs.insert(number, (job, summary.clone(), class.clone()));
+                self.reports.push(Report::Opened(Opened { job, attempts: vec![] }));
+                let stages = summary.stages.iter();
+                self.outcome.needed_bytes +=
+                    stages.map(|it| it.tasks.len() as u64 * it.cost.sent_bytes).sum::<u64>();
+            }
+            for report in self.reports.drain(..) {
+                (0..PARTIES).for_each(|party| self.scheduler.report(party, report.clone(), self.now));
+            }
+            self.follow_machines();
+            for command in self.scheduler.commands(self.now) {
+                if let Some(number) = self.apply(command) {
+                    self.outcome.waits[number] = passed - arrivals[number].0;
+                }
+            }
+            busy_cores += self.flow();
+            self.advance();
+            self.measure();
+            self.now += self.hardware.step;
+        }
+        let cores = (PARTIES as u64 * self.hardware.workers * u64::from(self.hardware.each.cores)) as f64;
+        let busy_share = busy_cores / cores / (self.now - began).div_duration_f64(self.hardware.step);
+        Outcome { busy_share, ..std::mem::take(&mut self.outcome) }
+    }
+
+    /// Has the workers report a change of their machines, and the attempts feel it.
+    fn follow_machines(&mut self) {
+        if self.known == self.machines {
+            return;
+        }
+        self.known = self.machines.clone();
+        for (party, machines) in self.machines.iter().enumerate() {
+            for (machine, run) in machines.iter().zip(0..) {
+                let report = Report::Served(worker_id(run), (100.0 * machine.served) as u8);
+                self.scheduler.report(party, report, self.now);
+            }
+        }
+        let going = self.attempts.iter().filter(|(_, attempt)| attempt.left > 0.0);
+        Vec::from_iter(going.map(|(&key, _)| key)).into_iter().for_each(|key| self.time_phase(key));
+    }
+
+    fn number_of(&self, job: JobId) -> Option<usize> {
+        self.jobs.iter().find(|(_, (id, ..))| *id == job).map(|(&number, _)| number)
+    }
+
     /// Returns the number of the job that this has finished, if any.
-    fn apply(
-        &mut self,
-        command: SchedulerCommand,
-        hardware: Hardware,
-        outcome: &mut Outcome,
-    ) -> Option<usize> {
+    fn apply(&mut self, command: SchedulerCommand) -> Option<usize> {
         match command {
             SchedulerCommand::Heartbeat { .. } | SchedulerCommand::StoreIsDown => {}
             SchedulerCommand::Prioritise(all) => {
                 self.ranks = all.iter().map(|it| (it.job, it.rank)).collect()
             }
-            SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(self.jobs.get(&id)?.0, name)),
+            SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(self.number_of(id)?, name)),
             SchedulerCommand::Place(id, placement) => {
-                let (number, summary) = &self.jobs[&id];
-                let cost = summary.stage_of(placement.name.task).cost;
-                let written_bytes = if placement.checkpoint { cost.output_bytes } else { 0 };
-                outcome.written_bytes += written_bytes;
-                let work = Duration::from_nanos(cost.work + written_bytes * CHECKPOINT_WORK_PER_BYTE)
-                    .mul_f64(hardware.work_ns);
-                let sending = Duration::from_micros(
-                    hardware.each.link_mbit.map_or(0, |mbit| 8 * cost.sent_bytes / u64::from(mbit)),
-                );
-                let left = work.max(sending) + FLIGHT * cost.rounds.max(1);
-                let (name, duty) = (placement.name, [work, sending].map(|time| time.div_duration_f64(left)));
+                let (number, name) = (self.number_of(id)?, placement.name);
+                let cost = self.jobs[&number].1.stage_of(name.task).cost;
+                self.outcome.written_bytes += if placement.checkpoint { cost.output_bytes } else { 0 };
+                let (inputs_seen, needs, left, time, uses) = Default::default();
                 let attempt =
-                    Attempt { placement, cost, progress: Progress::Placed, inputs_seen: 0, left, duty };
-                self.attempts.insert((*number, name), attempt);
+                    Attempt { placement, cost, phase: Phase::Waiting, inputs_seen, needs, left, time, uses };
+                self.attempts.insert((number, name), attempt);
             }
             SchedulerCommand::Finish(id, _) => {
-                let (number, _) = self.jobs.remove(&id)?;
+                let number = self.number_of(id)?;
+                self.jobs.remove(&number);
                 self.attempts.retain(|(job, _), _| *job != number);
                 self.reports.push(Report::Closed(id));
                 return Some(number);
@@ -171,78 +308,201 @@ impl Network {
         None
     }
 
-    /// The speed at which each job's tasks go on each worker, as a part of their greatest; and the cores that they use.
-    fn speeds(&self, ids: &[JobId], cores: f64) -> (HashMap<(usize, u64), f64>, f64) {
-        let mut demands = BTreeMap::<(usize, u64), [f64; 2]>::new();
-        for ((job, _), attempt) in self.attempts.iter().filter(|(_, it)| it.progress == Progress::Running) {
-            let demand = demands.entry((*job, attempt.placement.workers[0].run)).or_default();
-            *demand = [0, 1].map(|kind| demand[kind] + attempt.duty[kind]);
-        }
-        let mut demands = Vec::from_iter(demands);
-        demands.sort_by_cached_key(|((job, _), _)| self.ranks.get(&ids[*job]));
-        let (mut free, mut used) = (HashMap::<u64, [f64; 2]>::new(), 0.0);
-        let serve = |((job, worker), demand): ((usize, u64), [f64; 2])| {
-            let free = free.entry(worker).or_insert([cores, 1.0]);
-            let allowed = |kind: usize| if demand[kind] > 0.0 { free[kind] / demand[kind] } else { 1.0 };
-            let speed = allowed(0).min(allowed(1)).clamp(0.0, 1.0);
-            (*free, used) = ([0, 1].map(|kind| free[kind] - speed * demand[kind]), used + speed * demand[0]);
-            ((job, worker), speed)
-        };
-        (demands.into_iter().map(serve).collect(), used)
+    fn resource(&self, party: Party, worker: usize, fluid: Fluid) -> usize {
+        (worker * PARTIES + party) * FLUIDS + fluid as usize
     }
 
-    /// Returns the number of cores that were used.
-    fn work(&mut self, ids: &[JobId], hardware: Hardware) -> f64 {
-        let (speeds, used) = self.speeds(ids, hardware.each.cores.into());
-        let going = self.attempts.iter().filter(|(_, attempt)| attempt.progress < Progress::Settled);
-        for key @ (job, name) in Vec::from_iter(going.map(|(&key, _)| key)) {
-            let Attempt { placement, progress, inputs_seen, .. } = &self.attempts[&key];
-            let awaited = if *progress == Progress::Placed { Progress::Computed } else { Progress::Settled };
-            let is_there = |input: &&AttemptName| {
-                self.attempts.get(&(job, **input)).is_some_and(|it| it.progress >= awaited)
-            };
-            let seen = inputs_seen + placement.inputs[*inputs_seen..].iter().take_while(is_there).count();
+    /// How much there is of a resource in each second.
+    fn supply(&self, resource: usize) -> f64 {
+        let machine = self.machines[resource / FLUIDS % PARTIES][resource / FLUIDS / PARTIES];
+        match resource % FLUIDS == Fluid::Cores as usize {
+            true => machine.served * machine.speed * f64::from(self.hardware.each.cores),
+            false => machine.served * machine.served.sqrt() * machine.link_mbit,
+        }
+    }
 
-            let attempt = self.attempts.get_mut(&key).expect("it was just read");
-            let speed = if attempt.progress == Progress::Running {
-                speeds[&(job, attempt.placement.workers[0].run)]
-            } else {
-                1.0
-            };
-            let has_inputs = seen == attempt.placement.inputs.len();
-            attempt.inputs_seen = seen;
-            if attempt.progress > Progress::Placed {
-                attempt.left = attempt.left.saturating_sub(hardware.step.mul_f64(speed));
+    /// Lets a step's time pass in every attempt's phase. Returns the number of cores that were used.
+    fn flow(&mut self) -> f64 {
+        let resources = 0..self.machines[0].len() * PARTIES * FLUIDS;
+        let mut free = Vec::from_iter(resources.map(|resource| self.supply(resource)));
+        let cores = |free: &[f64]| free.iter().step_by(FLUIDS).sum::<f64>();
+        let (all_cores, mut by_rank) = (cores(&free), BTreeMap::<_, Vec<&mut Attempt>>::new());
+        for ((job, _), attempt) in self.attempts.iter_mut().filter(|(_, attempt)| attempt.left > 0.0) {
+            let rank = self.ranks.get(&self.jobs[job].0).filter(|_| self.wiring.goes_by_rank);
+            by_rank.entry(rank).or_default().push(attempt);
+        }
+        for attempts in by_rank.into_values() {
+            let speeds =
+                flows::share(&Vec::from_iter(attempts.iter().map(|attempt| &attempt.uses)), &mut free);
+            for (attempt, speed) in attempts.into_iter().zip(speeds) {
+                attempt.left -= speed * self.hardware.step.div_duration_f64(attempt.time) + 1e-9;
             }
-            (attempt.progress, attempt.inputs_seen, attempt.left) = match attempt.progress {
-                Progress::Placed if has_inputs => (Progress::Running, 0, attempt.left),
-                Progress::Running if attempt.left.is_zero() => {
-                    (Progress::Computed, seen, FLIGHT * attempt.cost.proof_flights)
-                }
-                Progress::Computed if attempt.left.is_zero() && has_inputs => {
-                    (Progress::Settled, seen, Duration::ZERO)
-                }
-                _ => continue,
-            };
-            self.reports.push(Report::Progress(ids[job], name, attempt.progress));
         }
-        used
+        all_cores - cores(&free)
     }
 
-    fn measure(&self, outcome: &mut Outcome) {
-        let (mut bytes, mut stored_bytes) = (BTreeMap::<u64, u64>::new(), 0);
-        for Attempt { placement, cost, progress, .. } in self.attempts.values() {
-            *bytes.entry(placement.workers[0].run).or_default() += match progress {
+    /// Takes each attempt that has ended a phase on to the next that takes any time.
+    fn advance(&mut self) {
+        let due = self.attempts.iter().filter(|(_, it)| it.phase < Phase::Settled && it.left <= 0.0);
+        for key @ (job, name) in Vec::from_iter(due.map(|(&key, _)| key)) {
+            let before = self.attempts[&key].phase.progress();
+            while let Some((phase, needs)) = self.next_phase(key) {
+                let attempt = self.attempts.get_mut(&key).expect("it was just read");
+                (attempt.phase, attempt.needs, attempt.left, attempt.inputs_seen) = (phase, needs, 1.0, 0);
+                self.time_phase(key);
+                if phase.progress() != before {
+                    self.reports.push(Report::Progress(self.jobs[&job].0, name, phase.progress()));
+                    break;
+                }
+            }
+        }
+    }
+
+    fn next_phase(&mut self, key: (usize, AttemptName)) -> Option<(Phase, Needs)> {
+        let Attempt { phase, left, cost, .. } = self.attempts[&key];
+        match phase {
+            _ if left > 0.0 => None,
+            Phase::Waiting => {
+                self.has_inputs(key, Progress::Computed).then(|| (Phase::Reading, self.reading(key)))
+            }
+            Phase::Reading => Some((Phase::Gates, self.gates(key))),
+            Phase::Gates => Some((Phase::Proofs, Needs { rounds: cost.proof_flights, ..Needs::default() })),
+            Phase::Proofs => {
+                self.has_inputs(key, Progress::Settled).then(|| (Phase::Writing, self.writing(key)))
+            }
+            Phase::Writing => Some((Phase::Settled, Default::default())),
+            Phase::Settled => None,
+        }
+    }
+
+    fn has_inputs(&mut self, key: (usize, AttemptName), awaited: Progress) -> bool {
+        let Attempt { placement, inputs_seen, .. } = &self.attempts[&key];
+        let is_there = |input: &&AttemptName| {
+            self.attempts.get(&(key.0, **input)).is_some_and(|input| input.phase.progress() >= awaited)
+        };
+        let seen = inputs_seen + placement.inputs[*inputs_seen..].iter().take_while(is_there).count();
+        let attempt = self.attempts.get_mut(&key).expect("it was just read");
+        attempt.inputs_seen = seen;
+        seen == attempt.placement.inputs.len()
+    }
+
+    fn workers_of(&self, key: (usize, AttemptName)) -> [usize; PARTIES] {
+        self.attempts[&key].placement.workers.map(|worker| worker.run as usize)
+    }
+
+    /// Works out how long an attempt's phase takes on idle machines. It computes on one core of each.
+    fn time_phase(&mut self, key: (usize, AttemptName)) {
+        let Needs { amounts, rounds, delay } = &self.attempts[&key].needs;
+        let mut busy_s = [0.0_f64; 2];
+        for (&resource, amount) in amounts {
+            let (kind, most) = match resource % FLUIDS == Fluid::Cores as usize {
+                true => (0, self.supply(resource) / f64::from(self.hardware.each.cores)),
+                false => (1, self.supply(resource) * self.wiring.attempt_share),
+            };
+            busy_s[kind] = busy_s[kind].max(amount / most);
+        }
+        let served = self.workers_of(key).into_iter().zip(&self.machines).map(|(run, all)| all[run].served);
+        let round =
+            self.wiring.round + self.wiring.stolen_round.mul_f64(served.map(|it| 1.0 / it - 1.0).sum());
+        let time = Duration::from_secs_f64(busy_s[0].max(busy_s[1])) + round * *rounds + *delay;
+        let uses =
+            amounts.iter().map(|(&resource, amount)| (resource, amount / time.as_secs_f64())).collect();
+        let attempt = self.attempts.get_mut(&key).expect("it was just read");
+        (attempt.time, attempt.uses, attempt.left) =
+            (time, uses, if time.is_zero() { 0.0 } else { attempt.left });
+    }
+
+    /// Adds a transfer within a party. `None` is the store, which is spread over all of its machines.
+    fn carry(&self, amounts: &mut BTreeMap<usize, f64>, party: Party, ends: [Option<usize>; 2], bytes: u64) {
+        for (end, fluid) in ends.into_iter().zip([Fluid::Out, Fluid::In]).filter(|_| bytes > 0) {
+            let workers = end.map_or(0..self.hardware.workers as usize, |worker| worker..worker + 1);
+            for worker in workers.clone() {
+                *amounts.entry(self.resource(party, worker, fluid)).or_default() +=
+                    megabits(bytes) / workers.len() as f64;
+            }
+        }
+    }
+
+    fn reading(&mut self, key @ (job, name): (usize, AttemptName)) -> Needs {
+        if !self.wiring.is_shared {
+            return Default::default();
+        }
+        let ((_, summary, class), mut amounts) = (&self.jobs[&job], BTreeMap::new());
+        let (task, mut delay) = (&summary.tasks[name.task], Duration::ZERO);
+        let (chunk, chunks) = (summary.task(name.task).chunk, summary.stage_of(name.task).tasks.len());
+        for (party, worker) in self.workers_of(key).into_iter().enumerate() {
+            let (mut loaded_bytes, mut fetched) = (task.stored_bytes, BTreeMap::<usize, u64>::new());
+            if *class != Class::Background && loaded_bytes > 0 {
+                let cold = self.cold.entry((party, worker, chunk, chunks)).or_insert(1.0);
+                (loaded_bytes, *cold) = ((loaded_bytes as f64 * *cold) as u64, *cold * STILL_COLD);
+            }
+            for (&input, bytes) in self.attempts[&key].placement.inputs.iter().zip(task.read_bytes()) {
+                let input = &self.attempts[&(job, input)].placement;
+                match input.stays_in_memory() {
+                    true => *fetched.entry(input.workers[party].run as usize).or_default() += bytes,
+                    false => loaded_bytes += bytes,
+                }
+            }
+            fetched.remove(&worker);
+            for (&holder, &bytes) in &fetched {
+                self.carry(&mut amounts, party, [Some(holder), Some(worker)], bytes);
+            }
+            self.carry(&mut amounts, party, [None, Some(worker)], loaded_bytes);
+            delay = delay.max(self.wiring.store_delay * u32::from(loaded_bytes > task.stored_bytes / 10));
+            self.outcome.fetched_bytes += fetched.into_values().sum::<u64>() / PARTIES as u64;
+            self.outcome.loaded_bytes += loaded_bytes / PARTIES as u64;
+        }
+        Needs { amounts, rounds: 0, delay }
+    }
+
+    fn gates(&mut self, key: (usize, AttemptName)) -> Needs {
+        let Attempt { placement, cost, .. } = &self.attempts[&key];
+        let written_bytes = if placement.checkpoint { cost.output_bytes } else { 0 };
+        let work_s =
+            (cost.work + written_bytes * CHECKPOINT_WORK_PER_BYTE) as f64 * self.hardware.work_ns / 1e9;
+        let sent = megabits(cost.sent_bytes);
+        let amounts = self.workers_of(key).into_iter().enumerate().flat_map(|(party, worker)| {
+            [(Fluid::Cores, work_s), (Fluid::Out, sent), (Fluid::In, sent)]
+                .map(|(fluid, amount)| (self.resource(party, worker, fluid), amount))
+        });
+        let needs = Needs { amounts: amounts.collect(), rounds: cost.rounds.max(1), delay: Duration::ZERO };
+        self.outcome.sent_bytes += cost.sent_bytes;
+        needs
+    }
+
+    fn writing(&self, key @ (job, name): (usize, AttemptName)) -> Needs {
+        let (Attempt { placement, cost, .. }, summary) = (&self.attempts[&key], &self.jobs[&job].1);
+        let (is_read, is_stored) = (
+            summary.tasks[name.task].first_reader.is_some(),
+            summary.is_merge && summary.is_final(name.task),
+        );
+        // Of a new timeline, two parties write one share each.
+        let bytes = cost.output_bytes * u64::from(placement.checkpoint && is_read)
+            + cost.output_bytes / 3 * u64::from(is_stored);
+        if !self.wiring.is_shared || bytes == 0 {
+            return Default::default();
+        }
+        let mut amounts = BTreeMap::new();
+        for (party, worker) in self.workers_of(key).into_iter().enumerate() {
+            self.carry(&mut amounts, party, [Some(worker), None], bytes);
+        }
+        Needs { amounts, rounds: 0, delay: self.wiring.store_delay }
+    }
+
+    fn measure(&mut self) {
+        let (mut bytes, mut stored_bytes) = (vec![[0; PARTIES]; self.machines[0].len()], 0);
+        for Attempt { placement, cost, phase, .. } in self.attempts.values() {
+            let taken = match phase.progress() {
                 Progress::Placed => 0,
                 Progress::Running => cost.working_bytes,
                 // Its last proofs have some more for a few flights, which is left to the worker's slack.
                 Progress::Computed => cost.output_bytes,
                 Progress::Settled => cost.output_bytes * u64::from(placement.stays_in_memory()),
             };
-            stored_bytes +=
-                cost.output_bytes * u64::from(placement.checkpoint && *progress == Progress::Settled);
+            (0..PARTIES).for_each(|party| bytes[placement.workers[party].run as usize][party] += taken);
+            stored_bytes += cost.output_bytes * u64::from(placement.checkpoint && *phase == Phase::Settled);
         }
-        outcome.peak_bytes = bytes.into_values().fold(outcome.peak_bytes, u64::max);
-        outcome.peak_stored_bytes = outcome.peak_stored_bytes.max(stored_bytes);
+        self.outcome.peak_bytes = bytes.into_iter().flatten().fold(self.outcome.peak_bytes, u64::max);
+        self.outcome.peak_stored_bytes = self.outcome.peak_stored_bytes.max(stored_bytes);
     }
 }

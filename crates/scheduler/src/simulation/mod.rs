@@ -1,13 +1,16 @@
 //! The real scheduler among simulated workers. A failure replays from the seed in its message.
 
 mod billion;
+mod flows;
 mod fluid;
 mod hour;
 mod isolation;
 mod large;
 mod links;
 mod liveness;
+mod machines;
 mod overload;
+mod plans;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
