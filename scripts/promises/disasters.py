@@ -16,7 +16,7 @@ import refreshes
 import upkeep
 from upkeep import PARTIES
 
-KINDS = ("reopen", "old backup", "late census", "late batches", "confirm")
+KINDS = ("reopen", "old backup", "late census", "late batches", "census after reports", "confirm")
 
 
 def restore(network: Any, event: dict[str, Any], party: int, words: list[Any]) -> None:
@@ -110,6 +110,9 @@ def check(judge: Any) -> None:
             judge.require(11, call["code"] == 4 and lost or call["code"] == 0 and not undone, call, f"exit {call['code']}, after the loss of {undone}")
             unnamed = [name for name in sorted(undone) if f'"{name}"' not in call["err"].replace("│", "").replace(" ", "")]
             judge.require(11, not unnamed, call, f"the loss of {unnamed} is not named: {call['err']}")
+        is_reported = any(it.get("code") == 4 for it in judge.of("late batches"))
+        for call in judge.of("census after reports"):
+            judge.require(175, call.get("code") == (3 if is_reported else 0), call, f"exit {call.get('code')}, after the hospitals' reports: {call.get('err')}")
         superseded = refreshes.superseded(judge, {batch: fate["added"]["number"] for batch, fate in listed.items()})
         contents = [judge.contents[batch] for batch, fate in listed.items() if not fate["withdrawn"] and batch not in superseded and batch in judge.contents]
         census = judge.of("late census")[-1]

@@ -25,8 +25,8 @@ use trefoil_wire::{PARTIES, PublicKey, Role, Service, SigningKey, SigningKeys, m
 
 use crate::jobs::Prepared;
 use crate::jobs::job_table::JobTable;
-use crate::ledger::merge::OwnCommitments;
-use crate::ledger::{check, hospital, parties, proposer, sync};
+use crate::ledger::merge::MergeCommand;
+use crate::ledger::{check, hospital, parties, sync};
 
 /// Zeros, which the fuzzer finds easily.
 const JOB: JobId = Digest([0; 32]);
@@ -134,7 +134,8 @@ fn ledger_reply((_, reply): (u64, Result<Bytes, Failure>)) {
     let Ok(bytes) = reply else { return };
     _ = (decode::<sync::Standing>(&bytes), decode::<Option<check::BitShares>>(&bytes));
     _ = (decode::<Option<Bytes>>(&bytes), decode::<Vec<Digest>>(&bytes));
-    _ = decode::<[OwnCommitments; PARTIES]>(&bytes).as_ref().map(proposer::assemble);
+    _ = decode::<Option<MergeCommand>>(&bytes);
+    _ = decode(&bytes).map(|ends| MergeCommand::default().followed_up(&ends));
 }
 
 fn to_auditor((_, page): (u64, Result<Page, Failure>)) {

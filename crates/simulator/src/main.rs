@@ -2,6 +2,7 @@
 
 mod cluster;
 mod faults;
+mod merges;
 mod nemesis;
 mod scenarios;
 mod servers;

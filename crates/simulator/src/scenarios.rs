@@ -44,6 +44,8 @@ pub enum Scenario {
     UploadKilledInItsTurn,
     /// Every kind of fault follows the last without a wait for a commit, under load
     FaultsNeverLetUp,
+    /// Merges go on from their ended jobs, while the parties lose their disks at random
+    MergesUnderLosses,
 }
 
 impl Scenario {
@@ -58,6 +60,7 @@ impl Scenario {
             Self::TableUnderSlowClocks => table_under_slow_clocks(folder),
             Self::UploadKilledInItsTurn => upload_killed_in_its_turn(folder),
             Self::FaultsNeverLetUp => crate::faults::never_let_up(folder),
+            Self::MergesUnderLosses => crate::merges::under_losses(folder),
         }
     }
 }

@@ -119,14 +119,16 @@ impl Session {
     }
 }
 
+/// What the batch with this number has.
+pub fn content(number: u64, rows: usize) -> Content {
+    Content { seed: number, rows, people: PEOPLE, kind: Default::default() }
+}
+
 /// Writes a batch's files to `folder`, which is also the upload's work folder.
 pub fn upload_arguments(folder: &Path, hospital: u32, number: u64, rows: usize) -> Result<Vec<String>> {
     let mut arguments =
         vec!["upload".into(), format!("--batch={number}"), format!("--work-dir={}", folder.display())];
-    for (table, rows) in TABLES
-        .iter()
-        .zip(Content { seed: number, rows, people: PEOPLE, kind: Default::default() }.tables(hospital))
-    {
+    for (table, rows) in TABLES.iter().zip(content(number, rows).tables(hospital)) {
         let path = folder.join(format!("{table}.csv"));
         fs::write(&path, csv(&rows))?;
         arguments.push(format!("{table}={}", path.display()));

@@ -14,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use trefoil_store::catalog::Term;
 use trefoil_store::custody::Custody;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Commitment, Folder, Merge, Mirrored, Position, Shares, StoreError, Versioned};
+use trefoil_store::{Commitment, Dataset, Folder, Merge, Mirrored, Position, Shares, StoreError, Versioned};
 
 use super::collect::Collector;
 use super::merge::{Commit, MergeCommand};
@@ -22,11 +22,11 @@ use super::{Ledger, POLL};
 
 const KEY: &str = "signed/folders";
 const CUT_KEY: &str = "cut/log";
-/// Each is a whole timeline, and stays until its number is taken.
-const MAX_SIGNED_DRAFTS: usize = 2;
+/// Each is a whole timeline, and stays until its number is taken. The last is begun only if no empty entry can be had.
+const MAX_SIGNED_DRAFTS: usize = 3;
 /// An honest proposer has one merge under way. A late word from its predecessor must not end that one.
 const MAX_OPEN_DRAFTS: usize = 2;
-/// Each run of a merge's job can leave shares of its own. An honest proposer gives up after half as many.
+/// Each run of a merge's job can leave shares of its own. An honest proposer gives up after half as many failures.
 const MAX_RUNS_OF_A_JOB: usize = 8;
 
 /// The highest number that this party has signed for, and the folders that it has signed for since it reached it.
@@ -70,11 +70,24 @@ impl Cut {
 struct Drafts {
     parent: Position,
     /// Those that it has not called off to make room, oldest first.
-    open: Vec<MergeCommand>,
+    open: Vec<OpenDraft>,
     /// How often each job was begun. A proposer can vary its label, so it is known by its place in its merge.
     runs: BTreeMap<(Folder, usize), usize>,
-    /// The folders of those of which an object was found damaged. No party lends what no snapshot lists.
-    spoiled: BTreeSet<Folder>,
+}
+
+impl Drafts {
+    /// The merge with this folder.
+    fn find(&mut self, merge: Folder) -> Option<&mut OpenDraft> {
+        self.open.iter_mut().find(|draft| draft.order.folder() == merge)
+    }
+}
+
+struct OpenDraft {
+    order: MergeCommand,
+    /// What its ended jobs have stored. This party's own seals vouch for the commitments to its two shares.
+    parts: Vec<Dataset>,
+    /// Whether some of that cannot be had again.
+    is_spoiled: bool,
 }
 
 pub(super) struct Custodian {
@@ -132,25 +145,43 @@ impl Custodian {
 
     /// The merges that this run has begun on the newest snapshot, and has not called off to make room.
     pub(super) fn open_merges(&self) -> Vec<MergeCommand> {
-        self.drafts.lock().open.clone()
+        self.drafts.lock().open.iter().map(|draft| draft.order.clone()).collect()
     }
 
     /// The folder of the merge under way that writes to `folder`, if that is another.
     pub(super) fn merge_of(&self, folder: Folder) -> Folder {
         let drafts = self.drafts.lock();
-        drafts
-            .open
-            .iter()
-            .find(|order| order.folders().contains(&folder))
-            .map_or(folder, MergeCommand::folder)
+        let mut orders = drafts.open.iter().map(|draft| &draft.order);
+        orders.find(|order| order.folders().contains(&folder)).map_or(folder, MergeCommand::folder)
     }
 
-    /// Notes that an object in `folder` cannot be had again, if a merge under way writes to that.
-    pub(super) fn note_spoiled(&self, folder: Folder) {
-        let mut drafts = self.drafts.lock();
-        if drafts.open.iter().any(|order| order.folder() == folder) {
-            drafts.spoiled.insert(folder);
+    /// Notes what the ended jobs of the merge with this folder have stored.
+    pub(super) fn note_parts(&self, merge: Folder, parts: Vec<Dataset>) {
+        if let Some(draft) = self.drafts.lock().find(merge) {
+            draft.parts = parts;
         }
+    }
+
+    /// Notes that the merge with this folder cannot go on.
+    pub(super) fn spoil(&self, merge: Folder) {
+        if let Some(draft) = self.drafts.lock().find(merge) {
+            draft.is_spoiled = true;
+        }
+    }
+
+    pub(super) fn close_draft(&self, merge: Folder) {
+        self.drafts.lock().open.retain(|draft| draft.order.folder() != merge);
+    }
+
+    /// Keeps a proposer from filling the disk with runs of one job. That of this order is about to write.
+    pub(super) fn count_run(&self, order: &MergeCommand) -> Result<(), Failure> {
+        let mut drafts = self.drafts.lock();
+        let runs = drafts.runs.entry((order.folder(), order.ended_jobs())).or_default();
+        if *runs == MAX_RUNS_OF_A_JOB {
+            return Err(Failure::Unavailable("that merge has been run too often".into()));
+        }
+        *runs += 1;
+        Ok(())
     }
 
     /// Whether `folder` was made for a number up to which an operator has dropped snapshots.
@@ -162,8 +193,8 @@ impl Custodian {
         self.cut.get("").map(|it| it.value)
     }
 
-    pub(super) fn is_spoiled(&self, folder: Folder) -> bool {
-        self.drafts.lock().spoiled.contains(&folder)
+    pub(super) fn is_spoiled(&self, merge: Folder) -> bool {
+        self.drafts.lock().find(merge).is_some_and(|draft| draft.is_spoiled)
     }
 }
 
@@ -205,6 +236,14 @@ impl Ledger {
         Ok(())
     }
 
+    /// The folder of the merge for the next number that has a part with such a dataset.
+    pub(super) fn merge_with_part(&self, is_wanted: impl Fn(&Dataset) -> bool) -> Option<Folder> {
+        let (head, drafts) = (self.head(), self.custodian.drafts.lock());
+        let found =
+            drafts.open.iter().find(|draft| drafts.parent == head && draft.parts.iter().any(&is_wanted));
+        found.map(|draft| draft.order.folder())
+    }
+
     /// The place of the last entry, which may be a revision.
     pub(super) fn head(&self) -> Position {
         self.log.history().head()
@@ -217,26 +256,24 @@ impl Ledger {
 }
 
 impl Commit {
-    /// Keeps a proposer from filling the disk with merges that it never commits. This job of one is about to write,
-    /// after so many `earlier` ones.
-    pub(super) async fn ration_drafts(&self, order: &MergeCommand, earlier: usize) -> Result<(), Failure> {
-        let earlier = {
+    /// Keeps a proposer from filling the disk with merges that it never commits. This one is about to take a step.
+    pub(super) async fn open_draft(&self, order: &MergeCommand) -> Result<(), Failure> {
+        let displaced = {
             let mut drafts = self.ledger.custodian.drafts.lock();
             if drafts.parent != order.parent {
                 *drafts = Drafts { parent: order.parent, ..Drafts::default() };
             }
-            let runs = drafts.runs.entry((order.folder(), earlier)).or_default();
-            if *runs == MAX_RUNS_OF_A_JOB {
-                return Err(Failure::Unavailable("that merge has been run too often".into()));
-            }
-            *runs += 1;
-            drafts.open.retain(|other| other.folder() != order.folder());
-            drafts.open.push(order.clone());
-            drafts.open[..drafts.open.len().saturating_sub(MAX_OPEN_DRAFTS)].to_vec()
+            let known = drafts.open.extract_if(.., |draft| draft.order.folder() == order.folder()).last();
+            let (parts, is_spoiled) = known.map(|draft| (draft.parts, draft.is_spoiled)).unwrap_or_default();
+            drafts.open.push(OpenDraft {
+                order: MergeCommand { after: None, ..order.clone() },
+                parts,
+                is_spoiled,
+            });
+            Vec::from_iter(drafts.open.iter().rev().skip(MAX_OPEN_DRAFTS).map(|draft| draft.order.clone()))
         };
-        for displaced in earlier {
-            self.abandon(&displaced).await?;
-            self.ledger.custodian.drafts.lock().open.retain(|other| other.folder() != displaced.folder());
+        for order in displaced {
+            self.abandon(&order).await?;
         }
         Ok(())
     }
@@ -252,7 +289,7 @@ impl Commit {
             return Ok(());
         }
         let mut rules = self.ledger.custodian.lock().await;
-        if let Err(failure) = check_room_for_draft(&rules, number, &folders) {
+        if let Err(failure) = check_room_for_draft(&rules, number, &folders, MAX_SIGNED_DRAFTS) {
             drop(rules);
             self.ledger.ask_for_empty_entry(number).await;
             return Err(failure);
@@ -262,18 +299,18 @@ impl Commit {
         Ok(self.ledger.custodian.record.put("", Signed { number, folders }).await?)
     }
 
-    /// Fails before a merge is run that this party would not sign. But if an empty entry has been tried in vain, the merge
-    /// is the way to one: a party that rations those signs another once it has been asked to sign a merge.
+    /// Fails before a merge is run that this party would not sign. A new merge takes the last place only after an empty
+    /// entry, which frees all places, has been tried in vain.
     pub(super) async fn check_signable(self: &Arc<Self>, order: &MergeCommand) -> Result<(), Failure> {
-        let number = order.parent.number + 1;
-        if self.ledger.empty_entries.was_tried(number) {
-            return Ok(());
-        }
-        let mut rules = self.ledger.custodian.lock().await;
+        let (number, mut rules) = (order.parent.number + 1, self.ledger.custodian.lock().await);
         // The first sweep may be yet to come.
-        let present = self.ledger.parts.shares.timeline_folders().await?.into_iter();
-        present.filter(|&it| is_draft(it, number)).for_each(|it| rules.note_found(it, number));
-        let room = check_room_for_draft(&rules, number, &[order.folder()].into());
+        let present = self.ledger.parts.shares.timeline_folders().await?;
+        present.iter().filter(|&&it| is_draft(it, number)).for_each(|&it| rules.note_found(it, number));
+        let may_be_last = order.after.is_some()
+            || present.contains(&order.folder())
+            || self.ledger.empty_entries.was_tried(number);
+        let most = MAX_SIGNED_DRAFTS - usize::from(!may_be_last);
+        let room = check_room_for_draft(&rules, number, &[order.folder()].into(), most);
         drop(rules);
         if room.is_err() {
             self.ledger.ask_for_empty_entry(number).await;
@@ -305,14 +342,15 @@ fn is_draft(folder: Folder, number: u64) -> bool {
     matches!(folder, Folder::Timelines { snapshot, .. } if snapshot == number)
 }
 
-/// Fails if there is a merge for this number among `folders`, and the party keeps too many others that it may have signed.
+/// Fails if there is a merge for this number among `folders`, and the party keeps the `most` others that it may have signed.
 fn check_room_for_draft(
     rules: &Custody<Folder>,
     number: u64,
     folders: &BTreeSet<Folder>,
+    most: usize,
 ) -> Result<(), Failure> {
     let others = rules.signed().filter(|it| is_draft(*it, number) && !folders.contains(it)).count();
-    if others >= MAX_SIGNED_DRAFTS && folders.iter().any(|&it| is_draft(it, number)) {
+    if others >= most && folders.iter().any(|&it| is_draft(it, number)) {
         return Err(Failure::Unavailable(format!("it keeps {others} other merges for snapshot {number}")));
     }
     Ok(())

@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -19,13 +18,13 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Sink;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, ObjectId,
-    RecordedSchema, Snapshot, shares_of,
+    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, RecordedSchema, Snapshot,
 };
 
 use self::rewrite::{BATCHES_PER_REWRITE, Member, Rewrite, Schemas};
-use super::merge::{Commit, Draft, MergeCommand};
+use super::merge::{Commit, Draft, MergeCommand, Step, Stepped};
 use super::pacing::LONGEST_GATHERING;
+use super::progress::Part;
 use super::proposer::random_number;
 use super::running::Readings;
 use super::{Ledger, POLL, blocking};
@@ -33,7 +32,6 @@ use crate::audit::DAY_S;
 
 /// After so many more failures than successes, a rewrite is for one batch alone.
 const MAX_DOUBT: u32 = 10;
-const READS_AT_ONCE: usize = 8;
 /// Each rewrite lists its batch in the log again. So none comes sooner after the last, unless the hospital waits for it.
 const REWRITE_PERIOD_S: u64 = 7 * DAY_S;
 /// A hospital that has not asked for this long no longer waits.
@@ -243,12 +241,12 @@ impl Commit {
         }
     }
 
-    /// Makes the new shares of the order's batches, and reads them back. Whoever waits for that hears of a failure.
+    /// Makes the new shares of the order's batches, or in the next step reads them back. Whoever waits for that hears of a failure.
     pub(super) async fn rewrite_batches(
         self: &Arc<Self>,
         order: &MergeCommand,
         parent: &Manifest,
-    ) -> Result<Draft, Failure> {
+    ) -> Stepped {
         self.share_anew(order, parent).await.inspect_err(|failure| {
             for hospital in BTreeSet::from_iter(order.rewritten().iter().map(|batch| batch.hospital)) {
                 self.erasures.waits.note_failure(hospital, failure);
@@ -256,7 +254,7 @@ impl Commit {
         })
     }
 
-    async fn share_anew(self: &Arc<Self>, order: &MergeCommand, parent: &Manifest) -> Result<Draft, Failure> {
+    async fn share_anew(self: &Arc<Self>, order: &MergeCommand, parent: &Manifest) -> Stepped {
         let unneeded = || {
             Failure::Unavailable(
                 "a rewrite was proposed of batches that need none, or that no one job may take".into(),
@@ -269,31 +267,45 @@ impl Commit {
             let (last, _) = rewrite.lists.iter().rfind(|(_, of)| of == set).expect("each set has a list");
             without_shares(batch, self.ledger.log.history().turn_of(last, 0), folder)
         };
-        let added = Vec::from_iter(rewrite.batches.iter().zip(order.folders()).map(rewritten));
-        let datasets = Vec::from_iter(rewrite.datasets().cloned());
-        self.prepare_job(order, &datasets).await?;
-
-        let schema = rewrite.schemas.newest.clone();
-        let graph = blocking(move || rewrite.graph());
-        let extents = added.iter().flat_map(|batch| &batch.manifest.sizes.table_groups);
-        let written = extents.zip(parent.datasets.len()..).filter(|(extent, _)| extent.rows > 0);
-        let written = Vec::from_iter(written.map(|(_, place)| place));
-        let change = Change { added, ..Change::default() };
-        let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: parent.clone().into() };
-        let new = snapshot.datasets_at(&written);
-        let sink =
-            Sink::StoreEach { merge: order.folder(), folders: new.iter().map(|it| it.folder).collect() };
-        let own = self.run_job(order, graph.await?, datasets, sink, 0).await?;
+        let added = rewrite.batches.iter().zip(order.folders()).map(rewritten).collect();
+        let mut change = Change { added, ..Change::default() };
+        let Some(part) = self.take_up(order, &change).await?.pop() else {
+            let (part, datasets) = (part_for(&change.added), Vec::from_iter(rewrite.datasets().cloned()));
+            self.prepare_job(order, &datasets).await?;
+            let folders = part.written_datasets().map(|it| it.folder).collect();
+            let (graph, sink) =
+                (blocking(move || rewrite.graph()), Sink::StoreEach { merge: order.folder(), folders });
+            let own = self.run_job(order, graph.await?, datasets, sink).await?;
+            return Ok(Step::Job(self.ledger.record_part(order, &change, part, own).await?));
+        };
 
         // The old shares go on the strength of the three signatures.
-        let mut objects = Vec::new();
-        for (&Dataset { folder, size, .. }, chunks) in new.into_iter().zip(&own) {
-            let shares = chunks.iter().flat_map(|&pair| shares_of(self.ledger.party).into_iter().zip(pair));
-            objects.extend(shares.map(|(share, commitment)| ObjectId { folder, share, commitment, size }));
+        let written = Vec::from_iter(part.written_datasets().cloned());
+        if !self.repair.clone().inspect(written.clone()).await?.is_empty() {
+            return Err(Failure::Unavailable("the new shares of a rewritten batch are lost".into()));
         }
-        let read = |id| async move { self.ledger.parts.shares.get(&id).map_ok(drop).await };
-        futures::stream::iter(objects).map(Ok).try_for_each_concurrent(READS_AT_ONCE, read).await?;
-        Ok(Draft { snapshot, schema, written, own, changes_no_row: true, is_part: false })
+        let datasets = change.added.iter_mut().flat_map(|batch| &mut batch.manifest.datasets);
+        datasets.zip(part.manifest.datasets).for_each(|(dataset, made)| *dataset = made);
+        let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: parent.clone().into() };
+        Ok(Step::Whole(Arc::new(Draft {
+            snapshot,
+            schema: rewrite.schemas.newest,
+            written,
+            changes_no_row: true,
+        })))
+    }
+}
+
+/// What the job stores that rewrites these batches: their datasets, one batch after another.
+fn part_for(batches: &[Batch]) -> Part {
+    let datasets = batches.iter().flat_map(|batch| batch.manifest.datasets.clone()).collect();
+    let extents = batches.iter().flat_map(|batch| &batch.manifest.sizes.table_groups);
+    let written = extents.zip(0..).filter(|(extent, _)| extent.rows > 0).map(|(_, number)| number).collect();
+    Part {
+        manifest: Manifest { datasets, ..Manifest::default() },
+        written,
+        unfinished: vec![],
+        is_last: true,
     }
 }
 

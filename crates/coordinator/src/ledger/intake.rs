@@ -26,7 +26,7 @@ use crate::clock::Clock;
 const PREFIX: &str = "passed/";
 const LAST_PLACES_PREFIX: &str = "last-places/";
 /// Later changes wait this long for one whose hospital is silent, and whose shares some party lacks.
-const PATIENCE: Duration = Duration::from_secs(20);
+pub(super) const PATIENCE: Duration = Duration::from_secs(20);
 /// A hospital gives up a call to a paused coordinator after 10 s, and then finds the next.
 const RECONNECTION: Duration = Duration::from_secs(12);
 /// Withdrawals do not count: each names a batch in the log, and those of lost batches must all wait together.
@@ -184,6 +184,12 @@ impl Waiting {
     /// Whether it had passed under an earlier coordinator, and its hospital may still be waiting for an answer from that one.
     pub(super) fn awaits_its_hospital(&self) -> bool {
         self.touched < self.since && self.since.elapsed() < RECONNECTION
+    }
+
+    /// Whether it is admitted, or its hospital has lately asked, or all three parties have its shares.
+    pub(super) fn is_advancing(&self) -> bool {
+        matches!(self.stage, Stage::Admitted(_))
+            || self.touched.max(self.seen_whole).elapsed() < stretched(PATIENCE)
     }
 
     /// For what had passed under an earlier coordinator, and was last known to be asked for `age_s` ago.
@@ -455,8 +461,7 @@ impl Intake {
             pending: it.pending.clone(),
             rank: it.rank,
             stage: it.stage.clone(),
-            is_advancing: matches!(it.stage, Stage::Admitted(_))
-                || it.touched.max(it.seen_whole).elapsed() < stretched(PATIENCE),
+            is_advancing: it.is_advancing(),
         });
         (queued.collect(), self.last_places.get(&hospital.to_string()).map(|it| it.1).unwrap_or_default())
     }

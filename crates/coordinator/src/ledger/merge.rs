@@ -1,24 +1,27 @@
 //! Making the next snapshot: what each party checks, computes and signs for itself.
 //!
 //! A merge of many batches takes several jobs, one after another, so that no plan grows with the years. So does one with
-//! structures. All but the last store *parts* in the merge's folder. What no snapshot lists goes when that is swept.
+//! structures. Each stores a *part* in the merge's folder, and what no snapshot lists goes when that is swept. A last step
+//! runs no job, and makes the snapshot of the last part.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
+use tokio::time::{Instant, sleep};
 use trefoil_gates::Graph;
 use trefoil_ingest::{Merge, Origin};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_schema::Extent;
 use trefoil_store::backup::FIRST_SNAPSHOT_KEY;
+use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
-    Revision, SchemaId, Snapshot, encode, shares_of,
+    Revision, SchemaId, Snapshot, encode,
 };
-use trefoil_wire::{Party, Signature};
+use trefoil_wire::{Signature, stretched};
 
 use super::check::BitShares;
 use super::collect::Collector;
@@ -26,12 +29,13 @@ use super::erasure::{Erasure, Erasures};
 use super::intake::{PendingChange, Stage};
 use super::matches::Counts;
 use super::pacing::Pacing;
-use super::progress::Part;
+use super::parties::CALL_TIMEOUT;
+use super::progress::{EndedJob, JobEnd, Part};
 use super::refresh::has_whole_refreshes;
 use super::remerge::Remerges;
 use super::running::Running;
 use super::sources::Job;
-use super::{Ledger, Pinned, Repair, blocking};
+use super::{Ledger, Pinned, RETRY_PAUSE, Repair, blocking};
 
 pub(super) const STANDING_LISTS_FORMAT: u32 = Change::STANDING_LISTS_FORMAT;
 
@@ -44,11 +48,12 @@ pub(crate) struct MergeCommand {
     /// Whether to make the timelines from the raw batches, and read none of the old ones. It changes no row.
     pub(crate) anew: bool,
     pub(super) nonce: u64,
-    /// In all but the merge's first job: the label of the job before, and the commitments to its part.
-    #[serde(deserialize_with = "bounded_part")]
-    pub(super) after: Option<(Digest, AllCommitments)>,
+    /// In all but the merge's first step: the job before.
+    pub(super) after: Option<EndedJob>,
     /// If there is one, the entry does nothing else.
     pub(super) erasure: Option<Erasure>,
+    /// When the merge began, by the proposer's clock. Only a proposer goes by it.
+    pub(super) ordered_s: u64,
 }
 
 impl MergeCommand {
@@ -59,11 +64,6 @@ impl MergeCommand {
     /// The same for all jobs of one merge.
     pub(super) fn first_label(&self) -> Digest {
         Self { after: None, ..self.clone() }.label()
-    }
-
-    /// The order for the next job, once this one has stored a part with these commitments.
-    pub(super) fn followed_up(&self, commitments: AllCommitments) -> Self {
-        Self { after: Some((self.label(), commitments)), ..self.clone() }
     }
 
     /// Whether it is for an entry that only takes the number after `parent`.
@@ -121,51 +121,26 @@ pub(super) fn bounded_commitments<'de, D: Deserializer<'de>>(input: D) -> Result
     input.deserialize_seq(Timelines)
 }
 
-fn bounded_part<'de, D: Deserializer<'de>>(input: D) -> Result<Option<(Digest, AllCommitments)>, D::Error> {
-    #[derive(Deserialize)]
-    #[serde(transparent)]
-    struct Bounded(#[serde(deserialize_with = "bounded_commitments")] AllCommitments);
-    Ok(Option::deserialize(input)?.map(|(label, Bounded(commitments))| (label, commitments)))
+/// How one order has ended at one party.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Step<Whole = ()> {
+    /// It has run a job, and another order must follow.
+    Job(JobEnd),
+    /// All jobs had ended, and the snapshot can be signed.
+    Whole(Whole),
 }
 
-/// A merge that has ended here: a snapshot that lacks only its time, and the commitments to the third shares.
+/// A merge that has ended here: a snapshot that lacks only its time.
 pub(super) struct Draft {
-    /// The new timelines have no chunks yet.
     pub(super) snapshot: Snapshot,
     pub(super) schema: Arc<RecordedSchema>,
-    /// The [places](Snapshot::datasets_at) of the datasets that the job has written.
-    pub(super) written: Vec<usize>,
-    pub(super) own: OwnCommitments,
+    /// The datasets that the last job has written.
+    pub(super) written: Vec<Dataset>,
     /// Whether it was made without the timelines, which it lists as they were. They may be lost.
     pub(super) changes_no_row: bool,
-    /// If so, the snapshot's manifest is only that of a part, and must never be signed.
-    pub(super) is_part: bool,
 }
 
-impl Draft {
-    /// The snapshot with these commitments, if those to this party's shares are what it computed.
-    /// Every share has an honest holder, so three signatures vouch for all of them.
-    fn complete(&self, party: Party, commitments: AllCommitments) -> Option<Snapshot> {
-        let mut snapshot = self.snapshot.clone();
-        fill_in(snapshot.datasets_mut(), &self.written, (party, &self.own), commitments)?;
-        Some(snapshot)
-    }
-}
-
-/// Gives the `written` ones of `datasets` these `commitments`, if they agree with a party's own.
-pub(super) fn fill_in(
-    mut datasets: Vec<&mut Dataset>,
-    written: &[usize],
-    (party, own): (Party, &OwnCommitments),
-    commitments: AllCommitments,
-) -> Option<()> {
-    let of_party = |chunks: &Vec<[Commitment; 3]>| -> Vec<_> {
-        chunks.iter().map(|chunk| shares_of(party).map(|share| chunk[share])).collect()
-    };
-    (commitments.iter().map(of_party).collect::<Vec<_>>() == *own).then(|| {
-        written.iter().zip(commitments).for_each(|(&place, chunks)| datasets[place].chunks = chunks);
-    })
-}
+pub(super) type Stepped = Result<Step<Arc<Draft>>, Failure>;
 
 /// The datasets of the snapshot that a merge makes of the `old` one. Those that it writes to `folder` have no chunks yet.
 fn timelines_after(merge: &Merge, old: &[Dataset], folder: Folder) -> Vec<Dataset> {
@@ -181,7 +156,7 @@ fn timelines_after(merge: &Merge, old: &[Dataset], folder: Folder) -> Vec<Datase
 }
 
 /// The merges that are under way, or have lately ended.
-pub(super) type Merges = Running<Arc<Draft>, JobName>;
+pub(super) type Merges = Running<Step<Arc<Draft>>, JobName>;
 
 /// Makes and signs snapshots. At one party it also proposes them.
 pub(crate) struct Commit {
@@ -229,13 +204,16 @@ impl Commit {
         self: &Arc<Self>,
         order: MergeCommand,
         round: u64,
-    ) -> Result<Option<OwnCommitments>, Failure> {
+    ) -> Result<Option<Step>, Failure> {
         self.merges.check_room(&order.job_name(), |_| true)?;
-        let draft = self.merges.poll(order.job_name(), round, self.clone().merge(order, round)).await?;
-        Ok(draft.map(|draft| draft.own.clone()))
+        let step = self.merges.poll(order.job_name(), round, self.clone().merge(order, round)).await?;
+        Ok(step.map(|step| match step {
+            Step::Job(end) => Step::Job(end),
+            Step::Whole(_) => Step::Whole(()),
+        }))
     }
 
-    async fn merge(self: Arc<Self>, order: MergeCommand, round: u64) -> Result<Arc<Draft>, Failure> {
+    async fn merge(self: Arc<Self>, order: MergeCommand, round: u64) -> Stepped {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.repair.await_restored().await.is_err() {}
         let parent = self.ledger.for_own_work(self.ledger.pin(order.parent.number).await?);
@@ -257,14 +235,7 @@ impl Commit {
             let (schema, manifest) =
                 (self.ledger.schema_of(&parent.manifest).await?, parent.manifest.clone());
             let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: manifest.into() };
-            return Ok(Arc::new(Draft {
-                snapshot,
-                schema,
-                written: vec![],
-                own: vec![],
-                changes_no_row,
-                is_part: false,
-            }));
+            return Ok(Step::Whole(Arc::new(Draft { snapshot, schema, written: vec![], changes_no_row })));
         }
         self.check_signable(&order).await?;
         if order.anew && order.pending_changes.is_empty() {
@@ -273,9 +244,7 @@ impl Commit {
         let (schema, revised) = match &order.erasure {
             None => (self.schema_for(&order, &parent).await?, None),
             Some(Erasure::Superseded(_)) => unreachable!("that entry changes no row"),
-            Some(Erasure::Batches(_)) => {
-                return self.rewrite_batches(&order, &parent.manifest).await.map(Arc::new);
-            }
+            Some(Erasure::Batches(_)) => return self.rewrite_batches(&order, &parent.manifest).await,
             Some(Erasure::Snapshot(number)) => {
                 (self.ledger.schema_of_revision(*number).await?, Some(*number))
             }
@@ -284,43 +253,68 @@ impl Commit {
             None => self.ledger.marked(change, &parent.manifest, &schema).await?,
             Some(_) => change,
         };
+        let mut parts = self.take_up(&order, &change).await?;
+        if let Some(last) = parts.pop_if(|part| part.is_last) {
+            let written = last.written_datasets().cloned().collect();
+            let (change, manifest) = match revised {
+                None => (change, last.manifest),
+                Some(of) => {
+                    let revision = Some(Revision { of, manifest: last.manifest });
+                    (Change { revision, ..change }, parent.manifest.clone())
+                }
+            };
+            let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: manifest.into() };
+            let changes_no_row = revised.is_some();
+            return Ok(Step::Whole(Arc::new(Draft { snapshot, schema, written, changes_no_row })));
+        }
         // A later job goes on only from a part that this party has made, and a revision adds no keys.
-        if order.after.is_none() && revised.is_none() {
+        if parts.is_empty() && revised.is_none() {
             self.verify_keys((&order, round), &parent.manifest, &change, &schema).await?;
         }
-        let unknown =
-            || Failure::Unavailable("a merge was to go on from a part that was not made here".into());
-        let parts = self.ledger.parts_before(&order).await?.ok_or_else(unknown)?;
         let sources = match revised {
             None => self.ledger.sources(&parent.manifest, &change, &schema, order.anew).await?,
             Some(number) => self.ledger.sources_of_revision(number, &schema).await?,
         };
-        let (earlier, target) = (parts.len(), schema.clone());
+        let target = schema.clone();
         let (job, leaves_batches) = blocking(move || sources.job_after(parts, &target)).await?;
-        let made = self.make(&order, earlier, job, schema.clone()).await?;
-        let is_part = leaves_batches || !made.unfinished.is_empty();
-        if is_part {
-            self.ledger.record_part(&order, earlier, made.clone()).await?;
-        }
-        let Part { manifest, mut written, own, .. } = made;
-        let mut snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: manifest.into() };
-        if let (Some(of), false) = (revised, is_part) {
-            let manifest = std::mem::replace(&mut snapshot.manifest, parent.manifest.clone().into());
-            let manifest = Arc::unwrap_or_clone(manifest);
-            snapshot.change.revision = Some(Revision { of, manifest });
-            written.iter_mut().for_each(|place| *place += parent.manifest.datasets.len());
-        }
-        Ok(Arc::new(Draft { snapshot, schema, written, own, changes_no_row: revised.is_some(), is_part }))
+        let (part, own) = self.make(&order, job, schema).await?;
+        let part = Part { is_last: !leaves_batches && part.unfinished.is_empty(), ..part };
+        Ok(Step::Job(self.ledger.record_part(&order, &change, part, own).await?))
     }
 
-    /// Compiles and runs the `job` of this order, which follows so many `earlier` ones.
+    /// Returns the parts that `order` goes on from, once this party holds all of them. It lends them from then on.
+    pub(super) async fn take_up(&self, order: &MergeCommand, change: &Change) -> Result<Vec<Part>, Failure> {
+        self.open_draft(order).await?;
+        let Some(parts) = self.ledger.parts_before(order, change).await? else {
+            self.ledger.custodian.spoil(order.folder());
+            return Err(Failure::Unavailable(
+                "a merge was to go on from a part that was not made here".into(),
+            ));
+        };
+        let stored = Vec::from_iter(parts.iter().flat_map(Part::written_datasets).cloned());
+        self.ledger.custodian.note_parts(order.folder(), stored.clone());
+        if self.ledger.party != PROPOSER {
+            self.ledger.keep_order(order).await?;
+        }
+        // The other holder lends them only once it has come this far itself.
+        let deadline = Instant::now() + stretched(CALL_TIMEOUT);
+        while let Err(failure) = self.prepare_job(order, &stored).await {
+            if stored.is_empty() || Instant::now() > deadline || self.has_lost_draft(order) {
+                return Err(failure);
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        tracing::info!(merge = %order.folder(), ended_jobs = parts.len(), "a merge takes a step");
+        Ok(parts)
+    }
+
+    /// Compiles and runs the `job` of this order.
     async fn make(
         &self,
         order: &MergeCommand,
-        earlier: usize,
         job: Job,
         target: Arc<RecordedSchema>,
-    ) -> Result<Part, Failure> {
+    ) -> Result<(Part, OwnCommitments), Failure> {
         let (mut datasets, structures) = (job.datasets(), job.old_structures());
         let (old, schema) = (job.old_datasets(), target.id);
         let merge = blocking(move || job.merge_into(&target)).await?;
@@ -332,37 +326,35 @@ impl Commit {
         let own = if written.is_empty() {
             Vec::new()
         } else {
-            self.run_job(order, merge.graph, datasets, Sink::Store(order.folder()), earlier).await?
+            self.run_job(order, merge.graph, datasets, Sink::Store(order.folder())).await?
         };
         let manifest = Manifest::new(schema, merge.sizes, timelines);
-        Ok(Part { manifest, written, own, unfinished: merge.unfinished })
+        Ok((Part { manifest, written, unfinished: merge.unfinished, is_last: false }, own))
     }
 
-    /// Sees to what a job of this order reads, and claims the folders that it writes to.
+    /// Claims the folders that a job of this order writes to, and sees to what it reads.
     pub(super) async fn prepare_job(
         &self,
         order: &MergeCommand,
         datasets: &[Dataset],
     ) -> Result<(), Failure> {
-        if !self.repair.restore(datasets).await? || self.repair.has_still_lost(datasets).await {
-            return Err(lost_sources());
-        }
         for folder in order.folders() {
             drop(self.ledger.claim(folder).await?);
+        }
+        if !self.repair.restore(datasets).await? || self.repair.has_still_lost(datasets).await {
+            return Err(lost_sources());
         }
         Ok(())
     }
 
-    /// Runs one job of this order, which follows so many `earlier` ones.
     pub(super) async fn run_job(
         &self,
         order: &MergeCommand,
         graph: Graph,
         datasets: Vec<Dataset>,
         sink: Sink,
-        earlier: usize,
     ) -> Result<OwnCommitments, Failure> {
-        self.ration_drafts(order, earlier).await?;
+        self.ledger.custodian.count_run(order)?;
         let (label, account) = (order.label(), self.account_for(order.parent));
         let job = JobSpec { label, account, graph, datasets, sink, class: Class::Background };
         self.run_unless_lost(job).await.map(commitments_in)
@@ -374,11 +366,6 @@ impl Commit {
             outcome = self.ledger.parts.jobs.run(job) => Ok(outcome?),
             () = loss => Err(lost_sources()),
         }
-    }
-
-    /// Whether the job of this order has ended here, and has made only a part.
-    pub(super) fn has_made_part(&self, order: &MergeCommand) -> bool {
-        self.merges.result(&order.job_name()).is_some_and(|draft| draft.is_part)
     }
 
     /// The tries at merges count together until a hospital's change is committed. A proposer can have any number of
@@ -467,15 +454,13 @@ impl Commit {
     pub(super) async fn vouch_for(
         self: &Arc<Self>,
         order: &MergeCommand,
-        commitments: AllCommitments,
         time_s: u64,
     ) -> Result<Snapshot, Failure> {
         let unavailable = |why: &str| Failure::Unavailable(why.into());
-        let draft = self.merges.result(&order.job_name()).filter(|draft| !draft.is_part);
-        let draft = draft.ok_or_else(|| unavailable("that merge has not ended here"))?;
-        let snapshot = draft.complete(self.ledger.party, commitments).map(|it| Snapshot { time_s, ..it });
-        let mut snapshot =
-            snapshot.ok_or_else(|| unavailable("the proposal lists other shares than were merged here"))?;
+        let Some(Step::Whole(draft)) = self.merges.result(&order.job_name()) else {
+            return Err(unavailable("that merge has not ended here"));
+        };
+        let mut snapshot = Snapshot { time_s, ..draft.snapshot.clone() };
         // A revision is made under its origin's schema, which may be of an earlier format than the entry's.
         let format = match snapshot.manifest.schema == draft.schema.id {
             true => draft.schema.format(),
@@ -495,7 +480,7 @@ impl Commit {
         }
         self.ledger.check_leaving_out(&snapshot.change).await?;
         let raw = snapshot.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
-        let new = raw.chain(snapshot.datasets_at(&draft.written));
+        let new = raw.chain(&draft.written);
         // Before the look at the shares, so that none of them can be deleted after it.
         // An erasure counts among the merges that are signed for one number, though it may have no timeline.
         let merge = order.erasure.is_some().then(|| order.folder());
@@ -524,28 +509,15 @@ impl Commit {
     pub(super) async fn sign(
         self: &Arc<Self>,
         order: &MergeCommand,
-        commitments: AllCommitments,
         time_s: u64,
     ) -> Result<Signature, Failure> {
         self.check_time(time_s).await?;
-        Ok(self.ledger.log.sign(&self.vouch_for(order, commitments, time_s).await?).await?)
+        Ok(self.ledger.log.sign(&self.vouch_for(order, time_s).await?).await?)
     }
 
-    /// Whether some of what the jobs of a merge have stored here is gone or was found damaged, or the record of it is gone.
-    /// Nothing can fetch that again, since no signed snapshot lists it.
-    pub(super) async fn has_lost_draft(&self, order: &MergeCommand) -> Result<bool, Failure> {
-        if self.ledger.custodian.is_spoiled(order.folder()) {
-            return Ok(true);
-        }
-        let Some(parts) = self.ledger.parts_before(order).await? else { return Ok(true) };
-        let last = self.merges.result(&order.job_name()).map(|draft| draft.own.clone());
-        let stored = Vec::from_iter(parts.into_iter().map(|part| part.own).chain(last).flatten().flatten());
-        if stored.is_empty() {
-            return Ok(false);
-        }
-        let present = self.ledger.parts.shares.list_all(order.folders().into_iter().collect()).await?;
-        let present = BTreeSet::from_iter(present.into_iter().map(|(_, commitment)| commitment));
-        Ok(stored.iter().flatten().any(|commitment| !present.contains(commitment)))
+    /// Whether both holders have lost a share that a job of this merge has stored, or all three its record.
+    pub(super) fn has_lost_draft(&self, order: &MergeCommand) -> bool {
+        self.ledger.custodian.is_spoiled(order.folder())
     }
 
     /// Frees the disk of a merge that has failed. What may have been signed stays until its number
@@ -554,10 +526,12 @@ impl Commit {
         self.ledger.parts.jobs.end_merges(|folder| folder == order.folder());
         self.merges.stop_all(|name| name.0 == order.folder());
         self.abandon_key_check(order);
+        let forgotten = self.ledger.forget_order(order).await;
         for folder in order.folders() {
             self.collector.discard(folder).await?;
         }
-        Ok(())
+        self.ledger.custodian.close_draft(order.folder());
+        forgotten
     }
 }
 
@@ -571,43 +545,4 @@ fn commitments_in(outcome: Outcome) -> OwnCommitments {
         Delivery::Shares(_) => unreachable!("a merge's outputs are stored"),
     };
     outcome.groups.into_iter().map(|chunks| chunks.into_iter().map(stored).collect()).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use trefoil_schema::{Definition, SchemaVersion};
-
-    use super::*;
-
-    #[test]
-    fn a_party_signs_only_for_the_shares_that_it_computed() {
-        let chunk = [0, 1, 2].map(|share| Digest([share; 32]));
-        let definition =
-            Definition { ddl: "CREATE TABLE t (a INT)".into(), hospitals: 1, capacities: Vec::new() };
-        let schema = Arc::new(RecordedSchema::new(SchemaVersion::first(definition).unwrap()));
-        for party in 0..3 {
-            let snapshot = Snapshot { manifest: Manifest::empty(&schema).into(), ..Snapshot::default() };
-            let own = vec![vec![shares_of(party).map(|share| chunk[share])]];
-            let draft = Draft {
-                snapshot,
-                schema: schema.clone(),
-                written: vec![0],
-                own,
-                changes_no_row: false,
-                is_part: false,
-            };
-            assert_eq!(
-                draft.complete(party, vec![vec![chunk]]).unwrap().manifest.datasets[0].chunks,
-                [chunk]
-            );
-            for share in shares_of(party) {
-                let mut other = chunk;
-                other[share] = Digest([9; 32]);
-                assert!(draft.complete(party, vec![vec![other]]).is_none());
-            }
-            for misshapen in [vec![], vec![vec![]], vec![vec![chunk; 2]], vec![vec![chunk]; 2]] {
-                assert!(draft.complete(party, misshapen).is_none());
-            }
-        }
-    }
 }

@@ -34,7 +34,7 @@ mod pacing;
 pub(crate) mod parties;
 mod pins;
 mod progress;
-pub(crate) mod proposer;
+mod proposer;
 pub(crate) mod recovery;
 mod refresh;
 mod rematch;

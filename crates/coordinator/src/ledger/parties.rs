@@ -17,7 +17,7 @@ use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, decode_untruste
 
 use super::check::CheckCommand;
 use super::matches::CountCommand;
-use super::merge::{AllCommitments, MergeCommand, bounded_commitments};
+use super::merge::MergeCommand;
 use super::test_query::TestCommand;
 use super::{Ledger, POLL, RETRY_PAUSE, Storage};
 
@@ -43,19 +43,18 @@ pub(crate) enum Request {
     Leases(Digest),
     /// From the proposer: open the bit of a check, and remember it.
     Judge { order: CheckCommand, round: u64 },
-    /// From the proposer: merge, and give the commitments.
+    /// From the proposer: take this step of a merge.
     Merge { order: MergeCommand, round: u64 },
-    /// From the proposer: sign the snapshot of that merge, with these commitments and this time.
-    Sign {
-        order: MergeCommand,
-        #[serde(deserialize_with = "bounded_commitments")]
-        commitments: AllCommitments,
-        time_s: u64,
-    },
+    /// From the proposer: sign the snapshot of that merge, with this time.
+    Sign { order: MergeCommand, time_s: u64 },
     /// From the proposer: which of these pending changes have not passed here?
     NotPassed(Vec<Digest>),
     /// From the proposer: has what that merge made been lost here?
     HasLost(MergeCommand),
+    /// The record of the job that came after so many `earlier` ones, in the merge with this first label.
+    JobRecord { merge: Digest, earlier: usize },
+    /// From the proposer: which merge was under way?
+    KeptOrder,
     /// From the proposer: that merge will never be signed.
     Abandon(MergeCommand),
     /// From the proposer: there is a new entry to fetch.
@@ -98,7 +97,7 @@ pub(crate) enum Request {
 
 impl Request {
     pub(super) fn has_large_answer(&self) -> bool {
-        matches!(self, Self::Fetch { .. } | Self::SchemaRecord(_))
+        matches!(self, Self::Fetch { .. } | Self::SchemaRecord(_) | Self::JobRecord { .. })
     }
 }
 
@@ -180,6 +179,7 @@ impl Storage {
                 Request::Keys { order, round } => reply(self.commit.poll_keys(order, round).await),
                 Request::TestQuery(command) => reply(self.run_test_query(asker, command).await),
                 Request::SchemaRecord(id) => reply(self.ledger.parts.schemas.record(id).await),
+                Request::JobRecord { merge, earlier } => reply(self.ledger.job_record(merge, earlier).await),
                 Request::Remerge(snapshot) => reply(self.commit.clone().remerge(snapshot).await),
                 Request::NewestHeld => reply(self.repair.poll_newest_held().await),
                 Request::Clock => reply(Ok(self.ledger.clock_s())),
@@ -205,13 +205,12 @@ impl Storage {
                 Request::Judge { order, round } => reply(self.uploads.poll_verdict(order, round).await),
                 Request::Count(order) => reply(self.commit.poll_count(order).await),
                 Request::Merge { order, round } => reply(self.commit.poll_merge(order, round).await),
-                Request::Sign { order, commitments, time_s } => {
-                    reply(self.commit.sign(&order, commitments, time_s).await)
-                }
+                Request::Sign { order, time_s } => reply(self.commit.sign(&order, time_s).await),
                 Request::NotPassed(pending_changes) => {
                     reply(Ok(self.ledger.intake.not_passed(pending_changes)))
                 }
-                Request::HasLost(order) => reply(self.commit.has_lost_draft(&order).await),
+                Request::HasLost(order) => reply(Ok(self.commit.has_lost_draft(&order))),
+                Request::KeptOrder => reply(self.ledger.kept_order().await),
                 Request::Abandon(order) => reply(self.commit.abandon(&order).await),
                 Request::Discardable => reply(self.commit.discardable().await),
                 Request::WantedSchema => reply(self.ledger.wanted_schema().await),

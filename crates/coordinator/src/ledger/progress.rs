@@ -1,16 +1,26 @@
-//! The jobs of a merge that have ended here, so that no restart takes it back to an earlier one.
+//! How far a merge has come, kept so that no restart, and no loss at one party, takes it back to a job that has ended.
 //!
-//! A party records each part in its catalog before it gives the proposer the commitments. The proposer records the
-//! order for the next job before it sends that. So all three know what the recorded order goes on from. If one has lost
-//! that, with its catalog or its store, the merge is called off and another is begun.
+//! When a job ends, each party records what it has stored, and *seals* that with a key that only it has. The order for the
+//! next step has all three seals. So a party that has lost its catalog takes the records from the others, and believes just
+//! what its own seal covers. It then fetches the shares that it lacks, as in any repair. `crates/store/README.md` has the argument.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_store::catalog::fit_in_one_write;
-use trefoil_store::{Digest, Manifest, StoreError, decode, encode};
+use trefoil_store::upload::Failure;
+use trefoil_store::{Change, Commitment, Dataset, Digest, Manifest, StoreError, decode, encode, shares_of};
+use trefoil_wire::{PARTIES, decode_untrusted};
 
 use super::Ledger;
-use super::merge::{AllCommitments, MergeCommand, OwnCommitments, fill_in};
+use super::merge::{AllCommitments, MergeCommand, OwnCommitments, bounded_commitments};
+use super::parties::Request;
 
+/// The latest order of the merge under way. All three parties keep it, so that any later proposer can carry it on.
+pub(super) const ORDER_KEY: &str = "merge/order";
 const PREFIX: &str = "merge/parts/";
 
 /// What one job of a merge has stored.
@@ -19,46 +29,112 @@ pub(super) struct Part {
     pub manifest: Manifest,
     /// The numbers of the datasets that the job has written.
     pub written: Vec<usize>,
-    pub own: OwnCommitments,
     /// If there are any, it has the new snapshot's timelines, and lacks only these structures.
     pub unfinished: Vec<usize>,
+    /// Whether it is the merge's result. No other part may be signed.
+    pub is_last: bool,
 }
 
+impl Part {
+    pub(super) fn written_datasets(&self) -> impl Iterator<Item = &Dataset> {
+        self.written.iter().map(|&number| &self.manifest.datasets[number])
+    }
+}
+
+/// One party's reply when a job has ended there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct JobEnd {
+    own: OwnCommitments,
+    seal: Digest,
+}
+
+/// A job that has ended at all three parties, as the next order names it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct EndedJob {
+    /// How many jobs of the merge came before it.
+    pub(super) earlier: usize,
+    #[serde(deserialize_with = "bounded_commitments")]
+    pub(super) commitments: AllCommitments,
+    pub(super) seals: [Digest; PARTIES],
+}
+
+impl MergeCommand {
+    /// The next order, once the job of this one has ended so. `None` unless the two holders of each share agree.
+    pub(crate) fn followed_up(&self, ends: &[JobEnd; PARTIES]) -> Option<Self> {
+        let side = |party: usize, which: usize| -> Vec<Vec<_>> {
+            ends[party].own.iter().map(|chunks| chunks.iter().map(|pair| pair[which]).collect()).collect()
+        };
+        if (0..PARTIES).any(|party| side(party, 1) != side((party + 1) % PARTIES, 0)) {
+            return None;
+        }
+        let dataset = |(ours, theirs): (&Vec<[_; 2]>, &Vec<[_; 2]>)| {
+            ours.iter().zip(theirs).map(|(ours, theirs)| [ours[0], ours[1], theirs[1]]).collect()
+        };
+        let after = EndedJob {
+            earlier: self.ended_jobs(),
+            commitments: ends[0].own.iter().zip(&ends[1].own).map(dataset).collect(),
+            seals: ends.each_ref().map(|end| end.seal),
+        };
+        Some(Self { after: Some(after), ..self.clone() })
+    }
+
+    pub(super) fn ended_jobs(&self) -> usize {
+        self.after.as_ref().map_or(0, |ended| ended.earlier.saturating_add(1))
+    }
+}
+
+/// It is the same at all three parties.
 #[derive(Serialize, Deserialize)]
 struct Record {
-    /// Of the job's order.
-    label: Digest,
-    after: Option<(Digest, AllCommitments)>,
+    /// As in the job's own order.
+    after: Option<EndedJob>,
     /// Its written datasets have no chunks yet.
     part: Part,
 }
 
-/// Two merges can be made to have one folder, but not one label. Another engine may put other batches into each part,
-/// so it must not find these.
-fn prefix_of(order: &MergeCommand) -> String {
-    format!(
-        "{PREFIX}{}/",
-        Digest::of("trefoil merge's parts", &(order.first_label(), trefoil_wire::engine()))
-    )
+/// Two merges can be made to have one folder, but not one label.
+fn prefix_of(merge: Digest) -> String {
+    format!("{PREFIX}{merge}/")
+}
+
+fn key_of(merge: Digest, earlier: usize) -> String {
+    format!("{}{earlier:08}", prefix_of(merge))
+}
+
+fn digest_of(change: &Change) -> Digest {
+    Digest::of("trefoil merge's change", change)
 }
 
 impl Ledger {
-    /// Records the part that the job of `order` has made, after so many `earlier` ones.
+    /// The order's label covers all earlier jobs. Another engine may put other batches into each part.
+    fn seal(&self, order: &MergeCommand, change: Digest, part: &Part, own: &OwnCommitments) -> blake3::Hash {
+        let sealed = (trefoil_wire::engine(), order.label(), change, part, own);
+        blake3::keyed_hash(&self.parts.signing_key.secret("trefoil seal of a merge's job"), &encode(&sealed))
+    }
+
+    /// Records the part that the job of `order` has made for this `change`, with these shares of this party.
     pub(super) async fn record_part(
         &self,
         order: &MergeCommand,
-        earlier: usize,
+        change: &Change,
         part: Part,
-    ) -> Result<(), StoreError> {
+        own: OwnCommitments,
+    ) -> Result<JobEnd, StoreError> {
+        let seal = Digest(self.seal(order, digest_of(change), &part, &own).into());
+        let record = encode(&Record { after: order.after.clone(), part });
+        self.write_record(order.first_label(), order.ended_jobs(), &record).await?;
+        Ok(JobEnd { own, seal })
+    }
+
+    async fn write_record(&self, merge: Digest, earlier: usize, record: &[u8]) -> Result<(), StoreError> {
         if earlier == 0 {
             self.forget_parts_of_ended_merges().await?;
         }
-        let record = encode(&Record { label: order.label(), after: order.after.clone(), part });
-        self.parts.term.write(&[(&format!("{}{earlier:08}", prefix_of(order)), Some(&record))]).await
+        self.parts.term.write(&[(&key_of(merge, earlier), Some(record))]).await
     }
 
     async fn forget_parts_of_ended_merges(&self) -> Result<(), StoreError> {
-        let open = Vec::from_iter(self.custodian.open_merges().iter().map(prefix_of));
+        let open = Vec::from_iter(self.custodian.open_merges().iter().map(|it| prefix_of(it.first_label())));
         let cells = self.parts.term.catalog().list(PREFIX).await?;
         let ended = cells.iter().filter(|(key, _)| !open.iter().any(|prefix| key.starts_with(prefix)));
         let ended = Vec::from_iter(ended.map(|(key, _)| (key.as_str(), None)));
@@ -68,117 +144,104 @@ impl Ledger {
         Ok(())
     }
 
+    /// For a party that has lost its own. A record has only sizes and commitments, which all three parties know.
+    pub(super) async fn job_record(&self, merge: Digest, earlier: usize) -> Result<Option<Bytes>, Failure> {
+        Ok(self.parts.term.catalog().get(&key_of(merge, earlier)).await?.map(Bytes::from))
+    }
+
     /// The parts that `order` goes on from, earliest first. `None` unless this party has itself made each of them for
-    /// that merge, with the very shares that the orders list.
-    pub(super) async fn parts_before(&self, order: &MergeCommand) -> Result<Option<Vec<Part>>, StoreError> {
-        let (mut parts, mut after) = (Vec::new(), order.after.clone());
-        let cells = match after {
-            Some(_) => self.parts.term.catalog().list(&prefix_of(order)).await?,
-            None => Vec::new(),
-        };
-        let mut records = cells.iter().rev().filter_map(|(_, value)| decode::<Record>(value));
-        while let Some((label, commitments)) = after {
-            let Some(mut record) = records.find(|record| record.label == label) else { return Ok(None) };
-            let Part { manifest, written, own, .. } = &mut record.part;
-            if fill_in(manifest.datasets.iter_mut().collect(), written, (self.party, own), commitments)
-                .is_none()
-            {
-                return Ok(None);
+    /// that merge and this `change`, with the very shares that the orders list.
+    pub(super) async fn parts_before(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        change: &Change,
+    ) -> Result<Option<Vec<Part>>, Failure> {
+        if order.after.is_none() {
+            return Ok(Some(Vec::new()));
+        }
+        let (merge, change, mut order) = (order.first_label(), digest_of(change), order.clone());
+        let kept = BTreeMap::from_iter(self.parts.term.catalog().list(&prefix_of(merge)).await?);
+        let (mut parts, mut borrowed) = (Vec::new(), Vec::new());
+        while let Some(ended) = order.after.take() {
+            let unseal = |record: &[u8]| self.unseal(&order, change, &ended, record);
+            let mut found = kept.get(&key_of(merge, ended.earlier)).and_then(|record| unseal(record));
+            if found.is_none() {
+                let request = Request::JobRecord { merge, earlier: ended.earlier };
+                let replies =
+                    join_all(self.peers().map(|peer| self.ask::<Option<Bytes>>(peer, &request))).await;
+                let Some(record) = replies.iter().flatten().flatten().find(|record| unseal(record).is_some())
+                else {
+                    // A party that has not answered may have it.
+                    return replies.into_iter().try_for_each(|reply| reply.map(drop)).map(|()| None);
+                };
+                found = unseal(record);
+                borrowed.push((ended.earlier, record.clone()));
             }
-            parts.push(record.part);
-            after = record.after;
+            let Record { after, part } = found.expect("it was kept or borrowed");
+            parts.push(part);
+            order.after = after;
+        }
+        for (earlier, record) in borrowed.into_iter().rev() {
+            self.write_record(merge, earlier, &record).await?;
         }
         parts.reverse();
         Ok(Some(parts))
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::ledger::tests::cluster::{Cluster, SCHEMA};
-    use crate::testing::eventually;
-
-    /// Each merge has two jobs, since the timeline is long enough for a stored order.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn no_restart_takes_a_merge_back_to_a_job_that_has_ended() {
-        let ddl = format!("{SCHEMA} CREATE INDEX ON visits (hospital_id);");
-        let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
-        let mut people = vec![0; 1 << 18];
-        cluster.upload(1, "history", &people).await.unwrap();
-        let catalog =
-            trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
-        let order =
-            async || decode::<MergeCommand>(&catalog.get("merge/order").await.unwrap().unwrap()).unwrap();
-
-        for ((party, keeps_catalog), person) in [(0, true), (1, true), (2, false)].into_iter().zip(1..) {
-            let parent = cluster.newest(0).await.position();
-            let restart = async {
-                eventually(async || matches!(order().await, it if it.parent == parent && it.after.is_some()))
-                    .await;
-                cluster.kill_node(party, "coordinator");
-                let second_job = order().await.label();
-                if !keeps_catalog {
-                    std::fs::remove_dir_all(cluster.path(party, "catalog")).unwrap();
-                }
-                cluster.start_node(party, "coordinator");
-                second_job
-            };
-            let (name, night) = (format!("night-{person}"), [person]);
-            let (upload, second_job) = tokio::join!(cluster.upload(2, &name, &night), restart);
-            upload.unwrap();
-            // The label covers the shares of the first job, and no two runs of that give the same.
-            assert!(order().await.label() == second_job || !keeps_catalog, "party {party}");
-            people.push(person);
-            cluster.assert_holds(&people).await;
-        }
-    }
-
-    /// See journal/bugs/K1681.
-    #[tokio::test(flavor = "multi_thread")]
-    async fn a_merge_whose_part_has_rotted_gives_way_to_another() {
-        let ddl = format!("{SCHEMA} CREATE INDEX ON visits (hospital_id);");
-        let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
-        cluster.upload(2, "first", &[0]).await.unwrap();
-        let catalog =
-            trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
-        let order =
-            async || decode::<MergeCommand>(&catalog.get("merge/order").await.unwrap().unwrap()).unwrap();
-        let rot = async {
-            eventually(async || order().await.after.is_some()).await;
-            cluster.kill_party(1);
-            let folder = order().await.folder();
-            for file in cluster.path(1, &format!("store/{folder}")).read_dir().unwrap() {
-                let path = file.unwrap().path();
-                let bytes = Vec::from_iter(std::fs::read(&path).unwrap().iter().map(|byte| !byte));
-                std::fs::write(path, bytes).unwrap();
-            }
-            cluster.start_party(1);
-            folder
+    /// The record with all the commitments, if this party's seal says that it is that of the `ended` job of this `merge`.
+    /// Every share has an honest holder, so three such checks vouch for all shares.
+    fn unseal(
+        &self,
+        merge: &MergeCommand,
+        change: Digest,
+        ended: &EndedJob,
+        record: &[u8],
+    ) -> Option<Record> {
+        let Record { after, mut part } =
+            decode_untrusted(record).ok().filter(|it: &Record| encode(it) == record)?;
+        let of_party = |chunks: &Vec<[Commitment; 3]>| {
+            Vec::from_iter(chunks.iter().map(|chunk| shares_of(self.party).map(|share| chunk[share])))
         };
-        let people = vec![0; 1 + (1 << 18)];
-        let (upload, rotten) = tokio::join!(cluster.upload(1, "history", &people[1..]), rot);
-        upload.unwrap();
-        assert!(order().await.folder() != rotten);
-        cluster.assert_holds(&people).await;
+        let (order, own) =
+            (MergeCommand { after, ..merge.clone() }, ended.commitments.iter().map(of_party).collect());
+        if order.ended_jobs() != ended.earlier
+            || self.seal(&order, change, &part, &own) != ended.seals[self.party].0
+        {
+            return None;
+        }
+        for (&number, chunks) in part.written.iter().zip(&ended.commitments) {
+            part.manifest.datasets[number].chunks.clone_from(chunks);
+        }
+        Some(Record { after: order.after, part })
     }
 
-    #[tokio::test]
-    async fn a_merge_does_not_go_on_from_a_part_of_another() {
-        let cluster = Cluster::start();
-        let ledger = cluster.ledger(1);
-        let [own, other] = [0, 1].map(|nonce| MergeCommand { nonce, ..Default::default() });
-        ledger.record_part(&own, 0, Part::default()).await.unwrap();
-        let next = own.followed_up(vec![]);
-        assert_eq!(ledger.parts_before(&next).await.unwrap().map(|parts| parts.len()), Some(1));
-        let crossed = MergeCommand { after: next.after.clone(), ..other.clone() };
-        assert!(ledger.parts_before(&crossed).await.unwrap().is_none());
+    pub(super) async fn keep_order(&self, order: &MergeCommand) -> Result<(), StoreError> {
+        self.parts.term.write(&[(ORDER_KEY, Some(&encode(order)))]).await
+    }
 
-        ledger.record_part(&other, 0, Part::default()).await.unwrap();
-        assert_eq!(
-            ledger.parts.term.catalog().list(PREFIX).await.unwrap().len(),
-            1,
-            "records do not pile up"
-        );
+    /// The last order that this party has kept, unless its number is taken.
+    pub(super) async fn kept_order(&self) -> Result<Option<MergeCommand>, Failure> {
+        let Some(stored) = self.parts.term.catalog().get(ORDER_KEY).await? else { return Ok(None) };
+        // An earlier release's order has other fields, and could be misread.
+        let order = decode::<MergeCommand>(&stored).filter(|order| encode(order) == stored);
+        Ok(order.filter(|order| order.parent == self.head()))
+    }
+
+    /// So that no later proposer carries this merge on.
+    pub(super) async fn forget_order(&self, order: &MergeCommand) -> Result<(), Failure> {
+        if self.kept_order().await?.is_some_and(|kept| kept.first_label() == order.first_label()) {
+            self.parts.term.write(&[(ORDER_KEY, None)]).await?;
+        }
+        Ok(())
+    }
+
+    /// For a proposer that starts: the order that has come furthest at any party. One party's word will do, since
+    /// it gains no more by it than a proposer has. Each party checks every order for itself.
+    pub(super) async fn interrupted_order(self: &Arc<Self>) -> Option<MergeCommand> {
+        let [next, last] = self.peers();
+        let asking =
+            [last, next, self.party].map(|it| self.ask::<Option<MergeCommand>>(it, &Request::KeptOrder));
+        let orders = join_all(asking).await.into_iter().flatten().flatten();
+        orders.filter(|order| order.parent == self.head()).max_by_key(MergeCommand::ended_jobs)
     }
 }

@@ -1,6 +1,7 @@
 //! The party that says when: it has each batch checked, gathers those that come close together into
 //! one merge, and leads the commit.
 
+mod tries;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,25 +9,24 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join};
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::upload::{Failure, Reply, Wait};
-use trefoil_store::{Change, Digest, SchemaId, decode, encode};
-use trefoil_wire::{PARTIES, Signature, random_bytes, stretched};
+use trefoil_store::{Change, Digest, Position, SchemaId, encode};
+use trefoil_wire::{PARTIES, random_bytes, stretched};
 
+use self::tries::{Ending, TRIES};
 use self::window::is_list;
 use super::intake::{PendingChange, PendingChanges, Stage, Waiting};
-use super::merge::{AllCommitments, Commit, MergeCommand, OwnCommitments};
+use super::merge::{Commit, MergeCommand};
 use super::pacing::{LONGEST_GATHERING, Ready};
 use super::parties::Request;
 use super::sources::Lost;
-use super::{Ledger, POLL, Pinned, seconds};
+use super::{POLL, Pinned, seconds};
 use crate::audit::DAY_S;
 
-/// The latest job of the merge under way, kept so that a successor can carry it on.
-pub(super) const ORDER_KEY: &str = "merge/order";
 /// An upload whose hospital has been silent for this long is not waited for.
 const SILENCE: Duration = Duration::from_secs(5);
 /// No further batch is gathered once their descriptions take this much, so that all three parties will sign the entry.
@@ -35,8 +35,6 @@ pub(super) const BATCH_BYTES_PER_MERGE: usize = 1 << 20;
 const PENDING_CHANGES_PER_MERGE: usize = trefoil_ingest::BATCHES_PER_JOB;
 /// A withdrawal takes only a name there, and those of lost batches have to go together.
 const WITHDRAWALS_PER_MERGE: usize = 1024;
-/// How often a check or a merge is tried before its hospitals are told to come back later.
-const TRIES: u32 = 4;
 /// After a change of the schema has been given up, the next try waits this long, and lets uploads go first.
 const SCHEMA_RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// A merge anew waits this long at most for the changes that are being checked.
@@ -52,21 +50,10 @@ type CalledOff = BTreeMap<u32, u32>;
 /// A change that has passed at all three parties, with the time of that.
 type Admitted = (Instant, Digest, PendingChange);
 
-/// How the tries at one order have ended, if not in failure.
-enum Ending {
-    Committed,
-    /// Something else has to come first.
-    Postponed,
-    /// Changes of these hospitals were abandoned or forgotten, and are checked again.
-    Forgotten(BTreeSet<u32>),
-    /// Only a new merge will do, for this reason. That counts as a try.
-    Spoiled(Failure),
-}
-
 impl Commit {
     /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
-        let (mut interrupted, mut schema_failed_at) = (self.interrupted_order().await, None);
+        let (mut interrupted, mut schema_failed_at) = (self.ledger.interrupted_order().await, None);
         let (mut spoiled, mut head_since) = (0, (self.ledger.next_number(), Instant::now()));
         let mut called_off = CalledOff::new();
         loop {
@@ -88,7 +75,7 @@ impl Commit {
             };
             let (began, is_empty) = (Instant::now(), order.is_empty(&self.ledger.newest_known().manifest));
             self.pacing.lock().note_begun(order.pending_changes.clone());
-            let ending = self.ledger.persevere("a merge", || self.try_order(&order, is_empty, format)).await;
+            let ending = self.see_through(order.clone(), is_empty, format).await;
             self.pacing.lock().note_ended(Instant::now());
             match ending {
                 Ok(Ending::Committed) if is_empty => {
@@ -130,56 +117,6 @@ impl Commit {
         }
     }
 
-    /// One try, and after a failure a look at whether the same order is worth another. It was made when `format` was the
-    /// last one finalized.
-    async fn try_order(
-        self: &Arc<Self>,
-        order: &MergeCommand,
-        is_empty: bool,
-        format: u32,
-    ) -> Result<Ending, Failure> {
-        // What is abandoned meanwhile leaves the intake.
-        let hospitals = self.ledger.intake.hospitals();
-        let begun = self.interrupted_order().await.filter(|it| it.first_label() == order.first_label());
-        let mut last_job = begun.unwrap_or_else(|| order.clone());
-        let failure = match self.commit(&mut last_job).await {
-            Err(failure @ Failure::Unavailable(_)) if !is_empty => failure,
-            ending => return ending.map(|()| Ending::Committed),
-        };
-        let pending_changes =
-            order.pending_changes.iter().filter_map(|digest| self.ledger.intake.look_up(digest));
-        let pending_changes: Vec<_> = pending_changes.map(|(pending, _)| pending).collect();
-        if self.await_one_format(format).await || self.remerges.is_wanted() && !order.anew {
-            Ok(Ending::Postponed)
-        } else if let forgotten @ [_, ..] = &self.readmit_forgotten(order).await[..] {
-            Ok(Ending::Forgotten(forgotten.iter().filter_map(|it| hospitals.get(it).copied()).collect()))
-        } else if !self.blocked(&pending_changes).await.is_empty() {
-            Ok(Ending::Postponed)
-        } else if self.ledger.empty_entries.is_wanted(order.parent.number + 1) {
-            Ok(Ending::Spoiled(failure))
-        } else {
-            self.lost_draft(&last_job).await.map(Ending::Spoiled).ok_or(failure)
-        }
-    }
-
-    /// The parties hear of the last vote to finalize one after another, and can agree on no layout meanwhile. This waits for
-    /// them as for a party that is away, and returns whether any had finalized another format than `assumed`.
-    async fn await_one_format(self: &Arc<Self>, assumed: u32) -> bool {
-        let mut has_differed = false;
-        loop {
-            let asking =
-                self.ledger.peers().map(|peer| self.ledger.ask::<u32>(peer, &Request::FinalizedFormat));
-            let (theirs, own) = (join_all(asking).await, self.ledger.parts.finalized_format.now());
-            if theirs.into_iter().flatten().all(|format| format == own) {
-                return has_differed || own != assumed;
-            }
-            if !std::mem::replace(&mut has_differed, true) {
-                tracing::info!("merges wait until all parties have heard that a format is finalized");
-            }
-            sleep(POLL / 4).await;
-        }
-    }
-
     fn announce(self: &Arc<Self>, order: &MergeCommand, began: Instant) {
         count(&EVENTS.merges, "made");
         self.remerges.note_ending(order, Ok(()));
@@ -194,15 +131,6 @@ impl Commit {
         for follower in self.ledger.peers() {
             _ = self.ledger.ask::<()>(follower, &Request::Learn).await;
         }
-    }
-
-    async fn interrupted_order(&self) -> Option<MergeCommand> {
-        let stored = self.ledger.parts.term.catalog().get(ORDER_KEY).await.ok()??;
-        // An earlier release's order has other fields, and could be misread.
-        let order = decode::<MergeCommand>(&stored).filter(|order| encode(order) == stored)?;
-        let is_known =
-            order.pending_changes.iter().all(|pending| self.ledger.intake.look_up(pending).is_some());
-        (is_known && order.parent == self.ledger.log.history().head()).then_some(order)
     }
 
     /// Waits for the next merge to be due. A change of the schema gets a merge of its own, so that no upload fails
@@ -241,8 +169,7 @@ impl Commit {
             () = self.remerges.await_request() => (Vec::new(), targets.unchanged.id, true),
             schema = self.await_agreement_on(next_version, schema_failed_at, head_since) => (Vec::new(), schema, false),
             erasure = self.await_erasure(do_hospitals_wait) => {
-                let (pending_changes, schema, erasure) = (Vec::new(), stored_schema, Some(erasure));
-                return Some(MergeCommand { parent, pending_changes, schema, anew: false, nonce: random_number(), after: None, erasure });
+                return Some(MergeCommand { erasure: Some(erasure), ..self.new_order(parent, stored_schema) });
             }
             pending_changes = gathered => {
                 let is_resent = |it| matches!(self.ledger.intake.look_up(it), Some((PendingChange::Resend { .. }, _)));
@@ -260,15 +187,17 @@ impl Commit {
         };
         let anew =
             anew || pending_changes.iter().any(withdraws) && self.is_lost_anywhere(parent.number).await;
-        Some(MergeCommand {
+        Some(MergeCommand { pending_changes, anew, ..self.new_order(parent, schema) })
+    }
+
+    fn new_order(&self, parent: Position, schema: SchemaId) -> MergeCommand {
+        MergeCommand {
             parent,
-            pending_changes,
             schema,
-            anew,
             nonce: random_number(),
-            after: None,
-            erasure: None,
-        })
+            ordered_s: self.ledger.clock_s(),
+            ..Default::default()
+        }
     }
 
     /// The uploads and withdrawals that go with a merge anew, so that no number of those can keep them waiting.
@@ -498,60 +427,6 @@ impl Commit {
         blocked
     }
 
-    /// One try at the merge and at both phases of the commit. It leaves `order` at the last job that was begun.
-    async fn commit(self: &Arc<Self>, order: &mut MergeCommand) -> Result<(), Failure> {
-        if self.ledger.log.history().head() != order.parent {
-            // An earlier try, or an earlier coordinator, got further than it knew.
-            return Ok(());
-        }
-        let round = random_number();
-        let commitments = loop {
-            self.ledger.parts.term.write(&[(ORDER_KEY, Some(&encode(&*order)))]).await?;
-            let own = self.ledger.poll_all(&Request::Merge { order: order.clone(), round }).await?;
-            let commitments = assemble(&own).ok_or_else(|| {
-                Failure::Unavailable("two holders of a share have merged different things".into())
-            })?;
-            if !self.has_made_part(order) {
-                break commitments;
-            }
-            *order = order.followed_up(commitments);
-        };
-        let time_s = self.median_time_s().await?;
-        let request = Request::Sign { order: order.clone(), commitments: commitments.clone(), time_s };
-        let [first, second] = self.ledger.peers();
-        let signatures = try_join(self.ledger.ask(first, &request), self.ledger.ask(second, &request));
-        let collect = async {
-            // The others are asked even if this party refuses at once, since they then sign its empty entry.
-            let (signatures, snapshot) =
-                try_join(signatures, self.vouch_for(order, commitments, time_s)).await?;
-            Ok((snapshot, <[Signature; 2]>::from(signatures)))
-        };
-        self.ledger.log.propose(collect).await
-    }
-
-    /// A party that has lost a batch's shares, or the catalog that says it was checked, will never merge
-    /// it. Sends such pending changes back to be checked again, and returns them.
-    async fn readmit_forgotten(self: &Arc<Self>, order: &MergeCommand) -> Vec<Digest> {
-        let request = Request::NotPassed(order.pending_changes.clone());
-        let replies =
-            join_all((0..PARTIES).map(|party| self.ledger.ask::<Vec<Digest>>(party, &request))).await;
-        let forgotten: Vec<Digest> = replies.into_iter().flatten().flatten().collect();
-        for pending in &forgotten {
-            tracing::warn!(%pending, "a party has forgotten a wish, so it is checked again");
-            self.ledger.intake.advance(pending, |it| matches!(it, Stage::Admitted(_)), Stage::Passed);
-        }
-        forgotten
-    }
-
-    /// Says which party, if any, has lost its new timeline before the signing, so that only a new merge will do.
-    async fn lost_draft(self: &Arc<Self>, order: &MergeCommand) -> Option<Failure> {
-        let request = Request::HasLost(order.clone());
-        let replies = join_all((0..PARTIES).map(|party| self.ledger.ask::<bool>(party, &request))).await;
-        let party = replies.iter().position(|reply| *reply == Ok(true))?;
-        tracing::warn!(party, "a new timeline is lost");
-        Some(Failure::Unavailable("its store lacks what its workers have just merged".into()).at(party))
-    }
-
     async fn give_up(self: &Arc<Self>, order: MergeCommand, failure: Failure) {
         tracing::error!(%failure, "gave up a merge");
         count(&EVENTS.merges, "given_up");
@@ -576,34 +451,6 @@ impl Commit {
         self.ledger.empty_entries.allow_at_once();
         let request = Request::Abandon(order);
         join_all((0..PARTIES).map(|party| self.ledger.ask::<()>(party, &request))).await;
-        if let Err(error) = self.ledger.parts.term.write(&[(ORDER_KEY, None)]).await {
-            tracing::warn!(%error, "cannot forget the merge that was given up");
-        }
-    }
-}
-
-impl Ledger {
-    /// Tries again after a crash or a timeout, and after nothing else. A try counts only once all
-    /// three parties are back, so an outage alone never costs the work done so far.
-    pub(super) async fn persevere<T, F>(
-        self: &Arc<Self>,
-        what: &str,
-        attempt: impl Fn() -> F,
-    ) -> Result<T, Failure>
-    where
-        F: Future<Output = Result<T, Failure>>,
-    {
-        for tries in 1..TRIES {
-            match attempt().await {
-                Err(Failure::Unavailable(why)) => {
-                    tracing::warn!(why, tries, "{what} failed, and is tried again")
-                }
-                ending => return ending,
-            }
-            sleep(POLL / 4 * tries).await;
-            self.catch_up().await;
-        }
-        attempt().await
     }
 }
 
@@ -652,18 +499,6 @@ fn under_way(pending_changes: &PendingChanges) -> impl Iterator<Item = &PendingC
     waiting.filter(|it| !matches!(it.stage, Stage::Admitted(_) | Stage::Failed(_))).map(|it| &it.pending)
 }
 
-/// All the commitments, if the two holders of each share agree.
-pub(crate) fn assemble(own: &[OwnCommitments; PARTIES]) -> Option<AllCommitments> {
-    let side = |party: usize, which: usize| -> Vec<Vec<_>> {
-        own[party].iter().map(|chunks| chunks.iter().map(|pair| pair[which]).collect()).collect()
-    };
-    let agree = (0..PARTIES).all(|party| side(party, 1) == side((party + 1) % PARTIES, 0));
-    let timeline = |(ours, theirs): (&Vec<[_; 2]>, &Vec<[_; 2]>)| {
-        ours.iter().zip(theirs).map(|(ours, theirs)| [ours[0], ours[1], theirs[1]]).collect()
-    };
-    agree.then(|| own[0].iter().zip(&own[1]).map(timeline).collect())
-}
-
 pub(super) fn random_number() -> u64 {
     u64::from_le_bytes(random_bytes())
 }
@@ -674,6 +509,7 @@ mod guards;
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ledger::progress::ORDER_KEY;
     use crate::ledger::tests::cluster::Cluster;
 
     #[tokio::test]
@@ -785,7 +621,7 @@ mod tests {
         let order = MergeCommand { parent, schema, anew: true, ..Default::default() };
         for (stored, is_own) in [(encode(&order), true), (encode(&(&order, 7_u8)), false)] {
             ledger.parts.term.write(&[(ORDER_KEY, Some(&stored))]).await.unwrap();
-            assert_eq!(ledger.commit.interrupted_order().await.is_some(), is_own);
+            assert_eq!(ledger.kept_order().await.unwrap().is_some(), is_own);
         }
     }
 }

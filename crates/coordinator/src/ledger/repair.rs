@@ -206,8 +206,12 @@ impl Repair {
             Err(StoreError::Damaged(_)) => {}
             Err(error) => return Err(error.into()),
         }
-        let holder = self.other_holder(&id).inspect_err(|_| self.ledger.custodian.note_spoiled(id.folder))?;
+        let holder = self.other_holder(&id)?;
         let Some(object) = self.borrow(holder, id).await? else {
+            if let Some(merge) = self.ledger.merge_with_part(|set| has_object(set, &id)) {
+                self.ledger.custodian.spoil(merge);
+                return Err(Failure::Unavailable(format!("neither holder has a sound copy of {id}")));
+            }
             return Ok(self.is_needed(&id).then_some(Condition::Lost));
         };
         self.ledger.parts.shares.put(id.folder, &object).await?;
@@ -285,15 +289,17 @@ impl Repair {
         }
     }
 
-    /// Whether the signed log, or a hospital's own description of its batch, lists `id` as the one
-    /// share that this party has in common with `peer`. This alone keeps the third share from it.
+    /// Whether the signed log, a hospital's own description of its batch, or a part that this party has sealed, lists
+    /// `id` as the one share that this party has in common with `peer`. This alone keeps the third share from it.
     fn is_held_with(&self, peer: Party, id: &ObjectId) -> bool {
         let common =
             shares_of(self.ledger.party).into_iter().find(|&share| holders_of(share).contains(&peer));
         let share = common.expect("any two parties have a share in common");
         let lists =
             |set: &Dataset| set.folder == id.folder && set.objects_of_share(share).any(|it| it == *id);
-        self.ledger.intake.datasets().iter().any(lists)
+        // A part moves from its merge to the log, so in this order none is missed.
+        self.ledger.merge_with_part(lists).is_some()
+            || self.ledger.intake.datasets().iter().any(lists)
             || self.ledger.log.history().datasets_in(id.folder, 0).any(lists)
     }
 

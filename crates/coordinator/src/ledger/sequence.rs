@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use serde::{Deserialize, Serialize};
 use trefoil_store::upload::{Failure, Places, Stamp};
-use trefoil_store::{BatchKind, BatchName, Digest, History, OptOuts, StoreError};
+use trefoil_store::{Batch, BatchKind, BatchName, Digest, History, OptOuts, StoreError};
 
 use super::Ledger;
 use super::hospital::check_lists_stand;
@@ -287,8 +287,12 @@ fn forbidden_by(
     // A party that has lost the place of a refresh takes it to be the later change.
     let after = rank.stamp.after.filter(|_| !last_places.contains_key(&Reach::Refreshes))?;
     let mut later = history.after(after).flat_map(|entry| &entry.snapshot.change.added);
-    (pending.refresh().is_none() && later.any(|it| it.name.hospital == name.hospital && it.refresh.is_some()))
-        .then(|| Failure::Refused(precedes_refresh(name)))
+    // An entry that rewrites a refresh's batch, or gives it new shares, lists it again.
+    let is_new =
+        |batch: &Batch| history.batch(&batch.name).is_some_and(|(_, fate)| fate.added.number > after);
+    let is_refresh =
+        |batch: &Batch| batch.name.hospital == name.hospital && batch.refresh.is_some() && is_new(batch);
+    (pending.refresh().is_none() && later.any(is_refresh)).then(|| Failure::Refused(precedes_refresh(name)))
 }
 
 pub(super) fn must_stay(list: BatchName) -> Failure {

@@ -4,6 +4,7 @@ use trefoil_ingest::BATCHES_PER_JOB;
 use trefoil_store::{Batch, BatchName, Manifest};
 
 use super::*;
+use crate::ledger::Ledger;
 use crate::ledger::tests::cluster::Cluster;
 
 fn withdrawal(hospital: u32, number: usize) -> PendingChange {

@@ -21,7 +21,9 @@ use trefoil_store::{
 };
 use trefoil_wire::{Endpoint, Network, PARTIES, Party, Policy, PrivateKey, Profile, PublicKey, Role};
 
-use crate::ledger::proposer::ORDER_KEY;
+use crate::ledger::merge::{MergeCommand, Step};
+use crate::ledger::parties::Request;
+use crate::ledger::progress::ORDER_KEY;
 use crate::ledger::{Ledger, Storage, resolve};
 use crate::testing::{Node, eventually};
 
@@ -339,6 +341,28 @@ impl Cluster {
             log.push(Arc::unwrap_or_clone(snapshot));
         }
         log
+    }
+
+    /// Has all three parties take one step, as the proposer does. Returns the next order, if that step was a job.
+    pub async fn step(&self, order: &MergeCommand, round: u64) -> Result<Option<MergeCommand>, Failure> {
+        Ok(match self.ledger(0).poll_all(&Request::Merge { order: order.clone(), round }).await? {
+            [Step::Job(first), Step::Job(second), Step::Job(third)] => {
+                Some(order.followed_up(&[first, second, third]).unwrap())
+            }
+            steps => {
+                assert_eq!(steps, [(); PARTIES].map(Step::Whole));
+                None
+            }
+        })
+    }
+
+    /// Has them take all steps. Returns the last order, which they would sign.
+    pub async fn merge(&self, order: &MergeCommand) -> Result<MergeCommand, Failure> {
+        let mut order = order.clone();
+        while let Some(next) = self.step(&order, 0).await? {
+            order = next;
+        }
+        Ok(order)
     }
 
     /// Waits until the proposer has called off a merge that has failed.

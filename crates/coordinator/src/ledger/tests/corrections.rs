@@ -12,7 +12,6 @@ use trefoil_store::BatchKind;
 use super::cluster::KEYED_SCHEMA;
 use super::*;
 use crate::ledger::erasure::Erasure;
-use crate::ledger::proposer::assemble;
 
 fn keyed() -> Cluster {
     Cluster::stopped(KEYED_SCHEMA, trefoil_wire::Policy::Open).started()
@@ -143,9 +142,6 @@ async fn a_proposer_gets_no_erasure_but_one_that_is_due_and_no_signature_without
     let (cluster, own) = with_a_resting_batch().await;
     let other = cluster.upload(2, "first", &[1, 2]).await.unwrap().receipt.name;
     let order = |erasure| erasure_after(&cluster, erasure);
-    let run = async |order: &MergeCommand| {
-        cluster.ledger(0).poll_all::<OwnCommitments>(&Request::Merge { order: order.clone(), round: 0 }).await
-    };
     let due = order(Erasure::Batches(vec![own.clone()]));
     let needless =
         [vec![], vec![other.clone()], vec![own.clone(), other], vec![own.clone(), own]].map(Erasure::Batches);
@@ -155,12 +151,14 @@ async fn a_proposer_gets_no_erasure_but_one_that_is_due_and_no_signature_without
         .map(order)
         .chain([MergeCommand { anew: true, ..due.clone() }])
     {
-        assert!(run(&order).await.unwrap_err().to_string().contains("was proposed"));
+        assert!(cluster.merge(&order).await.map(drop).unwrap_err().to_string().contains("was proposed"));
     }
 
-    let commitments = assemble(&run(&due).await.unwrap()).unwrap();
-    cluster.shares(1).retain(due.folders()[0], &BTreeSet::new()).await.unwrap();
-    let sign = Request::Sign { order: due.clone(), commitments, time_s: now_s() };
+    let sign = Request::Sign { order: cluster.merge(&due).await.unwrap(), time_s: now_s() };
+    // Party 1 can fetch one of its two shares again.
+    for party in [0, 1] {
+        cluster.shares(party).retain(due.folders()[0], &BTreeSet::new()).await.unwrap();
+    }
     assert!(cluster.ledger(1).answer(0, sign.clone()).await.is_err());
     // Party 2 signs, and the entry is held back. Neither sharing may go.
     cluster.ledger(2).answer(0, sign).await.unwrap();
@@ -238,7 +236,7 @@ async fn with_a_resting_batch() -> (Cluster, BatchName) {
 
 fn erasure_after(cluster: &Cluster, erasure: Erasure) -> MergeCommand {
     let (parent, schema, erasure) = (cluster.ledger(0).head(), cluster.first_schema, Some(erasure));
-    MergeCommand { parent, pending_changes: vec![], schema, anew: false, nonce: 0, after: None, erasure }
+    MergeCommand { parent, schema, erasure, ..Default::default() }
 }
 
 /// No query reads a raw batch, and a corrupt scheduler can keep one from ever ending.
@@ -257,7 +255,7 @@ async fn a_query_that_never_ends_keeps_no_raw_shares_of_patients_who_have_withdr
 async fn no_rewrite_that_came_to_nothing_outlasts_a_later_erasure() {
     let (cluster, name) = with_a_resting_batch().await;
     let order = erasure_after(&cluster, Erasure::Batches(vec![name]));
-    cluster.ledger(0).poll_all::<OwnCommitments>(&Request::Merge { order, round: 0 }).await.unwrap();
+    cluster.merge(&order).await.unwrap();
     withdraw_patients(&cluster, "last", &[3]).await;
     await_erasure(&cluster.hospitals[&1], "last").await.unwrap();
     assert_eq!(on_the_disks(&cluster).await, [4].into());

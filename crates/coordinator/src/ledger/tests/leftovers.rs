@@ -3,7 +3,6 @@
 use trefoil_node::Timers;
 
 use super::*;
-use crate::ledger::proposer::assemble;
 use crate::ledger::remerge::MAX_IDLE_ENTRIES;
 use crate::ledger::test_query::TestCommand;
 use crate::records::tests::{claim_on, show};
@@ -15,20 +14,7 @@ fn timelines_at(cluster: &Cluster, party: usize) -> usize {
 /// An order that needs no hospital's word.
 async fn order_anew(cluster: &Cluster, nonce: u64) -> MergeCommand {
     let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
-    MergeCommand {
-        parent,
-        pending_changes: Vec::new(),
-        schema,
-        anew: true,
-        nonce,
-        after: None,
-        erasure: None,
-    }
-}
-
-/// Has all three parties merge, as the proposer does.
-async fn merge(cluster: &Cluster, order: &MergeCommand) -> Result<[OwnCommitments; PARTIES], Failure> {
-    cluster.ledger(0).poll_all(&Request::Merge { order: order.clone(), round: 0 }).await
+    MergeCommand { parent, schema, anew: true, nonce, ..Default::default() }
 }
 
 #[tokio::test]
@@ -69,7 +55,7 @@ async fn merges_that_the_proposer_never_has_signed_do_not_pile_up() {
     let cluster = Cluster::start();
     cluster.upload(1, "base", &[1]).await.unwrap();
     for nonce in 0..5 {
-        merge(&cluster, &order_anew(&cluster, nonce).await).await.unwrap();
+        cluster.merge(&order_anew(&cluster, nonce).await).await.unwrap();
     }
     assert_eq!(timelines_at(&cluster, 1), 3);
     cluster.upload(1, "later", &[2]).await.unwrap();
@@ -81,8 +67,7 @@ async fn nor_do_the_runs_of_one_merge_that_it_has_had_signed() {
     let cluster = Cluster::start();
     cluster.upload(1, "base", &[1]).await.unwrap();
     let (order, proposer) = (order_anew(&cluster, 0).await, cluster.ledger(0));
-    let commitments = assemble(&merge(&cluster, &order).await.unwrap()).unwrap();
-    let sign = Request::Sign { order: order.clone(), commitments, time_s: now_s() };
+    let sign = Request::Sign { order: cluster.merge(&order).await.unwrap(), time_s: now_s() };
     proposer.ask::<trefoil_wire::Signature>(1, &sign).await.unwrap();
     let objects = async || cluster.shares(1).list(order.folder()).await.unwrap().len();
     let of_one_run = objects().await;
@@ -90,7 +75,7 @@ async fn nor_do_the_runs_of_one_merge_that_it_has_had_signed() {
         for party in 0..PARTIES {
             proposer.ask::<()>(party, &Request::Abandon(order.clone())).await.unwrap();
         }
-        if merge(&cluster, &order).await.is_err() {
+        if cluster.merge(&order).await.is_err() {
             break;
         }
     }
@@ -190,12 +175,12 @@ async fn a_follower_signs_no_time_that_only_the_proposer_vouches_for() {
     let cluster = Cluster::start();
     cluster.upload(1, "base", &[1]).await.unwrap();
     let order = order_anew(&cluster, 0).await;
-    let commitments = assemble(&merge(&cluster, &order).await.unwrap()).unwrap();
+    let order = cluster.merge(&order).await.unwrap();
     for (shift_s, follower) in
         [-3600, 3600, 1 << 50, 1 << 62, 0].into_iter().flat_map(|shift_s| [(shift_s, 1), (shift_s, 2)])
     {
         let time_s = now_s().saturating_add_signed(shift_s);
-        let sign = Request::Sign { order: order.clone(), commitments: commitments.clone(), time_s };
+        let sign = Request::Sign { order: order.clone(), time_s };
         let signed = cluster.ledger(0).ask::<trefoil_wire::Signature>(follower, &sign).await;
         assert_eq!(signed.is_ok(), shift_s == 0, "{shift_s} s from now");
     }
@@ -249,6 +234,7 @@ async fn merges_that_were_called_off_before_they_began_do_not_count_as_signed() 
     assert_eq!(cluster.log(0).await.len(), 2, "an empty entry was needed");
 }
 
+/// See journal/bugs/X4862.
 #[tokio::test]
 async fn it_is_run_after_all_if_another_party_signs_no_empty_entry() {
     let cluster = Cluster::start();
@@ -263,6 +249,7 @@ async fn it_is_run_after_all_if_another_party_signs_no_empty_entry() {
             .unwrap();
     }
     cluster.upload(1, "later", &[2]).await.unwrap();
+    assert_eq!(cluster.log(0).await.len(), 2, "the merge was thrown away, and an empty entry made");
     cluster.assert_holds(&[1, 2]).await;
 }
 

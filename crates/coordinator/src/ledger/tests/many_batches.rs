@@ -6,7 +6,6 @@ use futures::{StreamExt, TryStreamExt};
 use trefoil_ingest::{BATCHES_IN_LAST_JOB, BATCHES_PER_JOB};
 
 use super::*;
-use crate::ledger::proposer::assemble;
 
 /// Enough for two parts, also after a withdrawal.
 const BATCHES: u64 = (BATCHES_PER_JOB + BATCHES_IN_LAST_JOB) as u64 + 8;
@@ -39,16 +38,15 @@ async fn assert_parts_cannot_be_misused(cluster: &Cluster) {
     let newest = cluster.newest(0).await;
     let (parent, schema) = (newest.position(), newest.manifest.schema);
     let first = MergeCommand { parent, schema, anew: true, ..Default::default() };
-    let merge = |order: &MergeCommand| Request::Merge { order: order.clone(), round: 0 };
-    let commitments = assemble(&cluster.ledger(0).poll_all(&merge(&first)).await.unwrap()).unwrap();
+    let second = cluster.step(&first, 0).await.unwrap().unwrap();
 
-    let sign = Request::Sign { order: first.clone(), commitments: commitments.clone(), time_s: now_s() };
+    let sign = Request::Sign { order: first.clone(), time_s: now_s() };
     let refusal = ask::<trefoil_wire::Signature>(cluster, 1, &sign).await.unwrap_err();
     assert!(refusal.to_string().contains("has not ended here"), "{refusal}");
-    let swapped = first.followed_up(commitments.iter().rev().cloned().collect());
-    let of_another_merge = MergeCommand { nonce: 1, ..first.followed_up(commitments) };
-    for order in [swapped, of_another_merge] {
-        let refusal = cluster.ledger(0).poll_all::<OwnCommitments>(&merge(&order)).await.unwrap_err();
+    let mut swapped = second.clone();
+    swapped.after.as_mut().unwrap().commitments.reverse();
+    for order in [swapped, MergeCommand { nonce: 1, ..second }] {
+        let refusal = cluster.step(&order, 0).await.map(drop).unwrap_err();
         assert!(refusal.to_string().contains("not made here"), "{refusal}");
     }
     for party in 0..PARTIES {
@@ -60,24 +58,11 @@ async fn assert_parts_cannot_be_misused(cluster: &Cluster) {
 async fn assert_every_try_may_run(cluster: &Cluster) {
     let newest = cluster.newest(0).await;
     let (parent, schema) = (newest.position(), newest.manifest.schema);
-    let first = MergeCommand {
-        parent,
-        pending_changes: vec![],
-        schema,
-        anew: true,
-        nonce: 2,
-        after: None,
-        erasure: None,
-    };
+    let first = MergeCommand { parent, schema, anew: true, nonce: 2, ..Default::default() };
     for round in 0..4 {
         let mut order = first.clone();
-        loop {
-            let own = cluster.ledger(0).poll_all(&Request::Merge { order: order.clone(), round }).await;
-            let commitments = assemble(&own.unwrap()).unwrap();
-            if !cluster.ledger(0).commit.has_made_part(&order) {
-                break;
-            }
-            order = order.followed_up(commitments);
+        while let Some(next) = cluster.step(&order, round).await.unwrap() {
+            order = next;
         }
         // As after a minute, so that the next try makes new shares.
         (0..PARTIES).for_each(|party| cluster.ledger(party).parts.jobs.end_merges(|_| true));

@@ -15,6 +15,7 @@ mod many_batches;
 mod matches;
 mod one_partys_word;
 mod preconditions;
+mod progress;
 mod refreshes;
 mod results;
 mod schemas;
@@ -39,7 +40,7 @@ use trefoil_store::{
 use trefoil_wire::{Endpoint, PARTIES, Service, rpc};
 
 use super::intake::{PendingChange, Stage};
-use super::merge::{MergeCommand, OwnCommitments};
+use super::merge::{MergeCommand, Step};
 use super::parties::Request;
 use crate::audit::now_s;
 use crate::testing::eventually;
@@ -349,26 +350,17 @@ async fn a_cheating_proposer_gets_no_merge_and_no_signature() {
     ] {
         for (parent, follower) in [snapshot.position(), snapshot.parent].into_iter().zip([1, 2]) {
             let order = MergeCommand {
-                anew: false,
-                after: None,
-                erasure: None,
                 parent,
                 pending_changes: vec![pending.digest()],
                 schema: cluster.first_schema,
-                nonce: 0,
+                ..Default::default()
             };
             let client = posing_as(&cluster, 0, follower);
             let merge = Request::Merge { order: order.clone(), round: 0 };
             while let Ok(reply) = client.call(&merge, LONG).await.unwrap() {
-                assert_eq!(decode::<Option<OwnCommitments>>(&reply), Some(None));
+                assert_eq!(decode::<Option<Step>>(&reply), Some(None));
             }
-            assert!(
-                client
-                    .call(&Request::Sign { order, commitments: Vec::new(), time_s: now_s() }, LONG)
-                    .await
-                    .unwrap()
-                    .is_err()
-            );
+            assert!(client.call(&Request::Sign { order, time_s: now_s() }, LONG).await.unwrap().is_err());
         }
     }
     let out_of_turn = posing_as(&cluster, 1, 2).call(&Request::Learn, LONG).await.unwrap();
@@ -396,32 +388,18 @@ async fn a_cheating_proposer_cannot_have_signed_shares_deleted() {
         upload::Request::WithdrawAt(name.name.clone(), Default::default()),
     );
     let order = MergeCommand {
-        anew: false,
-        after: None,
-        erasure: None,
         parent,
         pending_changes: vec![PendingChange::Withdraw(name).digest()],
         schema: cluster.first_schema,
-        nonce: 0,
+        ..Default::default()
     };
     let merge = Request::Merge { order: order.clone(), round: 0 };
-    let merged = async |party| {
-        _ = hospital(party).call(&withdrawal, LONG).await.unwrap();
-        let client = posing_as(&cluster, 0, party);
-        loop {
-            if let Some(own) = decode(&client.call(&merge, LONG).await.unwrap().unwrap()).unwrap() {
-                break own;
-            }
-        }
-    };
     let cheating = async {
-        let own: [OwnCommitments; PARTIES] = tokio::join!(merged(0), merged(1), merged(2)).into();
+        for party in 0..PARTIES {
+            _ = hospital(party).call(&withdrawal, LONG).await.unwrap();
+        }
+        let sign = Request::Sign { order: cluster.merge(&order).await.unwrap(), time_s: now_s() };
         let (follower, signed) = (posing_as(&cluster, 0, 1), cluster.shares(1).folders().await.unwrap());
-        let sign = Request::Sign {
-            order: order.clone(),
-            commitments: super::proposer::assemble(&own).unwrap(),
-            time_s: now_s(),
-        };
         let abandon = Request::Abandon(order.clone());
         for request in [&sign, &abandon, &merge, &abandon] {
             follower.call(request, LONG).await.unwrap().unwrap();
@@ -549,44 +527,6 @@ async fn a_new_batch_that_two_parties_lose_is_sent_again() {
 }
 
 #[tokio::test]
-async fn a_new_timeline_that_is_lost_before_it_is_signed_is_merged_again() {
-    let (cluster, mut people) = (Cluster::start(), Vec::new());
-    for party in [0, 1] {
-        // A loss that comes after the signing is repaired from the other holder, and then the test tries again.
-        loop {
-            people.push(people.len() as u64);
-            let (name, person) = (people.len().to_string(), &people[people.len() - 1..]);
-            let (uploaded, lost) = tokio::join!(
-                cluster.upload(1, &name, person),
-                lose_timeline_object(&cluster, party, people.len() as u64)
-            );
-            uploaded.unwrap();
-            if cluster.newest(0).await.manifest.datasets[0].folder != lost {
-                break;
-            }
-            assert!(people.len() < 20, "no merge was made again");
-        }
-    }
-    cluster.await_settled(|_| true).await;
-    cluster.assert_holds(&people).await;
-}
-
-/// Deletes the first object that `party` stores for the snapshot with this number, and says in which folder.
-async fn lose_timeline_object(cluster: &Cluster, party: usize, number: u64) -> Folder {
-    let (shares, lost) = (cluster.shares(party), std::sync::OnceLock::new());
-    let is_new =
-        |folder: &Folder| matches!(folder, Folder::Timelines { snapshot, .. } if *snapshot == number);
-    let lose = async || {
-        let folder = shares.folders().await.ok()?.into_iter().find(is_new)?;
-        let object = shares.list(folder).await.ok()?.pop_first()?;
-        fs::remove_file(cluster.path(party, &format!("store/{folder}/{object}"))).ok()?;
-        lost.set(folder).ok()
-    };
-    eventually(async || lose().await.is_some()).await;
-    lost.into_inner().unwrap()
-}
-
-#[tokio::test]
 async fn a_store_that_takes_no_upload_harms_nothing() {
     refuses_and_recovers("store/uploads").await;
 }
@@ -615,7 +555,9 @@ async fn a_standby_carries_on_the_merge_that_was_under_way() {
         cluster.start_node(party, "standby");
         let catalog =
             trefoil_store::catalog::open(cluster.path(0, "catalog").to_str().unwrap()).await.unwrap();
-        let order = async || catalog.get("merge/order").await.unwrap();
+        let order = async || {
+            decode::<MergeCommand>(&catalog.get("merge/order").await.unwrap().unwrap()).unwrap().first_label()
+        };
         let earlier = order().await;
         let fail_over = async {
             eventually(async || order().await != earlier).await;

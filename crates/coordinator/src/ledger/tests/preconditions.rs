@@ -11,8 +11,7 @@ use trefoil_store::Position;
 use super::*;
 use crate::ledger::check::CheckCommand;
 use crate::ledger::custody::{Custodian, Cut};
-use crate::ledger::merge::AllCommitments;
-use crate::ledger::proposer::assemble;
+use crate::ledger::progress::EndedJob;
 use crate::ledger::resolve;
 use crate::records::tests::{claim_on, show};
 
@@ -32,12 +31,7 @@ fn shared_afresh(batch: &Batch) -> Batch {
 
 async fn order_for(cluster: &Cluster, pending_changes: Vec<Digest>) -> MergeCommand {
     let (parent, schema) = (cluster.newest(0).await.position(), cluster.first_schema);
-    MergeCommand { parent, pending_changes, schema, anew: true, nonce: 0, after: None, erasure: None }
-}
-
-async fn merge(cluster: &Cluster, order: &MergeCommand) -> AllCommitments {
-    let request = Request::Merge { order: order.clone(), round: 0 };
-    assemble(&cluster.ledger(0).poll_all(&request).await.unwrap()).unwrap()
+    MergeCommand { parent, pending_changes, schema, anew: true, ..Default::default() }
 }
 
 /// Party 1's first answer to hospital 1 that is not to wait.
@@ -108,12 +102,13 @@ async fn a_merge_is_not_signed_once_its_shares_are_lost_or_its_hospital_has_gone
     let order = order_for(&cluster, vec![pending.digest()]).await;
     let _hold = super::log::hold_the_proposer(&cluster).await;
     (0..PARTIES).for_each(|party| _ = cluster.ledger(party).intake.enter(pending.clone(), Stage::Passed));
-    let commitments = merge(&cluster, &order).await;
+    let order = cluster.merge(&order).await.unwrap();
 
     cluster.ledger(1).intake.fail(&pending.digest(), Failure::Unavailable("given up".into()));
-    assert_fails(cluster.ledger(1).commit.sign(&order, commitments.clone(), now_s()).await, "abandoned");
-    cluster.lose(&[(2, &format!("store/{}", order.folder()))]);
-    assert!(cluster.ledger(2).commit.sign(&order, commitments, now_s()).await.is_err());
+    assert_fails(cluster.ledger(1).commit.sign(&order, now_s()).await, "abandoned");
+    let folder = format!("store/{}", order.folder());
+    cluster.lose(&[(0, &folder), (2, &folder)]);
+    assert!(cluster.ledger(2).commit.sign(&order, now_s()).await.is_err());
 }
 
 #[tokio::test]
@@ -175,7 +170,7 @@ async fn a_hospital_s_swollen_request_is_not_kept_while_the_party_catches_up() {
 }
 
 #[tokio::test]
-async fn a_party_signs_no_third_merge_for_one_number() {
+async fn a_party_signs_no_fourth_merge_for_one_number() {
     let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
     // Or the proposer would take the number, and so free the others.
     let ledger = cluster.ledger(1);
@@ -183,10 +178,10 @@ async fn a_party_signs_no_third_merge_for_one_number() {
     let sign = async |nonce| {
         ledger.commit.record_signature(2, BTreeSet::from([Folder::Timelines { snapshot: 2, nonce }])).await
     };
-    for nonce in [0, 1, 0] {
+    for nonce in [0, 1, 2, 0] {
         sign(nonce).await.unwrap();
     }
-    assert_fails(sign(2).await, "keeps 2 other merges");
+    assert_fails(sign(3).await, "keeps 3 other merges");
 }
 
 #[tokio::test]
@@ -260,8 +255,8 @@ async fn nothing_is_signed_for_a_batch_of_which_both_holders_lack_a_share() {
     let order = MergeCommand { anew: false, ..order_for(&cluster, vec![pending.digest()]).await };
     let _hold = super::log::hold_the_proposer(&cluster).await;
     (0..PARTIES).for_each(|party| _ = cluster.ledger(party).intake.enter(pending.clone(), Stage::Passed));
-    let commitments = merge(&cluster, &order).await;
-    assert_fails(cluster.ledger(1).commit.sign(&order, commitments, now_s()).await, "are lost");
+    let order = cluster.merge(&order).await.unwrap();
+    assert_fails(cluster.ledger(1).commit.sign(&order, now_s()).await, "are lost");
 }
 
 #[tokio::test]
@@ -402,11 +397,10 @@ fn another_party_s_request_does_not_swell_as_it_is_decoded() {
     let order = MergeCommand { parent, schema, anew: true, ..Default::default() };
     // An empty list takes one byte on its way, and 24 in memory.
     for (timelines, is_taken) in [(1000, true), (1 << 20, false)] {
-        let commitments = vec![Vec::new(); timelines];
-        for request in [
-            Request::Merge { order: order.followed_up(commitments.clone()), round: 0 },
-            Request::Sign { order: order.clone(), commitments, time_s: 0 },
-        ] {
+        let after = Some(EndedJob { commitments: vec![Vec::new(); timelines], ..Default::default() });
+        let order = MergeCommand { after, ..order.clone() };
+        for request in [Request::Merge { order: order.clone(), round: 0 }, Request::Sign { order, time_s: 0 }]
+        {
             assert_eq!(decode::<Request>(&trefoil_store::encode(&request)).is_some(), is_taken);
         }
     }

@@ -72,30 +72,16 @@ async fn a_follower_neither_merges_into_nor_signs_a_schema_that_its_own_file_doe
     // This change moves no bit, so its merge would need nothing from the other parties.
     cluster.network.schema = format!("{SCHEMA} CREATE TABLE more (a INT);");
     let (parent, schema) = (cluster.newest(0).await.position(), second_version(&cluster));
-    let order = MergeCommand {
-        parent,
-        pending_changes: Vec::new(),
-        schema,
-        anew: false,
-        after: None,
-        erasure: None,
-        nonce: 0,
-    };
+    let order = MergeCommand { parent, schema, ..Default::default() };
     let follower = posing_as(&cluster, 0, 1);
     let refusal = loop {
         match follower.call(&Request::Merge { order: order.clone(), round: 0 }, LONG).await.unwrap() {
-            Ok(reply) => assert_eq!(decode::<Option<OwnCommitments>>(&reply), Some(None)),
+            Ok(reply) => assert_eq!(decode::<Option<Step>>(&reply), Some(None)),
             Err(failure) => break failure,
         }
     };
     assert!(refusal.to_string().contains("has not agreed to"), "{refusal}");
-    assert!(
-        follower
-            .call(&Request::Sign { order, commitments: Vec::new(), time_s: now_s() }, LONG)
-            .await
-            .unwrap()
-            .is_err()
-    );
+    assert!(follower.call(&Request::Sign { order, time_s: now_s() }, LONG).await.unwrap().is_err());
 }
 
 #[tokio::test]

@@ -360,3 +360,17 @@ async fn no_party_takes_an_offer_that_was_not_compared_with_the_latest_batches()
         }
     }
 }
+
+/// See journal/bugs/B6080.
+#[tokio::test]
+async fn the_rewrite_of_a_refresh_whose_place_is_lost_refuses_no_later_upload() {
+    let cluster = Cluster::start();
+    cluster.refresh(1, "all", &[1, 2], &[3]).await.unwrap();
+    cluster.correct(1, "list", trefoil_client::files::Action::Withdraw, &[1], None).await.unwrap();
+    trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    for (party, lost) in (0..PARTIES).flat_map(|party| [(party, "catalog"), (party, "store/last-places")]) {
+        fs::remove_dir_all(cluster.path(party, lost)).unwrap();
+    }
+    cluster.started().upload(1, "night", &[4]).await.unwrap();
+}

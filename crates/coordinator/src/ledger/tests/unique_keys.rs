@@ -36,11 +36,12 @@ async fn the_checks_of_merges_that_are_called_off_take_no_room() {
 #[tokio::test]
 async fn a_proposer_cannot_skip_the_check_by_beginning_with_a_later_job() {
     let meddle = async |cluster: &Cluster, order: MergeCommand| {
-        let (commit, later) = (cluster.ledger(1).commit.clone(), order.followed_up(Vec::new()));
+        let (commit, later) =
+            (cluster.ledger(1).commit.clone(), MergeCommand { after: Some(Default::default()), ..order });
         eventually(async || commit.poll_merge(later.clone(), 0).await != Ok(None)).await;
         let failure = commit.poll_merge(later.clone(), 0).await.unwrap_err();
         assert!(failure.to_string().contains("was not made here"), "{failure}");
-        assert!(commit.sign(&later, Vec::new(), now_s()).await.is_err());
+        assert!(commit.sign(&later, now_s()).await.is_err());
     };
     assert!(upload_beside(1, meddle).await.unwrap_err().to_string().contains("PRIMARY KEY"));
 }

@@ -117,7 +117,7 @@ fn blanked(field: &str, value: Value) -> Value {
         |time: &Value, per_s: u64| time.as_u64().is_some_and(|it| (it / per_s).abs_diff(now_s()) < MAX_AGE_S);
     match value {
         _ if UNTIMED_FIELDS.contains(&field) => Value::Null,
-        time if field == "time_s" && is_now(&time, 1) => "now".into(),
+        time if ["time_s", "ordered_s"].contains(&field) && is_now(&time, 1) => "now".into(),
         // A change's stamp comes from the parties' clocks.
         time if ["last", "place", "sent"].contains(&field) && is_now(&time, 1_000_000) => "now".into(),
         Value::Array(times) if field == "times_s" => {
