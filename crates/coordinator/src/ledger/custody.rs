@@ -22,8 +22,8 @@ use super::{Ledger, POLL};
 
 const KEY: &str = "signed/folders";
 const CUT_KEY: &str = "cut/log";
-/// Each is a whole timeline, and stays until its number is taken. The last is begun only if no empty entry can be had.
-const MAX_SIGNED_DRAFTS: usize = 3;
+/// Each is a whole timeline, and stays until its number is taken.
+const MAX_SIGNED_DRAFTS: usize = 2;
 /// An honest proposer has one merge under way. A late word from its predecessor must not end that one.
 const MAX_OPEN_DRAFTS: usize = 2;
 /// Each run of a merge's job can leave shares of its own. An honest proposer gives up after half as many failures.
@@ -289,7 +289,7 @@ impl Commit {
             return Ok(());
         }
         let mut rules = self.ledger.custodian.lock().await;
-        if let Err(failure) = check_room_for_draft(&rules, number, &folders, MAX_SIGNED_DRAFTS) {
+        if let Err(failure) = check_room_for_draft(&rules, number, &folders) {
             drop(rules);
             self.ledger.ask_for_empty_entry(number).await;
             return Err(failure);
@@ -299,18 +299,13 @@ impl Commit {
         Ok(self.ledger.custodian.record.put("", Signed { number, folders }).await?)
     }
 
-    /// Fails before a merge is run that this party would not sign. A new merge takes the last place only after an empty
-    /// entry, which frees all places, has been tried in vain.
+    /// Fails before a merge is run that this party would not sign.
     pub(super) async fn check_signable(self: &Arc<Self>, order: &MergeCommand) -> Result<(), Failure> {
         let (number, mut rules) = (order.parent.number + 1, self.ledger.custodian.lock().await);
         // The first sweep may be yet to come.
-        let present = self.ledger.parts.shares.timeline_folders().await?;
-        present.iter().filter(|&&it| is_draft(it, number)).for_each(|&it| rules.note_found(it, number));
-        let may_be_last = order.after.is_some()
-            || present.contains(&order.folder())
-            || self.ledger.empty_entries.was_tried(number);
-        let most = MAX_SIGNED_DRAFTS - usize::from(!may_be_last);
-        let room = check_room_for_draft(&rules, number, &[order.folder()].into(), most);
+        let present = self.ledger.parts.shares.timeline_folders().await?.into_iter();
+        present.filter(|&it| is_draft(it, number)).for_each(|it| rules.note_found(it, number));
+        let room = check_room_for_draft(&rules, number, &[order.folder()].into());
         drop(rules);
         if room.is_err() {
             self.ledger.ask_for_empty_entry(number).await;
@@ -342,15 +337,14 @@ fn is_draft(folder: Folder, number: u64) -> bool {
     matches!(folder, Folder::Timelines { snapshot, .. } if snapshot == number)
 }
 
-/// Fails if there is a merge for this number among `folders`, and the party keeps the `most` others that it may have signed.
+/// Fails if there is a merge for this number among `folders`, and the party keeps too many others that it may have signed.
 fn check_room_for_draft(
     rules: &Custody<Folder>,
     number: u64,
     folders: &BTreeSet<Folder>,
-    most: usize,
 ) -> Result<(), Failure> {
     let others = rules.signed().filter(|it| is_draft(*it, number) && !folders.contains(it)).count();
-    if others >= most && folders.iter().any(|&it| is_draft(it, number)) {
+    if others >= MAX_SIGNED_DRAFTS && folders.iter().any(|&it| is_draft(it, number)) {
         return Err(Failure::Unavailable(format!("it keeps {others} other merges for snapshot {number}")));
     }
     Ok(())

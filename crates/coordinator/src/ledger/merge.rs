@@ -228,9 +228,6 @@ impl Commit {
         if !change.discarded.is_empty() {
             self.check_discardable(&change.discarded).await?;
         }
-        if order.is_empty(&parent.manifest) {
-            self.ledger.empty_entries.note_tried(order.parent.number + 1);
-        }
         if changes_no_row {
             let (schema, manifest) =
                 (self.ledger.schema_of(&parent.manifest).await?, parent.manifest.clone());

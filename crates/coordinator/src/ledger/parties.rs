@@ -67,7 +67,7 @@ pub(crate) enum Request {
     NewestHeld,
     /// The batches of which this party and their other holder have lost a share.
     LostBatches,
-    /// To the proposer: shares wait here for an entry with this number, so one that changes nothing will do.
+    /// Shares wait here for an entry with this number, so one that changes nothing will do.
     EmptyEntry(u64),
     /// The time, in seconds since 1970.
     Clock,

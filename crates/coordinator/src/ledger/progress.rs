@@ -235,13 +235,15 @@ impl Ledger {
         Ok(())
     }
 
-    /// For a proposer that starts: the order that has come furthest at any party. One party's word will do, since
+    /// For a proposer that starts: the latest order that any party has kept. One party's word will do, since
     /// it gains no more by it than a proposer has. Each party checks every order for itself.
     pub(super) async fn interrupted_order(self: &Arc<Self>) -> Option<MergeCommand> {
         let [next, last] = self.peers();
         let asking =
             [last, next, self.party].map(|it| self.ask::<Option<MergeCommand>>(it, &Request::KeptOrder));
         let orders = join_all(asking).await.into_iter().flatten().flatten();
-        orders.filter(|order| order.parent == self.head()).max_by_key(MergeCommand::ended_jobs)
+        orders
+            .filter(|order| order.parent == self.head())
+            .max_by_key(|order| (order.ordered_s, order.ended_jobs()))
     }
 }

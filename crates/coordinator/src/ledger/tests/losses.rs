@@ -213,16 +213,18 @@ async fn the_scrub_repairs_what_cannot_be_read_and_goes_on_past_what_it_cannot_r
 async fn a_timeline_that_is_lost_at_every_try_ends_the_upload() {
     let cluster = Cluster::start();
     cluster.upload(1, "empty", &[]).await.unwrap();
-    // The worker sees all of its party's store but the timelines, which it writes elsewhere.
-    let (store, elsewhere) = (cluster.path(1, "store"), cluster.path(1, "elsewhere"));
-    for folder in [&store.join("uploads"), &store.join("scratch"), &elsewhere.join("store/timelines")] {
-        fs::create_dir_all(folder).unwrap();
+    // The workers of both holders of a share see all of their stores but the timelines, which they write elsewhere.
+    for party in [1, 2] {
+        let (store, elsewhere) = (cluster.path(party, "store"), cluster.path(party, "elsewhere"));
+        for folder in [&store.join("uploads"), &store.join("scratch"), &elsewhere.join("store/timelines")] {
+            fs::create_dir_all(folder).unwrap();
+        }
+        for entry in fs::read_dir(&store).unwrap().map(Result::unwrap) {
+            _ = std::os::unix::fs::symlink(entry.path(), elsewhere.join("store").join(entry.file_name()));
+        }
+        cluster.kill_node(party, "worker");
+        cluster.start_with(party, "worker", cluster.keys.worker(party, 2, 256, &elsewhere).unwrap());
     }
-    for entry in fs::read_dir(&store).unwrap().map(Result::unwrap) {
-        _ = std::os::unix::fs::symlink(entry.path(), elsewhere.join("store").join(entry.file_name()));
-    }
-    cluster.kill_node(1, "worker");
-    cluster.start_with(1, "worker", cluster.keys.worker(1, 2, 256, &elsewhere).unwrap());
     let ended = tokio::time::timeout(2 * LONG, cluster.upload(1, "night", &[1])).await.expect("it hangs");
     assert!(matches!(ended, Err(Failure::Unavailable(_))), "{ended:?}");
 }

@@ -170,7 +170,7 @@ async fn a_hospital_s_swollen_request_is_not_kept_while_the_party_catches_up() {
 }
 
 #[tokio::test]
-async fn a_party_signs_no_fourth_merge_for_one_number() {
+async fn a_party_signs_no_third_merge_for_one_number() {
     let (cluster, _) = start_with_a_batch(Timers::DEFAULT).await;
     // Or the proposer would take the number, and so free the others.
     let ledger = cluster.ledger(1);
@@ -178,10 +178,10 @@ async fn a_party_signs_no_fourth_merge_for_one_number() {
     let sign = async |nonce| {
         ledger.commit.record_signature(2, BTreeSet::from([Folder::Timelines { snapshot: 2, nonce }])).await
     };
-    for nonce in [0, 1, 2, 0] {
+    for nonce in [0, 1, 0] {
         sign(nonce).await.unwrap();
     }
-    assert_fails(sign(3).await, "keeps 3 other merges");
+    assert_fails(sign(2).await, "keeps 2 other merges");
 }
 
 #[tokio::test]

@@ -369,7 +369,9 @@ async fn the_rewrite_of_a_refresh_whose_place_is_lost_refuses_no_later_upload() 
     cluster.correct(1, "list", trefoil_client::files::Action::Withdraw, &[1], None).await.unwrap();
     trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
     (0..PARTIES).for_each(|party| cluster.kill_party(party));
-    for (party, lost) in (0..PARTIES).flat_map(|party| [(party, "catalog"), (party, "store/last-places")]) {
+    for (party, lost) in
+        (0..PARTIES).flat_map(|party| [(party, "catalog"), (party, "store/records/last-places")])
+    {
         fs::remove_dir_all(cluster.path(party, lost)).unwrap();
     }
     cluster.started().upload(1, "night", &[4]).await.unwrap();

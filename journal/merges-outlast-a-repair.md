@@ -1,0 +1,47 @@
+# A merge outlasts one party's repair
+
+## The problem
+
+The outside check broke its limit of 120 s in six of [eight loads](promises-of-0.4.md). In three of them, disks were lost faster than a merge could end.
+A run of seed 486004 at 3bb1f89e shows how. Its merges have two to four jobs, and take 20 to 50 s on busy cores. A fault comes every 17 s.
+
+| what was lost | what followed |
+| --- | --- |
+| a follower's catalog | It no longer knew that the batches had passed, or which parts it had made. The merge was called off |
+| the proposer's catalog | The order was gone, so the next had another label, and no checkpoint fitted it |
+| any store, or one object of a part | No party lent what no snapshot listed. The merge was called off, once just as its last job had ended |
+| any of those | The old draft counted as signed after the restart, and two of them needed an empty entry. A change of schema or a rewrite then went before the uploads that had waited |
+
+That is several bugs of one cause: **a party could go on only from what its own disks said.**
+
+## The invariant
+
+Once a follower has the order that follows a job, no loss at one party has that job run again, or another merge begun for that number.
+[The store's README](../crates/store/README.md#a-merge-outlasts-one-partys-loss) has the argument. The simulator's scenario `merges-under-losses` draws the losses from a seed, and reads every step from the nodes' logs.
+
+## The options
+
+The hard part is trust. Only two parties hold a share, and only they know that its commitment is right. If one has lost everything and the other is corrupt, the third cannot tell a true share from an altered one.
+The corrupt holder could then change a row, and no proof would fail.
+
+| option | verdict |
+| --- | --- |
+| Take the commitments from the proposer's order | Unsound. The proposer is the other holder of one share at each follower |
+| Take them if both other parties agree | Unsound as it stands, since the third party has them from the proposer too. It needs a round in which each party tells both others, and then both must have kept their catalogs |
+| Copy the records into the store | It covers a lost catalog, but not a lost store, which needs the commitments most |
+| Make each part an entry of the log | Sound, and repairs would need no change. But it is a new stored format, and each part would take a snapshot's number |
+| **Each party seals its own commitments, and the order carries the seals** | Chosen. Any one party can give the record back, and the party believes only itself. It needs no further round, and no stored format |
+
+- **A MAC, and no signature.** Only its maker checks a seal. A first draft had signatures, whose length a corrupt proposer could have chosen, and which each follower would have stored.
+- **The order names only the last job.** To carry all parts in it would have made the catalog's records needless. But a merge of some years has hundreds of parts, and the order is sent every second.
+- **The last job is sealed too.** That takes one more step, of one round trip. In return a draft has one form, a failed signing runs no job again, and a repair before the signing is no longer bound to one call's 10 s.
+- **A forgotten change is not sealed.** A seal on "this has passed" could be replayed after the hospital had ended that try. So the merge waits for the hospital, which asks every second anyway.
+  The wait is bounded by the merge's own age, since a hospital can make a party forget on purpose.
+- **Checkpoints are not lent.** Each would need a seal from its worker, which has no key, and workers would have to fetch from other parties' stores. So a lost store still costs the job that is under way.
+
+The tries changed with it. Four failures ended a merge, whatever their cause and however far it had come. Now they are counted for each job, and not at all while a party is away or has forgotten a change.
+
+For [X4862](bugs/X4862-a-finished-merge-is-thrown-away.md), the first fix let a party sign a third draft if no empty entry could be had. That took the room of one more timeline, and `merges_that_fail_at_the_signing_do_not_pile_up` rightly failed.
+To lift the ration of empty entries on one party's word, or once a job has begun, would have let a corrupt party make them without bound. So the word only doubles it.
+
+## The runs
