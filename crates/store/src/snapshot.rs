@@ -257,25 +257,6 @@ impl Snapshot {
         self.manifest.datasets.iter().chain(self.change.revision.iter().flat_map(|it| &it.manifest.datasets))
     }
 
-    /// The datasets at these places among its [timelines](Snapshot::timelines) and then those of its batches.
-    pub fn datasets_at(&self, places: &[usize]) -> Vec<&Dataset> {
-        let raw = self.change.added.iter().flat_map(|batch| &batch.manifest.datasets);
-        let all = Vec::from_iter(self.timelines().chain(raw));
-        places.iter().map(|&place| all[place]).collect()
-    }
-
-    /// All those datasets, in that order.
-    pub fn datasets_mut(&mut self) -> Vec<&mut Dataset> {
-        let Change { added, revision, .. } = &mut self.change;
-        let others =
-            revision.iter_mut().map(|it| &mut it.manifest).chain(added.iter_mut().map(|it| &mut it.manifest));
-        [Arc::make_mut(&mut self.manifest)]
-            .into_iter()
-            .chain(others)
-            .flat_map(|manifest| &mut manifest.datasets)
-            .collect()
-    }
-
     /// The place of this entry.
     pub fn position(&self) -> Position {
         Position {
