@@ -1,5 +1,6 @@
 //! One job's attempts: which are healthy, which are missing, and which are of no more use.
 
+mod deals;
 mod demand;
 mod health;
 mod lateness;
@@ -14,9 +15,12 @@ use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
+use self::deals::Deal;
+use self::lateness::StageState;
 use crate::admission::{Grant, Profile, Space};
 use crate::caching::Pieces;
-use crate::fleet::{Charge, Claim, Fleet};
+use crate::fleet::{Charge, Claim, Fleet, effort};
+use crate::links::Links;
 use crate::priority::Kind;
 use crate::{Time, cuts};
 
@@ -78,8 +82,10 @@ struct Moment {
 enum Health {
     /// It is dropped.
     Lost,
-    /// It runs on, but another attempt is placed beside it.
+    /// It is kept, but another attempt is placed beside it.
     Doubtful,
+    /// It waits for a silent worker. Nothing is placed beside it yet, and no reader after it.
+    Awaited,
     Healthy,
 }
 
@@ -93,6 +99,8 @@ struct Attempt {
     independent: bool,
     /// Since when it has had nothing to wait for.
     ready_since: Option<Moment>,
+    /// Since when one of its workers has been silent.
+    silent_since: Option<Time>,
     /// How many stages of gates it waits for.
     ahead: u32,
     health: Health,
@@ -107,6 +115,7 @@ impl Attempt {
             late: false,
             independent: false,
             ready_since: None,
+            silent_since: None,
             ahead: 0,
             health: Health::Healthy,
         }
@@ -169,14 +178,6 @@ impl TaskState {
             self.avoid.extend(workers);
         }
     }
-}
-
-#[derive(Clone, Default)]
-struct StageState {
-    timings: Vec<(Duration, [WorkerId; PARTIES])>,
-    /// The time that it took half of the stage's tasks to settle.
-    usual: Option<Duration>,
-    settled: usize,
 }
 
 /// What a job needs done now.
@@ -247,6 +248,8 @@ pub struct Job {
     /// For each task, the healthy attempt that had come furthest at the last review. One pass reads millions of these.
     best: Vec<Option<Input>>,
     stages: Vec<StageState>,
+    /// By their stages.
+    deals: BTreeMap<usize, Deal>,
     /// Whether the memory has lacked room for an output, where the stores are folders. All are then written, since the few
     /// that did not fit would otherwise fill the disk until the next [cut](crate::cuts).
     pub has_outgrown_memory: bool,
@@ -381,13 +384,17 @@ impl Job {
         }
     }
 
-    /// Attempts that it does not know are adopted as far as they fit in `room_bytes`. The others' tasks are run again.
-    pub fn open_at(&mut self, party: Party, attempts: Vec<(Placement, Progress)>, mut room_bytes: usize) {
+    /// The party has none of the job's attempts, except those that are [adopted](Self::adopt) next.
+    pub fn open_at(&mut self, party: Party) {
         (self.open[party], self.starving[party], self.finished) = (true, false, false);
         for attempt in self.attempts.values_mut() {
             // While a coordinator was away, no news did not mean no progress.
             (attempt.progress[party], attempt.ready_since) = (None, None);
         }
+    }
+
+    /// Attempts that it does not know are adopted as far as they fit in `room_bytes`. The others' tasks are run again.
+    pub fn adopt(&mut self, party: Party, attempts: Vec<(Placement, Progress)>, mut room_bytes: usize) {
         for (placement, progress) in attempts {
             if !self.attempts.contains_key(&placement.name) {
                 let bytes = size_of::<Attempt>() + size_of_val(&placement.inputs[..]);
@@ -426,11 +433,14 @@ impl Job {
             state.settlements += 1;
             self.max_settlements = self.max_settlements.max(state.settlements);
         }
-        let took = now - attempt.ready_since.filter(|_| attempt.is_settled())?.real;
-        let stage = &mut self.stages[self.summary.tasks[name.task].stage];
-        stage.timings.push((took, attempt.placement.workers));
-        stage.settled += 1;
-        Some(took)
+        let task = self.summary.tasks.get(name.task).filter(|_| attempt.is_settled())?;
+        let began = attempt.ready_since;
+        self.stages[task.stage].note_settled(name.task, began, attempt.placement.workers, now);
+        Some(now - began?.real)
+    }
+
+    pub fn worker_of(&self, name: AttemptName, party: Party) -> Option<WorkerId> {
+        self.attempts.get(&name).map(|attempt| attempt.placement.workers[party])
     }
 
     pub fn fail(&mut self, name: AttemptName) {
@@ -456,11 +466,11 @@ impl Job {
         let links = read.len() * self.summary.stage_of(task).tasks.len();
         let (may_be_early, mut ahead) = (tries < EARLY_TRIES && links <= MAX_EARLY_LINKS, 0);
         let input = |&task: &TaskIndex| {
-            let Input { serial, reader_ahead, is_settled, is_checkpoint, .. } = self.best[task]?;
+            let Input { serial, reader_ahead, is_settled, is_checkpoint, health } = self.best[task]?;
             ahead = reader_ahead.max(ahead);
             // A checkpoint is written only when it is settled.
             let can_be_read = (is_settled || !is_checkpoint) && (ahead == 0 || may_be_early);
-            can_be_read.then_some(AttemptName { task, serial })
+            (can_be_read && health == Health::Healthy).then_some(AttemptName { task, serial })
         };
         let inputs = read.iter().map(input).collect::<Option<_>>()?;
         (not_before <= now).then_some((inputs, ahead))
@@ -491,11 +501,20 @@ impl Job {
     }
 
     pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
-        let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
+        let cost @ TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
         let may_borrow = self.may_borrow && self.tasks[task].tries < BORROWING_TRIES;
         let is_sparing = self.is_background() || self.is_behind;
-        Claim { job: id, bytes, output_bytes, is_long: self.is_long(), is_sparing, may_borrow, ahead }
+        Claim {
+            job: id,
+            bytes,
+            output_bytes,
+            is_long: self.is_long(),
+            is_sparing,
+            may_borrow,
+            ahead,
+            effort: effort(cost),
+        }
     }
 
     /// The size of its checkpoints that are, or will be, in the workers' memory too.
@@ -541,7 +560,9 @@ impl Job {
             let charge = match attempt.health {
                 _ if attempt.is_settled() => Charge::Held { bytes: cost.output_bytes, is_long },
                 Health::Lost | Health::Doubtful => Charge::Stuck { bytes: cost.working_bytes, is_long },
-                Health::Healthy => Charge::Working(self.claim(id, name.task, attempt.ahead)),
+                Health::Awaited | Health::Healthy => {
+                    Charge::Working(self.claim(id, name.task, attempt.ahead))
+                }
             };
             fleet.charge(&attempt.placement.workers, &charge);
         }
@@ -553,12 +574,12 @@ impl Job {
         evicted
     }
 
-    pub fn review(&mut self, fleet: &mut Fleet, now: Time) -> Review {
+    pub fn review(&mut self, fleet: &mut Fleet, links: &Links, now: Time) -> Review {
         self.next_review = now + self.rest;
         self.time_stages(fleet);
         self.best.fill(None);
         for name in self.attempts.keys().copied().collect::<Vec<_>>() {
-            self.judge(name, fleet, now);
+            self.judge(name, fleet, links, now);
         }
         let (missing, kept) = self.demand();
         let dropped: Vec<_> = self.attempts.extract_if(.., |name, _| !kept.contains(name)).collect();
