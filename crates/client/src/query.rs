@@ -740,7 +740,7 @@ struct Attachment {
     party: Party,
     outbox: Outbox,
     /// Whether the party has said that the query can go on after an outage.
-    has_checkpoints: bool,
+    is_patient: bool,
     /// Since when the party has not had the query running, though it had before.
     away_since: Option<Instant>,
     /// The most tasks that it has said were done, and how often it has admitted the query since.
@@ -755,20 +755,20 @@ impl Attachment {
             reconnecting,
             party,
             outbox,
-            has_checkpoints: false,
+            is_patient: false,
             away_since: None,
             most_done: 0,
             fruitless_admissions: 0,
         }
     }
 
-    /// The party's next reply. A query with checkpoints waits for a party that is away, or is still starting.
+    /// The party's next reply. A long query waits for a party that is away, or is still starting.
     async fn next(&mut self) -> Result<Reply, Failure> {
         loop {
             let reply = self.next_promptly().await;
             match &reply {
                 Ok(Reply::Progress(progress)) => {
-                    self.has_checkpoints |= progress.has_checkpoints;
+                    self.is_patient |= progress.has_checkpoints;
                     if progress.done > self.most_done {
                         (self.most_done, self.fruitless_admissions) = (progress.done, 0);
                     }
@@ -789,8 +789,7 @@ impl Attachment {
                 reply,
                 Err(Failure::Unavailable(_)) | Ok(Reply::Refused(Refusal::Failed(Failure::Unavailable(_))))
             );
-            let may_return =
-                self.has_checkpoints && self.away_since.is_some_and(|it| it.elapsed() < MAX_OUTAGE);
+            let may_return = self.is_patient && self.away_since.is_some_and(|it| it.elapsed() < MAX_OUTAGE);
             if !(is_unavailable && may_return) {
                 return reply;
             }

@@ -103,7 +103,7 @@ pub fn odd_one_out<T: PartialEq>([a, b, c]: [T; PARTIES]) -> Option<Party> {
     [a != b && a != c, b != a && b != c, c != a && c != b].iter().position(|&is_odd| is_odd)
 }
 
-/// How long a job that has checkpoints waits for a party that is away. Any other ends within seconds.
+/// How long a job of a minute or more waits for a party that is away. A short one ends within seconds.
 pub const MAX_OUTAGE: Duration = Duration::from_secs(15 * 60);
 
 /// How far a query has come.
@@ -119,7 +119,7 @@ pub struct Progress {
     /// While it waits for room to begin: how many jobs come before it.
     #[n(2)]
     pub queued_behind: Option<usize>,
-    /// Whether some of its work is in the store, so that it can go on after an outage of up to [`MAX_OUTAGE`].
+    /// Whether it waits for an outage of up to [`MAX_OUTAGE`]. Any query of a minute does, with checkpoints or without.
     #[n(3)]
     pub has_checkpoints: bool,
     /// While it waits to begin: why. An older coordinator does not say.

@@ -19,7 +19,7 @@ const SMALL: Shape = Shape { hospitals: 1, coordinators: 1, workers: 1, delay: D
 const COUNT: &str = "SELECT COUNT(*) FROM visits WHERE code = 3";
 const SORTING_JOIN: &str =
     "SELECT a.code, COUNT(*) FROM visits a JOIN drugs b ON a.amount = b.amount GROUP BY 1 ORDER BY 1";
-/// Longer than every timeout but that of a job with checkpoints.
+/// Longer than every timeout but that of a long job.
 const OUTAGE: Duration = Duration::from_secs(150);
 /// How long the guarantees say that an upload waits for a party.
 const PATIENCE: Duration = Duration::from_secs(15 * 60);
@@ -30,6 +30,8 @@ pub enum Scenario {
     ShortCallsInOutage,
     /// A long query waits for a party that is away, and goes on from its checkpoints
     LongQueryInOutage,
+    /// So does a query of a minute that has no room for checkpoints, and had a new coordinator when it was young
+    OldQueryInOutage,
     /// It does not wait for ever
     LongQueryInEndlessOutage,
     /// Everybody is killed when only two parties have stored a detached query's result
@@ -51,6 +53,7 @@ impl Scenario {
         match self {
             Self::ShortCallsInOutage => short_calls_in_outage(folder),
             Self::LongQueryInOutage => long_query_in_outage(folder),
+            Self::OldQueryInOutage => old_query_in_outage(folder),
             Self::LongQueryInEndlessOutage => long_query_in_endless_outage(folder),
             Self::ResultStoredByTwo => result_stored_by_two(folder),
             Self::ChargedOnce => charged_once(folder),
@@ -139,6 +142,36 @@ fn long_query_in_outage(folder: &Path) -> Result<()> {
         "it gave {waited:?}"
     );
     ensure!(waited.taken < OUTAGE + calm.taken * 3 / 2, "it began again");
+    Ok(())
+}
+
+/// See journal/bugs/B5200.
+fn old_query_in_outage(folder: &Path) -> Result<()> {
+    let no_room = |duty: &mut Duty| {
+        if let Duty::Coordinator(coordinator) = duty {
+            coordinator.retention.checkpoints_mib = Some(0);
+        }
+    };
+    let session = loaded(Shape { delay: Duration::from_millis(40), ..SMALL }, folder, no_room)?;
+    session.upload(1, 2, 4000)?.succeeds()?;
+    let sort = move || session.query(&chain_of_sorts(12))?.succeeds();
+    let calm = sort()?;
+    let minute = Duration::from_secs(60);
+    ensure!(calm.taken > minute + Duration::from_secs(5), "the sort is too short: {:?}", calm.taken);
+    for (party, has_takeover) in [(2, false), (0, true)] {
+        let asking = thread::spawn(sort);
+        sleep(minute / 2);
+        if has_takeover {
+            session.cluster.nodes_of(1, Kind::Coordinator)[0].kill();
+            session.cluster.repair();
+        }
+        sleep(minute / 2);
+        kill_party(session, party);
+        sleep(OUTAGE);
+        session.cluster.repair();
+        let waited = asking.join().expect("a panic ends the run")?;
+        ensure!(waited.stdout == calm.stdout && waited.taken > minute + OUTAGE, "it gave {waited:?}");
+    }
     Ok(())
 }
 

@@ -21,8 +21,10 @@ use super::stagnation::{Stagnation, Stake};
 
 /// The most attempts at one task. A cheat can pose as a crash, so each party counts for itself.
 const MAX_TRIES: u8 = 32;
-/// How long a query, and a background job, waits for all three parties to be ready for it, unless it has checkpoints.
+/// How long a query, and a background job, waits for all three parties to be ready for it, unless it is patient.
 const TIMEOUT: [Duration; 2] = [Duration::from_secs(15), Duration::from_secs(60)];
+/// A job of this age becomes patient. The promise is a minute, by when all three parties must have told the client.
+const PATIENT_AFTER: Duration = Duration::from_secs(50);
 /// While the store is down, a job whose attempts have not moved on for this long is taken to wait for it.
 const STARVING_AFTER: Duration = Duration::from_secs(1);
 /// How long a background job stays open with nobody watching it.
@@ -36,8 +38,9 @@ pub struct View {
     pub tasks: (usize, usize),
     /// While the scheduler has no room for it: how many jobs come before it, and what it waits for.
     pub queued: Option<(usize, Wait)>,
-    /// Whether a task has been checkpointed.
-    pub has_checkpoints: bool,
+    /// Whether it waits [`MAX_OUTAGE`] for a party that is away. An old job does, and so does one that has a checkpoint, a
+    /// merge that has begun, and a query that has outlived a coordinator.
+    pub is_patient: bool,
     /// How many attempts have failed on this party's store.
     pub store_faults: usize,
     /// Whether it waits for a party.
@@ -61,6 +64,8 @@ pub struct Job {
     pub told: HashSet<WorkerId>,
     pub attempts: HashMap<AttemptName, Entry>,
     pub view: watch::Sender<View>,
+    /// When it was asked for at this coordinator.
+    pub began: Instant,
     /// Since when it has not been open and manned at all three parties.
     pub stalled_since: Option<Instant>,
     /// When any of its attempts last moved on.
@@ -96,6 +101,7 @@ impl Job {
             told: HashSet::new(),
             attempts: HashMap::new(),
             view: watch::Sender::new(View { tasks: (0, needed), ..View::default() }),
+            began: Instant::now(),
             stalled_since: Some(Instant::now()),
             planning_skew: prepared.planning_skew,
             last_progress: Instant::now(),
@@ -142,12 +148,21 @@ impl Job {
             && !self.outlasts_outage(now)
     }
 
-    /// Whether it waits for a party, and has work in the store that is worth waiting for.
+    /// Whether it waits for a party, and is worth waiting for.
     fn outlasts_outage(&self, now: Instant) -> bool {
-        let is_stored =
-            |entry: &Entry| entry.placement.checkpoint && matches!(entry.state, AttemptState::Settled(_));
-        self.stalled_since.is_some_and(|since| now - since < MAX_OUTAGE)
-            && self.attempts.values().any(is_stored)
+        self.stalled_since.is_some_and(|since| now - since < MAX_OUTAGE) && self.view.borrow().is_patient
+    }
+
+    /// Whether it is open at all three parties, and runs or waits for its turn.
+    pub fn gets_on(&self) -> bool {
+        self.is_running() && self.stalled_since.is_none() && !self.stagnation.is_notable()
+    }
+
+    /// Makes an old job patient. One that has only grown old by getting nowhere is given up as soon as ever.
+    pub fn note_age(&self, now: Instant) {
+        if now - self.began >= PATIENT_AFTER && self.gets_on() {
+            self.note(|view| view.is_patient = true);
+        }
     }
 
     pub fn has_running_attempts(&self) -> bool {
@@ -172,14 +187,13 @@ impl Job {
         }
         let has_attempts = self.has_running_attempts();
         self.stagnation.pass(time, has_attempts);
-        let has_checkpoints = self.view.borrow().has_checkpoints;
-        let stake = match (has_checkpoints, self.is_detached) {
+        let is_patient = self.view.borrow().is_patient;
+        let stake = match (is_patient, self.is_detached) {
             (false, _) => Stake::Seconds,
-            (true, false) => Stake::Checkpoints,
-            (true, true) => Stake::DetachedCheckpoints,
+            (true, false) => Stake::Minutes,
+            (true, true) => Stake::DetachedMinutes,
         };
-        self.stagnation.is_too_long(stake)
-            || self.stagnation.is_forgotten(has_checkpoints || self.is_detached)
+        self.stagnation.is_too_long(stake) || self.stagnation.is_forgotten(is_patient || self.is_detached)
     }
 
     /// What is in its way, for `status` and for hospitals.
@@ -263,7 +277,7 @@ impl Job {
             let (candidate, is_background) = (self.outcome(&[name]), self.is_background());
             self.view.send_if_modified(|view| {
                 view.tasks.0 += usize::from(first);
-                view.has_checkpoints |= checkpoint;
+                view.is_patient |= checkpoint || self.plan.summary.is_merge;
                 if first && is_background && view.tasks.0.is_multiple_of(TASKS_PER_LOG_LINE) {
                     tracing::info!(done = view.tasks.0, of = view.tasks.1, "a long job goes on");
                 }

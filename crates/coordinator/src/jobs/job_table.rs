@@ -260,10 +260,16 @@ impl JobTable {
         self.jobs.entry(id).and_modify(|job| job.is_detached = true);
     }
 
+    /// See [`super::Jobs::note_asked`].
+    pub fn note_asked(&mut self, id: JobId, arrived: Instant, is_taken_over: bool) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.began = job.began.min(arrived);
+            job.note(|view| view.is_patient |= is_taken_over);
+        }
+    }
+
     pub fn gets_on(&self, id: JobId) -> bool {
-        let gets_on =
-            |job: &Job| job.is_running() && job.stalled_since.is_none() && !job.stagnation.is_notable();
-        self.jobs.get(&id).is_some_and(gets_on)
+        self.jobs.get(&id).is_some_and(Job::gets_on)
     }
 
     pub fn can_run_jobs(&self) -> bool {
@@ -369,6 +375,7 @@ impl JobTable {
             if std::mem::replace(&mut job.is_starving, is_starving) != is_starving {
                 reports.push(Report::Starving(id, is_starving));
             }
+            job.note_age(now);
             if job.stagnates(time, is_idle) {
                 let detail =
                     job.last_fault.as_ref().map_or(String::new(), |fault| format!(" (last: {fault})"));

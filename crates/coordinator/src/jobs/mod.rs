@@ -23,7 +23,7 @@ mod tests;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -301,6 +301,11 @@ impl Jobs {
     #[cfg(test)]
     pub(crate) fn pretend_a_merge_is_given_up(&self, why: &str) {
         self.job_table.lock().pretend_a_merge_is_given_up(why);
+    }
+
+    /// A query's age counts from when it `arrived`, before it was planned. One that `is_taken_over` may be of any age.
+    pub(crate) fn note_asked(&self, job: JobId, arrived: Instant, is_taken_over: bool) {
+        self.job_table.lock().note_asked(job, arrived, is_taken_over);
     }
 
     /// Nobody waits at a terminal for this job, so it may wait out an outage.

@@ -32,9 +32,9 @@ const FAILING_AFTER_FAULTS: u8 = 6;
 #[derive(Clone, Copy)]
 pub enum Stake {
     Seconds,
-    Checkpoints,
+    Minutes,
     /// And nobody waits at a terminal.
-    DetachedCheckpoints,
+    DetachedMinutes,
 }
 
 #[derive(Default)]
@@ -128,8 +128,8 @@ impl Stagnation {
     pub fn is_too_long(&self, stake: Stake) -> bool {
         let limit = match stake {
             Stake::Seconds if !self.failing.is_empty() => NOTICE,
-            Stake::Seconds | Stake::Checkpoints => LIMIT,
-            Stake::DetachedCheckpoints => MAX_OUTAGE,
+            Stake::Seconds | Stake::Minutes => LIMIT,
+            Stake::DetachedMinutes => MAX_OUTAGE,
         };
         self.length.max(self.wasted)
             > limit + if self.own_cause.is_some() { Duration::ZERO } else { DEFERENCE }
@@ -180,14 +180,12 @@ mod tests {
             stagnation.note_move();
         }
         stagnation.pass(LIMIT + 2 * DEFERENCE, true);
-        assert!(
-            stagnation.is_too_long(Stake::Checkpoints) && !stagnation.is_too_long(Stake::DetachedCheckpoints)
-        );
+        assert!(stagnation.is_too_long(Stake::Minutes) && !stagnation.is_too_long(Stake::DetachedMinutes));
 
         stagnation.note_settled(0);
         stagnation.note_try(1, FAILING_AFTER_TRIES);
         stagnation.pass(NOTICE + 2 * DEFERENCE, false);
-        assert!(stagnation.is_too_long(Stake::Seconds) && !stagnation.is_too_long(Stake::Checkpoints));
+        assert!(stagnation.is_too_long(Stake::Seconds) && !stagnation.is_too_long(Stake::Minutes));
     }
 
     #[test]
@@ -197,10 +195,10 @@ mod tests {
             for _ in 0..seconds {
                 stagnation.pass(Duration::from_secs(1), true);
                 stagnation.note_move();
-                assert!(!stagnation.is_too_long(Stake::Checkpoints));
+                assert!(!stagnation.is_too_long(Stake::Minutes));
             }
             stagnation.note_fault(0, &Fault::Store("full".into()));
-            stagnation.is_too_long(Stake::Checkpoints)
+            stagnation.is_too_long(Stake::Minutes)
         };
         let mut stagnation = Stagnation::default();
         assert_eq!((1..=32).find(|&tries| try_for(&mut stagnation, tries, 16)), Some(FAILING_AFTER_FAULTS));

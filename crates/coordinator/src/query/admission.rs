@@ -97,6 +97,7 @@ impl Queries {
         }
         trail.charge(offer.output.clone(), Some((proof, votes)), *budget_bits)?;
         let view = self.jobs.open(&planned.job).await.map_err(Failure::from)?;
+        self.jobs.note_asked(job, query.arrived, self.is_taken_over(query, trail.question()));
         Ok(Started {
             charged_bits: offer.output.bits,
             admission: planned.offer.admission,

@@ -48,7 +48,7 @@ const MAX_QUERIES: usize = 512;
 const MAX_QUERIES_EACH: usize = 128;
 /// How long a query runs on without its client, who may attach again.
 const LINGER: Duration = Duration::from_secs(2);
-/// How much longer one with checkpoints does. It is time enough to notice that this whole party is cut off.
+/// How much longer a patient one does. It is time enough to notice that this whole party is cut off.
 const LONG_LINGER: Duration = Duration::from_secs(10);
 /// How much longer a stalled one does, once no party is away.
 const MAX_STALLED_LINGER: Duration = Duration::from_secs(60);
@@ -376,7 +376,7 @@ async fn await_loss(repair: Arc<Repair>, number: u64, view: watch::Receiver<View
 
 fn progress_of(view: &View) -> Progress {
     let ((done, total), (queued_behind, waits_for)) = (view.tasks, view.queued.unzip());
-    Progress { done, total, queued_behind, has_checkpoints: view.has_checkpoints, waits_for, charge: None }
+    Progress { done, total, queued_behind, has_checkpoints: view.is_patient, waits_for, charge: None }
 }
 
 impl Query {
@@ -460,9 +460,13 @@ impl Query {
         self.view().map(|view| progress_of(&view)).unwrap_or_default()
     }
 
+    fn is_patient(&self) -> bool {
+        self.view().is_some_and(|view| view.is_patient)
+    }
+
     /// Gives a client whose connection has broken the time to attach again.
     async fn await_client(&self, all_parties_are_there: impl Fn() -> bool) {
-        if self.progress().has_checkpoints {
+        if self.is_patient() {
             tokio::time::sleep(LONG_LINGER).await;
             // With all three there, the job is stalled because a new coordinator has not heard from the client either.
             let mut lingered = Duration::ZERO;
@@ -531,8 +535,7 @@ mod tests {
         let request = Request { nonce: Digest::default(), sql: String::new(), reading: Reading::Retained(0) };
         let signed = (key.public(), request.sign(&key));
         let query = Query::new(Digest::default(), "ada".into(), request, Basis::SelfService, signed);
-        let (_job, view) =
-            watch::channel(View { has_checkpoints: true, is_stalled: true, ..View::default() });
+        let (_job, view) = watch::channel(View { is_patient: true, is_stalled: true, ..View::default() });
         _ = query.started.set(Ok(Started {
             charged_bits: 0,
             admission: trefoil_store::decode(&[0; 128]).unwrap(),

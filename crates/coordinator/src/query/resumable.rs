@@ -59,7 +59,7 @@ impl Queries {
             let mut snapshots = Snapshots::new();
             for (snapshot, query) in begun {
                 self.inherited.lock().remove(&query.label);
-                if query.progress().has_checkpoints && !query.has_ended() {
+                if query.is_patient() && !query.has_ended() {
                     snapshots.insert(query.label, snapshot);
                 }
             }

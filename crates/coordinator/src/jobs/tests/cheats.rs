@@ -209,6 +209,6 @@ async fn a_job_that_waits_for_a_party_or_may_be_behind_one_that_does_is_not_take
     };
     assert!(is_given_up(|_| ()));
     assert!(!is_given_up(|job| job.is_detached = true));
-    assert!(!is_given_up(|job| job.view.send_modify(|view| view.has_checkpoints = true)));
+    assert!(!is_given_up(|job| job.view.send_modify(|view| view.is_patient = true)));
     assert!(!is_given_up(|job| job.stalled_since = Some(std::time::Instant::now())));
 }
