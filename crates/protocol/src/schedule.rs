@@ -35,10 +35,9 @@ pub struct Placement {
     pub workers: [WorkerId; PARTIES],
     /// One for each task that this one reads from.
     pub inputs: Vec<AttemptName>,
-    /// Whether the outputs go to the party's store. Otherwise they are only in the worker's memory.
+    /// Whether the outputs go to the party's store as the attempt settles, or have been [saved](SchedulerCommand::Save) since.
     pub checkpoint: bool,
-    /// Whether the worker keeps a checkpoint in its memory too, so that the store is read only if the worker is lost.
-    /// Without a checkpoint, the outputs take the memory that such a copy would have had.
+    /// Whether the worker has a checkpoint in its memory too, so that the store is read only if the worker is lost.
     pub cached: bool,
 }
 
@@ -164,6 +163,10 @@ pub enum Report {
     Progress(JobId, AttemptName, Progress),
     /// The attempt has broken off, or its outputs are lost.
     Failed(JobId, AttemptName),
+    /// Whether a [`SchedulerCommand::Save`] has succeeded.
+    Saved(JobId, AttemptName, bool),
+    /// After a hello: for how long the party has had the job.
+    Age(JobId, Duration),
     /// Whether the job waits for the party's store, which is down. For that job the party is then away.
     Starving(JobId, bool),
 }
@@ -182,6 +185,10 @@ pub enum SchedulerCommand {
     Place(JobId, Placement),
     /// Stop the attempt, and free its outputs.
     Drop(JobId, AttemptName),
+    /// Write a settled attempt's outputs to the store. Its readers go on meanwhile.
+    Save(JobId, AttemptName),
+    /// Free the outputs of an attempt that has been saved, and keep its checkpoint.
+    Evict(JobId, AttemptName),
     /// These attempts, one for each final task, are settled at all three parties.
     Finish(JobId, Vec<AttemptName>),
     /// With each heartbeat, while some job waits for a party's store.

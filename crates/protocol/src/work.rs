@@ -30,6 +30,10 @@ pub enum Command {
     Start(JobId, Assignment),
     /// Stop the attempt, and free its outputs.
     Drop(JobId, AttemptName),
+    /// Write a settled attempt's outputs to the store, and answer with [`WorkerEvent::Saved`].
+    Save(JobId, AttemptName),
+    /// Free the outputs of an attempt that has been saved.
+    Evict(JobId, AttemptName),
     /// Drop all of the job.
     End(JobId),
     /// The worker that took fetches at this address has been given up: stop waiting for it.
@@ -61,7 +65,7 @@ pub struct Assignment {
 }
 
 /// Where this party keeps an attempt's outputs.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Source {
     /// In the memory of the worker that takes fetches at this address.
     Worker(SocketAddr),
@@ -91,6 +95,8 @@ pub enum WorkerEvent {
         state: AttemptState,
         sent_bytes: u64,
     },
+    /// Whether a [`Command::Save`] has succeeded. If so, it is said again after each hello.
+    Saved(JobId, AttemptName, bool),
     /// An attempt of this job takes long, and is getting on.
     Moving(JobId),
     /// An attempt that was counted in this account is known to have been no failed guess at a proof. Once at most for each.
@@ -160,10 +166,12 @@ pub enum Fault {
     /// It may be tried again.
     #[error("{0}")]
     Broken(String),
-    /// It may be tried again, once this input has been made again. Its holder has said that it does not have it, or
-    /// the store has.
+    /// It may be tried again, once this input has been made again. Its holder has said that it does not have it.
     #[error("the outputs of task {task} are lost: {1}", task = .0.task)]
     InputLost(AttemptName, String),
+    /// The same for an input that is missing or damaged in the store.
+    #[error("the checkpoint of task {task} is lost: {1}", task = .0.task)]
+    CheckpointLost(AttemptName, String),
     /// It may be tried again. The worker that holds this input has not answered, and may well still have it.
     #[error("the worker with the outputs of task {task} does not answer: {1}", task = .0.task)]
     HolderSilent(AttemptName, String),
@@ -182,7 +190,9 @@ impl Fault {
     /// What a client may be told: nothing of the party's own paths and hosts.
     pub fn for_others(&self) -> String {
         match self {
-            Self::InputLost(input, _) => format!("the outputs of task {} are lost", input.task),
+            Self::InputLost(input, _) | Self::CheckpointLost(input, _) => {
+                format!("the outputs of task {} are lost", input.task)
+            }
             Self::HolderSilent(..) => "its workers cannot reach each other".into(),
             Self::Store(_) => "its store fails, and may be full".into(),
             Self::Worker(_) => "its worker fails".into(),

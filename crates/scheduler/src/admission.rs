@@ -3,26 +3,18 @@
 //! Outputs wait in the workers' memory, and only those that do not fit there go to the store. A job is *promised* the most
 //! that it will yet hold. A promise binds the jobs that are later in line, and no earlier one: that may take any room which
 //! is not in use. So the first job in line can always finish, and then the next, and nobody waits for a large job's later peak.
+//! A query's cuts have only the room that is promised to nobody, and give it back when somebody needs it.
 //!
 //! **The invariant.** A job that has begun waits only for room that running jobs hold. Every other rule applies before admission.
 
-use std::time::Duration;
-
 use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 
-use crate::cuts::SMALL_MERGE_BYTES;
 use crate::fleet::Fleet;
-use crate::job::{Job, Size};
+use crate::job::Job;
 
-/// A shorter job is not worth checkpointing, and any job is once it has run for the longer time.
-const MIN_TIME_AT_RISK: Duration = Duration::from_secs(10);
-const MAX_TIME_AT_RISK: Duration = Duration::from_secs(60);
-/// Laying a byte out, hashing, writing and reading it is as much work as so many products.
-const CHECKPOINT_WORK_PER_BYTE: u64 = 6;
-/// Faults are rare, so checkpoints pay only in a query that lasts this many times as long as they take.
-const CHECKPOINT_PAYBACK: u32 = 25;
-/// A check or a merge whose outputs would take more of the memory than this checkpoints them all.
-const BACKGROUND_OUTPUTS_SHARE: f64 = 0.2;
+/// A stage's outputs are *scattered* if they are read in more pieces than this. Each piece that a task takes from S3 costs
+/// three requests, and one exchange of a large sort has a million. So these are the last to go to the store.
+const MANY_PIECES: usize = 200_000;
 /// The share of the smallest worker's memory for the plans of short queries, and again for those of long ones.
 const PLANS_SHARE: f64 = 0.125;
 
@@ -52,20 +44,37 @@ pub struct Profile {
     waiting_bytes: Vec<u64>,
     /// For each stage, the most that waits at any time from then on.
     later_peak_bytes: Vec<u64>,
-    /// For each stage, the most that waits while its own outputs do.
-    lifetime_peak_bytes: Vec<u64>,
+    /// For each stage, the most that waits while its own outputs do; and the most of that which is scattered.
+    lifetime_peak_bytes: Vec<[u64; 2]>,
+    is_scattered: Vec<bool>,
 }
 
 impl Profile {
     pub fn of(summary: &GraphSummary) -> Self {
-        let waiting_bytes = summary.waiting_bytes();
-        let peak =
-            |(first, last): (usize, usize)| waiting_bytes[first..=last].iter().copied().fold(0, u64::max);
-        let stages = 0..waiting_bytes.len();
+        let (waiting_bytes, last_readers) = (summary.waiting_bytes(), summary.last_readers());
+        let (stages, mut pieces) = (0..waiting_bytes.len(), vec![0; waiting_bytes.len()]);
+        summary
+            .tasks
+            .iter()
+            .flat_map(|task| &task.inputs)
+            .for_each(|&it| pieces[summary.tasks[it].stage] += 1);
+        let is_scattered = Vec::from_iter(pieces.into_iter().map(|pieces: usize| pieces > MANY_PIECES));
+        let mut scattered_bytes = vec![0; stages.len()];
+        for (number, stage) in summary.stages.iter().enumerate().filter(|(it, _)| is_scattered[*it]) {
+            let bytes = stage.tasks.len() as u64 * stage.cost.output_bytes;
+            scattered_bytes[number..=last_readers[number]].iter_mut().for_each(|sum| *sum += bytes);
+        }
+        let peak = |bytes: &[u64]| bytes.iter().copied().fold(0, u64::max);
+        let lifetime_peaks = |stage: usize| {
+            let [all, scattered] =
+                [&waiting_bytes, &scattered_bytes].map(|it| peak(&it[stage..=last_readers[stage]]));
+            [all, scattered.min(all)]
+        };
         Self {
-            later_peak_bytes: stages.clone().map(|stage| peak((stage, stages.end - 1))).collect(),
-            lifetime_peak_bytes: summary.last_readers().into_iter().enumerate().map(peak).collect(),
+            later_peak_bytes: stages.clone().map(|stage| peak(&waiting_bytes[stage..])).collect(),
+            lifetime_peak_bytes: stages.map(lifetime_peaks).collect(),
             waiting_bytes,
+            is_scattered,
         }
     }
 
@@ -78,11 +87,9 @@ impl Profile {
 #[derive(Clone, Copy)]
 pub struct Grant {
     /// Outputs beyond so many bytes go to the store.
-    memory_bytes: u64,
-    /// Whether they all do, so that a fault costs little.
-    pub checkpoints_all: bool,
-    /// The memory for outputs that is neither in use nor promised to a job that binds it.
-    pub spare_bytes: u64,
+    pub memory_bytes: u64,
+    /// The room in the store for its cuts.
+    pub cut_bytes: u64,
     /// No task is placed in a stage at which more than this would wait.
     max_waiting_bytes: u64,
     /// Whether its peak fits beside the others.
@@ -114,12 +121,14 @@ impl Grant {
 
         let peak_bytes = job.peak_bytes_left();
         let own_bytes = if job.is_confined() { fleet.lane_outputs_bytes() } else { u64::MAX };
-        let checkpoints_all = job.grant.is_some_and(|grant| grant.checkpoints_all)
-            || must_checkpoint(job, now.memory, fleet) && (peak_bytes <= now.store || job.is_background());
-        let memory_bytes = match checkpoints_all {
-            true => 0,
+        let memory_bytes = match job.is_background() {
+            true => background_memory_bytes(job, now.memory.min(own_bytes), fleet),
             false => in_the_end.memory.min(own_bytes.max(peak_bytes.saturating_sub(in_the_end.store))),
         };
+        let spilled_bytes = peak_bytes.saturating_sub(memory_bytes).max(job.held.store);
+        let stored =
+            others.clone().map(|other| promise(other).store + other.cuts.bytes).chain([spilled_bytes]);
+        let cut_bytes = stored.fold(fleet.store_room_bytes(), u64::saturating_sub);
         let store_bytes = if job.is_background() { u64::MAX } else { now.store };
         let mut room_bytes =
             if memory_bytes <= now.memory { memory_bytes.saturating_add(store_bytes) } else { now.memory };
@@ -131,26 +140,42 @@ impl Grant {
         let awaits_lull = is_beyond_lane && !job.has_begun() && !job.is_background() && !job.is_overdue;
         Self {
             memory_bytes,
-            checkpoints_all,
-            spare_bytes: now.memory.min(own_bytes).saturating_sub(job.held.memory),
+            cut_bytes: if job.is_background() { u64::MAX } else { cut_bytes },
             max_waiting_bytes: room_bytes.max(job.held.total()),
             fits: peak_bytes <= room_bytes,
             awaits_lull,
         }
     }
 
-    /// Whether there is room for the outputs that will wait at the stage of `task`.
+    /// Whether there is room for the outputs that will wait at the stage of `task`, and the job's cuts keep up.
     pub fn allows(&self, job: &Job, task: TaskIndex) -> bool {
         job.profile.waiting_bytes[job.summary().tasks[task].stage] <= self.max_waiting_bytes
+            && !job.cuts.are_behind
     }
 
     /// Whether the outputs of `task` go to the store. All stages that wait at a peak give up the same part of their tasks.
-    pub fn checkpoints(&self, job: &Job, task: TaskIndex) -> bool {
+    pub fn spills(&self, job: &Job, task: TaskIndex) -> bool {
         let (summary, place) = (job.summary(), job.summary().task(task));
-        let peak_bytes = job.profile.lifetime_peak_bytes[place.stage];
-        let stored_share = peak_bytes.saturating_sub(self.memory_bytes) as f64 / peak_bytes.max(1) as f64;
-        self.checkpoints_all
-            || (place.chunk + 1) as f64 <= stored_share * summary.stage_of(task).tasks.len() as f64
+        let [all, scattered] = job.profile.lifetime_peak_bytes[place.stage];
+        let (bytes, among) = if job.profile.is_scattered[place.stage] {
+            (scattered, scattered)
+        } else {
+            (all, all - scattered)
+        };
+        let stored_share = bytes.saturating_sub(self.memory_bytes) as f64 / among.max(1) as f64;
+        (place.chunk + 1) as f64 <= stored_share * summary.stage_of(task).tasks.len() as f64
+    }
+}
+
+/// A check or a merge never waits for memory, and takes what is free. If its outputs do not fit in that anyway, and the stores
+/// are folders, they have only what its tasks leave: a folder is soon read.
+fn background_memory_bytes(job: &Job, free_bytes: u64, fleet: &Fleet) -> u64 {
+    let spare_bytes = fleet.long_jobs_bytes().saturating_sub(job.size.peak_working_bytes);
+    let least_bytes = if fleet.has_remote_store() { fleet.lane_outputs_bytes() } else { 0 };
+    if job.peak_bytes_left() <= free_bytes {
+        free_bytes
+    } else {
+        free_bytes.min(spare_bytes.max(least_bytes))
     }
 }
 
@@ -173,23 +198,6 @@ fn promise(job: &Job) -> Space {
     let peak_bytes = job.peak_bytes_left();
     let memory = job.grant.map_or(0, |grant| grant.memory_bytes.min(peak_bytes));
     Space { memory: memory.max(job.held.memory), store: (peak_bytes - memory).max(job.held.store) }
-}
-
-/// Whether a job should checkpoint every task from now on. One that does not makes again what a fault has lost.
-fn must_checkpoint(job: &Job, free_memory_bytes: u64, fleet: &Fleet) -> bool {
-    let (needed, alone) = (job.size.peak_output_bytes, fleet.time_alone(&job.size));
-    let is_resumed = job.grant.is_none() && job.has_checkpoints();
-    if job.is_background() {
-        let most = free_memory_bytes.min((BACKGROUND_OUTPUTS_SHARE * fleet.memory_bytes() as f64) as u64);
-        return is_resumed
-            || alone.max(job.own_time()) > MIN_TIME_AT_RISK
-            || job.summary().is_merge && needed < SMALL_MERGE_BYTES
-            || job.grant.is_none() && needed > most;
-    }
-    let work = job.size.output_bytes.saturating_mul(CHECKPOINT_WORK_PER_BYTE);
-    let pays_from =
-        (fleet.time_busy(&Size { work, ..Size::default() }) * CHECKPOINT_PAYBACK).max(MIN_TIME_AT_RISK);
-    is_resumed || alone > pays_from || job.own_time() > pays_from.min(MAX_TIME_AT_RISK)
 }
 
 /// Whether the workers have room for the plan of `job`, beside those of the `others` that run. Any worker may have to

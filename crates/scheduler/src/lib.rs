@@ -10,8 +10,6 @@
 //! [`admission`] and [`overload`] whether one may begin.
 
 mod admission;
-mod caching;
-mod cuts;
 mod fleet;
 mod job;
 mod links;
@@ -35,7 +33,7 @@ use trefoil_wire::{PARTIES, Party};
 use self::admission::Grant;
 use self::fleet::Fleet;
 pub use self::fleet::memory_for_outputs;
-use self::job::Job;
+use self::job::{Job, Timesheet};
 use self::links::Links;
 use self::overload::{Crowd, DoublingBudget, Slowdown};
 use self::priority::{Contention, Kind};
@@ -149,6 +147,10 @@ impl Scheduler {
                 }
             }
             Report::Failed(id, name) => _ = self.jobs.entry(id).and_modify(|job| job.fail(name)),
+            Report::Saved(id, name, is_stored) => {
+                _ = self.jobs.entry(id).and_modify(|job| job.note_saved(party, name, is_stored, now))
+            }
+            Report::Age(id, age) => _ = self.jobs.entry(id).and_modify(|job| job.timesheet.note_age(age)),
             Report::Starving(id, starves) => {
                 _ = self.jobs.entry(id).and_modify(|job| job.starving[party] = starves)
             }
@@ -185,7 +187,9 @@ impl Scheduler {
         self.links.steer(&mut self.fleet);
         self.jobs.retain(|_, job| job.open.contains(&true));
         self.jobs.values_mut().for_each(|job| job.tick(now));
-        if self.is_ready() {
+        let is_ready = self.is_ready();
+        Timesheet::pass(self.jobs.values_mut().map(|job| &mut job.timesheet), is_ready, &self.fleet, now);
+        if is_ready {
             self.fleet.begin_pass(now);
             let is_any_new = self.jobs.values().any(|job| job.can_run() && job.kind.is_none());
             self.welcome_new_jobs();
@@ -230,6 +234,9 @@ impl Scheduler {
         let review = job.review(&mut self.fleet, now);
         self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
         self.commands.extend(review.dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
+        self.commands.extend(review.writes.to_save.into_iter().map(|name| SchedulerCommand::Save(id, name)));
+        self.commands
+            .extend(review.writes.to_evict.into_iter().map(|name| SchedulerCommand::Evict(id, name)));
         Some(review.missing)
     }
 

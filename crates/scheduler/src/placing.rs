@@ -4,19 +4,17 @@ use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::{AttemptName, Placement, SchedulerCommand};
 use trefoil_protocol::summary::TaskIndex;
 
-use crate::caching::{CacheRoom, Keeping};
 use crate::fleet::Need;
 use crate::{STAGES_AHEAD, Scheduler, Time};
 
 impl Scheduler {
     /// Places what it can of the `missing` tasks. Notes whether there was room for all whose inputs are ready.
     pub(crate) fn place(&mut self, id: JobId, mut missing: Vec<TaskIndex>, reserved_share: f64, now: Time) {
-        let mut cache_room = CacheRoom::of(&self.jobs[&id], self.jobs.values(), &self.fleet);
         let job = self.jobs.get_mut(&id).expect("the job was just reviewed");
         let summary = job.summary().clone();
         job.lacks_room = false;
         let Some(grant) = job.grant.filter(|_| !job.is_starving()) else { return };
-        if summary.is_merge && grant.checkpoints_all {
+        if summary.is_merge {
             // What these store takes a third of the room of the checkpoints that they free.
             missing.sort_by_key(|&task| !summary.is_final(task));
         }
@@ -48,8 +46,8 @@ impl Scheduler {
             };
             let name = AttemptName { task, serial: self.next_serial };
             self.next_serial += 1;
-            let Keeping { checkpoint, cached } = cache_room.keep(job, task, &grant, &self.fleet);
-            let placement = Placement { name, workers, inputs, checkpoint, cached };
+            let checkpoint = grant.spills(job, task) || job.records_result(task);
+            let placement = Placement { name, workers, inputs, checkpoint, cached: false };
             self.doubling.note_attempt(summary.stage_of(task).cost.work, job.is_untried(task), &self.fleet);
             job.add(placement.clone(), ahead);
             self.commands.push(SchedulerCommand::Place(id, placement));

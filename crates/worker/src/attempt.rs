@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{OnceCell, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use trefoil_gates::rows::RowOp;
 use trefoil_mpc::{AttemptId, Handshake, Link, Party, Shared};
@@ -75,6 +75,8 @@ pub struct Attempt {
     pub placement: Placement,
     state: watch::Sender<AttemptState>,
     computed: OnceLock<Computed>,
+    /// Set once its outputs have been written to the store for a cut.
+    saved: OnceCell<()>,
     link: OnceLock<Weak<MeshLink>>,
     cancelled: CancellationToken,
     unreported_bytes: AtomicU64,
@@ -94,6 +96,7 @@ impl Attempt {
             placement,
             state,
             computed,
+            saved: OnceCell::new(),
             link,
             cancelled,
             unreported_bytes,
@@ -131,6 +134,21 @@ impl Attempt {
     /// Whether work would have to be done again if this worker stopped now.
     pub fn would_be_missed(&self) -> bool {
         matches!(*self.state.borrow(), AttemptState::Going(_)) || self.computed.get().is_some()
+    }
+
+    /// Empty until its gates have ended, and if no task reads them from here.
+    pub fn outputs(&self) -> &[Shared] {
+        self.computed.get().map_or(&[], |computed| &computed.outputs)
+    }
+
+    /// Runs `write` unless that has been done, and stops it if the attempt is dropped.
+    pub async fn save_by(&self, write: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
+        let saved = self.cancelled.run_until_cancelled(self.saved.get_or_try_init(|| write)).await;
+        saved.map_or_else(|| Err(Fault::broken("cancelled")), |saved| saved.copied())
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.saved.initialized()
     }
 
     pub fn set_state(&self, state: AttemptState) {

@@ -8,20 +8,22 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use crc_fast::crc64_nvme;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 use trefoil_bits::{Plane, Stream};
 use trefoil_mpc::Shared;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::{AttemptName, Placement};
-use trefoil_protocol::work::{Fault, Lineage, Settlement};
+use trefoil_protocol::work::{AttemptState, Fault, Lineage, Settlement, WorkerEvent};
 use trefoil_store::{Scratch, StoreError};
 
 use crate::Worker;
-use crate::attempt::Run;
+use crate::attempt::{Attempt, Run};
 use crate::cuts::Cut;
 use crate::inputs::{Fetched, Span};
 use crate::stripes::Stripes;
@@ -29,16 +31,19 @@ use crate::stripes::Stripes;
 const RECORD: &str = ".record";
 /// By one worker. Its tasks may lack thousands of checkpoints at once, and a store buffers megabytes for each read.
 const READS_AT_ONCE: usize = 16;
+/// Each takes as much memory again as its outputs.
+const SAVES_AT_ONCE: usize = 3;
 
-/// A worker's reads of checkpoints, of which only so many are under way.
-pub(super) struct Reader {
+/// A worker's reads and saves of checkpoints, of which only so many are under way.
+pub(super) struct Checkpoints {
     scratch: Scratch,
-    turns: tokio::sync::Semaphore,
+    reads: Semaphore,
+    saves: Semaphore,
 }
 
-impl Reader {
+impl Checkpoints {
     pub(super) fn new(scratch: Scratch) -> Self {
-        Self { scratch, turns: tokio::sync::Semaphore::new(READS_AT_ONCE) }
+        Self { scratch, reads: Semaphore::new(READS_AT_ONCE), saves: Semaphore::new(SAVES_AT_ONCE) }
     }
 
     /// A checkpoint's record, and the parts of its outputs that `choose` names once it has seen that.
@@ -48,7 +53,7 @@ impl Reader {
         name: AttemptName,
         choose: impl FnOnce(&Record) -> (T, Vec<Range<u64>>),
     ) -> Result<(Record, T, Vec<Bytes>), Fault> {
-        let (_turn, scratch) = (self.turns.acquire().await, &self.scratch);
+        let (_turn, scratch) = (self.reads.acquire().await, &self.scratch);
         let record = record(scratch, job, name).await?;
         let (chosen, ranges) = choose(&record);
         let Some(last) = ranges.last() else { return Ok((record, chosen, Vec::new())) };
@@ -89,7 +94,9 @@ fn checked(bytes: &[u8]) -> Option<Record> {
 
 async fn record(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<Record, Fault> {
     match scratch.get(&job.to_string(), &file(name, RECORD)).await {
-        Ok(bytes) => checked(&bytes).ok_or_else(|| Fault::InputLost(name, "the record is damaged".into())),
+        Ok(bytes) => {
+            checked(&bytes).ok_or_else(|| Fault::CheckpointLost(name, "the record is damaged".into()))
+        }
         Err(error) => Err(blame(scratch, job, name, (RECORD, 0), error).await),
     }
 }
@@ -104,27 +111,59 @@ async fn blame(
     error: StoreError,
 ) -> Fault {
     match scratch.lacks(&job.to_string(), &file(name, suffix), least_bytes).await {
-        true => Fault::InputLost(name, error.to_string()),
+        true => Fault::CheckpointLost(name, error.to_string()),
         false => Fault::store(error),
     }
 }
 
-pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> Result<(), Fault> {
+/// Lays a checkpoint out, and returns the future that writes it.
+fn lay_out(
+    scratch: Scratch,
+    attempt: &Attempt,
+    settlement: Settlement,
+    outputs: &[Shared],
+) -> impl Future<Output = Result<(), Fault>> + use<> {
     let shares = Vec::from_iter(outputs.iter().flat_map(Shared::shares));
     let named =
         |(share, plane): (_, &&Plane)| plane.stream().map(|stream| (share, (*stream.key, stream.number)));
     let streams = shares.iter().enumerate().filter_map(named).collect();
     let parts = layout(outputs.iter().map(Shared::len), &streams).write(&shares);
-    let (placement, job) = (run.attempt.placement.clone(), run.attempt.job.to_string());
-    let (name, scratch) = (placement.name, run.worker.scratch.clone());
+    let placement = Placement { checkpoint: true, cached: false, ..attempt.placement.clone() };
+    let (job, name) = (attempt.job.to_string(), placement.name);
     let checksums = parts.iter().map(|part| crc64_nvme(part)).collect();
-    let record =
-        trefoil_store::encode(&Record { placement, settlement: settlement.clone(), checksums, streams });
+    let record = trefoil_store::encode(&Record { placement, settlement, checksums, streams });
     let record = vec![Bytes::copy_from_slice(blake3::hash(&record).as_bytes()), record.into()];
-    run.wait(run.spawn(async move {
+    async move {
         scratch.put(&job, &file(name, ""), parts).await.map_err(Fault::store)?;
         scratch.put(&job, &file(name, RECORD), record).await.map_err(Fault::store)
-    }))
+    }
+}
+
+/// For an attempt that settles only with its checkpoint.
+pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> Result<(), Fault> {
+    run.wait(run.spawn(lay_out(run.worker.scratch.clone(), run.attempt, settlement.clone(), outputs)))
+}
+
+/// Writes the outputs of an attempt that has settled, unless it is dropped first, and tells the coordinator.
+pub(super) async fn save(worker: Arc<Worker>, job: JobId, name: AttemptName) {
+    let attempt = worker.holdings.lock().attempts.get(&(job, name)).cloned();
+    let write = async |attempt: Arc<Attempt>| {
+        let AttemptState::Settled(settlement) = attempt.state() else {
+            return Err(Fault::broken("it has not settled"));
+        };
+        let (_turn, scratch) = (worker.checkpoints.saves.acquire().await, worker.scratch.clone());
+        let laid_out =
+            tokio::task::spawn_blocking(move || lay_out(scratch, &attempt, settlement, attempt.outputs()));
+        laid_out.await.map_err(|error| Fault::Worker(error.to_string()))?.await
+    };
+    let saved = match &attempt {
+        Some(attempt) => attempt.save_by(write(attempt.clone())).await,
+        None => Err(Fault::broken("it is gone")),
+    };
+    if let Err(fault) = &saved {
+        tracing::info!(?job, task = name.task, %fault, "a task's outputs were not saved");
+    }
+    worker.holdings.lock().tell(WorkerEvent::Saved(job, name, saved.is_ok()));
 }
 
 pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Result<Fetched, Fault> {
@@ -147,7 +186,7 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
         (record.checksums.get(stripe) == Some(&crc64_nvme(&bytes))).then_some((stripe, bytes))
     };
     let stripes = wanted.into_iter().zip(parts).map(check).collect::<Option<_>>();
-    let stripes = stripes.ok_or_else(|| Fault::InputLost(name, "the checkpoint is damaged".into()))?;
+    let stripes = stripes.ok_or_else(|| Fault::CheckpointLost(name, "the checkpoint is damaged".into()))?;
     let Lineage { id, flights, .. } = record.settlement.lineage;
     let mut written = layout.read(&stripes, &written).into_iter();
     let mut cut = |span: &Span| match record.streams.get(&span.plane) {
@@ -204,7 +243,7 @@ mod tests {
     #[tokio::test]
     async fn a_read_waits_while_too_many_others_are_under_way() {
         let store = tempfile::tempdir().unwrap();
-        let reader = Reader::new(Scratch::open(store.path().to_str().unwrap()).unwrap());
+        let reader = Checkpoints::new(Scratch::open(store.path().to_str().unwrap()).unwrap());
         let read =
             || reader.get(JobId::default(), AttemptName { task: 0, serial: 0 }, |_| ((), Vec::new())).boxed();
         let unfinished = std::iter::repeat_with(read)
@@ -212,6 +251,6 @@ mod tests {
         let (mut under_way, mut next) = (Vec::from_iter(unfinished.take(READS_AT_ONCE)), read());
         assert!(tokio::time::timeout(Duration::from_millis(500), &mut next).await.is_err());
         under_way.pop();
-        assert!(matches!(next.await, Err(Fault::InputLost(..))));
+        assert!(matches!(next.await, Err(Fault::CheckpointLost(..))));
     }
 }

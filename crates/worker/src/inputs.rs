@@ -1,7 +1,6 @@
 //! Gathers a task's inputs from the store, from checkpoints, and from the memory of this party's workers.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
 
 use futures::future::{OptionFuture, try_join, try_join_all};
 use serde::{Deserialize, Serialize};
@@ -123,15 +122,14 @@ impl<'a> Inputs<'a> {
             Parts { summary: &plan.summary, stage: &plan.spec.graph.stages[task.stage], chunk: task.chunk };
         let mut spans = parts.by_chunk();
 
-        // What one worker has in memory alone is asked for together. A checkpoint is read by itself.
-        let mut groups = BTreeMap::<Result<SocketAddr, TaskIndex>, (Source, Vec<Wanted>)>::new();
+        // What lies in one place is asked for together.
+        let mut groups = BTreeMap::<Source, Vec<Wanted>>::new();
         for (&name, &source) in placement.inputs.iter().zip(&run.assignment.sources) {
             let spans = spans.remove(&Chunk::Made(name.task)).expect("the coordinator checked the inputs");
-            let group = if let Source::Worker(holder) = source { Ok(holder) } else { Err(name.task) };
-            groups.entry(group).or_insert((source, Vec::new())).1.push((name, spans));
+            groups.entry(source).or_default().push((name, spans));
         }
         let (mut tasks, mut made, mut lineages) = (Vec::new(), Vec::new(), Vec::new());
-        for (source, wanted) in groups.into_values() {
+        for (source, wanted) in groups {
             let (worker, job) = (run.worker.clone(), run.attempt.job);
             let names = Vec::from_iter(wanted.iter().map(|(name, _)| *name));
             tasks.extend(names.iter().map(|name| name.task));

@@ -70,7 +70,7 @@ struct Worker {
     links: Links,
     monitor: Monitor,
     stopwatch: Stopwatch,
-    checkpoints: checkpoint::Reader,
+    checkpoints: checkpoint::Checkpoints,
     traffic: Mutex<Traffic>,
     holdings: Mutex<Holdings>,
     resources: Arc<Resources>,
@@ -154,7 +154,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
-        checkpoints: checkpoint::Reader::new(scratch.clone()),
+        checkpoints: checkpoint::Checkpoints::new(scratch.clone()),
         traffic: Mutex::default(),
         holdings: Mutex::default(),
         resources: Resources::new(own.cores, own.link_mbit),
@@ -354,6 +354,8 @@ impl Worker {
         coordinator.post(WorkerEvent::Links(self.links.impaired()));
         holdings.alarms.iter().for_each(|(&job, why)| coordinator.post(WorkerEvent::Alarm(job, why.clone())));
         results.into_iter().for_each(|result| coordinator.post(result));
+        let saved = holdings.attempts.iter().filter(|(_, attempt)| attempt.is_saved());
+        saved.for_each(|(&(job, name), _)| coordinator.post(WorkerEvent::Saved(job, name, true)));
         holdings.coordinator = Some(coordinator);
     }
 
@@ -387,6 +389,8 @@ impl Worker {
                     holdings.tell(attempt.event(AttemptState::Failed(Fault::broken("dropped"))));
                 }
             }
+            Command::Save(job, name) => _ = tokio::spawn(checkpoint::save(self.clone(), job, name)),
+            Command::Evict(job, name) => _ = holdings.attempts.remove(&(job, name)),
             Command::Prioritise(priorities) => {
                 let before = std::mem::replace(&mut holdings.priorities, priorities);
                 holdings.pack_stopped_jobs(&before);

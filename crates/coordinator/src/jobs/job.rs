@@ -55,6 +55,14 @@ pub struct View {
 pub struct Entry {
     pub placement: Placement,
     pub state: AttemptState,
+    /// Whether its worker is writing it to the store, for a cut.
+    pub is_saving: bool,
+}
+
+impl Entry {
+    pub fn is_stored(&self) -> bool {
+        self.placement.checkpoint && matches!(self.state, AttemptState::Settled(_))
+    }
 }
 
 pub struct Job {
@@ -169,6 +177,10 @@ impl Job {
         self.attempts.values().any(|entry| matches!(entry.state, AttemptState::Going(_)))
     }
 
+    pub fn is_saving(&self) -> bool {
+        self.attempts.values().any(|entry| entry.is_saving)
+    }
+
     pub fn is_running(&self) -> bool {
         self.view.borrow().ended.is_none()
     }
@@ -204,8 +216,7 @@ impl Job {
 
     /// What its checkpoints take in the store.
     pub fn checkpoint_bytes(&self) -> u64 {
-        let settled = self.attempts.values().filter(|entry| matches!(entry.state, AttemptState::Settled(_)));
-        let stored = settled.filter(|entry| entry.placement.checkpoint);
+        let stored = self.attempts.values().filter(|entry| entry.is_stored());
         stored.map(|entry| self.plan.summary.stage_of(entry.placement.name.task).cost.output_bytes).sum()
     }
 
@@ -270,7 +281,7 @@ impl Job {
         if state.progress() > Some(Progress::Placed) {
             self.last_progress = Instant::now();
         }
-        let before = self.attempts.insert(name, Entry { placement, state });
+        let before = self.attempts.insert(name, Entry { placement, state, is_saving: false });
         if settled && !before.is_some_and(|before| matches!(before.state, AttemptState::Settled(_))) {
             self.stagnation.note_settled(name.task);
             let first = !std::mem::replace(&mut self.settled[name.task], true);

@@ -1,5 +1,7 @@
 //! All that a coordinator knows of its workers and its jobs. It is rebuilt from the workers after a restart.
 
+mod cuts;
+
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -17,8 +19,8 @@ use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::{ObjectId, Scratch};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender, stretched};
+use trefoil_worker::IDLE_HEARTBEAT;
 use trefoil_worker::checkpoint::Record;
-use trefoil_worker::{IDLE_HEARTBEAT, checkpoint};
 
 use super::Prepared;
 use super::accounts::Accounts;
@@ -193,7 +195,8 @@ impl JobTable {
         let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
         let recovered =
             records.into_iter().map(|record| (record.placement, AttemptState::Settled(record.settlement)));
-        brought.chain(recovered).for_each(|(placement, state)| job.record(placement, state));
+        // The workers know best what is in their memory too.
+        recovered.chain(brought).for_each(|(placement, state)| job.record(placement, state));
         tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.summary.tasks.len(), plan_bytes = prepared.compressed.len(), resumed = job.attempts.len(), "opened");
         self.report(Report::Opened(job.opened(id)));
         // A small query's plan is unpacked while the parties agree to start. Others go only to the workers that get
@@ -218,6 +221,9 @@ impl JobTable {
             if self.workers.get(&worker).is_none_or(|session| session.member.suspected) {
                 self.late_writes.note_missed_end(worker, id);
             }
+        }
+        if job.is_saving() {
+            self.late_writes.expect(id);
         }
         if job.has_scratch {
             let scratch = self.scratch.clone();
@@ -365,10 +371,9 @@ impl JobTable {
         // After a pause of this process, only a little of it counts.
         let time = (now - std::mem::replace(&mut self.last_review, now)).min(4 * REVIEW_PERIOD);
         let (mut reports, mut stagnant) = (Vec::new(), Vec::new());
-        let is_idle = !self
-            .jobs
-            .values()
-            .any(|job| job.plan.spec.class != Class::SELF_TEST && job.has_running_attempts());
+        let is_idle = !self.jobs.values().any(|job| {
+            job.plan.spec.class != Class::SELF_TEST && (job.has_running_attempts() || job.is_saving())
+        });
         for (&id, job) in &mut self.jobs {
             job.has_missed_store &= self.lacks_store;
             let is_starving = self.lacks_store && job.needs_store(now);
@@ -444,6 +449,7 @@ impl JobTable {
         for (&id, _) in self.jobs.iter().filter(|(_, job)| job.is_starving) {
             scheduler.post(&Report::Starving(id, true));
         }
+        self.jobs.iter().for_each(|(&id, job)| scheduler.post(&Report::Age(id, job.began.elapsed())));
         scheduler.post(&Report::Store(self.store_room));
         self.scheduler = Some(scheduler);
     }
@@ -465,6 +471,8 @@ impl JobTable {
                 SchedulerCommand::Prioritise(priorities) => self.prioritise(priorities),
                 SchedulerCommand::Place(id, placement) => self.place(id, placement),
                 SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),
+                SchedulerCommand::Save(id, name) => self.save(id, name),
+                SchedulerCommand::Evict(id, name) => self.evict(id, name),
                 SchedulerCommand::Finish(id, winners) => {
                     let Some(job) = self.jobs.get(&id) else { continue };
                     let Some(outcome) = job.outcome(&winners) else { continue };
@@ -543,9 +551,7 @@ impl JobTable {
             session.sender.post(&Command::Drop(id, name));
         }
         if entry.placement.checkpoint {
-            let scratch = self.scratch.clone();
-            // What cannot be deleted now goes with the job.
-            tokio::spawn(async move { checkpoint::delete(&scratch, id, name).await });
+            self.delete_checkpoint(id, name);
         }
     }
 
@@ -720,6 +726,7 @@ impl JobTable {
                 self.jobs.entry(id).and_modify(|job| job.sent_bytes += sent_bytes);
                 self.update(id, name, state);
             }
+            WorkerEvent::Saved(id, name, is_stored) => self.note_saved(id, name, is_stored),
             WorkerEvent::Moving(id) => _ = self.jobs.entry(id).and_modify(|job| job.stagnation.note_move()),
             WorkerEvent::NoGuess(account) => self.accounts.refund(account),
             WorkerEvent::Alarm(id, why) => self.raise_alarm(id, why),
@@ -758,8 +765,10 @@ impl JobTable {
             job.stagnation.note_fault(name.task, &fault);
             job.has_missed_store |= matches!(fault, Fault::Store(_));
             job.note(|view| view.store_faults += usize::from(matches!(fault, Fault::Store(_))));
-            if let Fault::InputLost(input, _) = fault {
-                self.fail_attempt(id, input);
+            match fault {
+                Fault::InputLost(input, _) if self.falls_back_on_store(id, input) => {}
+                Fault::InputLost(input, _) | Fault::CheckpointLost(input, _) => self.fail_attempt(id, input),
+                _ => {}
             }
             self.fail_attempt(id, name);
         }

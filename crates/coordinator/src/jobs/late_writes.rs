@@ -28,6 +28,11 @@ impl LateWrites {
         self.missed_ends.push_back((worker, job));
     }
 
+    /// The job has ended in the middle of a cut. Its workers stop their writes, but one may be as good as done.
+    pub fn expect(&mut self, job: JobId) {
+        self.writing.insert(job, Instant::now());
+    }
+
     /// Returns the jobs whose end it has missed.
     pub fn note_back(&mut self, worker: WorkerId) -> Vec<JobId> {
         let jobs = Vec::from_iter(self.missed_ends.iter().filter(|it| it.0 == worker).map(|it| it.1));

@@ -78,7 +78,11 @@ impl Stagnation {
         self.own_cause = Some(match fault {
             Fault::Store(_) => "its store fails reads or writes, and may be full",
             Fault::Worker(_) => "its workers fail",
-            Fault::Broken(_) | Fault::InputLost(..) | Fault::HolderSilent(..) | Fault::Tampered(_) => return,
+            Fault::Broken(_)
+            | Fault::InputLost(..)
+            | Fault::CheckpointLost(..)
+            | Fault::HolderSilent(..)
+            | Fault::Tampered(_) => return,
         });
         if let Some(tries) = self.tries.get_mut(&task) {
             tries.wasted += self.clock - std::mem::replace(&mut tries.last_began, self.clock);

@@ -7,17 +7,17 @@ use trefoil_protocol::summary::TaskIndex;
 
 use super::{Attempt, Health, Job};
 
-/// Once a task of a merge has settled so often, faults may come faster than [cuts](crate::cuts), and all is written.
-/// Its tries would be no guide: one that is placed early is tried again whenever an input is late.
-const SETTLEMENTS_BETWEEN_CUTS: u32 = 4;
+pub(super) struct Demand {
+    /// The tasks that lack an attempt.
+    pub missing: Vec<TaskIndex>,
+    /// The attempts that are worth keeping, and those of them that only a [cut](super::cuts) has a use for.
+    pub kept: BTreeSet<AttemptName>,
+    pub spare: BTreeSet<AttemptName>,
+    /// For each task, whether the job would have it to do if it lost all that is in memory. It is of use once cuts are near.
+    pub is_exposed: Vec<bool>,
+}
 
 impl Job {
-    /// Whether the outputs of `task` are better made again after a fault than written to the store.
-    pub fn is_between_cuts(&self, task: TaskIndex) -> bool {
-        let is_written = self.is_written[self.summary.tasks[task].stage];
-        !is_written && self.max_settlements < SETTLEMENTS_BETWEEN_CUTS && !self.has_outgrown_memory
-    }
-
     /// Whether a settled attempt's outputs are with the coordinator or in the store, and need no worker.
     pub(super) fn is_durable(&self, attempt: &Attempt) -> bool {
         let task = self.summary.tasks.get(attempt.placement.name.task);
@@ -26,13 +26,12 @@ impl Job {
     }
 
     /// Works back from the job's outputs to the tasks that lack an attempt, and the attempts worth keeping.
-    pub(super) fn demand(&self) -> (Vec<TaskIndex>, BTreeSet<AttemptName>) {
+    pub(super) fn demand(&self) -> Demand {
         let mut needed = vec![false; self.tasks.len()];
         self.summary.finals.iter().for_each(|&task| needed[task] = true);
         let (mut missing, mut kept, mut read) = (Vec::new(), BTreeSet::new(), BTreeSet::<AttemptName>::new());
         let mut best_is_read = vec![false; self.tasks.len()];
-        // The tasks that a merge would need again if it lost all that is in memory. Their checkpoints stay.
-        let mut is_fallback = vec![false; self.tasks.len()];
+        let (mut spare, mut is_exposed) = (BTreeSet::new(), vec![false; self.tasks.len()]);
         let mut attempts = self.attempts.iter().rev().skip_while(|(name, _)| name.task >= self.tasks.len());
         let mut next = attempts.next();
         for (task, best) in self.best.iter().enumerate().rev() {
@@ -42,15 +41,17 @@ impl Job {
             }
             // Until one attempt at a task has settled, all that are not lost race for it.
             let decided = best.is_some_and(|best| best.is_settled);
-            let (mut is_wanted, mut is_stored) = (is_fallback[task], false);
+            let (is_fallback, mut is_safe) = (is_exposed[task] || needed[task], false);
             while let Some((&name, attempt)) = next.filter(|(name, _)| name.task == task) {
                 let is_best = self.if_best(&name).is_some();
                 let is_read = if is_best { best_is_read[task] } else { read.contains(&name) };
-                let is_durable = is_best && self.is_durable(attempt);
-                let wanted =
-                    is_read || needed[task] && (is_best || !decided) || is_fallback[task] && is_durable;
-                if wanted && attempt.health != Health::Lost {
-                    (is_wanted, is_stored) = (true, is_stored || is_durable);
+                let is_used = is_read || needed[task] && (is_best || !decided);
+                let is_in_cut = is_fallback && attempt.saving.cut.is_some() && !is_safe;
+                if (is_used || is_in_cut) && attempt.health != Health::Lost {
+                    // A checkpoint that is in no cut goes as soon as it has been read.
+                    let stays = is_in_cut || self.summary.tasks[task].first_reader.is_none();
+                    is_safe |= stays && self.is_durable(attempt);
+                    spare.extend((!is_used).then_some(name));
                     kept.insert(name);
                     for input in if attempt.is_settled() { &[] } else { &attempt.placement.inputs[..] } {
                         match self.if_best(input) {
@@ -61,11 +62,12 @@ impl Job {
                 }
                 next = attempts.next();
             }
-            if self.summary.is_merge && is_wanted && !is_stored {
-                self.summary.tasks[task].inputs.iter().for_each(|&input| is_fallback[input] = true);
+            is_exposed[task] = is_fallback && !is_safe;
+            if is_exposed[task] && self.cuts.are_near {
+                self.summary.tasks[task].inputs.iter().for_each(|&input| is_exposed[input] = true);
             }
         }
         missing.reverse();
-        (missing, kept)
+        Demand { missing, kept, spare, is_exposed }
     }
 }

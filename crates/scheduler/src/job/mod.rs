@@ -1,8 +1,10 @@
 //! One job's attempts: which are healthy, which are missing, and which are of no more use.
 
+mod cuts;
 mod demand;
 mod health;
 mod lateness;
+mod risk;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,11 +16,13 @@ use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
+use self::cuts::{Cuts, Saving, Writes};
+use self::demand::Demand;
+pub use self::risk::Timesheet;
+use crate::Time;
 use crate::admission::{Grant, Profile, Space};
-use crate::caching::Pieces;
 use crate::fleet::{Charge, Claim, Fleet};
 use crate::priority::Kind;
-use crate::{Time, cuts};
 
 /// A stage whose tasks read so many others in all is not placed early. Each of those reads would wait as an open call.
 const MAX_EARLY_LINKS: usize = 1 << 15;
@@ -96,11 +100,13 @@ struct Attempt {
     /// How many stages of gates it waits for.
     ahead: u32,
     health: Health,
+    saving: Saving,
 }
 
 impl Attempt {
     fn new(placement: Placement, progress: Option<Progress>) -> Self {
         Self {
+            saving: Saving::of(&placement),
             placement,
             progress: [progress; PARTIES],
             failed: false,
@@ -149,7 +155,6 @@ struct Input {
 #[derive(Clone, Default)]
 struct TaskState {
     tries: u32,
-    settlements: u32,
     failures: u32,
     not_before: Time,
     /// How many of its attempts have been late.
@@ -184,6 +189,7 @@ pub struct Review {
     /// Tasks that need an attempt, each after its inputs.
     pub missing: Vec<TaskIndex>,
     pub dropped: Vec<AttemptName>,
+    pub writes: Writes,
     /// If the job is done: an attempt for each final task.
     pub winners: Option<Vec<AttemptName>>,
 }
@@ -199,7 +205,8 @@ pub struct Job {
     pub kind: Option<Kind>,
     pub size: Size,
     pub profile: Profile,
-    pub pieces: Pieces,
+    pub cuts: Cuts,
+    pub timesheet: Timesheet,
     pub arrived: Time,
     /// See [`crate::priority::owners_backlog`].
     pub owners_backlog: f64,
@@ -247,21 +254,16 @@ pub struct Job {
     /// For each task, the healthy attempt that had come furthest at the last review. One pass reads millions of these.
     best: Vec<Option<Input>>,
     stages: Vec<StageState>,
-    /// Whether the memory has lacked room for an output, where the stores are folders. All are then written, since the few
-    /// that did not fit would otherwise fill the disk until the next [cut](crate::cuts).
-    pub has_outgrown_memory: bool,
-    /// For each stage, whether it waits at a [cut](crate::cuts).
-    is_written: Vec<bool>,
     /// Of any one task.
     max_tries: u32,
-    max_settlements: u32,
 }
 
 impl Job {
     pub fn describe(&mut self, summary: Arc<GraphSummary>, class: Class, now: Time) {
         self.tasks = vec![TaskState::default(); summary.tasks.len()];
         self.best = vec![None; summary.tasks.len()];
-        (self.pieces, self.is_written) = (Pieces::of(&summary), cuts::written_stages(&summary));
+        self.cuts.describe(&summary);
+        self.timesheet.describe(summary.tasks.len());
         self.stages = vec![StageState::default(); summary.stages.len()];
         (self.size, self.profile) = (Size::of(&summary), Profile::of(&summary));
         let links: usize = summary.tasks.iter().map(|task| task.inputs.len()).sum();
@@ -300,22 +302,9 @@ impl Job {
         self.profile.peak_bytes_from(self.first_stage_left)
     }
 
-    pub fn checkpoints_all(&self) -> bool {
-        self.grant.is_some_and(|grant| grant.checkpoints_all)
-    }
-
-    pub fn has_checkpoints(&self) -> bool {
-        self.attempts.values().any(|attempt| attempt.placement.checkpoint)
-    }
-
     /// The part of its work that was still to do at its last review.
     pub fn share_left(&self) -> f64 {
         self.work_left as f64 / self.size.work.max(1) as f64
-    }
-
-    /// How long it has run, by its own clock.
-    pub fn own_time(&self) -> Duration {
-        self.clock.own
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -395,8 +384,9 @@ impl Job {
                 (room_bytes, self.adopted_bytes) = (left_bytes, self.adopted_bytes + bytes);
             }
             let attempt =
-                self.attempts.entry(placement.name).or_insert_with(|| Attempt::new(placement, None));
+                self.attempts.entry(placement.name).or_insert_with(|| Attempt::new(placement.clone(), None));
             attempt.progress[party] = Some(progress);
+            self.cuts.adopt(attempt, party, &placement);
         }
     }
 
@@ -422,9 +412,8 @@ impl Job {
         if !had_inputs && attempt.has_reached(Progress::Running) {
             attempt.ready_since = attempt.ready_since.and(Some(Moment { real: now, ..self.clock }));
         }
-        if let Some(state) = self.tasks.get_mut(name.task).filter(|_| attempt.is_settled()) {
-            state.settlements += 1;
-            self.max_settlements = self.max_settlements.max(state.settlements);
+        if attempt.is_settled() && name.task < self.tasks.len() {
+            self.timesheet.note_settled(name.task, self.summary.stage_of(name.task).cost);
         }
         let took = now - attempt.ready_since.filter(|_| attempt.is_settled())?.real;
         let stage = &mut self.stages[self.summary.tasks[name.task].stage];
@@ -443,6 +432,7 @@ impl Job {
         let attempt = Attempt { ahead, ready_since, ..Attempt::new(placement, Some(Progress::Placed)) };
         self.best[name.task] = Some(attempt.as_input());
         self.attempts.insert(name, attempt);
+        self.timesheet.note_attempt();
         let state = &mut self.tasks[name.task];
         state.tries += 1;
         self.max_tries = self.max_tries.max(state.tries);
@@ -458,7 +448,7 @@ impl Job {
         let input = |&task: &TaskIndex| {
             let Input { serial, reader_ahead, is_settled, is_checkpoint, .. } = self.best[task]?;
             ahead = reader_ahead.max(ahead);
-            // A checkpoint is written only when it is settled.
+            // An output for which there is no memory can be read only from the store, once it has settled.
             let can_be_read = (is_settled || !is_checkpoint) && (ahead == 0 || may_be_early);
             can_be_read.then_some(AttemptName { task, serial })
         };
@@ -498,24 +488,6 @@ impl Job {
         Claim { job: id, bytes, output_bytes, is_long: self.is_long(), is_sparing, may_borrow, ahead }
     }
 
-    /// The size of its checkpoints that are, or will be, in the workers' memory too.
-    pub fn cached_bytes(&self) -> u64 {
-        self.cached_bytes_of(|_| true)
-    }
-
-    pub fn cached_scattered_bytes(&self) -> u64 {
-        self.cached_bytes_of(|stage| self.pieces.is_scattered[stage])
-    }
-
-    fn cached_bytes_of(&self, is_counted: impl Fn(usize) -> bool) -> u64 {
-        let cached = self.attempts.values().filter(|attempt| attempt.placement.cached);
-        let tasks = cached.filter_map(|attempt| self.summary.tasks.get(attempt.placement.name.task));
-        tasks
-            .filter(|task| is_counted(task.stage))
-            .map(|task| self.summary.stages[task.stage].cost.output_bytes)
-            .sum()
-    }
-
     /// Adds what its attempts take to their workers' loads. If the job must shrink, it gives up the attempts that
     /// are beyond its part of the memory, and returns their names.
     pub fn charge(&mut self, id: JobId, fleet: &mut Fleet) -> Vec<AttemptName> {
@@ -528,7 +500,7 @@ impl Job {
             let waiting_bytes =
                 if task.first_reader.is_some() && attempt.ahead == 0 { cost.output_bytes } else { 0 };
             held.memory += if placement.stays_in_memory() { waiting_bytes } else { 0 };
-            held.store += if placement.checkpoint { waiting_bytes } else { 0 };
+            held.store += if attempt.is_spilled() { waiting_bytes } else { 0 };
             if !placement.cached && self.is_durable(attempt) {
                 continue;
             }
@@ -560,7 +532,9 @@ impl Job {
         for name in self.attempts.keys().copied().collect::<Vec<_>>() {
             self.judge(name, fleet, now);
         }
-        let (missing, kept) = self.demand();
+        self.keep_for_cut(fleet, now);
+        let Demand { missing, kept, spare, is_exposed } = self.demand();
+        self.attempts.iter_mut().for_each(|(name, attempt)| attempt.saving.is_spare = spare.contains(name));
         let dropped: Vec<_> = self.attempts.extract_if(.., |name, _| !kept.contains(name)).collect();
         dropped.iter().for_each(|(name, _)| self.forget(name));
         let settled =
@@ -568,7 +542,9 @@ impl Job {
         let winners: Option<Vec<_>> = self.summary.finals.iter().map(settled).collect();
         self.finished = winners.is_some();
         self.measure_what_is_left(&missing);
-        Review { missing, dropped: dropped.into_iter().map(|(name, _)| name).collect(), winners }
+        self.timesheet.note_review(&missing, self.working_attempts() > 0);
+        let writes = self.cut(&is_exposed, &missing, fleet, now);
+        Review { missing, dropped: dropped.into_iter().map(|(name, _)| name).collect(), writes, winners }
     }
 
     fn measure_what_is_left(&mut self, missing: &[TaskIndex]) {

@@ -161,6 +161,15 @@ impl Network {
                     Attempt { placement, cost, progress: Progress::Placed, inputs_seen: 0, left, duty };
                 self.attempts.insert((*number, name), attempt);
             }
+            SchedulerCommand::Save(id, name) => {
+                let attempt = self.attempts.get_mut(&(self.jobs.get(&id)?.0, name))?;
+                outcome.written_bytes += attempt.cost.output_bytes;
+                (attempt.placement.checkpoint, attempt.placement.cached) = (true, true);
+                self.reports.push(Report::Saved(id, name, true));
+            }
+            SchedulerCommand::Evict(id, name) => {
+                self.attempts.get_mut(&(self.jobs.get(&id)?.0, name))?.placement.cached = false
+            }
             SchedulerCommand::Finish(id, _) => {
                 let (number, _) = self.jobs.remove(&id)?;
                 self.attempts.retain(|(job, _), _| *job != number);

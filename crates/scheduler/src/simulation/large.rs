@@ -22,12 +22,12 @@ fn outputs_that_all_tasks_read_stay_in_memory_though_others_came_first() {
     world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
     let job = world.submit(&summary, Class::Background);
     world.finish(job);
-    let uncached = |stages: &[usize]| {
+    let spilled = |stages: &[usize]| {
         let placements = world.jobs[&job].placements.iter();
-        placements.filter(|it| !it.cached && stages.contains(&summary.tasks[it.name.task].stage)).count()
+        placements.filter(|it| it.checkpoint && stages.contains(&summary.tasks[it.name.task].stage)).count()
     };
-    assert!(uncached(&[0, 1]) > 0);
-    assert_eq!(uncached(&[2]), 0);
+    assert!(spilled(&[0, 1]) > 0);
+    assert_eq!(spilled(&[2]), 0);
     assert!(world.peak_bytes <= CAPACITY.memory_bytes);
 }
 

@@ -1,6 +1,7 @@
 //! The real scheduler among simulated workers. A failure replays from the seed in its message.
 
 mod billion;
+mod cuts;
 mod fluid;
 mod hour;
 mod isolation;
@@ -236,15 +237,17 @@ fn a_crash_late_in_a_long_job_costs_little() {
 }
 
 #[test]
-fn checkpoints_in_s3_stay_in_memory_too_as_far_as_there_is_room() {
-    let summary = butterfly(6);
-    for (workers, expected) in [(2, 0..1), (8, 64..6 * 64), (16, 6 * 64..6 * 64 + 1)] {
-        let mut world = world_with_s3(workers);
-        let job = world.submit(&summary, Class::Background);
+fn a_merge_s_outputs_go_to_the_store_only_as_far_as_they_lack_memory() {
+    let some = 1..5 * 64;
+    for (workers, is_remote, expected) in
+        [(2, false, 7 * 64..7 * 64 + 1), (8, true, some), (16, true, 0..1), (16, false, 0..1)]
+    {
+        let mut world = World::new([workers; PARTIES]);
+        world.report_all(Report::Store(StoreRoom { is_remote, ..StoreRoom::default() }));
+        let job = world.submit(&butterfly(6), Class::Background);
         world.finish(job);
-        let placements = &world.jobs[&job].placements;
-        let cached = placements.iter().filter(|placed| placed.cached).count();
-        assert!(placements.iter().all(|placed| placed.checkpoint) && expected.contains(&cached), "{cached}");
+        let spilled = world.jobs[&job].placements.iter().filter(|placed| placed.checkpoint).count();
+        assert!(expected.contains(&spilled), "{spilled} of {workers} workers");
         assert!(world.peak_bytes <= CAPACITY.memory_bytes);
     }
 }
@@ -272,80 +275,6 @@ fn world_with_s3(workers: usize) -> World {
 }
 
 #[test]
-fn a_merge_writes_few_stages_to_s3_and_goes_back_to_the_last_of_them() {
-    let (summary, mut calm) = (exchanges(32, 16, cost(400, 20, 8)), world_with_s3(2));
-    let job = calm.submit(&summary, Class::Background);
-    let usual = calm.finish(job);
-    let written = calm.jobs[&job].placements.iter().filter(|placed| placed.checkpoint);
-    assert!(
-        BTreeSet::from_iter(written.map(|placed| placed.name.task / 16)).into_iter().eq((3..32).step_by(4))
-    );
-    assert!(calm.peak_bytes <= CAPACITY.memory_bytes && calm.peak_stored_bytes <= 2 * 16 * 8 * MIB);
-    for (percent, with_scheduler) in
-        (70..95).step_by(7).flat_map(|percent| [(percent, false), (percent, true)])
-    {
-        let mut world = world_with_s3(2);
-        let job = world.submit(&summary, Class::Background);
-        world.run_for(usual * percent / 100);
-        if with_scheduler {
-            world.kill_coordinator(0);
-            world.start_coordinator(0);
-            world.run_for(Duration::from_millis(50));
-        }
-        world.kill_worker(1, worker(&world, 1, 0));
-        world.start_worker(1);
-        world.finish(job);
-        // Four stages are made again at most, and as many had been placed early.
-        assert!(world.jobs[&job].placements.len() <= (32 + 8) * 16, "at {percent}%");
-    }
-}
-
-/// See journal/bugs/K4662. As a merge, the same graph has at most eight stages placed again.
-#[test]
-#[should_panic(expected = "it has begun again")]
-fn known_issue_a_lost_worker_costs_a_query_that_sorts_all_its_work() {
-    let summary = query_that_sorts(16, cost(200, 20, 8));
-    let (usual, mut world) = (ask(&mut world_with_s3(2), &summary).1, world_with_s3(2));
-    let job = world.submit(&summary, researcher("ada"));
-    world.run_for(usual * 9 / 10);
-    world.kill_worker(1, worker(&world, 1, 0));
-    world.start_worker(1);
-    world.finish(job);
-    assert!(world.jobs[&job].placements.len() <= (32 + 8) * 16, "it has begun again");
-}
-
-#[test]
-fn a_slow_worker_and_then_a_lost_one_leave_a_merge_with_its_cuts() {
-    let mut world = world_with_s3(4);
-    let job = world.submit(&exchanges(32, 16, cost(800, 20, 8)), Class::Background);
-    for place in 0..2 {
-        world.machines[1].values_mut().nth(place).unwrap().handicap = 30;
-        world.run_for(Duration::from_secs(8));
-        world.kill_worker(1, worker(&world, 1, place));
-        world.start_worker(1);
-    }
-    world.finish(job);
-    let written = world.jobs[&job].placements.iter().filter(|placed| placed.checkpoint);
-    assert_eq!(BTreeSet::from_iter(written.map(|placed| placed.name.task / 16)).len(), 8);
-}
-
-#[test]
-fn a_merge_writes_few_stages_to_a_folder_unless_they_outgrow_the_memory() {
-    let written = |each_mib: u64| {
-        let each = TaskCost { working_bytes: 400 * MIB, ..cost(400, 20, each_mib) };
-        let (summary, mut world) = (exchanges(32, 16, each), World::new([2; PARTIES]));
-        let job = world.submit(&summary, Class::Background);
-        world.finish(job);
-        assert!(
-            world.peak_bytes <= CAPACITY.memory_bytes && world.peak_stored_bytes <= 3 * 16 * each_mib * MIB
-        );
-        world.jobs[&job].placements.iter().filter(|placed| placed.checkpoint).count()
-    };
-    assert_eq!(written(4), 8 * 16);
-    assert!([90, 120].map(written).iter().all(|&tasks| tasks > 30 * 16));
-}
-
-#[test]
 fn a_merge_ends_though_faults_come_faster_than_its_cuts() {
     let mut world = world_with_s3(2);
     let job = world.submit(&exchanges(32, 16, cost(400, 20, 8)), Class::Background);
@@ -366,55 +295,6 @@ fn every_merge_with_cuts_ends_whatever_fails() {
         storm(seed, &[exchanges(12, 4, cost(20, 10, 100)), outlines[1].clone()], is_remote);
         storm(seed, &[exchanges(12, 4, cost(20, 10, 10)), outlines[1].clone()], |_, _| {});
     });
-}
-
-#[test]
-fn checkpoints_in_a_folder_take_only_the_memory_that_is_spare() {
-    for (workers, is_any_cached) in [(2, false), (16, true)] {
-        let mut world = World::new([workers; PARTIES]);
-        let job = world.submit(&butterfly(6), Class::Background);
-        world.finish(job);
-        let placements = &world.jobs[&job].placements;
-        assert!(placements.iter().all(|placed| placed.checkpoint));
-        assert_eq!(placements.iter().any(|placed| placed.cached), is_any_cached);
-        assert!(world.peak_bytes <= CAPACITY.memory_bytes);
-    }
-}
-
-#[test]
-fn a_small_merge_is_checkpointed_and_no_other_small_job() {
-    for is_merge in [false, true] {
-        let mut world = World::new([2; PARTIES]);
-        let summary = Arc::into_inner(scan(1, 5)).unwrap();
-        let job = world.submit(&Arc::new(GraphSummary { is_merge, ..summary }), Class::Background);
-        world.finish(job);
-        assert!(world.jobs[&job].placements.iter().all(|placement| placement.checkpoint == is_merge));
-    }
-}
-
-#[test]
-fn a_long_query_checkpoints_only_if_that_is_cheap_or_it_takes_minutes() {
-    // They take 18, 18 and 72 s.
-    for (work_ms, output_mib, checkpoints) in [(1000, 1, true), (1000, 9, false), (4000, 9, true)] {
-        let mut world = World::new([2; PARTIES]);
-        let (job, _) = ask(&mut world, &scan_keeping(72, work_ms, [output_mib; 2]));
-        assert!(world.jobs[&job].placements.iter().all(|placement| placement.checkpoint == checkpoints));
-    }
-}
-
-/// See journal/bugs/B5200. Alone the sort takes less than a minute, so it begins without checkpoints.
-#[test]
-#[should_panic(expected = "it has no checkpoints")]
-fn known_issue_a_query_of_minutes_beside_others_has_no_checkpoints() {
-    let (mut world, short) = (world_with_s3(2), scan_keeping(16, 500, [0, 0]));
-    let job = world.submit(&query_that_sorts(8, cost(1400, 20, 16)), researcher("ada"));
-    world.run_for(Duration::from_secs(1));
-    while world.now < Duration::from_secs(80) {
-        let other = world.submit(&short, researcher("bo"));
-        world.finish(other);
-    }
-    assert!(world.jobs[&job].took.is_none(), "it ended too soon");
-    assert!(world.jobs[&job].placements.iter().any(|placed| placed.checkpoint), "it has no checkpoints");
 }
 
 #[test]
@@ -484,13 +364,14 @@ fn storm(seed: u64, outlines: &[Arc<GraphSummary>], more: fn(&mut World, &mut St
     }
     for job in jobs {
         world.finish(job);
-        let mut tries = BTreeMap::<_, u32>::new();
-        world.jobs[&job]
-            .placements
-            .iter()
-            .for_each(|placed| *tries.entry(placed.name.task).or_default() += 1);
-        assert!(tries.values().all(|&tries| tries <= 32), "the parties would have refused so many tries");
+        assert_few_tries(&world, job);
     }
+}
+
+fn assert_few_tries(world: &World, job: JobId) {
+    let mut tries = BTreeMap::<_, u32>::new();
+    world.jobs[&job].placements.iter().for_each(|placed| *tries.entry(placed.name.task).or_default() += 1);
+    assert!(tries.values().all(|&tries| tries <= 32), "the parties would have refused so many tries");
 }
 
 #[test]

@@ -1,12 +1,14 @@
 //! Three parties in simulated time, around the real scheduler. Each step is one flight between parties.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
-use trefoil_protocol::schedule::{AttemptName, Capacity, Member, Opened, Placement, Progress, WorkerId};
+use trefoil_protocol::schedule::{
+    AttemptName, Capacity, Member, Opened, Placement, Progress, StoreRoom, WorkerId,
+};
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_store::Digest;
 use trefoil_wire::{PARTIES, Party};
@@ -51,6 +53,9 @@ pub struct Submitted {
     since: Duration,
     pub took: Option<Duration>,
     pub placements: Vec<Placement>,
+    /// The task of each attempt that has settled, and of each that was to be saved.
+    pub settled: Vec<usize>,
+    pub saved: Vec<usize>,
 }
 
 pub struct World {
@@ -61,6 +66,13 @@ pub struct World {
     pub peak_bytes: u64,
     /// The most that checkpoints took at once.
     pub peak_stored_bytes: u64,
+    /// How fast each store takes the writes of cuts, and whether those fail.
+    pub store_bytes_per_s: u64,
+    pub saves_fail: bool,
+    /// As it was last reported.
+    store: StoreRoom,
+    /// With the bytes that each has yet to write.
+    saves: VecDeque<(Key, u64)>,
     pub priorities: BTreeMap<JobId, Priority>,
     scheduler: Scheduler,
     attempts: BTreeMap<Key, Real>,
@@ -84,6 +96,10 @@ impl World {
             jobs,
             peak_bytes,
             peak_stored_bytes: 0,
+            store_bytes_per_s: 1 << 30,
+            saves_fail: false,
+            store: StoreRoom::default(),
+            saves: VecDeque::new(),
             priorities: BTreeMap::new(),
             scheduler: Scheduler::new(0),
             attempts,
@@ -109,6 +125,9 @@ impl World {
     }
 
     pub fn report_all(&mut self, report: Report) {
+        if let Report::Store(store) = report {
+            self.store = store;
+        }
         (0..PARTIES).for_each(|party| self.report(party, report.clone()));
     }
 
@@ -169,6 +188,10 @@ impl World {
             for id in self.machines[party].keys().copied().collect::<Vec<_>>() {
                 self.report_links((party, id));
             }
+            self.report(party, Report::Store(self.store));
+            let open = self.jobs.iter().filter(|(_, job)| job.took.is_none());
+            let ages = Vec::from_iter(open.map(|(&id, job)| Report::Age(id, self.now - job.since)));
+            ages.into_iter().for_each(|age| self.report(party, age));
         }
     }
 
@@ -220,6 +243,8 @@ impl World {
             since: self.now,
             took: None,
             placements: Vec::new(),
+            settled: Vec::new(),
+            saved: Vec::new(),
         };
         self.jobs.insert(id, job);
         self.report_all(Report::Opened(self.opened(id)));
@@ -258,6 +283,7 @@ impl World {
         self.miss_heartbeats();
         self.probe_links();
         self.work();
+        self.write();
         self.assert_no_standstill();
     }
 
@@ -268,6 +294,7 @@ impl World {
         let open = || self.scheduler.jobs.values().filter(|job| job.can_run());
         let is_placing = self.commands.iter().any(|command| matches!(command, SchedulerCommand::Place(..)));
         if runs
+            || !self.saves.is_empty()
             || is_placing
             || !self.scheduler.is_ready()
             || !self.away.is_empty()
@@ -307,6 +334,19 @@ impl World {
                     (cost.work, cost.rounds + 1, placement.inputs.clone());
                 let real = Real { placement, progress: Progress::Placed, work_left, flights_left, unsettled };
                 assert!(self.attempts.insert((id, real.placement.name), real).is_none());
+            }
+            SchedulerCommand::Save(id, name) => {
+                let job = self.jobs.get_mut(&id).unwrap();
+                if self.saves.iter().all(|(key, _)| *key != (id, name)) {
+                    job.saved.push(name.task);
+                    self.saves.push_back(((id, name), job.summary.stage_of(name.task).cost.output_bytes));
+                }
+            }
+            SchedulerCommand::Evict(id, name) => {
+                if let Some(real) = self.attempts.get_mut(&(id, name)) {
+                    assert!(real.placement.checkpoint);
+                    real.placement.cached = false;
+                }
             }
             SchedulerCommand::Finish(id, winners) => {
                 let job = self.jobs.get_mut(&id).unwrap();
@@ -443,7 +483,39 @@ impl World {
         let progress = real.progress;
         if progress != before {
             self.report_all(Report::Progress(job, name, progress));
+            self.jobs
+                .get_mut(&job)
+                .unwrap()
+                .settled
+                .extend((progress == Progress::Settled).then_some(name.task));
         }
+    }
+
+    /// The stores take the writes of cuts one after another. Those of a worker that does not run are passed over.
+    fn write(&mut self) {
+        let mut left_bytes = self.store_bytes_per_s / 1000 * STEP.as_millis() as u64;
+        for (key @ (job, name), bytes) in std::mem::take(&mut self.saves) {
+            let Some(real) = self.attempts.get(&key) else { continue };
+            assert_eq!(real.progress, Progress::Settled);
+            let written_bytes = if self.running(real).is_some() { bytes.min(left_bytes) } else { 0 };
+            left_bytes -= written_bytes;
+            if written_bytes < bytes && !self.saves_fail {
+                self.saves.push_back((key, bytes - written_bytes));
+                continue;
+            }
+            let placement = &mut self.attempts.get_mut(&key).unwrap().placement;
+            (placement.checkpoint, placement.cached) = (!self.saves_fail, true);
+            self.report_all(Report::Saved(job, name, !self.saves_fail));
+        }
+    }
+
+    /// Those that would outlast the loss of all memory.
+    pub fn stored_tasks(&self, job: JobId) -> BTreeSet<usize> {
+        let stored = self
+            .attempts
+            .iter()
+            .filter(|(_, it)| it.placement.checkpoint && it.progress == Progress::Settled);
+        stored.filter(|((id, _), _)| *id == job).map(|((_, name), _)| name.task).collect()
     }
 
     /// Breaks the attempt with this place among those that run, as a lost connection would.

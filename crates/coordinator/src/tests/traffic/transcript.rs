@@ -11,11 +11,13 @@ use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 25] = [
+const UNTIMED: [&str; 27] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
     "order: Drop",
+    "order: Save",
+    "order: Evict",
     "order: Finish",
     "request: Log",
     "reply: Log",
