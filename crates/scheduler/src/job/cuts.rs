@@ -264,7 +264,8 @@ impl Job {
             self.bytes_of(|it| (it.placement.checkpoint || it.saving.is_asked) && !it.is_spilled());
         let is_full = self.cuts.boundary.is_none() && self.strain(risk.now, LIMIT_S) >= FULL;
         let lacks_memory = self.held.memory > grant.memory_bytes;
-        self.cuts.are_behind = self.writing().any(|it| is_full || lacks_memory && it.saving.is_spare);
+        let are_behind = self.writing().any(|it| is_full || lacks_memory && it.saving.is_spare);
+        self.cuts.are_behind = are_behind;
         writes
     }
 
