@@ -31,6 +31,8 @@ impl Job {
         self.summary.finals.iter().for_each(|&task| needed[task] = true);
         let (mut missing, mut kept, mut read) = (Vec::new(), BTreeSet::new(), BTreeSet::<AttemptName>::new());
         let mut best_is_read = vec![false; self.tasks.len()];
+        // The tasks at which a reader waits for an attempt that may yet fail. One that has settled stays until then.
+        let mut is_waited_for = vec![false; self.tasks.len()];
         let (mut spare, mut is_exposed) = (BTreeSet::new(), vec![false; self.tasks.len()]);
         let mut attempts = self.attempts.iter().rev().skip_while(|(name, _)| name.task >= self.tasks.len());
         let mut next = attempts.next();
@@ -45,7 +47,8 @@ impl Job {
             while let Some((&name, attempt)) = next.filter(|(name, _)| name.task == task) {
                 let is_best = self.if_best(&name).is_some();
                 let is_read = if is_best { best_is_read[task] } else { read.contains(&name) };
-                let is_used = is_read || needed[task] && (is_best || !decided);
+                let stands_by = is_waited_for[task] && attempt.may_be_settled();
+                let is_used = is_read || stands_by || needed[task] && (is_best || !decided);
                 let is_in_cut = is_fallback && attempt.saving.cut.is_some() && !is_safe;
                 if (is_used || is_in_cut) && attempt.health != Health::Lost {
                     // A checkpoint that is in no cut goes as soon as it has been read.
@@ -54,6 +57,11 @@ impl Job {
                     spare.extend((!is_used).then_some(name));
                     kept.insert(name);
                     for input in if attempt.is_settled() { &[] } else { &attempt.placement.inputs[..] } {
+                        if self.input(input).is_some_and(|input| !input.is_settled)
+                            && let Some(is_waited_for) = is_waited_for.get_mut(input.task)
+                        {
+                            *is_waited_for = true;
+                        }
                         match self.if_best(input) {
                             Some(_) => best_is_read[input.task] = true,
                             None => _ = read.insert(*input),

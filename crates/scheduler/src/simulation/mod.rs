@@ -8,7 +8,9 @@ mod isolation;
 mod large;
 mod links;
 mod liveness;
+mod outputs;
 mod overload;
+mod self_tests;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
