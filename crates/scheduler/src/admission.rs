@@ -11,6 +11,7 @@ use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 
 use crate::fleet::Fleet;
 use crate::job::Job;
+use crate::waves;
 
 /// A stage's outputs are *scattered* if they are read in more pieces than this. Each piece that a task takes from S3 costs
 /// three requests, and one exchange of a large sort has a million. So these are the last to go to the store.
@@ -47,6 +48,8 @@ pub struct Profile {
     /// For each stage, the most that waits while its own outputs do; and the most of that which is scattered.
     lifetime_peak_bytes: Vec<[u64; 2]>,
     is_scattered: Vec<bool>,
+    /// Outputs beyond so many bytes are better in the store, since its tasks need the memory.
+    useful_bytes: u64,
 }
 
 impl Profile {
@@ -75,7 +78,12 @@ impl Profile {
             lifetime_peak_bytes: stages.map(lifetime_peaks).collect(),
             waiting_bytes,
             is_scattered,
+            useful_bytes: u64::MAX,
         }
+    }
+
+    pub fn leave_memory_to_tasks(&mut self, summary: &GraphSummary, fleet: &Fleet) {
+        self.useful_bytes = waves::best_outputs_bytes(summary, &self.waiting_bytes, fleet);
     }
 
     pub fn peak_bytes_from(&self, stage: usize) -> u64 {
@@ -121,9 +129,10 @@ impl Grant {
 
         let peak_bytes = job.peak_bytes_left();
         let own_bytes = if job.is_confined() { fleet.lane_outputs_bytes() } else { u64::MAX };
+        let useful_bytes = own_bytes.min(job.profile.useful_bytes);
         let memory_bytes = match job.is_background() {
-            true => background_memory_bytes(job, now.memory.min(own_bytes), fleet),
-            false => in_the_end.memory.min(own_bytes.max(peak_bytes.saturating_sub(in_the_end.store))),
+            true => background_memory_bytes(job, now.memory.min(useful_bytes), fleet),
+            false => in_the_end.memory.min(useful_bytes.max(peak_bytes.saturating_sub(in_the_end.store))),
         };
         let spilled_bytes = peak_bytes.saturating_sub(memory_bytes).max(job.held.store);
         let stored =
@@ -170,6 +179,7 @@ impl Grant {
 /// A check or a merge never waits for memory, and takes what is free. If its outputs do not fit in that anyway, and the stores
 /// are folders, they have only what its tasks leave: a folder is soon read.
 fn background_memory_bytes(job: &Job, free_bytes: u64, fleet: &Fleet) -> u64 {
+    let free_bytes = free_bytes.min(fleet.outputs_bytes(true));
     let spare_bytes = fleet.long_jobs_bytes().saturating_sub(job.size.peak_working_bytes);
     let least_bytes = if fleet.has_remote_store() { fleet.lane_outputs_bytes() } else { 0 };
     if job.peak_bytes_left() <= free_bytes {

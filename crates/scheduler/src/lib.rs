@@ -20,6 +20,7 @@ mod priority;
 mod shares;
 #[cfg(test)]
 mod simulation;
+mod waves;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -227,6 +228,9 @@ impl Scheduler {
         for job in self.jobs.values_mut().filter(|job| job.can_run() && job.kind.is_none()) {
             (job.kind, job.counted_time) =
                 (Some(Kind::of(job, &self.fleet)), self.fleet.time_busy(&job.size));
+            if job.is_long() {
+                job.profile.leave_memory_to_tasks(&job.summary().clone(), &self.fleet);
+            }
             if !job.is_background() {
                 job.adopt_homes(&mut self.fleet);
             }

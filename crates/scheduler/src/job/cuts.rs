@@ -15,17 +15,19 @@ use trefoil_wire::{PARTIES, Party};
 
 use super::risk::{Risk, Work};
 use super::{Attempt, Health, Job};
-use crate::Time;
 use crate::fleet::Fleet;
+use crate::{Time, waves};
 
 /// The promise: so much of a job's own time, or this share of its bytes.
 const LIMIT_S: f64 = 60.0;
 const LIMIT_SHARE: f64 = 0.1;
-/// Cuts cost next to nothing if less than this ever waits. A merge then risks only a second, or faults that come faster
-/// than it ends would keep uploads waiting. Any other job risks the longer time, if its plan says that it takes more.
-const SMALL_BYTES: u64 = 32 << 20;
-const SMALL_MERGE_LIMIT_S: f64 = 1.0;
-const SMALL_LIMIT_S: f64 = 10.0;
+/// The limit of a job whose cuts cost next to nothing.
+const CHEAP_LIMIT_S: f64 = 1.0;
+/// They do in a merge in which less than this ever waits. Faults that come faster than it ends would keep uploads waiting.
+const SMALL_MERGE_BYTES: u64 = 32 << 20;
+/// And in a job that takes this long, and so many times as long as it would to write all its outputs.
+const MIN_TIME_AT_RISK: Duration = Duration::from_secs(10);
+const PAYBACK: u32 = 25;
 /// Each time that the same work is lost once more, the limit falls by this factor, until cuts come faster than faults.
 const HASTE: f64 = 4.0;
 
@@ -98,6 +100,8 @@ pub struct Cuts {
     boundary: Option<usize>,
     last_write: Time,
     failures: u32,
+    /// Whether no write has succeeded since a cut was given up. The job then waits for none.
+    is_store_failing: bool,
     not_before: Time,
 }
 
@@ -152,7 +156,7 @@ impl Job {
         let Some(attempt) = self.attempts.get_mut(&name) else { return };
         if is_stored {
             attempt.set_stored(party, true, true);
-            self.cuts.last_write = now;
+            (self.cuts.last_write, self.cuts.is_store_failing) = (now, false);
         } else if attempt.awaits_write() {
             self.give_cut_up(now);
         }
@@ -164,17 +168,16 @@ impl Job {
             (attempt.saving.cut, attempt.saving.is_asked) = (None, false);
         }
         let cuts = &mut self.cuts;
-        (cuts.boundary, cuts.failures) = (None, cuts.failures + 1);
+        (cuts.boundary, cuts.failures, cuts.is_store_failing) = (None, cuts.failures + 1, true);
         cuts.not_before = now + MAX_PAUSE.min(PAUSE * cuts.failures);
     }
 
     /// The most of its own time that it should risk.
     fn limit_s(&self, fleet: &Fleet) -> f64 {
-        let usual_s = match self.size.peak_output_bytes < SMALL_BYTES {
-            true if self.summary.is_merge => SMALL_MERGE_LIMIT_S,
-            true if fleet.time_alone(&self.size).as_secs_f64() > SMALL_LIMIT_S => SMALL_LIMIT_S,
-            _ => LIMIT_S,
-        };
+        let pays_from = MIN_TIME_AT_RISK.max(PAYBACK * waves::time_to_store(self.size.output_bytes, fleet));
+        let is_cheap = fleet.time_alone(&self.size) > pays_from
+            || self.summary.is_merge && self.size.peak_output_bytes < SMALL_MERGE_BYTES;
+        let usual_s = if is_cheap { CHEAP_LIMIT_S } else { LIMIT_S };
         usual_s / HASTE.powi(self.timesheet.max_remakings.saturating_sub(1).min(8) as i32)
     }
 
@@ -265,7 +268,7 @@ impl Job {
         let is_full = self.cuts.boundary.is_none() && self.strain(risk.now, LIMIT_S) >= FULL;
         let lacks_memory = self.held.memory > grant.memory_bytes;
         let are_behind = self.writing().any(|it| is_full || lacks_memory && it.saving.is_spare);
-        self.cuts.are_behind = are_behind;
+        self.cuts.are_behind = are_behind && !self.cuts.is_store_failing;
         writes
     }
 

@@ -161,7 +161,8 @@ fn a_worker_that_is_lost_late_in_a_sort_costs_under_a_minute(is_merge: bool, per
     world.run_for(150 * SECOND * percent / 100);
     lose_worker(&mut world, 1, 0);
     finish_safely(&mut world, job, &summary, |_| ());
-    assert!(strain_wasted(&world, job, &summary) < 1.0 && world.peak_stored_bytes <= 300 * MIB);
+    assert!(strain_wasted(&world, job, &summary) < 1.0);
+    assert!(world.peak_stored_bytes <= if is_merge { 3 * 128 } else { 300 } * MIB);
     assert!(written_stages(&world, job).len() <= 4, "{:?}", written_stages(&world, job));
 }
 
@@ -240,12 +241,12 @@ fn a_query_runs_on_without_cuts_if(bytes: u64, fails: bool, bytes_per_s: u64, de
 fn a_cut_gives_its_room_to_a_query_that_needs_it_and_to_a_disk_that_fills() {
     for is_needed_by_a_query in [false, true] {
         let mut world = World::new([2; PARTIES]);
-        world.report_all(Report::Store(StoreRoom { bytes: 1100 * MIB, is_remote: true }));
+        world.report_all(Report::Store(StoreRoom { bytes: 850 * MIB, is_remote: true }));
         let job = submit(&mut world, &chain(vec![(2.0, 400, true); 50]));
         world.run_for(55 * SECOND);
         assert_eq!(world.stored_tasks(job).len(), CHUNKS);
         let large =
-            is_needed_by_a_query.then(|| submit(&mut world, &chain([(1.0, 1800, true), (1.0, 1200, true)])));
+            is_needed_by_a_query.then(|| submit(&mut world, &chain([(1.0, 1900, true), (1.0, 1200, true)])));
         if large.is_none() {
             world.report_all(Report::Store(StoreRoom { bytes: 300 * MIB, is_remote: true }));
         }
@@ -296,16 +297,14 @@ fn a_long_merge_ends_though_faults_come_faster_than_its_first_cuts(period_s: u32
 }
 
 #[test]
-fn a_small_merge_risks_a_second_and_a_small_query_writes_only_if_it_takes_over_ten() {
-    let small = |stages| chain(vec![(0.25, 8, true); stages]);
-    let (mut world, merge) = (World::new([2; PARTIES]), as_merge(small(30)));
-    let job = submit(&mut world, &merge);
-    finish_safely(&mut world, job, &merge, |world| {
-        assert!(strain_at_risk(world, job, &merge) < 1.5 / MINUTE_S)
-    });
-    for (stages, writes) in [(30, false), (50, true)] {
-        let (job, _) = ask(&mut world, &small(stages));
-        assert_eq!(world.jobs[&job].saved.is_empty(), !writes);
+fn a_job_whose_cuts_cost_next_to_nothing_risks_a_second() {
+    // The query takes 25 s.
+    for summary in [as_merge(chain(vec![(0.25, 8, true); 30])), chain(vec![(0.5, 8, true); 50])] {
+        let mut world = World::new([2; PARTIES]);
+        let job = submit(&mut world, &summary);
+        finish_safely(&mut world, job, &summary, |world| {
+            assert!(strain_at_risk(world, job, &summary) < 1.5 / MINUTE_S)
+        });
     }
 }
 
