@@ -31,10 +31,13 @@ pub fn best_outputs_bytes(summary: &GraphSummary, waiting_bytes: &[u64], fleet: 
     let time_with = |outputs_bytes: u64| {
         let of_stage = |(StageSummary { tasks, cost }, &waiting_bytes): (&StageSummary, &u64)| {
             let (tasks, kept_bytes) = (tasks.len() as u64, waiting_bytes.min(outputs_bytes));
-            let at_once = fleet.long_jobs_bytes().saturating_sub(kept_bytes) / cost.working_bytes.max(1);
-            let waves = (tasks as f64 / at_once.max(1) as f64).max(1.0);
-            let size = Size { work: tasks * cost.work, sent_bytes: tasks * cost.sent_bytes, ..Size::default() };
             let stored_share = (waiting_bytes - kept_bytes) as f64 / waiting_bytes.max(1) as f64;
+            // The outputs that stay in memory are counted already.
+            let task_bytes = cost.working_bytes as f64 - (1.0 - stored_share) * cost.output_bytes as f64;
+            let at_once = fleet.long_jobs_bytes().saturating_sub(kept_bytes) as f64 / task_bytes.max(1.0);
+            let waves = (tasks as f64 / at_once.max(1.0)).max(1.0);
+            let size =
+                Size { work: tasks * cost.work, sent_bytes: tasks * cost.sent_bytes, ..Size::default() };
             fleet.time_busy(&size).max(fleet.task_time(*cost).mul_f64(waves))
                 + time_to_store(tasks * cost.output_bytes, fleet).mul_f64(stored_share)
         };

@@ -27,6 +27,11 @@ impl Scratch {
         Bucket::open(location, false).map(Self)
     }
 
+    /// The same, but each write waits for the disk. That is for files which cost much to make again.
+    pub fn open_durable(location: &str) -> Result<Self, StoreError> {
+        Bucket::open(location, true).map(Self)
+    }
+
     /// Whether it is in S3.
     pub fn is_remote(&self) -> bool {
         self.0.local_root.is_none()

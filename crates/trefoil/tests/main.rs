@@ -27,6 +27,7 @@ mod links;
 mod list_reach;
 mod lists;
 mod log;
+mod long_queries;
 mod matches;
 mod models;
 mod network_file;

@@ -1,6 +1,6 @@
 //! A settled attempt in the party's scratch space, where it outlives its worker and its coordinator.
 //!
-//! It is two files: the outputs, and then a record that holds their checksums. Neither waits for the disk. One that
+//! It is two files: the outputs, and then a record that holds their checksums. Only a cut's wait for the disk. One that
 //! is missing or damaged is noticed by its reader, and made again. The checksums never leave the party.
 //! They are against accidents alone: whoever can alter the outputs can alter the record too.
 //!
@@ -37,13 +37,21 @@ const SAVES_AT_ONCE: usize = 3;
 /// A worker's reads and saves of checkpoints, of which only so many are under way.
 pub(super) struct Checkpoints {
     scratch: Scratch,
+    /// For saves. The cut before is deleted once they have ended, so they must outlast a loss of power.
+    durable: Scratch,
     reads: Semaphore,
     saves: Semaphore,
 }
 
 impl Checkpoints {
-    pub(super) fn new(scratch: Scratch) -> Self {
-        Self { scratch, reads: Semaphore::new(READS_AT_ONCE), saves: Semaphore::new(SAVES_AT_ONCE) }
+    pub(super) fn open(store: &str) -> Result<Self, StoreError> {
+        let (scratch, durable) = (Scratch::open(store)?, Scratch::open_durable(store)?);
+        Ok(Self {
+            scratch,
+            durable,
+            reads: Semaphore::new(READS_AT_ONCE),
+            saves: Semaphore::new(SAVES_AT_ONCE),
+        })
     }
 
     /// A checkpoint's record, and the parts of its outputs that `choose` names once it has seen that.
@@ -151,7 +159,7 @@ pub(super) async fn save(worker: Arc<Worker>, job: JobId, name: AttemptName) {
         let AttemptState::Settled(settlement) = attempt.state() else {
             return Err(Fault::broken("it has not settled"));
         };
-        let (_turn, scratch) = (worker.checkpoints.saves.acquire().await, worker.scratch.clone());
+        let (_turn, scratch) = (worker.checkpoints.saves.acquire().await, worker.checkpoints.durable.clone());
         let laid_out =
             tokio::task::spawn_blocking(move || lay_out(scratch, &attempt, settlement, attempt.outputs()));
         laid_out.await.map_err(|error| Fault::Worker(error.to_string()))?.await
@@ -243,7 +251,7 @@ mod tests {
     #[tokio::test]
     async fn a_read_waits_while_too_many_others_are_under_way() {
         let store = tempfile::tempdir().unwrap();
-        let reader = Checkpoints::new(Scratch::open(store.path().to_str().unwrap()).unwrap());
+        let reader = Checkpoints::open(store.path().to_str().unwrap()).unwrap();
         let read =
             || reader.get(JobId::default(), AttemptName { task: 0, serial: 0 }, |_| ((), Vec::new())).boxed();
         let unfinished = std::iter::repeat_with(read)

@@ -156,7 +156,7 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
-        checkpoints: checkpoint::Checkpoints::new(scratch.clone()),
+        checkpoints: checkpoint::Checkpoints::open(&config.store)?,
         traffic: Mutex::default(),
         holdings: Mutex::default(),
         resources: Resources::new(own.cores, own.link_mbit),

@@ -318,9 +318,9 @@ fn any_sort(random: &mut StdRng, mut seconds: f64) -> Arc<GraphSummary> {
 }
 
 /// The world itself asserts that no output which is needed is dropped.
-#[test_matrix([0, 1, 2, 3], 4)]
+#[test_matrix([0, 1, 2, 3, 4, 5, 6, 7], 8)]
 fn in_the_busiest_hour_no_fault_costs_a_long_job_more_than_a_minute(part: usize, parts: usize) {
-    for_each_seed(12, part, parts, |seed, _| {
+    for_each_seed(8, part, parts, |seed, _| {
         let (mut world, mut random) = (World::new([2; PARTIES]), StdRng::seed_from_u64(seed));
         world.report_all(Report::Store(StoreRoom { bytes: 2000 * MIB, is_remote: seed % 2 == 0 }));
         world.store_bytes_per_s = random.random_range(20..200) * MIB;

@@ -59,6 +59,11 @@ impl JobTable {
         self.jobs.get(&id).and_then(|job| job.attempts.get(&name)).is_some_and(|entry| entry.is_stored())
     }
 
+    #[cfg(test)]
+    pub fn is_saving(&self, id: JobId) -> bool {
+        self.jobs[&id].is_saving()
+    }
+
     /// What cannot be deleted now goes with the job.
     pub(super) fn delete_checkpoint(&self, id: JobId, name: AttemptName) {
         let scratch = self.scratch.clone();

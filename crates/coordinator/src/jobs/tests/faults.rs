@@ -104,6 +104,48 @@ async fn the_fault_of_an_attempt_does_not_tell_where_a_party_s_store_is() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_saved_output_is_read_from_the_store_once_its_memory_is_freed_and_a_failed_save_costs_nothing() {
+    Puppeteer::undisturbed(SHAPE, async |scheduler| {
+        let (rig, graph) = (&scheduler.rig, stirring(2));
+        let job = Prepared::new(rig.spec(&graph, 0, Class::Query("ada".into())));
+        let (views, summary) = (open_everywhere(rig, &job).await, &job.plan.summary);
+        let order = |command: SchedulerCommand| {
+            (0..PARTIES).for_each(|party| scheduler.order(party, command.clone()))
+        };
+        let records =
+            async |party| checkpoint::recover(&rig.jobs[&party].scratch, job.id).await.unwrap().len();
+        let is_saving = |party| rig.jobs[&party].job_table.lock().is_saving(job.id);
+        let (blocked, mut saved) = (block_checkpoints(rig, 1), 0);
+        for (done, task) in (0..summary.tasks.len()).filter(|&task| summary.is_needed(task)).enumerate() {
+            let inputs = summary.tasks[task].inputs.iter().map(|&input| name(input, 0)).collect();
+            let (name, workers) = (name(task, 0), scheduler.workers);
+            order(SchedulerCommand::Place(
+                job.id,
+                Placement { name, workers, inputs, checkpoint: false, cached: false },
+            ));
+            eventually(async || views.iter().all(|view| view.borrow().tasks.0 > done)).await;
+            let apply = |command: SchedulerCommand| {
+                rig.jobs.values().for_each(|jobs| jobs.job_table.lock().apply(vec![command.clone()]))
+            };
+            apply(SchedulerCommand::Save(job.id, name));
+            eventually(async || !(0..PARTIES).any(is_saving)).await;
+            // Party 1 must not free the first, which it has failed to save.
+            apply(SchedulerCommand::Evict(job.id, name));
+            _ = fs::remove_file(&blocked);
+            saved += 1;
+        }
+        assert_eq!([records(0).await, records(1).await], [saved, saved - 1]);
+        order(SchedulerCommand::Finish(job.id, summary.finals.iter().map(|&task| name(task, 0)).collect()));
+        eventually(async || views.iter().all(|view| view.borrow().ended.is_some())).await;
+        rig.assert_right(
+            &graph,
+            &Vec::from_iter(views.iter().map(|it| it.borrow().ended.clone().unwrap().unwrap())),
+        );
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_job_waits_at_all_three_parties_for_a_store_that_is_down() {
     let (graph, rig) = (stirring(2), Rig::new(SHAPE).await.start([1; PARTIES], SCANT_MIB));
     let blocked = block_checkpoints(&rig, 1);
