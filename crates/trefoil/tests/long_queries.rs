@@ -27,7 +27,7 @@ fn last_saved(network: &Network) -> Option<(usize, usize)> {
 #[test]
 fn a_worker_that_is_lost_late_in_a_sort_costs_little_and_no_cut_outlasts_the_query() {
     let network =
-        Network::with_schema("CREATE TABLE t (a INT NOT NULL)", &["--hospitals=1", "--delay-ms=12"]);
+        Network::with_schema("CREATE TABLE t (a INT NOT NULL)", &["--hospitals=1", "--delay-ms=25"]);
     let rows = String::from_iter((0..ROWS).map(|row| format!("{row}\n")));
     network.upload_files(1, "all", &[("t", &format!("a\n{rows}"))]).succeeds();
     let regroup = |rows, _| format!("SELECT MAX(b) AS a, a AS b FROM ({rows}) t GROUP BY a");
