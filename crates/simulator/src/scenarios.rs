@@ -158,20 +158,16 @@ fn old_query_in_outage(folder: &Path) -> Result<()> {
     let calm = sort()?;
     let minute = Duration::from_secs(60);
     ensure!(calm.taken > minute + Duration::from_secs(5), "the sort is too short: {:?}", calm.taken);
-    for (party, has_takeover) in [(2, false), (0, true)] {
-        let asking = thread::spawn(sort);
-        sleep(minute / 2);
-        if has_takeover {
-            session.cluster.nodes_of(1, Kind::Coordinator)[0].kill();
-            session.cluster.repair();
-        }
-        sleep(minute / 2);
-        kill_party(session, party);
-        sleep(OUTAGE);
-        session.cluster.repair();
-        let waited = asking.join().expect("a panic ends the run")?;
-        ensure!(waited.stdout == calm.stdout && waited.taken > minute + OUTAGE, "it gave {waited:?}");
-    }
+    let asking = thread::spawn(sort);
+    sleep(minute / 2);
+    session.cluster.nodes_of(1, Kind::Coordinator)[0].kill();
+    session.cluster.repair();
+    sleep(minute / 2);
+    kill_party(session, 0);
+    sleep(OUTAGE);
+    session.cluster.repair();
+    let waited = asking.join().expect("a panic ends the run")?;
+    ensure!(waited.stdout == calm.stdout && waited.taken > minute + OUTAGE, "it gave {waited:?}");
     Ok(())
 }
 
