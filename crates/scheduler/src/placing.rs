@@ -22,7 +22,7 @@ impl Scheduler {
         }
         // A passing suspicion must not decide where all of a job's stages run.
         let stages_ahead = if self.fleet.is_shorthanded() { 0 } else { STAGES_AHEAD };
-        for task in missing {
+        for &task in &missing {
             if !grant.allows(job, task) {
                 break;
             }
@@ -32,7 +32,7 @@ impl Scheduler {
             }
             let need = Need {
                 claim: job.claim(id, task, ahead),
-                dealt: job.dealt(task, &mut self.fleet, now),
+                dealt: job.dealt(task, &missing, &mut self.fleet, now),
                 chunks: summary.stage_of(task).tasks.len(),
                 is_overdue: job.is_overdue,
                 reserved_share,

@@ -5,6 +5,7 @@ mod homes;
 mod room;
 mod speed;
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
@@ -99,11 +100,13 @@ impl Crew {
             worker.member.capacity.max_task_bytes() >= need.claim.bytes + need.claim.output_bytes
         };
         let is_too_small = |worker: &Worker| !takes(worker) && self.workers.values().any(takes);
+        // A fast worker makes more than its share of the outputs, but takes no more than it can hold while another has memory.
+        let least_avoided_with_memory = LazyCell::new(|| {
+            self.available().filter(|worker| takes(worker) && !worker.is_full(&need.claim)).map(avoided).min()
+        });
         let is_full = |worker: &Worker| {
             worker.is_full(&need.claim)
-                && self
-                    .available()
-                    .any(|other| !other.is_full(&need.claim) && avoided(other) <= avoided(worker))
+                && least_avoided_with_memory.is_some_and(|least| least <= avoided(worker))
         };
         // With fewer chunks than workers, homes alone would leave some idle while others queue.
         let crowded = |worker: &Worker| {
@@ -112,12 +115,7 @@ impl Crew {
         };
         let is_passed_over = |worker: &Worker| {
             let Member { suspected, draining, .. } = worker.member;
-            suspected
-                || draining
-                || avoided(worker) > 0
-                || crowded(worker)
-                || is_too_small(worker)
-                || is_full(worker)
+            suspected || draining || crowded(worker) || is_too_small(worker) || is_full(worker)
         };
         if let Some(dealt) = dealt.and_then(|id| self.workers.get(&id)).filter(|it| !is_passed_over(it)) {
             match (dealt.has_room(need), dealt.load.has_stuck) {

@@ -22,42 +22,49 @@ pub(super) struct Deal {
 }
 
 impl Job {
-    /// The workers that `task` should run on.
-    pub fn dealt(&mut self, task: TaskIndex, fleet: &mut Fleet, now: Time) -> Option<Trio> {
+    /// The workers that one of the `missing` tasks should run on. One that has been late or has failed has none.
+    pub fn dealt(
+        &mut self,
+        task: TaskIndex,
+        missing: &[TaskIndex],
+        fleet: &mut Fleet,
+        now: Time,
+    ) -> Option<Trio> {
         let stage = self.summary.tasks[task].stage;
         self.deals.retain(|_, deal| now - deal.made < DEAL_LASTS);
-        if self.dealt_already(task).is_none() {
-            let (tasks, hand) = self.hand(stage, task);
-            let workers = tasks.into_iter().zip(fleet.deal(&hand)?).collect();
+        if self.dealt_already(task).is_none() && self.can_be_dealt(task) {
+            let of_stage =
+                missing.iter().copied().filter(|task| self.summary.stages[stage].tasks.contains(task));
+            let tasks = Vec::from_iter(of_stage.filter(|&task| self.can_be_dealt(task)));
+            let workers = tasks.iter().copied().zip(fleet.deal(&self.hand(stage, &tasks))?).collect();
             self.deals.insert(stage, Deal { workers, made: now });
         }
-        self.dealt_already(task)
+        self.dealt_already(task).filter(|_| self.can_be_dealt(task))
+    }
+
+    fn can_be_dealt(&self, task: TaskIndex) -> bool {
+        self.best[task].is_none() && self.tasks[task].avoid.is_empty()
     }
 
     fn dealt_already(&self, task: TaskIndex) -> Option<Trio> {
         self.deals.get(&self.summary.tasks[task].stage)?.workers.get(&task).copied()
     }
 
-    /// The tasks of a stage that have not been tried, and the one that is `wanted` now.
-    fn hand(&self, stage: usize, wanted: TaskIndex) -> (Vec<TaskIndex>, Hand) {
+    fn hand(&self, stage: usize, tasks: &[TaskIndex]) -> Hand {
         let all = self.summary.stages[stage].tasks.clone();
-        let is_open =
-            |&task: &TaskIndex| task == wanted || self.is_untried(task) && self.summary.is_needed(task);
-        let tasks = Vec::from_iter(all.clone().filter(is_open));
         let attempts = all.clone().filter_map(|task| self.attempts.get(&self.best_name(task)?));
         let left = |attempt: &Attempt| match attempt.progress.into_iter().min().flatten() {
             None | Some(Progress::Placed) => 1.0,
             Some(Progress::Running) => 0.5,
             Some(Progress::Computed | Progress::Settled) => 0.0,
         };
-        let hand = Hand {
+        Hand {
             cost: self.summary.stages[stage].cost,
             chunks: all.len(),
             seat: (!self.is_background()).then_some(self.seat),
             cards: tasks.iter().map(|&task| self.card(task)).collect(),
             placed: attempts.map(|attempt| (attempt.placement.workers, left(attempt))).collect(),
-        };
-        (tasks, hand)
+        }
     }
 
     fn card(&self, index: TaskIndex) -> Card {
