@@ -1,6 +1,7 @@
 //! One job's attempts: which are healthy, which are missing, and which are of no more use.
 
 mod cuts;
+mod deals;
 mod demand;
 mod health;
 mod lateness;
@@ -17,11 +18,13 @@ use trefoil_protocol::summary::{GraphSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use self::cuts::{Cuts, Saving, Writes};
+use self::deals::Deal;
 use self::demand::Demand;
+use self::lateness::StageState;
 pub use self::risk::Timesheet;
 use crate::Time;
 use crate::admission::{Grant, Profile, Space};
-use crate::fleet::{Charge, Claim, Fleet};
+use crate::fleet::{Charge, Claim, Fleet, effort};
 use crate::links::Links;
 use crate::priority::Kind;
 
@@ -182,14 +185,6 @@ impl TaskState {
     }
 }
 
-#[derive(Clone, Default)]
-struct StageState {
-    timings: Vec<(Duration, [WorkerId; PARTIES])>,
-    /// The time that it took half of the stage's tasks to settle.
-    usual: Option<Duration>,
-    settled: usize,
-}
-
 /// What a job needs done now.
 pub struct Review {
     /// Tasks that need an attempt, each after its inputs.
@@ -260,6 +255,8 @@ pub struct Job {
     /// For each task, the healthy attempt that had come furthest at the last review. One pass reads millions of these.
     best: Vec<Option<Input>>,
     stages: Vec<StageState>,
+    /// By their stages.
+    deals: BTreeMap<usize, Deal>,
     /// Of any one task.
     max_tries: u32,
 }
@@ -425,11 +422,10 @@ impl Job {
         if attempt.is_settled() && name.task < self.tasks.len() {
             self.timesheet.note_settled(name.task, self.summary.stage_of(name.task).cost);
         }
-        let took = now - attempt.ready_since.filter(|_| attempt.is_settled())?.real;
-        let stage = &mut self.stages[self.summary.tasks[name.task].stage];
-        stage.timings.push((took, attempt.placement.workers));
-        stage.settled += 1;
-        Some(took)
+        let task = self.summary.tasks.get(name.task).filter(|_| attempt.is_settled())?;
+        let began = attempt.ready_since;
+        self.stages[task.stage].note_settled(name.task, began, attempt.placement.workers, now);
+        Some(now - began?.real)
     }
 
     pub fn worker_of(&self, name: AttemptName, party: Party) -> Option<WorkerId> {
@@ -495,11 +491,20 @@ impl Job {
     }
 
     pub fn claim(&self, id: JobId, task: TaskIndex, ahead: u32) -> Claim {
-        let TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
+        let cost @ TaskCost { working_bytes, output_bytes, .. } = self.summary.stage_of(task).cost;
         let bytes = working_bytes.saturating_sub(output_bytes);
         let may_borrow = self.may_borrow && self.tasks[task].tries < BORROWING_TRIES;
         let is_sparing = self.is_background() || self.is_behind;
-        Claim { job: id, bytes, output_bytes, is_long: self.is_long(), is_sparing, may_borrow, ahead }
+        Claim {
+            job: id,
+            bytes,
+            output_bytes,
+            is_long: self.is_long(),
+            is_sparing,
+            may_borrow,
+            ahead,
+            effort: effort(cost),
+        }
     }
 
     /// Adds what its attempts take to their workers' loads. If the job must shrink, it gives up the attempts that

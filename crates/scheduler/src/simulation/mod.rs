@@ -2,14 +2,17 @@
 
 mod billion;
 mod cuts;
+mod flows;
 mod fluid;
 mod hour;
 mod isolation;
 mod large;
 mod links;
 mod liveness;
+mod machines;
 mod outputs;
 mod overload;
+mod plans;
 mod self_tests;
 mod world;
 
