@@ -37,7 +37,7 @@ const SAVES_AT_ONCE: usize = 3;
 /// A worker's reads and saves of checkpoints, of which only so many are under way.
 pub(super) struct Checkpoints {
     scratch: Scratch,
-    /// For saves. The cut before is deleted once they have ended, so they must outlast a loss of power.
+    /// For cuts and results. The cut before is deleted once they are written, so they must outlast a loss of power.
     durable: Scratch,
     reads: Semaphore,
     saves: Semaphore,
@@ -142,14 +142,18 @@ fn lay_out(
     let record = trefoil_store::encode(&Record { placement, settlement, checksums, streams });
     let record = vec![Bytes::copy_from_slice(blake3::hash(&record).as_bytes()), record.into()];
     async move {
-        scratch.put(&job, &file(name, ""), parts).await.map_err(Fault::store)?;
+        if !parts.is_empty() {
+            scratch.put(&job, &file(name, ""), parts).await.map_err(Fault::store)?;
+        }
         scratch.put(&job, &file(name, RECORD), record).await.map_err(Fault::store)
     }
 }
 
-/// For an attempt that settles only with its checkpoint.
+/// For an attempt that settles only with its checkpoint. Without outputs it is the record of a result, which no cut has.
 pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> Result<(), Fault> {
-    run.wait(run.spawn(lay_out(run.worker.scratch.clone(), run.attempt, settlement.clone(), outputs)))
+    let Checkpoints { scratch, durable, .. } = &run.worker.checkpoints;
+    let scratch = if outputs.is_empty() { durable } else { scratch };
+    run.wait(run.spawn(lay_out(scratch.clone(), run.attempt, settlement.clone(), outputs)))
 }
 
 /// Writes the outputs of an attempt that has settled, unless it is dropped first, and tells the coordinator.

@@ -82,6 +82,29 @@ fn the_lane_keeps_the_cores_busy_beside_cheap_queries_where_memory_is_short() {
     assert!(waits[1..].iter().all(|&wait| wait < Duration::from_secs(2)), "{waits:?}");
 }
 
+/// See journal/bugs/K1524.
+#[test]
+fn outputs_that_would_fit_go_to_the_store_if_tasks_of_many_rounds_need_their_memory() {
+    let wait = |store_bytes| {
+        let each = Capacity { cores: 8, memory_bytes: 3600 * MIB, link_mbit: None };
+        let store = StoreRoom { bytes: store_bytes, is_remote: true };
+        let party = Hardware { workers: 4, each, store, work_ns: 1.0, step: 5 * fluid::STEP };
+        let (mut sort, bucket) =
+            (GraphSummary::default(), TaskCost { working_bytes: 340 * MIB, ..cost(2000, 2000, 40) });
+        sort.add_stage(cost(100, 10, 40), vec![vec![]; 128]);
+        (0..3).for_each(|before| {
+            sort.add_stage(bucket, (0..128).map(|chunk| vec![128 * before + chunk]).collect())
+        });
+        sort.add_stage(cost(1, 10, 0), vec![(3 * 128..4 * 128).collect()]);
+        sort.set_outputs([4].into_iter());
+        let cheap = (0..60).map(|place| (Duration::from_secs(10 * place), scan(16, 50), researcher("bo")));
+        let arrivals = [(Duration::ZERO, Arc::new(sort), researcher("ada"))].into_iter().chain(cheap);
+        fluid::run(party, &Vec::from_iter(arrivals)).waits[0]
+    };
+    let (in_memory, with_store) = (wait(0), wait(u64::MAX));
+    assert!(with_store < in_memory * 2 / 3, "{with_store:?} against {in_memory:?}");
+}
+
 #[test]
 fn a_query_that_runs_alone_finds_its_odd_chunks_where_the_last_one_did() {
     let mut world = World::new([8; PARTIES]);
