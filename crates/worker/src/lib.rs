@@ -46,7 +46,7 @@ use self::cache::{Memory, StoredPlanes};
 use self::fetch::Siblings;
 use self::links::Links;
 use self::outbox::Outbox;
-use self::pace::Stopwatch;
+use self::pace::{Host, Stopwatch};
 pub use self::seeds::check_seeds;
 use self::sharing::{JobShare, Resources};
 
@@ -72,7 +72,8 @@ struct Worker {
     links: Links,
     monitor: Monitor,
     stopwatch: Stopwatch,
-    checkpoints: checkpoint::Reader,
+    host: Mutex<Host>,
+    checkpoints: checkpoint::Checkpoints,
     traffic: Mutex<Traffic>,
     holdings: Mutex<Holdings>,
     resources: Arc<Resources>,
@@ -156,7 +157,8 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
-        checkpoints: checkpoint::Reader::new(scratch.clone()),
+        host: Mutex::default(),
+        checkpoints: checkpoint::Checkpoints::open(&config.store)?,
         traffic: Mutex::default(),
         holdings: Mutex::default(),
         resources: Resources::new(own.cores, own.link_mbit),
@@ -299,9 +301,11 @@ impl Worker {
 
     fn report_condition(&self) {
         let is_busy = self.traffic.lock().note(traffic::machine_bytes(), std::time::Instant::now());
+        let served_percent = self.host.lock().served_percent();
         let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
         let link_is_busy = is_busy && !holdings.attempts.is_empty();
-        holdings.tell(WorkerEvent::Condition { draining: self.monitor.is_draining(), pace, link_is_busy });
+        let draining = self.monitor.is_draining();
+        holdings.tell(WorkerEvent::Condition { draining, pace, link_is_busy, served_percent });
         let has_coordinator =
             holdings.last_heard.is_some_and(|heard| heard.elapsed() < stretched(COORDINATOR_SILENCE));
         let (has_store, attempts) = (self.links.has_store(), holdings.attempts.len());
@@ -356,6 +360,8 @@ impl Worker {
         coordinator.post(WorkerEvent::Links(self.links.impaired()));
         holdings.alarms.iter().for_each(|(&job, why)| coordinator.post(WorkerEvent::Alarm(job, why.clone())));
         results.into_iter().for_each(|result| coordinator.post(result));
+        let saved = holdings.attempts.iter().filter(|(_, attempt)| attempt.is_saved());
+        saved.for_each(|(&(job, name), _)| coordinator.post(WorkerEvent::Saved(job, name, true)));
         holdings.coordinator = Some(coordinator);
     }
 
@@ -389,6 +395,8 @@ impl Worker {
                     holdings.tell(attempt.event(AttemptState::Failed(Fault::broken("dropped"))));
                 }
             }
+            Command::Save(job, name) => _ = tokio::spawn(checkpoint::save(self.clone(), job, name)),
+            Command::Evict(job, name) => _ = holdings.attempts.remove(&(job, name)),
             Command::Prioritise(priorities) => {
                 let before = std::mem::replace(&mut holdings.priorities, priorities);
                 holdings.pack_stopped_jobs(&before);

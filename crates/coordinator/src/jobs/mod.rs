@@ -23,7 +23,7 @@ mod tests;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -117,7 +117,7 @@ impl Prepared {
     /// Roughly, the memory that the coordinator needs for it, without its programs.
     pub fn plan_bytes(&self) -> u64 {
         let tasks = self.plan.summary.tasks.iter();
-        let summary_bytes: usize = tasks.map(|task| size_of_val(task) + size_of_val(&task.inputs[..])).sum();
+        let summary_bytes: usize = tasks.map(|task| task.memory_bytes()).sum();
         (self.compressed.len() + summary_bytes) as u64
     }
 
@@ -301,6 +301,11 @@ impl Jobs {
     #[cfg(test)]
     pub(crate) fn pretend_a_merge_is_given_up(&self, why: &str) {
         self.job_table.lock().pretend_a_merge_is_given_up(why);
+    }
+
+    /// A query's age counts from when it `arrived`, before it was planned. One that `is_taken_over` may be of any age.
+    pub(crate) fn note_asked(&self, job: JobId, arrived: Instant, is_taken_over: bool) {
+        self.job_table.lock().note_asked(job, arrived, is_taken_over);
     }
 
     /// Nobody waits at a terminal for this job, so it may wait out an outage.
