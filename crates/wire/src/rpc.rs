@@ -93,6 +93,8 @@ pub struct Client<Request, Response> {
     target: Target,
     service: Service,
     connection: tokio::sync::Mutex<Option<Arc<Connection<Response>>>>,
+    /// When a dial of a [`Target::At`] has last failed, and why.
+    failed_dial: Mutex<Option<(Instant, String)>>,
     request: PhantomData<fn(Request)>,
 }
 
@@ -118,6 +120,7 @@ impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Req
             target,
             service,
             connection: Default::default(),
+            failed_dial: Mutex::default(),
             request: PhantomData,
         }
     }
@@ -142,13 +145,22 @@ impl<Request: Serialize, Response: DeserializeOwned + Send + 'static> Client<Req
     }
 
     async fn connected(&self) -> Result<Arc<Connection<Response>>, WireError> {
-        let mut current = self.connection.lock().await;
+        let (asked, mut current) = (Instant::now(), self.connection.lock().await);
         if let Some(connection) = current.as_ref().filter(|connection| !connection.dispatcher.is_finished()) {
             return Ok(connection.clone());
         }
         let channel = match &self.target {
             Target::Coordinator(party) => self.endpoint.connect_coordinator(*party, self.service).await?,
-            Target::At(peer, address) => self.endpoint.connect(peer, address, self.service).await?,
+            Target::At(peer, address) => {
+                // The calls that have waited for one dial fail with it. Hundreds would take minutes to dial in turn.
+                if let Some((_, why)) = self.failed_dial.lock().as_ref().filter(|(when, _)| *when > asked) {
+                    return Err(WireError::Io(std::io::Error::other(why.clone())));
+                }
+                let dialled = self.endpoint.connect(peer, address, self.service).await;
+                dialled.inspect_err(|error| {
+                    *self.failed_dial.lock() = Some((Instant::now(), error.to_string()))
+                })?
+            }
         };
         Ok(current.insert(Arc::new(Connection::over(channel))).clone())
     }
@@ -259,6 +271,27 @@ mod tests {
         }
         assert!(matches!(client.call(&0, Duration::from_millis(20)).await, Err(WireError::Timeout)));
         assert_eq!(client.call(&1, long).await.unwrap(), 2);
+    }
+
+    /// See journal/bugs/B6041.
+    #[tokio::test]
+    async fn calls_that_wait_for_one_dial_fail_with_it() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (address, dials) = (listener.local_addr().unwrap().to_string(), Arc::new(AtomicU64::new(0)));
+        let counted = dials.clone();
+        tokio::spawn(async move {
+            while let Ok(_unanswered) = listener.accept().await {
+                counted.fetch_add(1, Ordering::SeqCst);
+            }
+        });
+        let (reader, peer) =
+            (World::new(Vec::new()).node(0, Role::Worker), Peer { party: 0, role: Role::Worker });
+        let client = Client::<(), ()>::at(&reader, peer, address, Service::Fetch);
+        for round in 1..=2 {
+            let calls = (0..10).map(|_| client.call(&(), Duration::from_secs(60)));
+            assert!(futures::future::join_all(calls).await.iter().all(Result::is_err));
+            assert_eq!(dials.load(Ordering::SeqCst), round);
+        }
     }
 
     #[tokio::test]
