@@ -38,7 +38,10 @@ A sort of 3 million rows, on two workers a party and three shared cores. The fau
 | its coordinator is restarted while it is paused for 5 s | 244 | 10 |
 | all links to a party's workers are cut for 20 s | 267 | under half, which is all that the script reports |
 
-The load before those sorts had three false suspicions before, and none after.
+The load before those sorts had three false suspicions before, and none after. With all nine nodes on one core it still had one.
+
+When all data on the way to one party's ports for fetches was dropped for good, with the probes passing, the sort at first stood still ([B6041](bugs/B6041-fetches-dialled-a-silent-holder-in-turn.md)). The simulation had missed that, since its fetches fail after 4 s.
+With that fixed, it was answered after 112 and 125 s, where it takes 28. In the second run 252 tasks ran again. Most of the time goes into fetches that take 15 s to fail.
 
 ## Suspicion
 
