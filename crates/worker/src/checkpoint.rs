@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use crc_fast::crc64_nvme;
@@ -158,7 +159,7 @@ pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> R
 
 /// Writes the outputs of an attempt that has settled, unless it is dropped first, and tells the coordinator.
 pub(super) async fn save(worker: Arc<Worker>, job: JobId, name: AttemptName) {
-    let attempt = worker.holdings.lock().attempts.get(&(job, name)).cloned();
+    let (attempt, began) = (worker.holdings.lock().attempts.get(&(job, name)).cloned(), Instant::now());
     let write = async |attempt: Arc<Attempt>| {
         let AttemptState::Settled(settlement) = attempt.state() else {
             return Err(Fault::broken("it has not settled"));
@@ -172,8 +173,11 @@ pub(super) async fn save(worker: Arc<Worker>, job: JobId, name: AttemptName) {
         Some(attempt) => attempt.save_by(write(attempt.clone())).await,
         None => Err(Fault::broken("it is gone")),
     };
-    if let Err(fault) = &saved {
-        tracing::info!(?job, task = name.task, %fault, "a task's outputs were not saved");
+    match &saved {
+        Ok(()) => {
+            tracing::debug!(?job, task = name.task, took = ?began.elapsed(), "a task's outputs are saved")
+        }
+        Err(fault) => tracing::info!(?job, task = name.task, %fault, "a task's outputs were not saved"),
     }
     worker.holdings.lock().tell(WorkerEvent::Saved(job, name, saved.is_ok()));
 }

@@ -292,7 +292,7 @@ impl Job {
         let spare_bytes = self.bytes_of(|attempt| attempt.saving.is_spare);
         let frees_much = |it: &Candidate| FREED_PER_WRITTEN * it.unwritten_bytes < spare_bytes;
         if strain < FIRST_CUT || ends_in_time {
-            return here.filter(|here| frees_much(here) && !ends_in_time);
+            return here.filter(|here| frees_much(here) && (!ends_in_time || here.unwritten_bytes == 0));
         }
         let mut ahead = self.cuts_ahead(risk, limit_s);
         ahead.retain(|cut| cut.bytes < room_bytes);
