@@ -39,7 +39,7 @@ The corrupt holder could then change a row, and no proof would fail.
   The wait is bounded by the merge's own age, since a hospital can make a party forget on purpose.
 - **Checkpoints are not lent.** Each would need a seal from its worker, which has no key, and workers would have to fetch from other parties' stores. So a lost store still costs the job that is under way.
 
-The tries changed with it. Four failures ended a merge, whatever their cause and however far it had come. Now they are counted for each job, and not at all while a party is away or has forgotten a change.
+The tries changed with it. Four failures ended a merge, whatever their cause and however far it had come. Now they are counted for each job, and not at all while a party is away, has no worker, or has forgotten a change. The first version missed the workers, and that a party deletes the parts of a merge after six minutes in which nobody asks. The scenario `merge-without-workers` tests both.
 
 For [X4862](bugs/X4862-a-finished-merge-is-thrown-away.md), the first fix let a party sign a third draft if no empty entry could be had. That took the room of one more timeline, and `merges_that_fail_at_the_signing_do_not_pile_up` rightly failed.
 To lift the ration of empty entries on one party's word, or once a job has begun, would have let a corrupt party make them without bound. So the word only doubles it.

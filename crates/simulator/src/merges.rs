@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
-use trefoil_chaos::data::{PATIENTS, keys_csv};
+use trefoil_chaos::data::{PATIENTS, Row, keys_csv};
 use trefoil_store::commit::PROPOSER;
 use trefoil_wire::{PARTIES, Party};
 
-use crate::cluster::{Node, Shape};
+use crate::cluster::{Kind, Node, Shape};
 use crate::servers::Contents;
 use crate::session::{Ended, Session, content};
 
@@ -36,23 +36,42 @@ struct Step {
     ended_jobs: usize,
 }
 
-pub fn under_losses(folder: &Path) -> Result<()> {
+/// A network with one batch, and the patients that [`withdraw`] names.
+fn start(folder: &Path) -> Result<(Session, Vec<Row>)> {
     let session = Session::start(SHAPE, folder, |_| ())?;
     session.upload(1, 1, ROWS)?.succeeds()?;
     let withdrawn = content(0, ROWS).tables(1)[PATIENTS].clone();
     fs::write("patients.csv", keys_csv(PATIENTS, &withdrawn))?;
+    Ok((session, withdrawn))
+}
 
+fn withdraw(session: Session) -> Result<Ended> {
+    session
+        .run("hospital-1", &["withdraw", "--name=list", "--patients=patients.csv", "--wait", "--work-dir=."])
+}
+
+/// A party has no worker for longer than four tries at a job take, and than the shares of a merge are kept unasked.
+pub fn without_workers(folder: &Path) -> Result<()> {
+    let (session, _) = start(folder)?;
+    withdraw(session)?.succeeds()?;
+    let (before, upload) = (steps(folder)?.len(), thread::spawn(move || session.upload(1, 2, ROWS)));
+    while !steps(folder)?[before..].iter().any(|step| step.party != PROPOSER && step.ended_jobs == 1) {
+        ensure!(!upload.is_finished(), "its merge has taken no second step");
+        sleep(LOOK_PERIOD);
+    }
+    session.cluster.nodes_of(1, Kind::Worker)[0].kill();
+    sleep(Duration::from_secs(8 * 60));
+    ensure!(!upload.is_finished(), "the upload has not waited");
+    session.cluster.repair();
+    upload.join().expect("a panic ends the run")?.succeeds()?;
+    check_steps(folder)
+}
+
+pub fn under_losses(folder: &Path) -> Result<()> {
+    let (session, withdrawn) = start(folder)?;
     // The first has a rewrite too. Its list then applies to the batches of the others, which takes a job more.
-    let commands: [fn(Session) -> Result<Ended>; 3] = [
-        |it| {
-            it.run(
-                "hospital-1",
-                &["withdraw", "--name=list", "--patients=patients.csv", "--wait", "--work-dir=."],
-            )
-        },
-        |it| it.upload(1, 2, ROWS),
-        |it| it.run("auditor", &["remerge"]),
-    ];
+    let commands: [fn(Session) -> Result<Ended>; 3] =
+        [withdraw, |it| it.upload(1, 2, ROWS), |it| it.run("auditor", &["remerge"])];
     let mut losses_of_parts = 0;
     for (command, batches) in commands.into_iter().zip([1, 2, 2]) {
         losses_of_parts += run_under_losses(session, folder, command)?;
@@ -63,7 +82,11 @@ pub fn under_losses(folder: &Path) -> Result<()> {
         ensure!(answer.stdout == expected, "the sum should be {expected:?}: {answer:?}");
     }
     ensure!(losses_of_parts > 0, "no loss has met a job that had ended");
+    check_steps(folder)
+}
 
+/// Checks the invariant on the nodes' logs.
+fn check_steps(folder: &Path) -> Result<()> {
     let mut reached = BTreeMap::<String, Step>::new();
     for step in steps(folder)? {
         let number = step.merge.split('-').next().context("no folder")?.to_owned();
@@ -75,7 +98,6 @@ pub fn under_losses(folder: &Path) -> Result<()> {
             reached.insert(number, step);
         }
     }
-    println!("{losses_of_parts} losses have met a job that had ended, in {} merges.", reached.len());
     Ok(())
 }
 

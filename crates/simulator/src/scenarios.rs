@@ -48,6 +48,8 @@ pub enum Scenario {
     FaultsNeverLetUp,
     /// Merges go on from their ended jobs, while the parties lose their disks at random
     MergesUnderLosses,
+    /// A merge keeps its ended jobs while a party has no worker for minutes
+    MergeWithoutWorkers,
 }
 
 impl Scenario {
@@ -64,6 +66,7 @@ impl Scenario {
             Self::UploadKilledInItsTurn => upload_killed_in_its_turn(folder),
             Self::FaultsNeverLetUp => crate::faults::never_let_up(folder),
             Self::MergesUnderLosses => crate::merges::under_losses(folder),
+            Self::MergeWithoutWorkers => crate::merges::without_workers(folder),
         }
     }
 }

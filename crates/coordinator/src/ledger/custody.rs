@@ -169,6 +169,12 @@ impl Custodian {
         }
     }
 
+    /// The folders of this merge do not grow old while the proposer asks about it.
+    pub(super) fn note_asked_about(&self, order: &MergeCommand) {
+        let folders = order.folders();
+        self.unclaimed.lock().retain(|folder, _| !folders.contains(folder));
+    }
+
     pub(super) fn close_draft(&self, merge: Folder) {
         self.drafts.lock().open.retain(|draft| draft.order.folder() != merge);
     }

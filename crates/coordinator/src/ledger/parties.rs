@@ -49,7 +49,7 @@ pub(crate) enum Request {
     Sign { order: MergeCommand, time_s: u64 },
     /// From the proposer: which of these pending changes have not passed here?
     NotPassed(Vec<Digest>),
-    /// From the proposer: has what that merge made been lost here?
+    /// From the proposer: has what that merge made been lost here? It is still wanted.
     HasLost(MergeCommand),
     /// The record of the job that came after so many `earlier` ones, in the merge with this first label.
     JobRecord { merge: Digest, earlier: usize },
@@ -209,7 +209,10 @@ impl Storage {
                 Request::NotPassed(pending_changes) => {
                     reply(Ok(self.ledger.intake.not_passed(pending_changes)))
                 }
-                Request::HasLost(order) => reply(Ok(self.commit.has_lost_draft(&order))),
+                Request::HasLost(order) => {
+                    self.ledger.custodian.note_asked_about(&order);
+                    reply(Ok(self.commit.has_lost_draft(&order)))
+                }
                 Request::KeptOrder => reply(self.ledger.kept_order().await),
                 Request::Abandon(order) => reply(self.commit.abandon(&order).await),
                 Request::Discardable => reply(self.commit.discardable().await),

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_store::Digest;
 use trefoil_store::upload::Failure;
-use trefoil_wire::{PARTIES, Signature, stretched};
+use trefoil_wire::{PARTIES, Party, Signature, stretched};
 
 use super::random_number;
 use crate::ledger::intake::{PATIENCE, Stage};
@@ -25,6 +25,7 @@ pub(super) const TRIES: u32 = 4;
 const READMISSIONS: u32 = 16;
 /// A merge that is younger, and of which no job has ended, is not worth keeping other hospitals waiting.
 const WORTH_WAITING: Duration = Duration::from_secs(2);
+const ASKING_PERIOD: Duration = Duration::from_secs(10);
 
 /// How the tries at one order have ended, if not in failure.
 pub(super) enum Ending {
@@ -74,22 +75,19 @@ impl Commit {
                 None => {}
                 Some(forgotten) if !forgotten.is_empty() => {
                     readmissions += 1;
-                    if readmissions > READMISSIONS
-                        || !self.await_readmission(&order, &forgotten, &mut waited).await
-                    {
+                    let readmission = self.await_readmission(&order, &forgotten, &mut waited);
+                    if readmissions > READMISSIONS || !self.keeping_parts(&order, readmission).await {
                         let of_forgotten = forgotten.keys().filter_map(|it| hospitals.get(it).copied());
                         return Ok(Ending::Forgotten(of_forgotten.collect()));
                     }
                     continue;
                 }
-                Some(_) => {
-                    tries += 1;
-                    match self.obstacle_to(&order, &failure).await {
-                        Some(ending) => return Ok(ending),
-                        None if tries == TRIES => return Err(failure),
-                        None => {}
-                    }
-                }
+                Some(_) => match self.obstacle_to(&order, &failure).await {
+                    Some(ending) => return Ok(ending),
+                    None if !self.can_run_jobs() => self.keeping_parts(&order, self.await_workers()).await,
+                    None if tries + 1 == TRIES => return Err(failure),
+                    None => tries += 1,
+                },
             }
             self.ledger.pause_after(tries.max(1)).await;
         }
@@ -192,11 +190,42 @@ impl Commit {
             let began = Instant::now();
             sleep(RETRY_PAUSE).await;
             // Nothing can be checked, or merged instead, while a party is away.
-            if self.ledger.parts.jobs.status().ready {
+            if self.can_run_jobs() {
                 *waited += began.elapsed();
             }
         }
         false
+    }
+
+    /// Whether all three parties are there, and have workers.
+    fn can_run_jobs(&self) -> bool {
+        self.ledger.parts.jobs.status().ready
+    }
+
+    async fn await_workers(&self) {
+        while !self.can_run_jobs() {
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Asks after the merge during a `wait`, since a party deletes the parts of one that nobody asks about.
+    async fn keeping_parts<T>(self: &Arc<Self>, order: &MergeCommand, wait: impl Future<Output = T>) -> T {
+        let asking = async {
+            loop {
+                sleep(ASKING_PERIOD).await;
+                self.party_without_parts(order).await;
+            }
+        };
+        tokio::select! {
+            ended = wait => ended,
+            never = asking => never,
+        }
+    }
+
+    async fn party_without_parts(self: &Arc<Self>, order: &MergeCommand) -> Option<Party> {
+        let request = Request::HasLost(order.clone());
+        let replies = join_all((0..PARTIES).map(|party| self.ledger.ask::<bool>(party, &request))).await;
+        replies.iter().position(|reply| *reply == Ok(true))
     }
 
     /// Why no further try at this order is worth while, if none is.
@@ -208,9 +237,7 @@ impl Commit {
         if self.ledger.empty_entries.is_wanted(order.parent.number + 1) {
             return Some(Ending::Spoiled(failure.clone()));
         }
-        let request = Request::HasLost(order.clone());
-        let replies = join_all((0..PARTIES).map(|party| self.ledger.ask::<bool>(party, &request))).await;
-        let party = replies.iter().position(|reply| *reply == Ok(true))?;
+        let party = self.party_without_parts(order).await?;
         Some(Ending::Spoiled(
             Failure::Unavailable("what a job of the merge has stored is lost".into()).at(party),
         ))
