@@ -1,4 +1,4 @@
-//! Merges of several jobs, while one party after another loses its disks.
+//! Merges of several jobs, while one party after another loses its disks, or one has no worker.
 //!
 //! The invariant: once a party other than the proposer has taken the step after a job, no party takes an earlier step of that
 //! merge, nor one of another merge for the same number. It holds if each party has taken a step again before the next loss.
@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rand::seq::IndexedRandom;
 use trefoil_chaos::data::{PATIENTS, Row, keys_csv};
+use trefoil_node::Duty;
 use trefoil_store::commit::PROPOSER;
 use trefoil_wire::{PARTIES, Party};
 
@@ -24,6 +25,10 @@ const VISITS: usize = 3;
 const ROWS: usize = 160;
 /// A job that is under way begins again when a store is lost, so the losses must end.
 const LOSSES_PER_COMMAND: usize = 3;
+/// A minute after anybody has last asked about a merge, its shares are kept for this much longer.
+const GRACE_S: u32 = 60;
+/// It outlasts that, and four tries at a job.
+const OUTAGE: Duration = Duration::from_secs(260);
 const LOOK_PERIOD: Duration = Duration::from_millis(20);
 
 /// A step of a merge, as a coordinator's log has it.
@@ -38,7 +43,11 @@ struct Step {
 
 /// A network with one batch, and the patients that [`withdraw`] names.
 fn start(folder: &Path) -> Result<(Session, Vec<Row>)> {
-    let session = Session::start(SHAPE, folder, |_| ())?;
+    let session = Session::start(SHAPE, folder, |duty| {
+        if let Duty::Coordinator(own) = duty {
+            own.timers.grace_s = GRACE_S;
+        }
+    })?;
     session.upload(1, 1, ROWS)?.succeeds()?;
     let withdrawn = content(0, ROWS).tables(1)[PATIENTS].clone();
     fs::write("patients.csv", keys_csv(PATIENTS, &withdrawn))?;
@@ -50,7 +59,6 @@ fn withdraw(session: Session) -> Result<Ended> {
         .run("hospital-1", &["withdraw", "--name=list", "--patients=patients.csv", "--wait", "--work-dir=."])
 }
 
-/// A party has no worker for longer than four tries at a job take, and than the shares of a merge are kept unasked.
 pub fn without_workers(folder: &Path) -> Result<()> {
     let (session, _) = start(folder)?;
     withdraw(session)?.succeeds()?;
@@ -60,7 +68,7 @@ pub fn without_workers(folder: &Path) -> Result<()> {
         sleep(LOOK_PERIOD);
     }
     session.cluster.nodes_of(1, Kind::Worker)[0].kill();
-    sleep(Duration::from_secs(8 * 60));
+    sleep(OUTAGE);
     ensure!(!upload.is_finished(), "the upload has not waited");
     session.cluster.repair();
     upload.join().expect("a panic ends the run")?.succeeds()?;
