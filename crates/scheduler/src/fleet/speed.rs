@@ -3,7 +3,7 @@
 //! A worker says what its machine's host leaves it, which it knows at once and by itself. Any other cause, such as a narrow
 //! link, shows only in the times of its tasks, and is learnt from those. journal/uneven-machines.md has the measurements.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use trefoil_protocol::schedule::WorkerId;
@@ -23,6 +23,8 @@ const LAG_HALF_LIFE: Duration = Duration::from_secs(60);
 const GAIN: f64 = 0.6;
 /// A lag within this is taken for chance. Hosts that steal make the times less even, and add their share to it.
 const CHANCE_LAG: f64 = 0.2;
+/// So many of a worker's attempts are remembered.
+const MAX_DONE: usize = 256;
 const MAX_LAG: f64 = 4.0;
 /// This is added to both of two times that are compared, so that short stages teach little.
 const NOISE_S: f64 = 0.2;
@@ -33,6 +35,8 @@ pub struct Speed {
     usually_served: f64,
     /// The logarithm of how many times slower than the others it has been, beyond what its host explains.
     lag: f64,
+    /// When each of its latest attempts began and ended, and its effort.
+    done: VecDeque<(Time, Time, f64)>,
     /// For one core. It is 1 where nothing slows the worker.
     pub present: f64,
     /// The same over the last minute. Moving a chunk's home costs a read of the store, so homes go by this.
@@ -41,7 +45,7 @@ pub struct Speed {
 
 impl Default for Speed {
     fn default() -> Self {
-        Self { served: 1.0, usually_served: 1.0, lag: 0.0, present: 1.0, usual: 1.0 }
+        Self { served: 1.0, usually_served: 1.0, lag: 0.0, done: VecDeque::new(), present: 1.0, usual: 1.0 }
     }
 }
 
@@ -73,31 +77,36 @@ pub struct Timing {
     pub workers: Trio,
 }
 
+impl Timing {
+    fn end(&self) -> Time {
+        self.began + self.took
+    }
+}
+
 /// How one worker did in one stage.
 struct Showing {
     worker: WorkerId,
     /// A task waits for the slowest of three workers, so this is the time of one of its quicker tasks.
     task_s: f64,
-    /// How long it had any task.
-    busy_s: f64,
-    /// Its tasks for each unit of the speed that it was thought to have.
+    /// From its first task's start to its last one's end.
+    span_s: f64,
+    /// The effort of all that it did in that time, for any job, for each unit of the speed that it was thought to have.
     load: f64,
 }
 
 impl Showing {
-    fn of(worker: &Worker, mut timings: Vec<Timing>) -> Self {
-        timings.sort_unstable_by_key(|timing| timing.began);
-        let (mut busy, mut until) = (Duration::ZERO, Time::ZERO);
-        for &Timing { began, took, .. } in &timings {
-            busy += (began + took).saturating_sub(until.max(began));
-            until = until.max(began + took);
-        }
-        Self {
+    fn of(worker: &Worker, timings: &[Timing]) -> Option<Self> {
+        let (from, to) = (timings.iter().map(|it| it.began).min()?, timings.iter().map(Timing::end).max()?);
+        let within = |&(began, end, effort): &(Time, Time, f64)| {
+            let overlap = end.min(to).saturating_sub(began.max(from));
+            if overlap.is_zero() { 0.0 } else { effort * overlap.div_duration_f64(end - began) }
+        };
+        Some(Self {
             worker: worker.member.id,
             task_s: quantile(timings.iter().map(|timing| timing.took.as_secs_f64()), 4),
-            busy_s: busy.as_secs_f64(),
-            load: timings.len() as f64 / worker.speed(),
-        }
+            span_s: (to - from).as_secs_f64(),
+            load: (1.0 + worker.speed.done.iter().map(within).sum::<f64>()) / worker.speed(),
+        })
     }
 }
 
@@ -114,31 +123,40 @@ impl Fleet {
         self.crews[party].workers.entry(worker).and_modify(|worker| worker.speed.served = served);
     }
 
-    /// Learns who is slow from the attempts of one stage, which all cost the same.
-    pub fn learn(&mut self, timings: &[Timing]) {
+    pub fn note_done(&mut self, timing: &Timing, effort: f64) {
+        for (crew, id) in self.crews.iter_mut().zip(&timing.workers) {
+            if let Some(Worker { speed, .. }) = crew.workers.get_mut(id) {
+                speed.done.truncate(MAX_DONE - 1);
+                speed.done.push_front((timing.began, timing.end(), effort));
+            }
+        }
+    }
+
+    /// Learns who is slow from the attempts of one stage, which all cost the same. Their `weight` is at most 1.
+    pub fn learn(&mut self, timings: &[Timing], weight: f64) {
         for (party, crew) in self.crews.iter_mut().enumerate() {
             let mut by_worker = BTreeMap::<WorkerId, Vec<Timing>>::new();
             timings
                 .iter()
                 .for_each(|&timing| by_worker.entry(timing.workers[party]).or_default().push(timing));
-            let showing = |(id, own)| Some(Showing::of(crew.workers.get(&id)?, own));
+            let showing = |(id, own): (_, Vec<_>)| Showing::of(crew.workers.get(&id)?, &own);
             let all = Vec::from_iter(by_worker.into_iter().filter_map(showing));
             if all.len() < 2 {
                 continue;
             }
             let usual_task_s = quantile(all.iter().map(|showing| showing.task_s), 2);
-            let usual_load_s = quantile(all.iter().map(|showing| showing.busy_s / showing.load), 2);
+            let usual_load_s = quantile(all.iter().map(|showing| showing.span_s / showing.load), 2);
             let lag = |showing: &Showing| {
-                let times = [(showing.task_s, usual_task_s), (showing.busy_s, usual_load_s * showing.load)];
+                let times = [(showing.task_s, usual_task_s), (showing.span_s, usual_load_s * showing.load)];
                 let [of_task, of_all] =
                     times.map(|(real, usual)| ((real + NOISE_S) / (usual + NOISE_S)).ln());
-                // Both must agree. More than its share makes a worker's tasks long, and less leaves it time to spare.
+                // Both must agree. Other work makes a worker's tasks long through no fault, and little work leaves it time to spare.
                 0.0_f64.clamp(of_task.min(of_all), of_task.max(of_all))
             };
             let mean = all.iter().map(lag).sum::<f64>() / all.len() as f64;
             for showing in &all {
                 let speed = &mut crew.workers.get_mut(&showing.worker).expect("it was just read").speed;
-                speed.lag = (speed.lag + GAIN * (lag(showing) - mean)).clamp(-MAX_LAG, MAX_LAG);
+                speed.lag = (speed.lag + weight * GAIN * (lag(showing) - mean)).clamp(-MAX_LAG, MAX_LAG);
             }
         }
     }

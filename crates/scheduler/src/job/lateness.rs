@@ -8,7 +8,7 @@ use trefoil_protocol::summary::{StageSummary, TaskIndex};
 
 use super::{Attempt, Job, Moment, Size};
 use crate::Time;
-use crate::fleet::{Fleet, Timing, Trio};
+use crate::fleet::{Fleet, Timing, Trio, effort};
 
 /// The tasks of a stage cost the same, so one is late once it has taken this many times as long as is usual in its
 /// stage, and [`LATE_SLACK`] more. Tasks of long jobs get the processors unevenly, and so more patience.
@@ -16,8 +16,9 @@ const LATE_FACTOR: [u32; 2] = [2, 4];
 const LATE_SLACK: Duration = Duration::from_millis(250);
 /// While workers are idle, it is late after this many times as long, by the real clock.
 const OUTRUN_FACTOR: f64 = 1.5;
-/// More urgent jobs hold up some workers more than others. So a stage teaches only if its job led for this part of the time.
-const LEADING_SHARE: f64 = 0.8;
+/// More urgent jobs hold up some workers more than others. So a stage's times count by the share of them in which its job
+/// led, and by this at least.
+const LEAST_WEIGHT: f64 = 0.25;
 /// With nothing to compare it to, a task is late only after this long, and a generous time for its cost.
 const LATE_ALONE: Duration = Duration::from_secs(5);
 /// A task is tried again when it is late, and a third time if that attempt takes this many times as long again.
@@ -37,6 +38,8 @@ pub(super) struct StageState {
     settled: usize,
     /// When the first of its timed attempts began.
     began: Option<Moment>,
+    /// The attempts that have settled since the last review.
+    done: Vec<Timing>,
     /// The late attempts at tasks that have yet to settle, and when they began.
     late: Vec<(TaskIndex, Time, Trio)>,
     /// The attempts that idle workers are to repeat.
@@ -51,14 +54,16 @@ impl StageState {
     /// An attempt has settled, which has been timed if it `began`. Those that were late would have taken as long at least.
     pub fn note_settled(&mut self, task: TaskIndex, began: Option<Moment>, workers: Trio, now: Time) {
         self.began = self.began.into_iter().chain(began).min_by_key(|moment| moment.real);
-        let late =
-            self.late.extract_if(.., |late| late.0 == task).map(|(_, began, workers)| (began, workers));
-        let timed = Vec::from_iter(late.chain(began.map(|began| (began.real, workers))));
-        self.timings.extend(timed.into_iter().map(|(began, workers)| Timing {
-            began,
-            took: now - began,
-            workers,
-        }));
+        let timing = |began: Time, workers| Timing { began, took: now - began, workers };
+        let mut own = began.map(|began| timing(began.real, workers));
+        for (_, began, late_workers) in self.late.extract_if(.., |late| late.0 == task) {
+            match own.is_none() && late_workers == workers {
+                true => own = Some(timing(began, workers)),
+                false => self.timings.push(timing(began, late_workers)),
+            }
+        }
+        self.timings.extend(own);
+        self.done.extend(own);
         self.settled += 1;
     }
 }
@@ -73,17 +78,15 @@ impl Job {
     pub(super) fn time_stages(&mut self, fleet: &mut Fleet) {
         for (stage, summary) in self.stages.iter_mut().zip(&self.summary.stages) {
             let tasks = summary.tasks.len();
+            stage.done.drain(..).for_each(|timing| fleet.note_done(&timing, effort(summary.cost)));
             if stage.usual.is_none() && tasks > 1 && 2 * stage.settled >= tasks {
                 stage.usual = stage.timings.iter().map(|timing| timing.took).max();
             }
             if stage.usual.is_some() && stage.settled >= tasks && !stage.timings.is_empty() {
-                let timings = std::mem::take(&mut stage.timings);
-                let has_led = |Moment { real, own }| {
-                    self.clock.own - own >= self.clock.real.saturating_sub(real).mul_f64(LEADING_SHARE)
-                };
-                if stage.began.is_some_and(has_led) {
-                    fleet.learn(&timings);
-                }
+                let Moment { real, own } = stage.began.unwrap_or_default();
+                let passed = self.clock.real.saturating_sub(real).max(Duration::from_millis(1));
+                let led_share = (self.clock.own - own).div_duration_f64(passed);
+                fleet.learn(&std::mem::take(&mut stage.timings), led_share.clamp(LEAST_WEIGHT, 1.0));
             }
         }
         if self.may_double {
