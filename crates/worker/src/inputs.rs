@@ -1,7 +1,6 @@
 //! Gathers a task's inputs from the store, from checkpoints, and from the memory of this party's workers.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
 
 use futures::future::{OptionFuture, try_join, try_join_all};
 use serde::{Deserialize, Serialize};
@@ -16,7 +15,7 @@ use trefoil_protocol::work::{Fault, Lineage, Source};
 use crate::attempt::Run;
 use crate::cache::Keep;
 use crate::cuts::{Cut, Joiner};
-use crate::fetch::Wanted;
+use crate::fetch::{Holder, Wanted};
 use crate::{Worker, checkpoint, fetch};
 
 /// Some places of one plane of a chunk, or of one output of a task.
@@ -51,6 +50,13 @@ pub struct Fetched {
     /// Flights between parties on the longest path to the moment when they could be read.
     pub flights: u32,
     pub spans: Vec<[Cut; 2]>,
+}
+
+impl Fetched {
+    /// At least so many pass between two workers for it.
+    pub fn sent_bytes(&self) -> usize {
+        self.spans.as_flattened().iter().map(Cut::sent_bytes).sum()
+    }
 }
 
 /// A chunk that a task reads from.
@@ -123,15 +129,14 @@ impl<'a> Inputs<'a> {
             Parts { summary: &plan.summary, stage: &plan.spec.graph.stages[task.stage], chunk: task.chunk };
         let mut spans = parts.by_chunk();
 
-        // What one worker has in memory alone is asked for together. A checkpoint is read by itself.
-        let mut groups = BTreeMap::<Result<SocketAddr, TaskIndex>, (Source, Vec<Wanted>)>::new();
+        // What lies in one place is asked for together.
+        let mut groups = BTreeMap::<Source, Vec<Wanted>>::new();
         for (&name, &source) in placement.inputs.iter().zip(&run.assignment.sources) {
             let spans = spans.remove(&Chunk::Made(name.task)).expect("the coordinator checked the inputs");
-            let group = if let Source::Worker(holder) = source { Ok(holder) } else { Err(name.task) };
-            groups.entry(group).or_insert((source, Vec::new())).1.push((name, spans));
+            groups.entry(source).or_default().push((name, spans));
         }
         let (mut tasks, mut made, mut lineages) = (Vec::new(), Vec::new(), Vec::new());
-        for (source, wanted) in groups.into_values() {
+        for (source, wanted) in groups {
             let (worker, job) = (run.worker.clone(), run.attempt.job);
             let names = Vec::from_iter(wanted.iter().map(|(name, _)| *name));
             tasks.extend(names.iter().map(|name| name.task));
@@ -177,13 +182,15 @@ fn by_task<T>(tasks: &[TaskIndex], groups: Vec<Vec<T>>) -> BTreeMap<TaskIndex, T
 }
 
 async fn read_made(run: &Run<'_>, source: Source, wanted: Vec<Wanted>) -> Result<Vec<Fetched>, Fault> {
-    let fetch_from =
-        |holder| fetch::outputs(run.worker, holder, run.attempt.job, &wanted, || run.attempt.note_move());
-    if !matches!(source, Source::Worker(it) | Source::Checkpoint(Some(it)) if it == run.worker.fetch_address)
-    {
-        let bits: usize = wanted.iter().flat_map(|(_, spans)| spans).map(|span| 2 * span.len).sum();
-        run.attempt.phases.note_fetch(bits as u64 / 8);
-    }
+    let (job, is_cache) = (run.attempt.job, matches!(source, Source::Checkpoint(_)));
+    let fetch_from = async |address| {
+        let holder = Holder { address, job, is_cache };
+        let fetched = fetch::outputs(run.worker, holder, &wanted, || run.attempt.note_move()).await?;
+        if address != run.worker.fetch_address {
+            run.attempt.phases.note_fetch(fetched.iter().map(Fetched::sent_bytes).sum::<usize>() as u64);
+        }
+        Ok::<_, Fault>(fetched)
+    };
     match source {
         Source::Worker(holder) => fetch_from(holder).await,
         Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
@@ -199,7 +206,8 @@ async fn read_lineages(
     job: JobId,
     names: &[AttemptName],
 ) -> Result<Vec<Lineage>, Fault> {
-    let fetch_from = |holder| fetch::lineages(worker, holder, job, names);
+    let is_cache = matches!(source, Source::Checkpoint(_));
+    let fetch_from = |address| fetch::lineages(worker, Holder { address, job, is_cache }, names);
     match source {
         Source::Worker(holder) => fetch_from(holder).await,
         Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
