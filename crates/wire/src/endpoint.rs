@@ -25,7 +25,7 @@ use crate::room::Allowance;
 use crate::shaping::{self, Shaper};
 use crate::{
     Channel, Credential, Held, Network, Party, Peer, Profile, PublicKey, Revocations, Role, Shaping,
-    WireError, engine, stretched, tls,
+    WireError, engine, stretched, tcp, tls,
 };
 
 /// Changes whenever a circuit or a message between nodes does. Nodes that differ refuse each other.
@@ -37,9 +37,6 @@ pub const CLIENT: u32 = 31;
 /// A coordinator serves clients from this version to its own [`CLIENT`].
 pub const OLDEST_CLIENT: u32 = 30;
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A control connection on which the peer's machine acknowledges nothing for this long is closed.
-#[cfg(target_os = "linux")]
-const CONTROL_SILENCE: Duration = Duration::from_secs(4);
 /// How often the other addresses of a party are dialled again while one is silent.
 const STANDBY_REDIAL: Duration = Duration::from_millis(200);
 /// Anybody can be turned away, so that is logged at most this often.
@@ -88,6 +85,10 @@ impl Service {
     /// Whether a client sends shares on it, or takes shares or receipts from it.
     pub(crate) fn carries_shares(self) -> bool {
         matches!(self, Self::Query | Self::Keep | Self::Storage)
+    }
+
+    fn max_silence(self) -> Duration {
+        if self == Self::Fetch { tcp::FETCH_SILENCE } else { tcp::CONTROL_SILENCE }
     }
 
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
@@ -206,7 +207,10 @@ impl Endpoint {
     async fn dial(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
-            configure_control(socket2::SockRef::from(&stream))?;
+            tcp::configure((&stream).into(), service.max_silence())?;
+            if self.serving.is_some() {
+                tcp::resend_soon(&(&stream).into());
+            }
             TlsConnector::from(self.dialling[peer.party].clone())
                 .connect(tls::server_name(peer), stream)
                 .await
@@ -337,9 +341,14 @@ impl Endpoint {
         guests: &Guests,
     ) -> Result<(Service, Channel, Arc<Allowance>), WireError> {
         let (party, config) = self.server();
-        configure_control(socket2::SockRef::from(&stream))?;
+        tcp::configure((&stream).into(), tcp::CONTROL_SILENCE)?;
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
+        let socket = socket2::SockRef::from(stream.get_ref().0);
+        if peer.role.is_node() {
+            tcp::resend_soon(&socket);
+        }
+        let socket = Service::Fetch.admits(&peer, *party).then(|| socket.try_clone()).transpose()?;
         let is_invited = stream.get_ref().1.peer_certificates().is_some_and(|chain| chain.len() > 1);
         let (allowance, nothing) = (guests.admit(&peer, *party), Allowance::new(0, 0, 0, 0));
         let watchdog =
@@ -361,7 +370,13 @@ impl Endpoint {
         channel.is_invited = is_invited;
         let reason = match mismatch(*party, &channel.peer, channel.receiver.recv().await?) {
             None => match channel.receiver.recv::<Service>().await? {
-                service if service.admits(&channel.peer, *party) => return Ok((service, channel, allowance)),
+                service if service.admits(&channel.peer, *party) => {
+                    channel.socket = socket.filter(|_| service == Service::Fetch);
+                    if let Some(socket) = &channel.socket {
+                        tcp::configure(socket.into(), service.max_silence())?;
+                    }
+                    return Ok((service, channel, allowance));
+                }
                 service => format!("{} may not use the {service:?} service", channel.peer),
             },
             Some(reason) if channel.peer.role.is_node() => {
@@ -397,24 +412,6 @@ fn note_failed_handshake(from: std::net::SocketAddr, error: &WireError, next_war
     }
     *next_warning = Instant::now() + WARNING_PERIOD;
     tracing::warn!(%from, %error, "turned a connection away");
-}
-
-/// Sends small messages at once, and notices in a dozen seconds that an idle peer's machine has gone.
-pub(crate) fn configure(socket: socket2::SockRef) -> std::io::Result<()> {
-    let probes =
-        socket2::TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(Duration::from_secs(1));
-    socket.set_tcp_keepalive(&probes)?;
-    socket.set_tcp_nodelay(true)
-}
-
-/// A connection for control messages is given up sooner, since its caller can dial the node that has taken over.
-fn configure_control(socket: socket2::SockRef) -> std::io::Result<()> {
-    let second = Duration::from_secs(1);
-    socket.set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(second).with_interval(second))?;
-    // Otherwise a connection that was cut with bytes in flight would swallow messages for a quarter of an hour.
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(stretched(CONTROL_SILENCE)))?;
-    socket.set_tcp_nodelay(true)
 }
 
 #[cfg(test)]

@@ -38,9 +38,11 @@ mod shaping;
 mod slow_links;
 #[cfg(feature = "testing")]
 pub mod tap;
+mod tcp;
 #[cfg(test)]
 mod testing;
 mod tls;
+pub mod uplink;
 pub mod vital;
 mod window;
 

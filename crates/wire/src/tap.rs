@@ -13,7 +13,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::channel::{REFUSAL, SIGNALS};
 use crate::mesh::{Header, Tag};
-use crate::{Endpoint, Peer, Service, WireError, endpoint, random_bytes, tls};
+use crate::{Endpoint, Peer, Service, WireError, random_bytes, tcp, tls};
 
 /// The way that a frame is going.
 #[derive(Clone)]
@@ -97,7 +97,7 @@ impl Relay {
 
     async fn connection(self: Arc<Self>, front: TcpStream) -> Result<(), WireError> {
         let back = TcpStream::connect(self.address).await?;
-        [&front, &back].into_iter().try_for_each(|stream| endpoint::configure(stream.into()))?;
+        [&front, &back].into_iter().try_for_each(|stream| tcp::configure_for_gates(stream.into()))?;
         let mut front = TlsAcceptor::from(self.keys_of(&self.node)?.server().1.clone()).accept(front).await?;
         let (caller, _) = tls::authenticated(front.get_ref().1)?;
         let connector = TlsConnector::from(self.keys_of(&caller)?.dialling[self.node.party].clone());

@@ -33,6 +33,14 @@ impl Cut {
         Cut { of: Whole::Plane(plane), bits }
     }
 
+    /// At least so many are sent for it.
+    pub fn sent_bytes(&self) -> usize {
+        match &self.of {
+            Whole::Plane(plane) if plane.stream().is_none() => self.bits.len() / 8,
+            _ => 0,
+        }
+    }
+
     pub fn of_stream(stream: Stream, bits: Range<usize>) -> Cut {
         Cut { of: Whole::Stream(stream), bits }
     }

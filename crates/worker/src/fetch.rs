@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::AttemptName;
 use trefoil_protocol::work::{Fault, Lineage};
+use trefoil_wire::uplink::Watched;
 use trefoil_wire::{Channel, Endpoint, Peer, Role, Service, rpc, stretched};
 
 use crate::Worker;
@@ -24,9 +25,14 @@ use crate::inputs::{Fetched, Span};
 use crate::link::TIMEOUT;
 
 /// How long a request waits for the coordinator's order to start the attempt that it names.
-const START_TIMEOUT: Duration = Duration::from_secs(5);
-/// The most bits of spans in one answer, unless one span is longer.
-const BATCH_BITS: usize = 16 << 20;
+const START_TIMEOUT: Duration = Duration::from_secs(15);
+/// For how long a request that has failed is made again. A try counts with at most [`LONGEST_TRY`], since it may have
+/// waited for the outputs before it broke.
+const RETRY_TIME: Duration = Duration::from_secs(5);
+const LONGEST_TRY: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The most bits of spans in one answer, unless one span is longer. A more urgent job may have to wait for that.
+const BATCH_BITS: usize = 2 << 20;
 /// A shorter span counts as so long, which bounds the number of spans in a request.
 const LEAST_SPAN_BITS: usize = 256;
 /// Answers this long have a connection of their own, so that a query's carries never wait behind a merge's rows.
@@ -35,31 +41,46 @@ const BULK_BITS: usize = 1 << 16;
 /// Some spans of one attempt's outputs.
 pub type Wanted = (AttemptName, Vec<Span>);
 
+/// Where some of a job's outputs are asked for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Holder {
+    pub address: SocketAddr,
+    pub job: JobId,
+    /// Whether the store has them too. The holder is then neither waited for, nor asked again.
+    pub is_cache: bool,
+}
+
 #[derive(Serialize, Deserialize)]
 enum Request {
-    Outputs(JobId, Vec<Wanted>),
-    Lineages(JobId, Vec<AttemptName>),
+    Outputs(Vec<Wanted>),
+    Lineages(Vec<AttemptName>),
 }
 
 #[derive(Serialize, Deserialize)]
 enum Answer {
     Outputs(Vec<Fetched>),
     Lineages(Vec<Lineage>),
-    /// An attempt whose outputs the worker does not have.
-    Gone(AttemptName),
 }
 
 impl Request {
     fn first_name(&self) -> AttemptName {
         match self {
-            Request::Outputs(_, wanted) => wanted[0].0,
-            Request::Lineages(_, names) => names[0],
+            Request::Outputs(wanted) => wanted[0].0,
+            Request::Lineages(names) => names[0],
         }
     }
 
     fn bits(&self) -> usize {
-        let Request::Outputs(_, wanted) = self else { return 0 };
+        let Request::Outputs(wanted) = self else { return 0 };
         wanted.iter().flat_map(|(_, spans)| spans).map(|span| span.len).sum()
+    }
+}
+
+impl Answer {
+    /// At least so many are sent for it.
+    fn bytes(&self) -> usize {
+        let Answer::Outputs(fetched) = self else { return 0 };
+        fetched.iter().map(Fetched::sent_bytes).sum()
     }
 }
 
@@ -71,7 +92,7 @@ pub struct Siblings {
 
 struct Sibling {
     /// For small answers, and for those of [`BULK_BITS`] or more.
-    clients: [rpc::Client<Request, Answer>; 2],
+    clients: [rpc::Client<(Holder, Request), Result<Answer, Fault>>; 2],
     forgotten: CancellationToken,
 }
 
@@ -92,21 +113,33 @@ impl Siblings {
         self.known.lock().get(&address).is_some_and(|sibling| Arc::strong_count(sibling) > 1)
     }
 
-    async fn ask(&self, holder: SocketAddr, request: &Request) -> Result<Answer, Fault> {
+    /// Only the holder's own word makes an output lost.
+    async fn ask(&self, holder: Holder, request: Request) -> Result<Answer, Fault> {
         let connect = || {
             let peer = Peer { party: self.endpoint.party(), role: Role::Worker };
             let client =
-                |_| rpc::Client::at(&self.endpoint, peer.clone(), holder.to_string(), Service::Fetch);
+                |_| rpc::Client::at(&self.endpoint, peer.clone(), holder.address.to_string(), Service::Fetch);
             Arc::new(Sibling { clients: std::array::from_fn(client), forgotten: CancellationToken::new() })
         };
-        let sibling = self.known.lock().entry(holder).or_insert_with(connect).clone();
+        let sibling = self.known.lock().entry(holder.address).or_insert_with(connect).clone();
         let (client, name) =
             (&sibling.clients[usize::from(request.bits() >= BULK_BITS)], request.first_name());
-        match sibling.forgotten.run_until_cancelled(client.call(request, TIMEOUT)).await {
-            None => Err(gone(name)),
-            Some(Ok(Answer::Gone(name))) => Err(gone(name)),
-            Some(answer) => answer.map_err(|error| Fault::InputLost(name, error.to_string())),
-        }
+        let call = (holder, request);
+        let tries = async {
+            let mut time_left = if holder.is_cache { Duration::ZERO } else { stretched(RETRY_TIME) };
+            loop {
+                let began = Instant::now();
+                let error = match client.call(&call, TIMEOUT).await {
+                    Ok(answer) => return answer,
+                    Err(error) => error,
+                };
+                time_left = (time_left.checked_sub(began.elapsed().min(LONGEST_TRY) + RETRY_PAUSE))
+                    .ok_or_else(|| Fault::HolderSilent(name, error.to_string()))?;
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        };
+        let answer = sibling.forgotten.run_until_cancelled(tries).await;
+        answer.unwrap_or_else(|| Err(Fault::HolderSilent(name, "it has been given up".into())))
     }
 }
 
@@ -114,23 +147,25 @@ fn gone(name: AttemptName) -> Fault {
     Fault::InputLost(name, "its worker does not have them".into())
 }
 
-/// Reads spans of some attempts' outputs from the worker at `holder`, which may be this one. It calls `moved` whenever
-/// some have come.
+fn misfit() -> Fault {
+    Fault::broken("a worker's answer does not fit the request")
+}
+
+/// Reads spans of some attempts' outputs from their `holder`, which may be this worker. It calls `moved` whenever some
+/// have come.
 pub async fn outputs(
     worker: &Worker,
-    holder: SocketAddr,
-    job: JobId,
+    holder: Holder,
     wanted: &[Wanted],
     moved: impl Fn(),
 ) -> Result<Vec<Fetched>, Fault> {
-    if holder == worker.fetch_address {
-        return own_outputs(worker, job, wanted, moved).await.map_err(gone);
+    if holder.address == worker.fetch_address {
+        return own_outputs(worker, holder, wanted, moved).await;
     }
     let read = async |batch: Vec<Wanted>| {
         let names = Vec::from_iter(batch.iter().map(|(name, _)| *name));
-        let Answer::Outputs(fetched) = worker.siblings.ask(holder, &Request::Outputs(job, batch)).await?
-        else {
-            return Err(gone(names[0]));
+        let Answer::Outputs(fetched) = worker.siblings.ask(holder, Request::Outputs(batch)).await? else {
+            return Err(misfit());
         };
         moved();
         Ok(names.into_iter().zip(fetched))
@@ -139,7 +174,7 @@ pub async fn outputs(
     for (name, more) in try_join_all(batches(wanted).into_iter().map(read)).await?.into_iter().flatten() {
         match all.last_mut().filter(|(last, _)| *last == name) {
             Some((_, fetched)) if fetched.id == more.id => fetched.spans.extend(more.spans),
-            Some(_) => return Err(gone(name)),
+            Some(_) => return Err(misfit()),
             None => all.push((name, more)),
         }
     }
@@ -165,31 +200,23 @@ fn batches(wanted: &[Wanted]) -> Vec<Vec<Wanted>> {
     batches
 }
 
-/// Waits for the word of the worker at `holder` that some attempts are settled.
-pub async fn lineages(
-    worker: &Worker,
-    holder: SocketAddr,
-    job: JobId,
-    names: &[AttemptName],
-) -> Result<Vec<Lineage>, Fault> {
-    if holder == worker.fetch_address {
-        return own_lineages(worker, job, names).await.map_err(gone);
+/// Waits for the `holder`'s word that some attempts are settled.
+pub async fn lineages(worker: &Worker, holder: Holder, names: &[AttemptName]) -> Result<Vec<Lineage>, Fault> {
+    if holder.address == worker.fetch_address {
+        return own_lineages(worker, holder, names).await;
     }
-    match worker.siblings.ask(holder, &Request::Lineages(job, names.to_vec())).await? {
+    match worker.siblings.ask(holder, Request::Lineages(names.to_vec())).await? {
         Answer::Lineages(lineages) => Ok(lineages),
-        _ => Err(gone(names[0])),
+        Answer::Outputs(_) => Err(misfit()),
     }
 }
 
 /// Answers the party's other workers for ever.
 pub async fn serve(worker: &Arc<Worker>, listener: TcpListener) {
     let own = worker.clone();
-    let connection = move |service, channel: Channel| {
-        let worker = own.clone();
-        let handle = move |request| {
-            let worker = worker.clone();
-            async move { answer(&worker, request).await.unwrap_or_else(Answer::Gone) }
-        };
+    let connection = move |service, mut channel: Channel| {
+        let (worker, watched) = (own.clone(), own.mesh.uplink().watch_answers(&mut channel));
+        let handle = move |(holder, request)| answer(worker.clone(), watched.clone(), holder, request);
         async move {
             match service {
                 Service::Fetch => rpc::serve(channel, handle).await,
@@ -200,22 +227,36 @@ pub async fn serve(worker: &Arc<Worker>, listener: TcpListener) {
     worker.endpoint.listen(listener, connection).await;
 }
 
-async fn answer(worker: &Worker, request: Request) -> Result<Answer, AttemptName> {
-    match request {
-        Request::Outputs(job, wanted) => own_outputs(worker, job, &wanted, || ()).await.map(Answer::Outputs),
-        Request::Lineages(job, names) => own_lineages(worker, job, &names).await.map(Answer::Lineages),
+/// Returns when it is the answer's turn at the link, if its connection crosses one.
+async fn answer(
+    worker: Arc<Worker>,
+    connection: Option<Arc<Watched>>,
+    holder: Holder,
+    request: Request,
+) -> Result<Answer, Fault> {
+    let answer = match request {
+        Request::Outputs(wanted) => Answer::Outputs(own_outputs(&worker, holder, &wanted, || ()).await?),
+        Request::Lineages(names) => Answer::Lineages(own_lineages(&worker, holder, &names).await?),
+    };
+    let rank = || worker.holdings.lock().jobs.get(&holder.job).map(|job| job.share.rank.clone());
+    if let Some(connection) = connection
+        && let Some(rank) = rank()
+        && let Some(ticket) = worker.mesh.uplink().ticket(connection.to(), &rank, answer.bytes()).await
+    {
+        connection.spend(ticket);
     }
+    Ok(answer)
 }
 
 async fn own_outputs(
     worker: &Worker,
-    job: JobId,
+    holder: Holder,
     wanted: &[Wanted],
     moved: impl Fn(),
-) -> Result<Vec<Fetched>, AttemptName> {
+) -> Result<Vec<Fetched>, Fault> {
     let read = async |(name, spans): &Wanted| {
-        let attempt = find(worker, job, *name).await?;
-        let computed = attempt.computed().await.ok_or(*name)?;
+        let attempt = find(worker, holder, *name).await?;
+        let computed = attempt.computed().await.ok_or_else(|| gone(*name))?;
         moved();
         let spans = spans.iter().map(|span| Cut::both(&computed.outputs[span.plane], span));
         Ok(Fetched { id: computed.id, flights: computed.flights, spans: spans.collect() })
@@ -223,31 +264,32 @@ async fn own_outputs(
     try_join_all(wanted.iter().map(read)).await
 }
 
-async fn own_lineages(
-    worker: &Worker,
-    job: JobId,
-    names: &[AttemptName],
-) -> Result<Vec<Lineage>, AttemptName> {
-    let lineage = async |&name: &AttemptName| find(worker, job, name).await?.lineage().await.ok_or(name);
+async fn own_lineages(worker: &Worker, holder: Holder, names: &[AttemptName]) -> Result<Vec<Lineage>, Fault> {
+    let lineage = async |&name: &AttemptName| {
+        find(worker, holder, name).await?.lineage().await.ok_or_else(|| gone(name))
+    };
     try_join_all(names.iter().map(lineage)).await
 }
 
-async fn find(worker: &Worker, job: JobId, name: AttemptName) -> Result<Arc<Attempt>, AttemptName> {
+/// An attempt that is not here may yet be ordered, so that is no word on its outputs.
+async fn find(worker: &Worker, holder: Holder, name: AttemptName) -> Result<Arc<Attempt>, Fault> {
     let appear = async {
         loop {
             let started = worker.started.notified();
-            if let Some(attempt) = worker.holdings.lock().attempts.get(&(job, name)) {
+            if let Some(attempt) = worker.holdings.lock().attempts.get(&(holder.job, name)) {
                 return attempt.clone();
             }
             started.await;
         }
     };
-    tokio::time::timeout(stretched(START_TIMEOUT), appear).await.map_err(|_| name)
+    let timeout = if holder.is_cache { Duration::ZERO } else { stretched(START_TIMEOUT) };
+    let unordered = |_| Fault::HolderSilent(name, "it has had no order to make them".into());
+    tokio::time::timeout(timeout, appear).await.map_err(unordered)
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicBool, Ordering};
+    use std::sync::atomic::{AtomicUsize, Ordering};
 
     use trefoil_wire::{Authority, Network, PartyInfo, Policy, PrivateKey, Shaping};
 
@@ -271,34 +313,57 @@ mod tests {
         credentials.map(|credential| Endpoint::node(&network, &credential, Shaping::default()).unwrap())
     }
 
-    /// See journal/bugs/B5201. The holder drops its first connection, and answers on any later one.
-    #[tokio::test]
-    #[should_panic(expected = "sound outputs are called lost")]
-    async fn known_issue_one_broken_connection_loses_the_outputs_that_it_asked_for() {
+    /// A reader, and a holder that drops its first so many connections and gives this answer on any later one.
+    async fn breaking(connections: usize, answer: fn() -> Result<Answer, Fault>) -> (Siblings, Holder) {
         let ([reader, holder], listener) = (endpoints(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-        let (address, has_broken) = (listener.local_addr().unwrap(), Arc::new(AtomicBool::new(false)));
-        let broken = has_broken.clone();
+        let (address, count) = (listener.local_addr().unwrap(), Arc::new(AtomicUsize::new(0)));
         let connection = move |_, mut channel: Channel| {
-            let is_sound = broken.swap(true, Ordering::SeqCst);
+            let is_sound = count.fetch_add(1, Ordering::SeqCst) >= connections;
             async move {
                 match is_sound {
-                    true => rpc::serve(channel, |_: Request| async { Answer::Outputs(Vec::new()) }).await,
-                    false => _ = channel.receiver.recv::<(u64, Request)>().await,
+                    true => rpc::serve(channel, |_: (Holder, Request)| async move { answer() }).await,
+                    false => _ = channel.receiver.recv::<(u64, (Holder, Request))>().await,
                 }
             }
         };
         tokio::spawn(async move { holder.listen(listener, connection).await });
-        let wanted = vec![(AttemptName { task: 0, serial: 0 }, Vec::new())];
-        let request = Request::Outputs(JobId::of("a job", &0), wanted);
-        let siblings = Siblings::new(&reader);
-        let first = siblings.ask(address, &request).await;
-        assert!(has_broken.load(Ordering::SeqCst) && siblings.ask(address, &request).await.is_ok());
-        assert!(!matches!(first, Err(Fault::InputLost(..))), "sound outputs are called lost");
+        (Siblings::new(&reader), Holder { address, job: JobId::of("a job", &0), is_cache: false })
+    }
+
+    const NAME: AttemptName = AttemptName { task: 0, serial: 0 };
+
+    /// See journal/bugs/B5201.
+    #[tokio::test]
+    async fn broken_connections_lose_no_outputs() {
+        for request in [Request::Outputs(vec![(NAME, Vec::new())]), Request::Lineages(vec![NAME])] {
+            let (siblings, holder) = breaking(2, || Ok(Answer::Outputs(Vec::new()))).await;
+            assert!(siblings.ask(holder, request).await.is_ok());
+        }
+    }
+
+    #[tokio::test]
+    async fn only_its_holder_can_call_an_output_lost() {
+        let request = || Request::Lineages(vec![NAME]);
+        let (siblings, holder) = breaking(1, || Err(gone(NAME))).await;
+        let cached = siblings.ask(Holder { is_cache: true, ..holder }, request()).await;
+        assert!(matches!(cached, Err(Fault::HolderSilent(NAME, _))), "a cache is asked once");
+        assert!(matches!(siblings.ask(holder, request()).await, Err(Fault::InputLost(NAME, _))));
+
+        let (siblings, holder) = breaking(usize::MAX, || unreachable!()).await;
+        assert!(matches!(siblings.ask(holder, request()).await, Err(Fault::HolderSilent(NAME, _))));
+        let (forgotten, ()) =
+            tokio::join!(biased; siblings.ask(holder, request()), async { siblings.forget(holder.address) });
+        assert!(matches!(forgotten, Err(Fault::HolderSilent(NAME, why)) if why.contains("given up")));
     }
 
     #[test]
     fn batches_keep_the_order_of_spans_and_are_bounded() {
-        let lens = [vec![5; 100_000], vec![3 * BATCH_BITS], vec![BATCH_BITS / 3; 7], vec![1]];
+        let lens = [
+            vec![5; BATCH_BITS / LEAST_SPAN_BITS * 3 / 2],
+            vec![3 * BATCH_BITS],
+            vec![BATCH_BITS / 3; 7],
+            vec![1],
+        ];
         let spans = |lens: &Vec<usize>| {
             Vec::from_iter(lens.iter().zip(0..).map(|(&len, plane)| Span { plane, start: 0, len }))
         };

@@ -16,7 +16,7 @@ use trefoil_protocol::work::{Fault, Lineage, Source};
 use crate::attempt::Run;
 use crate::cache::Keep;
 use crate::cuts::{Cut, Joiner};
-use crate::fetch::Wanted;
+use crate::fetch::{Holder, Wanted};
 use crate::{Worker, checkpoint, fetch};
 
 /// Some places of one plane of a chunk, or of one output of a task.
@@ -51,6 +51,13 @@ pub struct Fetched {
     /// Flights between parties on the longest path to the moment when they could be read.
     pub flights: u32,
     pub spans: Vec<[Cut; 2]>,
+}
+
+impl Fetched {
+    /// At least so many pass between two workers for it.
+    pub fn sent_bytes(&self) -> usize {
+        self.spans.as_flattened().iter().map(Cut::sent_bytes).sum()
+    }
 }
 
 /// A chunk that a task reads from.
@@ -177,13 +184,15 @@ fn by_task<T>(tasks: &[TaskIndex], groups: Vec<Vec<T>>) -> BTreeMap<TaskIndex, T
 }
 
 async fn read_made(run: &Run<'_>, source: Source, wanted: Vec<Wanted>) -> Result<Vec<Fetched>, Fault> {
-    let fetch_from =
-        |holder| fetch::outputs(run.worker, holder, run.attempt.job, &wanted, || run.attempt.note_move());
-    if !matches!(source, Source::Worker(it) | Source::Checkpoint(Some(it)) if it == run.worker.fetch_address)
-    {
-        let bits: usize = wanted.iter().flat_map(|(_, spans)| spans).map(|span| 2 * span.len).sum();
-        run.attempt.phases.note_fetch(bits as u64 / 8);
-    }
+    let (job, is_cache) = (run.attempt.job, matches!(source, Source::Checkpoint(_)));
+    let fetch_from = async |address| {
+        let holder = Holder { address, job, is_cache };
+        let fetched = fetch::outputs(run.worker, holder, &wanted, || run.attempt.note_move()).await?;
+        if address != run.worker.fetch_address {
+            run.attempt.phases.note_fetch(fetched.iter().map(Fetched::sent_bytes).sum::<usize>() as u64);
+        }
+        Ok::<_, Fault>(fetched)
+    };
     match source {
         Source::Worker(holder) => fetch_from(holder).await,
         Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {
@@ -199,7 +208,8 @@ async fn read_lineages(
     job: JobId,
     names: &[AttemptName],
 ) -> Result<Vec<Lineage>, Fault> {
-    let fetch_from = |holder| fetch::lineages(worker, holder, job, names);
+    let is_cache = matches!(source, Source::Checkpoint(_));
+    let fetch_from = |address| fetch::lineages(worker, Holder { address, job, is_cache }, names);
     match source {
         Source::Worker(holder) => fetch_from(holder).await,
         Source::Checkpoint(holder) => match OptionFuture::from(holder.map(fetch_from)).await {

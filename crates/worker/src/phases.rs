@@ -17,7 +17,7 @@ pub enum Phase {
 pub struct Phases {
     began: Instant,
     ended_ms: [AtomicU64; 4],
-    /// Of its inputs, what it asks other workers for.
+    /// Of its inputs, what other workers send it.
     fetched_bytes: AtomicU64,
 }
 

@@ -18,7 +18,7 @@ use crate::endpoint::{self, HANDSHAKE_TIMEOUT};
 use crate::limits::{ConnectionLimits, Guests};
 use crate::revocation::RECHECK_PERIOD;
 use crate::room::Allowance;
-use crate::{Endpoint, Peer, PublicKey, Role, WireError, stretched, tls, vital};
+use crate::{Endpoint, Peer, PublicKey, Role, WireError, stretched, tcp, tls, vital};
 
 /// A message of this length goes straight to memory, where its planes can stay.
 const LONG_BYTES: usize = 4 << 10;
@@ -120,7 +120,7 @@ struct Reader {
 impl Reader {
     async fn greet(endpoint: &Endpoint, mut socket: TcpStream) -> Result<(Self, Greeting), WireError> {
         let (party, config) = endpoint.server();
-        endpoint::configure((&socket).into())?;
+        tcp::configure_for_gates((&socket).into())?;
         let records = Records::accept(config.clone(), &mut socket).await?;
         let (peer, peer_key) = tls::authenticated(records.tls())?;
         if peer.role != Role::Worker || peer.party == *party {
