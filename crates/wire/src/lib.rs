@@ -42,6 +42,7 @@ mod tcp;
 #[cfg(test)]
 mod testing;
 mod tls;
+pub mod uplink;
 pub mod vital;
 mod window;
 
