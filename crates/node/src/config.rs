@@ -195,7 +195,7 @@ pub struct WorkerConfig {
     pub cores: usize,
     /// For running tasks, their outputs, and the cache of stored planes.
     pub memory_mib: u64,
-    /// Its part of a link to each other party that several workers share, in Mbit/s. A link of its own it measures.
+    /// What it can send to each other party, in Mbit/s. If it is told, urgent queries get the links first.
     #[serde(default)]
     pub link_mbit: Option<u32>,
 }

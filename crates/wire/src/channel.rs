@@ -48,8 +48,6 @@ pub struct Channel {
     pub sender: Sender,
     /// Its half.
     pub receiver: Receiver,
-    /// Of a connection for fetches, at the end that answers.
-    pub(crate) socket: Option<socket2::Socket>,
 }
 
 /// Ends when the other end's key is revoked.
@@ -118,7 +116,7 @@ impl Channel {
         let client = (!peer.role.is_node()).then(|| (sender.outgoing.downgrade(), sender.room.clone()));
         let decoded = allowance.decoded.clone();
         let receiver = Receiver { incoming, next: None, decoded, client, activity, reader };
-        Self { peer, peer_key, is_invited: false, sender, receiver, socket: None }
+        Self { peer, peer_key, is_invited: false, sender, receiver }
     }
 
     /// Hangs up, and tells the other end why.

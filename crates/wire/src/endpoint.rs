@@ -208,9 +208,6 @@ impl Endpoint {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
             tcp::configure((&stream).into(), service.max_silence())?;
-            if self.serving.is_some() {
-                tcp::resend_soon(&(&stream).into());
-            }
             TlsConnector::from(self.dialling[peer.party].clone())
                 .connect(tls::server_name(peer), stream)
                 .await
@@ -345,9 +342,6 @@ impl Endpoint {
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
         let socket = socket2::SockRef::from(stream.get_ref().0);
-        if peer.role.is_node() {
-            tcp::resend_soon(&socket);
-        }
         let socket = Service::Fetch.admits(&peer, *party).then(|| socket.try_clone()).transpose()?;
         let is_invited = stream.get_ref().1.peer_certificates().is_some_and(|chain| chain.len() > 1);
         let (allowance, nothing) = (guests.admit(&peer, *party), Allowance::new(0, 0, 0, 0));
@@ -371,8 +365,7 @@ impl Endpoint {
         let reason = match mismatch(*party, &channel.peer, channel.receiver.recv().await?) {
             None => match channel.receiver.recv::<Service>().await? {
                 service if service.admits(&channel.peer, *party) => {
-                    channel.socket = socket.filter(|_| service == Service::Fetch);
-                    if let Some(socket) = &channel.socket {
+                    if let Some(socket) = &socket {
                         tcp::configure(socket.into(), service.max_silence())?;
                     }
                     return Ok((service, channel, allowance));

@@ -42,7 +42,6 @@ mod tcp;
 #[cfg(test)]
 mod testing;
 mod tls;
-pub mod uplink;
 pub mod vital;
 mod window;
 

@@ -17,7 +17,6 @@ pub const FETCH_SILENCE: Duration = Duration::from_secs(30);
 pub fn configure_for_gates(socket: SockRef) -> io::Result<()> {
     let probes = TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(Duration::from_secs(1));
     socket.set_tcp_keepalive(&probes)?;
-    resend_soon(&socket);
     socket.set_tcp_nodelay(true)
 }
 
@@ -29,59 +28,4 @@ pub fn configure(socket: SockRef, silence: Duration) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(stretched(silence)))?;
     socket.set_tcp_nodelay(true)
-}
-
-/// How a connection's bytes have fared.
-pub struct Delivery {
-    pub acknowledged_bytes: u64,
-    /// The least of the last minutes.
-    pub round_trip: Duration,
-}
-
-#[cfg(target_os = "linux")]
-pub use linux::{delivery, resend_soon};
-
-#[cfg(not(target_os = "linux"))]
-pub fn resend_soon(_: &SockRef) {}
-
-#[cfg(not(target_os = "linux"))]
-pub fn delivery(_: &SockRef) -> Option<Delivery> {
-    None
-}
-
-#[cfg(target_os = "linux")]
-mod linux {
-    use nix::sys::socket::{getsockopt, setsockopt};
-    use nix::{getsockopt_impl, libc, setsockopt_impl, sockopt_impl};
-
-    use super::{Delivery, Duration, SockRef};
-
-    /// A lost packet that no other follows is sent again a round trip and this much later. Linux's own 200 ms are forty
-    /// rounds of a task, and more than it takes to suspect a worker.
-    const LEAST_RESEND_US: libc::c_int = 20_000;
-    const TCP_RTO_MIN_US: libc::c_int = 45;
-
-    /// The start of the kernel's `tcp_info`, which has been the same since Linux 4.6.
-    #[repr(C)]
-    pub struct InfoStart {
-        _before: [u64; 15],
-        bytes_acked: u64,
-        _between: [u32; 5],
-        min_rtt_us: u32,
-    }
-
-    sockopt_impl!(Info, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, InfoStart);
-    sockopt_impl!(LeastResend, SetOnly, libc::IPPROTO_TCP, TCP_RTO_MIN_US, libc::c_int);
-
-    /// For a connection between two nodes. Before Linux 6.15 it has no effect.
-    pub fn resend_soon(socket: &SockRef) {
-        _ = setsockopt(&**socket, LeastResend, &LEAST_RESEND_US);
-    }
-
-    /// `None` if the kernel does not count, which shows once a handshake has been sent.
-    pub fn delivery(socket: &SockRef) -> Option<Delivery> {
-        let info = getsockopt(&**socket, Info).ok().filter(|info| info.bytes_acked > 0)?;
-        let round_trip = Duration::from_micros(info.min_rtt_us.into());
-        Some(Delivery { acknowledged_bytes: info.bytes_acked, round_trip })
-    }
 }

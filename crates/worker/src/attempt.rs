@@ -314,8 +314,7 @@ impl Run<'_> {
         let line = self.worker.mesh.open(tag, placement.workers, 2 * working_bytes as usize);
         let party = Party::ALL[self.worker.endpoint.party()];
         let (attempt, share) = (self.attempt.clone(), self.share.clone());
-        let uplink = self.worker.mesh.uplink().clone();
-        let link = Arc::new(MeshLink { party, line, uplink, attempt, share, takes_turns: false.into() });
+        let link = Arc::new(MeshLink { party, line, attempt, share, takes_turns: false.into() });
         self.attempt.link.get_or_init(|| Arc::downgrade(&link));
         // A cancellation before this point found no link to close.
         self.wait(async { Ok(link) })

@@ -15,7 +15,6 @@ use tokio_util::sync::CancellationToken;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::AttemptName;
 use trefoil_protocol::work::{Fault, Lineage};
-use trefoil_wire::uplink::Watched;
 use trefoil_wire::{Channel, Endpoint, Peer, Role, Service, rpc, stretched};
 
 use crate::Worker;
@@ -31,8 +30,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_TIME: Duration = Duration::from_secs(5);
 const LONGEST_TRY: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// The most bits of spans in one answer, unless one span is longer. A more urgent job may have to wait for that.
-const BATCH_BITS: usize = 2 << 20;
+/// The most bits of spans in one answer, unless one span is longer.
+const BATCH_BITS: usize = 16 << 20;
 /// A shorter span counts as so long, which bounds the number of spans in a request.
 const LEAST_SPAN_BITS: usize = 256;
 /// Answers this long have a connection of their own, so that a query's carries never wait behind a merge's rows.
@@ -73,14 +72,6 @@ impl Request {
     fn bits(&self) -> usize {
         let Request::Outputs(wanted) = self else { return 0 };
         wanted.iter().flat_map(|(_, spans)| spans).map(|span| span.len).sum()
-    }
-}
-
-impl Answer {
-    /// At least so many are sent for it.
-    fn bytes(&self) -> usize {
-        let Answer::Outputs(fetched) = self else { return 0 };
-        fetched.iter().map(Fetched::sent_bytes).sum()
     }
 }
 
@@ -214,9 +205,9 @@ pub async fn lineages(worker: &Worker, holder: Holder, names: &[AttemptName]) ->
 /// Answers the party's other workers for ever.
 pub async fn serve(worker: &Arc<Worker>, listener: TcpListener) {
     let own = worker.clone();
-    let connection = move |service, mut channel: Channel| {
-        let (worker, watched) = (own.clone(), own.mesh.uplink().watch_answers(&mut channel));
-        let handle = move |(holder, request)| answer(worker.clone(), watched.clone(), holder, request);
+    let connection = move |service, channel: Channel| {
+        let worker = own.clone();
+        let handle = move |(holder, request)| answer(worker.clone(), holder, request);
         async move {
             match service {
                 Service::Fetch => rpc::serve(channel, handle).await,
@@ -227,25 +218,11 @@ pub async fn serve(worker: &Arc<Worker>, listener: TcpListener) {
     worker.endpoint.listen(listener, connection).await;
 }
 
-/// Returns when it is the answer's turn at the link, if its connection crosses one.
-async fn answer(
-    worker: Arc<Worker>,
-    connection: Option<Arc<Watched>>,
-    holder: Holder,
-    request: Request,
-) -> Result<Answer, Fault> {
-    let answer = match request {
-        Request::Outputs(wanted) => Answer::Outputs(own_outputs(&worker, holder, &wanted, || ()).await?),
-        Request::Lineages(names) => Answer::Lineages(own_lineages(&worker, holder, &names).await?),
-    };
-    let rank = || worker.holdings.lock().jobs.get(&holder.job).map(|job| job.share.rank.clone());
-    if let Some(connection) = connection
-        && let Some(rank) = rank()
-        && let Some(ticket) = worker.mesh.uplink().ticket(connection.to(), &rank, answer.bytes()).await
-    {
-        connection.spend(ticket);
+async fn answer(worker: Arc<Worker>, holder: Holder, request: Request) -> Result<Answer, Fault> {
+    match request {
+        Request::Outputs(wanted) => own_outputs(&worker, holder, &wanted, || ()).await.map(Answer::Outputs),
+        Request::Lineages(names) => own_lineages(&worker, holder, &names).await.map(Answer::Lineages),
     }
-    Ok(answer)
 }
 
 async fn own_outputs(
@@ -358,12 +335,7 @@ mod tests {
 
     #[test]
     fn batches_keep_the_order_of_spans_and_are_bounded() {
-        let lens = [
-            vec![5; BATCH_BITS / LEAST_SPAN_BITS * 3 / 2],
-            vec![3 * BATCH_BITS],
-            vec![BATCH_BITS / 3; 7],
-            vec![1],
-        ];
+        let lens = [vec![5; 100_000], vec![3 * BATCH_BITS], vec![BATCH_BITS / 3; 7], vec![1]];
         let spans = |lens: &Vec<usize>| {
             Vec::from_iter(lens.iter().zip(0..).map(|(&len, plane)| Span { plane, start: 0, len }))
         };

@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use trefoil_mpc::{Link, LinkError, Party, Peer};
 use trefoil_wire::mesh::{self, Line};
-use trefoil_wire::uplink::Uplink;
 
 use crate::attempt::Attempt;
 use crate::pace::waiting;
@@ -24,7 +23,6 @@ const _: () =
 pub struct MeshLink {
     pub party: Party,
     pub line: Line,
-    pub uplink: Arc<Uplink>,
     pub attempt: Arc<Attempt>,
     pub share: Arc<JobShare>,
     /// Whether the attempt's thread waits for its turn at the processors. It is set when the gates begin.
@@ -41,12 +39,7 @@ impl Link for MeshLink {
         }
         let sent = waiting(|| {
             self.share.take_link(to.index(), bytes, || self.line.is_closed());
-            let machine = self.attempt.placement.workers[to.index()].socket.ip();
-            let ticket = self.uplink.ticket_blocking(machine, &self.share.rank, bytes, || {
-                self.share.release_processor();
-                !self.line.is_closed()
-            });
-            self.line.send_joined(to.index(), lane, parts, ticket)
+            self.line.send_joined(to.index(), lane, parts)
         });
         self.give_way();
         sent.map_err(|error| LinkError(format!("sending to {to}: {error}")))

@@ -2,8 +2,7 @@
 //!
 //! A thread can lower its priority with the operating system, but cannot raise it again. So a job that does not lead
 //! is held back here instead: at each message, its threads wait until the more urgent jobs leave a *turn* free, and
-//! until the link has room ([`trefoil_wire::uplink`]). A new rank takes effect at the next message. A worker may also have
-//! been told its part of a link that many share. That is counted here.
+//! until the link has nearly sent what it was given. A new rank takes effect at the next message.
 //!
 //! Jobs share nothing here but atomic counters. A thread of low priority that lost its processor while it held a lock
 //! would hold up the most urgent job.
@@ -16,9 +15,10 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 use trefoil_protocol::schedule::{Priority, Tier};
-use trefoil_wire::uplink::{LAST_RANK, Rank, SHORT_MESSAGE_BYTES};
 use trefoil_wire::{PARTIES, Party, mesh};
 
+/// Jobs of this rank and beyond are equals.
+const LAST_RANK: usize = 31;
 /// So many threads may compute, or be ready to, for each core. A task goes on only if it has its turn at all three parties,
 /// and turns change hands with some delay, so with one the cores are often idle while threads wait. With more than two, an
 /// urgent thread shares its core with many others. A job that stands back has one: idle cores are then the price of not
@@ -36,6 +36,8 @@ const BACKLOG: Duration = Duration::from_millis(2);
 const LONG_LEADER_BACKLOG: Duration = Duration::from_millis(20);
 /// If more than this seems to wait, the link may well be faster than it was said to be.
 const MAX_BACKLOG: Duration = Duration::from_millis(250);
+/// A message up to this long delays nobody.
+const SHORT_MESSAGE_BYTES: usize = 16 << 10;
 
 thread_local! {
     /// The rank under which this thread is counted as computing.
@@ -135,7 +137,7 @@ impl Queue {
 /// One job's use of a worker's [`Resources`]. It leads until it is told otherwise.
 pub struct JobShare {
     resources: Arc<Resources>,
-    pub rank: Arc<Rank>,
+    rank: AtomicUsize,
     niceness: AtomicI32,
     is_long: AtomicBool,
     stands_back: AtomicBool,
@@ -150,7 +152,7 @@ impl JobShare {
     }
 
     pub fn set_priority(&self, priority: &Priority) {
-        self.rank.set(priority.rank as usize);
+        self.rank.store((priority.rank as usize).min(LAST_RANK), Relaxed);
         // A job that leads would give way only to other programs.
         self.niceness.store(if priority.rank == 0 { 0 } else { niceness(priority.tier) }, Relaxed);
         self.is_long.store(priority.is_long, Relaxed);
@@ -174,13 +176,13 @@ impl JobShare {
     pub fn take_processor(&self, is_cancelled: impl Fn() -> bool) {
         self.yield_down_to(Tier::Last);
         let turns_per_core = || if self.stands_back.load(Relaxed) { 1 } else { TURNS_PER_CORE };
-        if self.resources.may_keep_processor(self.rank.get(), turns_per_core()) {
+        if self.resources.may_keep_processor(self.rank.load(Relaxed), turns_per_core()) {
             return;
         }
         self.release_processor();
-        let take = || self.resources.take_processor(self.rank.get(), turns_per_core());
+        let take = || self.resources.take_processor(self.rank.load(Relaxed), turns_per_core());
         if !self.for_processor.wait_for(take, is_cancelled) {
-            self.resources.take_processor(self.rank.get(), usize::MAX);
+            self.resources.take_processor(self.rank.load(Relaxed), usize::MAX);
         }
     }
 
@@ -194,7 +196,7 @@ impl JobShare {
     /// Waits until the calling thread may send `bytes` to `party`. If it has to wait, it releases its processor.
     pub fn take_link(&self, party: Party, bytes: usize, is_cancelled: impl Fn() -> bool) {
         let take = || {
-            let max_backlog = match self.rank.get() {
+            let max_backlog = match self.rank.load(Relaxed) {
                 _ if bytes <= SHORT_MESSAGE_BYTES => Duration::MAX,
                 0 if self.is_long() => LONG_LEADER_BACKLOG,
                 0 => Duration::MAX,

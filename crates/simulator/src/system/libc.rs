@@ -139,9 +139,6 @@ replace! {
     }
     fn getsockopt(fd: c_int, level: c_int, option: c_int, value: *mut c_int, length: *mut socklen_t) -> c_int, if is_ours(fd) => {
         on_socket(fd, |socket| {
-            if (level, option) == (libc::IPPROTO_TCP, libc::TCP_INFO) {
-                return Err(libc::ENOPROTOOPT);
-            }
             assert_eq!((level, option), (libc::SOL_SOCKET, libc::SO_ERROR), "no other option can be read");
             value.write(socket.error());
             Ok(())

@@ -170,7 +170,7 @@ pub struct Worker {
     /// The memory that it may use
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..))]
     pub memory_mib: u64,
-    /// Its part of a link to each other party that several workers share, or 0. A link of its own it measures
+    /// What it can send to each other party, or 0 if that is unknown. If it is told, urgent queries get the links first
     /// [default: as in the file that is replaced, or 0]
     #[arg(long, value_name = "MBIT/S")]
     pub link_mbit: Option<u32>,

@@ -15,7 +15,7 @@ mod inbox;
 mod pool;
 mod reader;
 mod records;
-pub(crate) mod threads;
+mod threads;
 
 use std::collections::HashMap;
 use std::net::{SocketAddr, TcpListener};
@@ -31,7 +31,6 @@ use self::inbox::{Inbox, Inboxes};
 use self::pool::{Dialler, Pools};
 use self::threads::Threads;
 use crate::limits::Guests;
-use crate::uplink::{Ticket, Uplink};
 use crate::{Endpoint, PARTIES, Party, WireError, random_bytes};
 
 /// Messages are in order within a lane, and lanes are independent.
@@ -93,23 +92,13 @@ impl Mesh {
         let _listener =
             reader::accept(endpoint.clone(), listener, Guests::default(), Arc::downgrade(&inboxes), readers)?;
         let thread = Threads::start("gate dialler", 1, 0)?;
-        let dialler = Arc::new(Dialler {
-            endpoint: endpoint.clone(),
-            from: address,
-            thread,
-            uplink: Uplink::start()?.into(),
-        });
+        let dialler = Arc::new(Dialler { endpoint: endpoint.clone(), from: address, thread });
         Ok(Self { dialler, _listener, inboxes, pool_size, pools: Mutex::default() })
     }
 
     /// What peers need in order to reach this worker.
     pub fn address(&self) -> Address {
         self.dialler.from
-    }
-
-    /// The link that its connections share.
-    pub fn uplink(&self) -> &Arc<Uplink> {
-        &self.dialler.uplink
     }
 
     /// Breaks all lines to a worker, and gives up the connections to it. Later lines dial afresh.
@@ -159,23 +148,17 @@ pub struct Line {
 impl Line {
     /// Sends a message. It waits only while every connection to that worker is busy.
     pub fn send(&self, to: Party, lane: u8, message: &[u8]) -> Result<(), WireError> {
-        self.send_joined(to, lane, &[message], None)
+        self.send_joined(to, lane, &[message])
     }
 
-    /// The same for a message that is `parts`, end to end, and for which it may have a ticket.
-    pub fn send_joined(
-        &self,
-        to: Party,
-        lane: u8,
-        parts: &[&[u8]],
-        ticket: Option<Ticket>,
-    ) -> Result<(), WireError> {
+    /// The same for a message that is `parts`, end to end.
+    pub fn send_joined(&self, to: Party, lane: u8, parts: &[&[u8]]) -> Result<(), WireError> {
         let len: usize = parts.iter().map(|part| part.len()).sum();
         assert!(len <= MAX_MESSAGE_BYTES);
         let pools = self.pools[to].as_ref().expect("a party sends nothing to itself");
         let number = self.sent[to][usize::from(lane)].fetch_add(1, Ordering::Relaxed);
         let header = Header { tag: self.tag, mark: self.mark, lane, number, len: len as u32 };
-        pools.choose(len).send(&header.to_bytes(), parts, ticket, || self.inbox.is_closed())
+        pools.choose(len).send(&header.to_bytes(), parts, || self.inbox.is_closed())
     }
 
     /// Waits for the next message on a lane, for at most `timeout`.
@@ -384,12 +367,8 @@ mod tests {
     fn no_gate_is_sent_to_a_revoked_worker() {
         revoked_in_use(|honest, mut addresses, line, _| {
             // Past the line, which breaks anyway as soon as the thief's own connections are closed.
-            let sent = line.pools[1].as_ref().unwrap().choose(0).send(
-                &[],
-                &[b"on an open connection"],
-                None,
-                || false,
-            );
+            let sent =
+                line.pools[1].as_ref().unwrap().choose(0).send(&[], &[b"on an open connection"], || false);
             assert!(matches!(sent, Err(WireError::Revoked(_))));
             // The scheduler names the thief as another run of party 1's worker.
             addresses[1].run += 1;

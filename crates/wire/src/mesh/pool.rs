@@ -12,7 +12,6 @@ use tokio_rustls::TlsConnector;
 use super::threads::Threads;
 use super::{Address, BAND_LIMITS, Greeting, Header, READER_NICENESS};
 use crate::endpoint::HANDSHAKE_TIMEOUT;
-use crate::uplink::{SHORT_MESSAGE_BYTES, Ticket, Uplink, Watched};
 use crate::{Endpoint, Party, Peer, PublicKey, Role, WireError, stretched, tcp, tls};
 
 /// A worker that takes no byte for this long is given up.
@@ -30,27 +29,27 @@ const USUAL_PEERS: usize = 8;
 const SMALL_POOL_SIZE: usize = 2;
 /// The buffers at both ends of a connection.
 const CONNECTION_BYTES: usize = 512 << 10;
+/// Messages up to this long have connections of their own, so that they never wait behind long ones.
+const SMALL_MESSAGE_BYTES: usize = 16 << 10;
 
 /// What all of a worker's pools dial with.
 pub(super) struct Dialler {
     pub endpoint: Endpoint,
     pub from: Address,
     pub thread: Threads,
-    pub uplink: Arc<Uplink>,
 }
 
-/// All connections to one worker: for each band, a pool for long messages and one for short ones, which so never wait behind those.
+/// All connections to one worker: for each band, a pool for long messages and one for small.
 pub(super) struct Pools([[Arc<Pool>; 2]; BAND_LIMITS.len() + 1]);
 
 impl Pools {
     pub fn new(dialler: &Arc<Dialler>, (party, to): (Party, Address), size: usize) -> Arc<Self> {
-        let pool = |band: usize, is_long: bool| {
-            let size = if is_long { size } else { SMALL_POOL_SIZE };
+        let pool = |band: usize, size: usize| {
             let state = Mutex::new(State { idle: Vec::new(), count: 0, last_used: Instant::now() });
             let route = Route { party, to, niceness: READER_NICENESS[band] };
-            Arc::new(Pool { dialler: dialler.clone(), route, is_long, size, state, changed: Condvar::new() })
+            Arc::new(Pool { dialler: dialler.clone(), route, size, state, changed: Condvar::new() })
         };
-        let pools = Self(std::array::from_fn(|band| [pool(band, true), pool(band, false)]));
+        let pools = Self(std::array::from_fn(|band| [pool(band, size), pool(band, SMALL_POOL_SIZE)]));
         // A connection takes two round trips, which no urgent gate should wait for.
         for pool in pools.0[..BAND_LIMITS.len()].iter().flatten() {
             pool.fill(&mut pool.state.lock());
@@ -63,7 +62,7 @@ impl Pools {
         // On Linux, each thread has its own.
         let niceness = rustix::process::getpriority_process(None).unwrap_or(0);
         &self.0[BAND_LIMITS.partition_point(|&limit| limit <= niceness)]
-            [usize::from(len <= SHORT_MESSAGE_BYTES)]
+            [usize::from(len <= SMALL_MESSAGE_BYTES)]
     }
 
     /// The memory of the connections with the usual number of workers, if pools have this `size`.
@@ -114,8 +113,6 @@ impl Route {
 pub(super) struct Pool {
     dialler: Arc<Dialler>,
     route: Route,
-    /// Whether it is for long messages.
-    is_long: bool,
     size: usize,
     state: Mutex<State>,
     changed: Condvar,
@@ -148,13 +145,9 @@ impl Pool {
         self: &Arc<Self>,
         head: &[u8],
         body: &[&[u8]],
-        ticket: Option<Ticket>,
         cancelled: impl Fn() -> bool,
     ) -> Result<(), WireError> {
         let mut connection = self.borrow(cancelled)?;
-        if let Some((watched, ticket)) = connection.watched.as_ref().zip(ticket) {
-            watched.spend(ticket);
-        }
         let trusted = self.dialler.endpoint.revocations().check(&self.route.peer(), &connection.peer_key);
         let written = trusted.and_then(|()| connection.write(head, body));
         if written.is_err() {
@@ -199,12 +192,11 @@ struct Connection {
     tls: ClientConnection,
     socket: TcpStream,
     peer_key: PublicKey,
-    watched: Option<Arc<Watched>>,
 }
 
 impl Connection {
     async fn dial(pool: &Pool) -> Result<Self, WireError> {
-        let Dialler { endpoint, from, uplink, .. } = &*pool.dialler;
+        let Dialler { endpoint, from, .. } = &*pool.dialler;
         let (peer, address) = (pool.route.peer(), pool.route.to.socket);
         if !endpoint.network().parties[peer.party].may_have_worker_at(address.ip()) {
             tracing::warn!(%address, party = peer.party, "told to dial outside the party's worker networks");
@@ -231,8 +223,7 @@ impl Connection {
         tls.set_buffer_limit(None);
         tokio::time::sleep_until(endpoint.shaper.connected(&peer).into()).await;
 
-        let watched = pool.is_long.then(|| uplink.watch((&socket).into())).flatten();
-        let mut connection = Self { tls, socket, peer_key, watched };
+        let mut connection = Self { tls, socket, peer_key };
         let greeting = Greeting { version: crate::engine(), from: *from, niceness: pool.route.niceness };
         let greeting = postcard::to_stdvec(&greeting)?;
         // The socket's buffer is empty, so this does not block.

@@ -13,7 +13,7 @@ use crate::vital;
 type Task = Box<dyn FnOnce() -> LocalBoxFuture<'static, ()> + Send>;
 
 /// Threads of one priority. A task stays on the thread that began it. Dropping this ends the threads and their tasks.
-pub(crate) struct Threads {
+pub(super) struct Threads {
     queues: Vec<mpsc::UnboundedSender<Task>>,
     next: AtomicUsize,
 }
