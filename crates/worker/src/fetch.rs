@@ -11,17 +11,18 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::AttemptName;
 use trefoil_protocol::work::{Fault, Lineage};
 use trefoil_wire::{Channel, Endpoint, Peer, Role, Service, rpc, stretched};
 
-use crate::Worker;
 use crate::attempt::Attempt;
 use crate::cuts::Cut;
 use crate::inputs::{Fetched, Span};
 use crate::link::TIMEOUT;
+use crate::{Holdings, Worker};
 
 /// How long a request waits for the coordinator's order to start the attempt that it names.
 const START_TIMEOUT: Duration = Duration::from_secs(15);
@@ -232,7 +233,7 @@ async fn own_outputs(
     moved: impl Fn(),
 ) -> Result<Vec<Fetched>, Fault> {
     let read = async |(name, spans): &Wanted| {
-        let attempt = find(worker, holder, *name).await?;
+        let attempt = find(&worker.holdings, &worker.started, holder, *name).await?;
         let computed = attempt.computed().await.ok_or_else(|| gone(*name))?;
         moved();
         let spans = spans.iter().map(|span| Cut::both(&computed.outputs[span.plane], span));
@@ -243,17 +244,22 @@ async fn own_outputs(
 
 async fn own_lineages(worker: &Worker, holder: Holder, names: &[AttemptName]) -> Result<Vec<Lineage>, Fault> {
     let lineage = async |&name: &AttemptName| {
-        find(worker, holder, name).await?.lineage().await.ok_or_else(|| gone(name))
+        find(&worker.holdings, &worker.started, holder, name).await?.lineage().await.ok_or_else(|| gone(name))
     };
     try_join_all(names.iter().map(lineage)).await
 }
 
 /// An attempt that is not here may yet be ordered, so that is no word on its outputs.
-async fn find(worker: &Worker, holder: Holder, name: AttemptName) -> Result<Arc<Attempt>, Fault> {
+async fn find(
+    holdings: &Mutex<Holdings>,
+    started: &Notify,
+    holder: Holder,
+    name: AttemptName,
+) -> Result<Arc<Attempt>, Fault> {
     let appear = async {
         loop {
-            let started = worker.started.notified();
-            if let Some(attempt) = worker.holdings.lock().attempts.get(&(holder.job, name)) {
+            let started = started.notified();
+            if let Some(attempt) = holdings.lock().attempts.get(&(holder.job, name)) {
                 return attempt.clone();
             }
             started.await;
@@ -268,6 +274,7 @@ async fn find(worker: &Worker, holder: Holder, name: AttemptName) -> Result<Arc<
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
+    use trefoil_protocol::schedule::{Placement, WorkerId};
     use trefoil_wire::{Authority, Network, PartyInfo, Policy, PrivateKey, Shaping};
 
     use super::*;
@@ -331,6 +338,24 @@ mod tests {
         let (forgotten, ()) =
             tokio::join!(biased; siblings.ask(holder, request()), async { siblings.forget(holder.address) });
         assert!(matches!(forgotten, Err(Fault::HolderSilent(NAME, why)) if why.contains("given up")));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_order_that_is_late_loses_no_outputs() {
+        let (holdings, started) = (Mutex::<Holdings>::default(), Notify::new());
+        let holder =
+            Holder { address: ([127, 0, 0, 1], 1).into(), job: JobId::of("a job", &0), is_cache: false };
+        let unordered = find(&holdings, &started, holder, NAME).await;
+        assert!(matches!(unordered, Err(Fault::HolderSilent(NAME, _))));
+        let order = async {
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            let workers = [WorkerId { run: 0, socket: holder.address }; 3];
+            let placement =
+                Placement { name: NAME, workers, inputs: Vec::new(), checkpoint: false, cached: false };
+            holdings.lock().attempts.insert((holder.job, NAME), Attempt::new(holder.job, placement).into());
+            started.notify_waiters();
+        };
+        assert!(tokio::join!(find(&holdings, &started, holder, NAME), order).0.is_ok());
     }
 
     #[test]
