@@ -87,10 +87,6 @@ impl Service {
         matches!(self, Self::Query | Self::Keep | Self::Storage)
     }
 
-    fn max_silence(self) -> Duration {
-        if self == Self::Fetch { tcp::FETCH_SILENCE } else { tcp::CONTROL_SILENCE }
-    }
-
     fn admits(self, peer: &Peer, own_party: Party) -> bool {
         match self {
             Self::Enrol => peer.role != Role::Worker && peer.party == own_party,
@@ -207,7 +203,10 @@ impl Endpoint {
     async fn dial(&self, peer: &Peer, address: &str, service: Service) -> Result<Channel, WireError> {
         let handshake = async {
             let stream = TcpStream::connect(address).await?;
-            tcp::configure((&stream).into(), service.max_silence())?;
+            match service {
+                Service::Fetch => tcp::configure_for_fetches((&stream).into())?,
+                _ => tcp::configure_for_control((&stream).into())?,
+            }
             TlsConnector::from(self.dialling[peer.party].clone())
                 .connect(tls::server_name(peer), stream)
                 .await
@@ -338,7 +337,7 @@ impl Endpoint {
         guests: &Guests,
     ) -> Result<(Service, Channel, Arc<Allowance>), WireError> {
         let (party, config) = self.server();
-        tcp::configure((&stream).into(), tcp::CONTROL_SILENCE)?;
+        tcp::configure_for_control((&stream).into())?;
         let stream = TlsAcceptor::from(config.clone()).accept(stream).await?;
         let (peer, peer_key) = tls::authenticated(stream.get_ref().1)?;
         let socket = socket2::SockRef::from(stream.get_ref().0);
@@ -365,8 +364,8 @@ impl Endpoint {
         let reason = match mismatch(*party, &channel.peer, channel.receiver.recv().await?) {
             None => match channel.receiver.recv::<Service>().await? {
                 service if service.admits(&channel.peer, *party) => {
-                    if let Some(socket) = &socket {
-                        tcp::configure(socket.into(), service.max_silence())?;
+                    if let (Service::Fetch, Some(socket)) = (service, &socket) {
+                        tcp::configure_for_fetches(socket.into())?;
                     }
                     return Ok((service, channel, allowance));
                 }

@@ -9,19 +9,35 @@ use crate::stretched;
 
 /// A control connection on which the peer's machine acknowledges nothing for this long is closed, since its caller can dial
 /// the node that has taken over.
-pub const CONTROL_SILENCE: Duration = Duration::from_secs(4);
+const CONTROL_SILENCE: Duration = Duration::from_secs(4);
 /// Outputs have one holder, so nothing is gained by giving it up early.
-pub const FETCH_SILENCE: Duration = Duration::from_secs(30);
+const FETCH_SILENCE: Duration = Duration::from_secs(30);
+/// A writer of shares waits while more than this is unsent. Other writers of gates then take the pool's other connections,
+/// since TCP paces each by what it last measured, which may be far less than the link can carry now.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
 
 /// Sends small messages at once, and notices in a dozen seconds that an idle peer's machine has gone.
 pub fn configure_for_gates(socket: SockRef) -> io::Result<()> {
     let probes = TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(Duration::from_secs(1));
     socket.set_tcp_keepalive(&probes)?;
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
     socket.set_tcp_nodelay(true)
 }
 
+pub fn configure_for_fetches(socket: SockRef) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    configure(socket, FETCH_SILENCE)
+}
+
+pub fn configure_for_control(socket: SockRef) -> io::Result<()> {
+    configure(socket, CONTROL_SILENCE)
+}
+
 /// Sends small messages at once, and closes the connection after so much `silence` of the peer's machine.
-pub fn configure(socket: SockRef, silence: Duration) -> io::Result<()> {
+fn configure(socket: SockRef, silence: Duration) -> io::Result<()> {
     let second = Duration::from_secs(1);
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(second).with_interval(second))?;
     // Otherwise a connection that was cut with bytes in flight would swallow messages for a quarter of an hour.
