@@ -21,14 +21,12 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 pub fn configure_for_gates(socket: SockRef) -> io::Result<()> {
     let probes = TcpKeepalive::new().with_time(Duration::from_secs(3)).with_interval(Duration::from_secs(1));
     socket.set_tcp_keepalive(&probes)?;
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    bound_unsent_bytes(&socket)?;
     socket.set_tcp_nodelay(true)
 }
 
 pub fn configure_for_fetches(socket: SockRef) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    bound_unsent_bytes(&socket)?;
     configure(socket, FETCH_SILENCE)
 }
 
@@ -44,4 +42,36 @@ fn configure(socket: SockRef, silence: Duration) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(stretched(silence)))?;
     socket.set_tcp_nodelay(true)
+}
+
+/// Within one machine nothing waits for a link, and the bound would only have writers wait for their readers.
+fn bound_unsent_bytes(socket: &SockRef) -> io::Result<()> {
+    let [near, far] =
+        [socket.local_addr()?, socket.peer_addr()?].map(|end| end.as_socket().map(|end| end.ip()));
+    if near != far {
+        #[cfg(target_os = "linux")]
+        socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+    }
+    Ok(())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn unsent_shares_are_bounded_only_on_the_way_to_another_address() {
+        for configure in [configure_for_gates, configure_for_fetches] {
+            let bound = |host: &str| {
+                let listener = TcpListener::bind((host, 0)).unwrap();
+                // It comes from 127.0.0.1.
+                let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+                configure((&socket).into()).unwrap();
+                SockRef::from(&socket).tcp_notsent_lowat().unwrap()
+            };
+            assert_eq!(["127.0.0.2", "127.0.0.1"].map(bound), [MAX_UNSENT_BYTES, 0]);
+        }
+    }
 }
