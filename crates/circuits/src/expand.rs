@@ -47,7 +47,7 @@ pub fn expand(c: &mut Circuit, from: Shape, count: &[Wire], wires: &[Wire], to: 
     let places = &originals[..place_width];
     let first = distribute(c, front, &[valid], places, to)[0];
     // Once the network has marked the places, wide rows get there for less by undoing a compaction.
-    let steps = match way_to_front(c, to, first, steps.len(), to.rows()) {
+    let steps = match way_to_front(c, to, first, steps.len(), to) {
         Some(way) => {
             let append = Route::append(&[front], to);
             let steps = Vec::from_iter(steps.iter().map(|&step| c.route(&append, &[step])));
@@ -162,6 +162,8 @@ pub fn running_xor(c: &mut Circuit, shape: Shape, wire: Wire) -> Wire {
     let before = c.shift(all, through, 1);
     let before = c.scatter(before, each);
     let (before, inside) = (c.spread(before, shape.len), c.prefix_xor(shape, wire));
+    // The stage that finds the totals hands its rows on, since a later one would fetch them from other chunks again.
+    let inside = if shape.chunks > 1 && c.is_fetched(wire) { c.cut(inside) } else { inside };
     c.xor(before, inside)
 }
 

@@ -10,7 +10,8 @@ impl Circuit {
         match self.shape(wire) {
             Some(shape) if (start, len) != (0, shape.len) => {
                 assert!(start + len <= shape.len, "a slice passes the end of its chunk");
-                self.rearrange(Linear::Slice { start, len }, wire)
+                self.rerouted_slice(wire, start, len)
+                    .unwrap_or_else(|| self.rearrange(Linear::Slice { start, len }, wire))
             }
             _ => wire,
         }

@@ -246,6 +246,32 @@ impl Route {
         })
     }
 
+    /// Whether it has no [`Run::Cells`].
+    pub(crate) fn is_plain(&self) -> bool {
+        !self.0.runs.iter().any(|(run, _)| matches!(run, Run::Cells { .. }))
+    }
+
+    pub(crate) fn is_identity(&self) -> bool {
+        let (shape, len) = (self.shape(), self.shape().rows());
+        self.sources() == [shape] && self.0.runs == [(Run::Rows { source: 0, start: 0, len }, len)]
+    }
+
+    /// The runs of a plain route that make up some of its `rows`. Zeros follow its last row.
+    pub(crate) fn runs_within(&self, rows: Range<usize>) -> impl Iterator<Item = Run> {
+        let (runs, beyond) = (&self.0.runs, rows.end.saturating_sub(rows.start.max(self.shape().rows())));
+        let later = runs[runs.partition_point(|&(_, end)| end <= rows.start)..].iter();
+        let part = move |&(run, end): &(Run, usize)| {
+            let (begin, first) = (end - run.rows(), rows.start.max(end - run.rows()));
+            let len = rows.end.min(end).checked_sub(first).filter(|&len| len > 0)?;
+            Some(match run {
+                Run::Zeros(_) => Run::Zeros(len),
+                Run::Rows { source, start, .. } => Run::Rows { source, start: start + first - begin, len },
+                Run::Cells { .. } => unreachable!("the route is plain"),
+            })
+        };
+        later.map_while(part).chain([Run::Zeros(beyond)])
+    }
+
     /// About how many pairs of an old and a new chunk it joins.
     pub(crate) fn pairs(&self) -> u64 {
         let cells = |&(run, _): &(Run, usize)| (run.rows() / run.cells().2) as u64;
@@ -284,7 +310,7 @@ impl Circuit {
             return Wire::ONE;
         }
         if !route.stays_in_chunks() {
-            return self.add_route(route, sources);
+            return self.rerouted(route, sources).unwrap_or_else(|| self.add_route(route, sources));
         }
         let part = |piece: Piece| match piece {
             Piece::Zeros(len) => (Wire::ZERO, len),

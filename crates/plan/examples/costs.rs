@@ -1,12 +1,13 @@
 //! Counts what queries cost on Tidewater at full size, without running them.
 //!
-//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--physical] [--obstacles] [--schema=FILE] [--encounters=N] [--nights=N] [--mbit=N] [--delay-ms=N] [--guarded] [--query-bits=N] [--sets=none|stored|working] workload/queries/cohort/*.sql
+//!     cargo run --release -p trefoil-plan --example costs -- [--plans] [--stages] [--physical] [--obstacles] [--schema=FILE] [--encounters=N] [--nights=N] [--mbit=N] [--delay-ms=N] [--guarded] [--query-bits=N] [--sets=none|stored|working] workload/queries/cohort/*.sql
 //!
 //! `--guarded` counts them for an approved researcher who asks for suppression, and `--self-service` for another.
 //! A comment such as `-- weight: 5` says how often a query is asked, which the weighted figures take into account.
 //! If the schema has partitions, 18 hospitals declare the shares that `workload/analysts/generate.sql` gives them.
 //! `--nights` adds so many small batches of each hospital to the first load. The figures are for each row of them all.
 //! `--without-keys` counts them without the timeline of keys.
+//! `--stages` lists the stages. Bits *across* are read from other chunks, and those *along* from earlier stages of one chunk.
 //! `--obstacles` ranks the causes of sorts by their part of the weighted mean.
 
 #[path = "../../ingest/examples/tidewater/mod.rs"]
@@ -18,6 +19,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use rayon::prelude::*;
+use trefoil_gates::{Origin, Reads};
 use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
 use trefoil_schema::{Schema, Selection, Sizes};
 
@@ -81,14 +83,17 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (time_ms, cost) = (started.elapsed().as_secs_f64() * 1e3, query.graph.cost());
         let (gates, products, stages) =
             (per_row(cost.gates), per_row(cost.products), query.graph.stages.len());
+        let reads = query.graph.reads_by_stage().into_iter().fold(Reads::default(), |sum, reads| sum + reads);
+        let [across, along] = [reads.across, reads.along].map(per_row);
         let mut lines = vec![format!(
-            "{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1} {:>11} {:>11} {:>9.1}",
+            "{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1} {:>11} {:>11} {:>9.1} {across:>10.1} {along:>9.1}",
             cost.rounds,
             query.result.padded_rows(),
             query.charged_bits,
             per_row(cost.moves.rows)
         )];
         lines.extend(has("--plans").then(|| steps(&query, per_row)).into_iter().flatten());
+        lines.extend(has("--stages").then(|| stages_of(&query, per_row)).into_iter().flatten());
         lines.extend(query.physical_plans.iter().map(|plan| format!("{plan}\n")));
         lines.extend(query.parts.iter().cloned());
         Ok(Counted { name, weight: weight(text), gates_per_row: gates, obstacle: obstacle(&query), lines })
@@ -99,7 +104,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         files.par_iter().zip(&texts).with_max_len(1).map(count).collect();
 
     println!(
-        "{:<36}  ANDs/row products/row rounds stages plan ms result rows result bits moves/row",
+        "{:<36}  ANDs/row products/row rounds stages plan ms result rows result bits moves/row across/row along/row",
         "query"
     );
     for outcome in &outcomes {
@@ -150,6 +155,26 @@ fn steps(query: &Query, per_row: impl Fn(u64) -> f64) -> impl Iterator<Item = St
     steps.chain(
         query.sorts().filter(|sort| sort.is_large).map(|sort| format!("sorts, because {}", sort.cause)),
     )
+}
+
+/// What each stage sends and reads, and from which stages.
+fn stages_of(query: &Query, per_row: impl Fn(u64) -> f64) -> impl Iterator<Item = String> {
+    let stages = query.graph.stages.iter().zip(query.graph.reads_by_stage()).enumerate();
+    stages.map(move |(number, (stage, Reads { across, along }))| {
+        let mut sources = BTreeMap::<_, usize>::new();
+        for input in &stage.inputs {
+            if let Origin::Output { stage, .. } = input.origins[0] {
+                *sources.entry(format!("{stage}{}", if input.is_routed() { " routed" } else { "" })).or_default() += 1;
+            }
+        }
+        let gates = stage.chunks as u64 * stage.program.gates();
+        let [gates, across, along] = [gates, across, along].map(&per_row);
+        format!(
+            "stage {number:>3}: {:>3} chunks {:>4} rounds {gates:>7.1} gates {across:>7.1} across {along:>7.1} along; planes of {sources:?}",
+            stage.chunks,
+            stage.program.rounds()
+        )
+    })
 }
 
 fn obstacle(query: &Query) -> String {
