@@ -42,6 +42,18 @@ fn shapes_with_no_rule_are_still_answered() {
     judge_all(include_str!("scans/sorted.sql"), |_| true);
 }
 
+#[test]
+fn products_of_differences_between_two_rows_are_multiplied_out() {
+    judge_all(include_str!("scans/products.sql"), |method| method == Method::Scans);
+    let mut oracle = Oracle::open().unwrap();
+    for seed in 0..12 {
+        oracle.load(&Data::hostile(&oracle.schema, seed, 1)).unwrap();
+        let sql = query(&mut Choices::random(seed), Class::Shape("products of pairs", false));
+        let verdict = oracle.judge(&sql).unwrap();
+        assert!(matches!(verdict, Verdict::Right { .. }), "{verdict:?} on data {seed}:\n{sql}");
+    }
+}
+
 /// At these sizes scans are cheaper wherever they can do it, so the sorts have to be asked for.
 #[test]
 fn rows_that_are_sorted_within_their_keys_come_back_with_the_right_values() {
