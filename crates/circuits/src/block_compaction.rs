@@ -22,9 +22,11 @@ pub(crate) const GATES_FOR_PLACES: usize = 35;
 /// The way from the marked rows of a table to its front.
 pub(crate) struct BlockCompaction {
     from: Shape,
+    to: Shape,
     keep: Wire,
-    /// A row for each block.
+    /// A row for each block, and for each block of the result.
     blocks: Shape,
+    front: Shape,
     /// For each layer, in the order that the rows have by then.
     switches: Vec<Wire>,
     /// In lanes: set where a block's row belongs to a block of the result that has begun earlier.
@@ -38,7 +40,7 @@ impl BlockCompaction {
     /// For so many `wires`, and chunks whose length is a multiple of a block's. `None` if the blocks are not to be shuffled.
     pub fn new(
         c: &mut Circuit,
-        from: Shape,
+        [from, to]: [Shape; 2],
         keep: Wire,
         layers: u32,
         wires: usize,
@@ -58,7 +60,9 @@ impl BlockCompaction {
         // A block has room for one beginning at most, so `begun` counts the earlier blocks with `begins`, whatever is kept.
         let begins = c.xor(begun[0], begun_by_end[0]);
         let places = places_by_ranks(c, blocks, begins, &begun);
-        let way = wide_placement(c, blocks, &places, lanes * wires)?;
+        let len = to.len.div_ceil(lanes);
+        let front = Shape::new(to.rows().div_ceil(len * lanes), len);
+        let way = wide_placement(c, [blocks, front], &places, lanes * wires)?;
 
         let first_lane = &sums.before[..layers];
         let ranks = sums_before_in_trees(c, blocks, lanes, &[keep], layers, &|_, _| first_lane.to_vec());
@@ -75,28 +79,25 @@ impl BlockCompaction {
         let is_first = word::one_hot(c, Wire::ONE, first_lane, lanes);
         let is_earlier = Vec::from_iter((1..=lanes).map(|end| (c.xor_all(&is_first[1..end]), blocks.len)));
         let is_earlier = c.concat(from.chunks, &is_earlier);
-        Some(BlockCompaction { from, keep, blocks, switches, is_earlier, begins, way })
+        Some(BlockCompaction { from, to, keep, blocks, front, switches, is_earlier, begins, way })
     }
 
     /// See [`compact`](crate::compact::compact).
-    pub fn compact(&self, c: &mut Circuit, wires: &[Wire], to: Shape) -> Packed {
-        let lanes = 1 << self.switches.len();
+    pub fn compact(&self, c: &mut Circuit, wires: &[Wire]) -> Packed {
+        let (lanes, front) = (1 << self.switches.len(), self.front);
         let mut moving = vec![self.begins];
         for &wire in [self.keep].iter().chain(wires) {
             let onward = self.onward(c, wire);
             moving.extend((0..lanes).map(|lane| c.slice(onward, lane * self.blocks.len, self.blocks.len)));
         }
-        let len = to.len.div_ceil(lanes);
-        let front = Shape::new(to.rows().div_ceil(len * lanes), len);
         let moved = self.way.forward(c, &moving);
-        let moved = Vec::from_iter(moved.into_iter().map(|wire| c.rechunk(self.blocks, wire, front)));
-        let (has_begun, rows) = (c.spread(moved[0], lanes), front.with_len(len * lanes));
+        let (has_begun, rows) = (c.spread(moved[0], lanes), front.with_len(front.len * lanes));
         let mut wires = moved[1..].chunks(lanes).map(|wire| {
             let onward = in_rows(c, front, wire);
             let onward = c.and(has_begun, onward);
             let later = c.shift_rows(rows, onward, -(lanes as isize));
             let own = c.xor(onward, later);
-            c.rechunk(rows, own, to)
+            c.rechunk(rows, own, self.to)
         });
         Packed { valid: wires.next().expect("it moved first"), wires: wires.collect() }
     }
@@ -162,8 +163,8 @@ mod tests {
             let (keep, mut wires) = (bench.bit(from, |row| draws[row] < density), bench.number(from, 10, &values));
             wires.extend([Wire::ONE, Wire::ZERO]);
             let c = &mut bench.circuit;
-            let compaction = BlockCompaction::new(c, from, keep, layers, wires.len()).unwrap();
-            let (packed, places) = (compaction.compact(c, &wires, to), compaction.way.places(c));
+            let compaction = BlockCompaction::new(c, [from, to], keep, layers, wires.len()).unwrap();
+            let (packed, places) = (compaction.compact(c, &wires), compaction.way.places().to_vec());
             let mut found = bench.run(&[(to, packed.wires), (to, vec![packed.valid]), (compaction.blocks, places)]);
             found[2].sort_unstable();
             prop_assert_eq!(&found[2], &Vec::from_iter(0..compaction.blocks.rows() as u128));

@@ -4,13 +4,14 @@
 //! earlier rows with its own. Ranks are counted in secret. Whatever the digits are, the ranks are the rows' numbers in
 //! some order, so they may be opened after a shuffle, and the rows moved there (`docs/shuffle.md`).
 
-use trefoil_gates::rows::{Pass, RowOp};
+use trefoil_gates::rows::{MoveLayout, Pass, RowOp, StoredMove};
 use trefoil_gates::{Circuit, CostModel, Route, Shape, Steps, Wire};
 
 use crate::add::{add_all, add_rippled};
 use crate::compact::{prefix_sum, sums_before_in_chunks, sums_before_in_trees};
 use crate::network::Lanes;
-use crate::sample::{self, Placement, Sizes};
+use crate::placement::{Placement, unless_constant};
+use crate::sample::Sizes;
 use crate::word::{self, bits_for};
 
 /// In blocks of two to this power, each row reads the counts of its own digit. Above them, sums are shared.
@@ -96,7 +97,7 @@ pub(crate) fn placements(
         let flags: Vec<Wire> = flags.into_iter().map(|flag| c.rechunk(shape, flag, padded)).collect();
         let ranks = ranks_of(c, padded, &flags, Reach::Table, bits_for(shape.rows() as u128 - 1));
         let ranks: Vec<Wire> = ranks.into_iter().map(|bit| c.rechunk(padded, bit, shape)).collect();
-        let placement = Placement::within(c, shape, &ranks, sizes.shape);
+        let placement = Placement::new(c, [shape; 2], &ranks, sizes.shape);
         key = placement.forward(c, &key[digit.bits..]);
         placement
     };
@@ -120,8 +121,8 @@ impl ChunkSort {
         ChunkSort { shape, passes: Vec::new() }
     }
 
-    /// The `wires` in the stable order of a `digit` below `values`. Each party sends three bits for each wire, and four
-    /// for each bit of a rank.
+    /// The `wires` in the stable order of a `digit` below `values`. Each party sends two bits for each wire, and for
+    /// each bit of a rank.
     pub fn pass(&mut self, c: &mut Circuit, digit: &[Wire], values: usize, wires: &[Wire]) -> Vec<Wire> {
         let flags = flags(c, digit, values);
         let ranks = ranks_of(c, self.shape, &flags, Reach::Chunk, bits_for(self.shape.len as u128 - 1));
@@ -133,10 +134,8 @@ impl ChunkSort {
     /// Sorted wires, in the order before the first pass. They retrace the passes, so nothing more is opened.
     pub fn undo(&self, c: &mut Circuit, wires: &[Wire]) -> Vec<Wire> {
         self.passes.iter().rfold(wires.to_vec(), |wires, ranks| {
-            sample::unless_constant(&wires, |wires| {
-                let rows = Lanes { shape: self.shape, wires: [ranks, wires].concat(), key_bits: ranks.len() };
-                sample::take_back_in_chunks(c, &rows)
-            })
+            let layout = MoveLayout::in_chunks(self.shape);
+            unless_constant(&wires, |wires| StoredMove::make(c, layout, 0, ranks).back(c, wires))
         })
     }
 
@@ -150,9 +149,8 @@ impl ChunkSort {
 
 /// The `wires`, with each row at its place in its chunk. **Those must be a permutation, whatever the data.**
 pub(crate) fn placed(c: &mut Circuit, shape: Shape, places: &[Wire], wires: &[Wire]) -> Vec<Wire> {
-    sample::unless_constant(wires, |wires| {
-        sample::place_in_chunks(c, &Lanes { shape, wires: [places, wires].concat(), key_bits: places.len() })
-    })
+    let layout = MoveLayout::in_chunks(shape);
+    unless_constant(wires, |wires| StoredMove::make_beside(c, layout, 0, places, wires).forward(c, wires))
 }
 
 /// A flag for each value. Exactly one is set in every row, even if its digit is too great.

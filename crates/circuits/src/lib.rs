@@ -20,6 +20,7 @@ pub mod merge;
 mod network;
 pub mod packed_planes;
 pub mod packed_words;
+mod placement;
 pub mod reduce;
 mod sample;
 pub mod scan;

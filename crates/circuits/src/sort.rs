@@ -6,7 +6,7 @@
 //! table is sorted by comparing all pairs of rows at once, in far fewer rounds.
 
 use trefoil_gates::rows::Shuffles;
-use trefoil_gates::{Circuit, Route, Shape, Wire};
+use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::add::{add_rippled, subtract};
 use crate::block_compaction::{self, BlockCompaction};
@@ -16,8 +16,8 @@ use crate::counting_sort::{self, Passes, Reach};
 use crate::merge::merge_all;
 use crate::network::runs::{Pool, Run};
 use crate::network::{Lanes, Packing, Tiler, Tiling, exchange};
+pub use crate::placement::Placement;
 use crate::sample;
-pub use crate::sample::Placement;
 use crate::word::{self, bits_for};
 
 /// The most gates to spend on comparing all pairs: a quarter of a second of one core, where the
@@ -165,8 +165,7 @@ pub fn ranks(c: &mut Circuit, shape: Shape, key: &[Wire]) -> Vec<Wire> {
     if let Way::Counted(moves) = &origins.0
         && let Some((last, earlier)) = moves.split_last()
     {
-        let ranks = last.places(c);
-        return unsort(c, shape, &Origins(Way::Counted(earlier.to_vec())), &ranks);
+        return unsort(c, shape, &Origins(Way::Counted(earlier.to_vec())), last.places());
     }
     // They are public, and would otherwise be made in the job's first stage, and kept.
     let start = origins.changes(c, shape, &sorted.key[sorted.key.len().saturating_sub(1)..]);
@@ -201,18 +200,18 @@ pub fn counting_passes_below(
 /// The way to each row's place and back, unless a table of this shape is not to be shuffled.
 /// **The `places` must be the rows' numbers in some order, whatever the data.**
 pub fn placement(c: &mut Circuit, shape: Shape, places: &[Wire]) -> Option<Placement> {
-    wide_placement(c, shape, places, 0)
+    wide_placement(c, [shape; 2], places, 0)
 }
 
-/// The same, in tasks that have room for so many `wires`.
+/// The same `to` the first places alone, in tasks that have room for so many `wires`.
 pub(crate) fn wide_placement(
     c: &mut Circuit,
-    shape: Shape,
+    [shape, to]: [Shape; 2],
     places: &[Wire],
     wires: usize,
 ) -> Option<Placement> {
     let sizes = shuffled_sizes(c, shape, places.len(), places.len() + wires.max(USUAL_PAYLOAD_BITS))?;
-    Some(Placement::within(c, shape, places, sizes.shape))
+    Some(Placement::new(c, [shape, to], places, sizes.shape))
 }
 
 /// For each row, a place that brings those with `keep` to the front, in their order. The others count down from the end,
@@ -231,26 +230,26 @@ pub(crate) fn places_by_ranks(c: &mut Circuit, shape: Shape, keep: Wire, rank: &
     add_rippled(c, rank, &from_end, Wire::ZERO, width)
 }
 
-/// The way to those places and back, if it costs less for so many `wires` than a network for `kept` rows does.
+/// The way to those places and back, if it costs less for so many `wires` than a network `to` that shape does.
 pub(crate) fn way_to_front(
     c: &mut Circuit,
     shape: Shape,
     keep: Wire,
     wires: usize,
-    kept: usize,
+    to: Shape,
 ) -> Option<Placement> {
-    let [width, layers] = [shape.rows(), kept.min(shape.rows())].map(|rows| bits_for(rows as u128 - 1));
+    let [width, layers] = [shape.rows(), to.rows().min(shape.rows())].map(|rows| bits_for(rows as u128 - 1));
     let pays = c.shuffles == Shuffles::Always
         || GATES_TO_PLACE * width + GATES_TO_SHUFFLE * wires < wires * layers / 2;
     let places = (pays && would_shuffle(c, shape, width, width + USUAL_PAYLOAD_BITS))
         .then(|| places_at_front(c, shape, keep))?;
-    placement(c, shape, &places)
+    wide_placement(c, [shape, to], &places, 0)
 }
 
 /// As [`compact`](crate::compact::compact), but by a shuffle where that takes fewer gates: of blocks, or of the rows if they are wide.
 pub fn compact(c: &mut Circuit, from: Shape, keep: Wire, wires: &[Wire], to: Shape) -> Packed {
-    match by_blocks(c, from, keep, wires.len(), to.rows()) {
-        Some(blocks) => blocks.compact(c, wires, to),
+    match by_blocks(c, from, keep, wires.len(), to) {
+        Some(blocks) => blocks.compact(c, wires),
         None => compact_in_turns(c, from, keep, &[wires], to),
     }
 }
@@ -263,11 +262,11 @@ pub fn gates_to_compact(c: &Circuit, from: Shape, wires: usize) -> Option<usize>
     )
 }
 
-/// The way to the front for whole blocks, if it costs least for so many `wires` and `kept` rows.
-fn by_blocks(c: &mut Circuit, from: Shape, keep: Wire, wires: usize, kept: usize) -> Option<BlockCompaction> {
+/// The way to the front for whole blocks, if it costs least to take so many `wires` `to` that shape.
+fn by_blocks(c: &mut Circuit, from: Shape, keep: Wire, wires: usize, to: Shape) -> Option<BlockCompaction> {
     let layers = block_compaction::LAYERS.min(from.len.trailing_zeros());
     let by_blocks = block_compaction::GATES_FOR_A_WIRE * wires;
-    let by_network = wires * (bits_for(kept.min(from.rows()) as u128 - 1) + 2) / 2;
+    let by_network = wires * (bits_for(to.rows().min(from.rows()) as u128 - 1) + 2) / 2;
     let pays = match c.shuffles {
         Shuffles::Never => false,
         Shuffles::Always => layers > 0 && wires <= FORCED_WIRES_IN_BLOCKS,
@@ -278,25 +277,21 @@ fn by_blocks(c: &mut Circuit, from: Shape, keep: Wire, wires: usize, kept: usize
                 && saved > c.costs.weigh(0, ROUNDS_TO_SHUFFLE_BLOCKS)
         }
     };
-    (pays && c.shape(keep).is_some()).then(|| BlockCompaction::new(c, from, keep, layers, wires))?
+    (pays && c.shape(keep).is_some()).then(|| BlockCompaction::new(c, [from, to], keep, layers, wires))?
 }
 
 /// The same, but a shuffle moves each group of wires only once the one before has arrived. So less waits between stages.
 pub fn compact_in_turns(c: &mut Circuit, from: Shape, keep: Wire, groups: &[&[Wire]], to: Shape) -> Packed {
     let wires = groups.concat();
-    let Some(way) = way_to_front(c, from, keep, wires.len(), to.rows()) else {
+    let Some(way) = way_to_front(c, from, keep, wires.len(), to) else {
         return crate::compact::compact(c, from, keep, &wires, to);
     };
-    let front = Route::packed(vec![from], Route::rows_of(0, from, 0..from.rows().min(to.rows())), to);
-    let to_front = |c: &mut Circuit, wires: &[Wire]| {
-        Vec::from_iter(way.forward(c, wires).into_iter().map(|wire| c.route(&front, &[wire])))
-    };
-    let first = to_front(c, &[&[keep], groups[0]].concat());
+    let first = way.forward(c, &[&[keep], groups[0]].concat());
     let (valid, mut wires) = (first[0], word::mask(c, first[0], &first[1..]));
     for group in &groups[1..] {
         let start = c.end_of(*wires.last().unwrap_or(&valid), from);
         let group = Vec::from_iter(group.iter().map(|&wire| c.after(wire, start)));
-        let moved = to_front(c, &group);
+        let moved = way.forward(c, &group);
         wires.extend(word::mask(c, valid, &moved));
     }
     Packed { valid, wires }

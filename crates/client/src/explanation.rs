@@ -150,7 +150,7 @@ impl Explanation {
 
 /// The longest path, if each task is placed before its inputs are ready, as it is when there is room.
 fn flights(summary: &GraphSummary, graph: &Graph) -> u32 {
-    let opens = |stage: &Stage| stage.program.row_ops().any(|op| *op == RowOp::Open);
+    let opens = |stage: &Stage| stage.program.row_ops().any(RowOp::opens);
     let opens: Vec<bool> = graph.stages.iter().map(opens).collect();
     let (mut computed_at, mut settled_at) = (Vec::<u32>::new(), Vec::<u32>::new());
     for (index, task) in summary.tasks.iter().enumerate() {

@@ -2,7 +2,7 @@
 
 use trefoil_bits::Plane;
 
-use crate::rows::{RowOp, Seed, Steer, places};
+use crate::rows::Seed;
 use crate::{Circuit, Graph, Origin, Piece, Program, Shape, Slot, Step, Wire};
 
 /// Computes in the clear.
@@ -56,24 +56,12 @@ impl Plain {
                 if step.op.opens() {
                     self.opened.extend(planes.iter().copied().cloned());
                 }
-                if let RowOp::Steer(Steer::Place { len } | Steer::Offset { len }) = *step.op {
-                    assert_fills(chunk, len, places(controls[0]));
-                }
                 step.op
                     .apply(&self.seeds, chunk, controls, planes)
                     .expect("a bound was passed, against all odds")
             }
         }
     }
-}
-
-/// A table has as many places as rows, so if each chunk is filled, the opened places are a permutation. Others would
-/// tell the parties about the data, even if no answer changed.
-fn assert_fills(chunk: usize, len: usize, numbers: &[u32]) {
-    let mut is_taken = vec![false; len];
-    let own = numbers.iter().map(|&number| number as usize).filter(|number| number / len == chunk);
-    own.for_each(|number| is_taken[number % len] = true);
-    assert!(!is_taken.contains(&false), "the opened places are no permutation");
 }
 
 fn read<'a>(slots: &'a [Option<Plane>], wanted: &[Slot]) -> impl Iterator<Item = &'a Plane> {

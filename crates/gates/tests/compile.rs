@@ -197,17 +197,3 @@ fn two_keys_under_one_shuffle_are_noticed() {
     let copy = c.substituted(&shuffled, &[(key, other)].into());
     c.finish(&[(shape, shuffled), (shape, copy)]);
 }
-
-#[test]
-#[should_panic(expected = "the opened places are no permutation")]
-fn two_rows_that_are_sent_to_one_place_are_noticed() {
-    use trefoil_gates::rows::{PLACE_BITS, Steer};
-
-    let (mut bench, shape) = (trefoil_gates::plain::Bench::default(), Shape::single(2));
-    let (place, c) = (bench.bit(shape, |_| true), &mut bench.circuit);
-    let controls = [(Wire::ZERO, shape.with_len(2 * PLACE_BITS)), (c.open(shape, place), shape)];
-    let numbers = c.steer(Steer::Advance { by: 1 }, &controls);
-    let places = c.steer(Steer::Place { len: 2 }, &[numbers]);
-    let placed = c.pick(places, 0, shape, &[place]);
-    bench.run(&[(shape, placed)]);
-}

@@ -10,7 +10,6 @@
 //!
 //! Only the shuffle and the comparisons send anything. `docs/shuffle.md` has the security argument.
 
-mod placement;
 mod prices;
 mod segments;
 mod sizes;
@@ -20,12 +19,9 @@ mod tests;
 
 use std::collections::BTreeMap;
 
-use trefoil_bits::Plane;
 use trefoil_gates::rows::{PLACE_BITS, Steer, list};
 use trefoil_gates::{Circuit, Pattern, Piece, Route, Run, Shape, Steps, Wire};
 
-pub use self::placement::Placement;
-pub(crate) use self::placement::unless_constant;
 use self::prices::Prices;
 use self::sizes::{Buckets, Level};
 pub(crate) use self::sizes::{Sifting, Sizes};
@@ -34,6 +30,7 @@ use crate::add::subtract;
 use crate::compact::prefix_sum;
 use crate::compare::{less, less_within};
 use crate::network::Lanes;
+use crate::placement;
 use crate::word::{self, constant};
 pub(crate) use segments::ROUNDING_BITS;
 
@@ -74,41 +71,6 @@ fn sorted(
     let sorted = Lanes { wires: ordered.laid_out(c, rows.shape).split_off(tag_bits), ..*rows };
     let lanes = sorted.wires.iter().copied().zip(tag_bits..).collect();
     (sorted, Sorting { table: rows.shape, name, ordered, lanes })
-}
-
-/// The payload, with each row at the place in its chunk that its key names. **The keys
-/// must be the places of their chunk in some order, whatever the data.** They are opened after a shuffle.
-pub(crate) fn place_in_chunks(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
-    let (shape, (places, payload)) = (rows.shape, rows.wires.split_at(rows.key_bits));
-    let shuffled = Lanes { wires: c.shuffle_chunks(shape, places, payload), ..*rows };
-    let bits = open_bits(c, &shuffled);
-    let mut numbers = as_numbers(c, shape, &bits);
-    if shape.chunks > 1 {
-        let chunk_bit = |bit: usize| {
-            let chunks = Plane::from_fn(shape.chunks, |chunk| chunk >> bit & 1 == 1);
-            (c.public(shape, Pattern::PerChunk(chunks)), shape)
-        };
-        let chunk = (0..word::bits_for(shape.chunks as u128 - 1)).map(chunk_bit);
-        let controls = Vec::from_iter([numbers].into_iter().chain(chunk));
-        numbers = c.steer(Steer::Advance { by: shape.len }, &controls);
-    }
-    let places = c.steer(Steer::Place { len: shape.len }, &[numbers]);
-    c.pick(places, 0, shape, &shuffled.wires[rows.key_bits..])
-}
-
-/// The inverse of [`place_in_chunks`] with the same keys. It opens nothing else.
-pub(crate) fn take_back_in_chunks(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
-    let (shape, (places, payload)) = (rows.shape, rows.wires.split_at(rows.key_bits));
-    let shuffled = Lanes { wires: c.shuffle_chunks(shape, places, &[]), ..*rows };
-    let bits = open_bits(c, &shuffled);
-    let offsets = as_numbers(c, shape, &bits);
-    let picked = c.pick(offsets, 0, shape, payload);
-    c.unshuffle_chunks(shape, places, &picked)
-}
-
-/// The keys in the clear. They must be the shuffled numbers of a [`Placement`] or [`place_in_chunks`], and nothing else.
-fn open_bits(c: &mut Circuit, rows: &Lanes) -> Vec<Wire> {
-    rows.key().iter().map(|&bit| c.open(rows.shape, bit)).collect()
 }
 
 /// The list of the numbers that have these open bits.

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use trefoil_gates::rows::Steer;
 use trefoil_gates::{Circuit, Piece, Route, Shape, Wire};
 
-use super::placement::{routed, unless_constant};
 use super::{Dealing, Ordered, close, pick};
 use crate::compare::equal;
 use crate::network::Lanes;
+use crate::placement::{routed, unless_constant};
 
 /// A sort by comparisons. Nothing here opens anything.
 #[derive(Clone)]

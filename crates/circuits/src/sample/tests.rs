@@ -3,12 +3,13 @@ use std::collections::BTreeMap;
 use proptest::prelude::*;
 use trefoil_bits::Plane;
 use trefoil_gates::plain::{Bench, evaluate_on};
-use trefoil_gates::rows::Shuffles;
+use trefoil_gates::rows::{RowOp, Shuffles};
 use trefoil_gates::{Graph, Plain};
 
 use super::*;
 use crate::block_compaction::BlockCompaction;
 use crate::counting_sort::{self, ChunkSort, Passes, Reach};
+use crate::placement::Placement;
 use crate::sort::{Rows, compact, compact_in_turns, counting_passes, smallest, sort_stably, unsort};
 
 fn lanes(c: &mut Circuit, shape: Shape, key_bits: usize) -> Lanes {
@@ -40,6 +41,31 @@ fn rows_go_to_their_places_and_back() {
         let came_back = placement.back(c, &numbers);
         let went_again = placement.forward(c, &came_back);
         assert_eq!(bench.run(&[(shape, came_back), (shape, went_again)]), [places, Vec::from_iter(0..rows)]);
+    }
+}
+
+proptest! {
+    /// The tasks are shorter or longer than the chunks on either side, so the rows change their chunks in every way.
+    #[test]
+    fn rows_go_to_their_places_in_any_shape_and_those_beyond_it_are_dropped(
+        (table, places) in (1..6usize, 2..40usize).prop_flat_map(|(chunks, len)| {
+            (Just(Shape::new(chunks, len)), Just(Vec::from_iter(0..(chunks * len) as u128)).prop_shuffle())
+        }),
+        (to_chunks, to_len, tasks) in (1..6usize, 1..60usize, 1..12usize),
+    ) {
+        let (to, tasks) = (Shape::new(to_chunks, to_len), Shape::new(tasks, table.rows().div_ceil(tasks)));
+        let (mut bench, numbers) = (Bench::default(), Vec::from_iter(1..=table.rows() as u128));
+        let ranks = bench.number(table, word::bits_for(table.rows() as u128 - 1), &places);
+        let wires = [bench.number(table, 8, &numbers), vec![Wire::ONE, Wire::ZERO]].concat();
+        let c = &mut bench.circuit;
+        let there = Placement::new(c, [table, to], &ranks, tasks).forward(c, &wires);
+        let back = Placement::new(c, [table; 2], &ranks, tasks).back(c, &wires);
+
+        let mut expected = vec![0; to.rows().max(table.rows())];
+        places.iter().zip(&numbers).for_each(|(&place, number)| expected[place as usize] = 256 + number);
+        expected.truncate(to.rows());
+        let returned = Vec::from_iter(places.iter().map(|place| 257 + place));
+        prop_assert_eq!(bench.run(&[(to, there), (table, back)]), [expected, returned]);
     }
 }
 
@@ -133,7 +159,7 @@ fn what_is_opened_is_equally_likely_whatever_the_data() {
 fn the_places_that_are_opened_are_equally_likely_whatever_they_are() {
     let (shape, mut c) = (Shape::new(2, 2), Circuit::new());
     let places = lanes(&mut c, shape, 2).wires;
-    let placement = Placement::within(&mut c, shape, &places, shape);
+    let placement = Placement::new(&mut c, [shape; 2], &places, shape);
     let placed = [placement.forward(&mut c, &places), placement.back(&mut c, &places)].concat();
     assert_opens_alike(&c.finish(&[(shape, placed)]), &[[3, 2, 1, 0], [1, 0, 3, 2], [2, 0, 3, 1]]);
 }
@@ -174,7 +200,7 @@ fn what_a_compaction_of_blocks_opens_is_equally_likely_whatever_is_kept() {
     let wires = lanes(&mut c, blocks, 2).wires;
     let keep = c.zip(blocks, wires[0], wires[1], 1);
     let packed =
-        BlockCompaction::new(&mut c, blocks.with_len(4), keep, 1, 0).unwrap().compact(&mut c, &[], to);
+        BlockCompaction::new(&mut c, [blocks.with_len(4), to], keep, 1, 0).unwrap().compact(&mut c, &[]);
     // In one of these, more rows are kept than fit.
     assert_opens_alike(&c.finish(&[(to, vec![packed.valid])]), &[[0; 4], [3; 4], [2, 0, 1, 2]]);
 }
@@ -224,9 +250,14 @@ fn assert_opens_alike(graph: &Graph, others: &[[usize; 4]]) {
         }
         seen
     };
-    let usual = transcripts([0, 1, 2, 3], 0);
+    // What is opened to the holders of one share is not shown to the party that lacks that share's seed.
+    let ops =
+        Vec::from_iter(graph.stages.iter().flat_map(|stage| stage.program.row_ops()).filter(|op| op.opens()));
+    let is_shown = |&lacked: &usize| ops.iter().any(|&op| *op != RowOp::Reveal { share: lacked });
+    let lacked = Vec::from_iter((0..3).filter(is_shown));
+    let usual = transcripts([0, 1, 2, 3], lacked[0]);
     assert!(usual.len() > 4);
-    for (&keys, lacked) in others.iter().zip((0..3).cycle()) {
+    for (&keys, &lacked) in others.iter().zip(lacked.iter().cycle()) {
         let seen = transcripts(keys, lacked);
         assert!(seen.keys().eq(usual.keys()), "{keys:?} opens other bits");
         let chi_square: f64 = seen.values().zip(usual.values()).map(|(a, b)| (a - b).powi(2) / (a + b)).sum();

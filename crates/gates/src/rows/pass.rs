@@ -83,20 +83,10 @@ impl Circuit {
     /// As [`Circuit::shuffle`], but each row stays in its chunk, at half the cost and in one stage.
     /// **Only rows of one chunk may then be compared.**
     pub fn shuffle_chunks(&mut self, shape: Shape, key: &[Wire], payload: &[Wire]) -> Vec<Wire> {
-        self.passes_in_chunks(shape, key, [key, payload].concat(), false)
-    }
-
-    /// As [`Circuit::unshuffle`], for [`Circuit::shuffle_chunks`].
-    pub fn unshuffle_chunks(&mut self, shape: Shape, key: &[Wire], wires: &[Wire]) -> Vec<Wire> {
-        self.passes_in_chunks(shape, key, wires.to_vec(), true)
-    }
-
-    fn passes_in_chunks(&mut self, shape: Shape, key: &[Wire], wires: Vec<Wire>, undoes: bool) -> Vec<Wire> {
         let (source, each) =
             (Source::Job(digest(&("each chunk alone", shape, key))), Shape::single(shape.len));
-        let shares = if undoes { [2, 1, 0] } else { [0, 1, 2] };
-        shares.into_iter().fold(wires, |wires, share| {
-            let pass = Pass { share, source, shape: each, slot: shape.len, deals: false, undoes };
+        (0..3).fold([key, payload].concat(), |wires, share| {
+            let pass = Pass { share, source, shape: each, slot: shape.len, deals: false, undoes: false };
             self.on_rows(RowOp::Permute(pass), &[], shape, &wires)
         })
     }

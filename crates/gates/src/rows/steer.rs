@@ -49,12 +49,6 @@ pub enum Steer {
     Lay { stride: usize, margin: usize },
     /// From the same two: for each place in the slots that the bucket was collected from, where [`Steer::Lay`] puts its row.
     Unlay { stride: usize, margin: usize, slot: usize },
-    /// From the rows' numbers in the whole table: the chunks, of `len` rows each, that those lie in.
-    Chunk { len: usize },
-    /// From the rows' numbers in the whole table: for each of this chunk's `len` numbers, a row that has it.
-    Place { len: usize },
-    /// From the rows' numbers in the whole table: their places in chunks of `len` rows. It undoes [`Steer::Place`].
-    Offset { len: usize },
     /// From gaps: the place that [`Steer::Deal`] gives each row.
     Undeal { gaps: usize, slot: usize },
     /// From distinct numbers: for each, how many of them are less.
@@ -73,10 +67,7 @@ impl Steer {
             Steer::Insert { sorted } => sorted + lens[1] / PLACE_BITS,
             Steer::Lay { stride, margin } => stride + 2 * margin,
             Steer::Unlay { slot, .. } => lens[0] / PLACE_BITS / 2 * slot,
-            Steer::Chunk { .. } | Steer::Offset { .. } | Steer::Undeal { .. } | Steer::Ranks => {
-                lens[0] / PLACE_BITS
-            }
-            Steer::Place { len } => len,
+            Steer::Undeal { .. } | Steer::Ranks => lens[0] / PLACE_BITS,
         }
     }
 
@@ -134,8 +125,6 @@ impl Steer {
                 }
                 Ok(slots)
             }
-            Steer::Chunk { len } => Ok(first.iter().map(|number| number / len as u32).collect()),
-            Steer::Offset { len } => Ok(first.iter().map(|number| number % len as u32).collect()),
             Steer::Undeal { gaps, slot } => {
                 let (mut places, mut free) = (vec![0; len], free_places(gaps, slot));
                 for (place, &gap) in places.iter_mut().zip(first) {
@@ -147,15 +136,6 @@ impl Steer {
                 let mut sorted = first.to_vec();
                 sorted.sort_unstable();
                 Ok(first.iter().map(|number| sorted.partition_point(|other| other < number) as u32).collect())
-            }
-            Steer::Place { len } => {
-                let mut places = vec![0; len];
-                for (row, &number) in first.iter().enumerate() {
-                    if let Some(place) = places.get_mut((number as usize).wrapping_sub(chunk * len)) {
-                        *place = row as u32;
-                    }
-                }
-                Ok(places)
             }
         }
     }

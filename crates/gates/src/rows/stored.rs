@@ -124,15 +124,29 @@ impl StoredMove {
     /// The places go through the first two passes, and are then opened to the last pair alone. Nothing else can be
     /// opened in that order, since no wire in it leaves this type.
     pub fn make(c: &mut Circuit, layout: MoveLayout, name: usize, places: &[Wire]) -> StoredMove {
+        StoredMove::make_beside(c, layout, name, places, &[])
+    }
+
+    /// The same. Some `wires` that are to go [forward](StoredMove::forward) take the first two passes with the places.
+    pub fn make_beside(
+        c: &mut Circuit,
+        layout: MoveLayout,
+        name: usize,
+        places: &[Wire],
+        wires: &[Wire],
+    ) -> StoredMove {
         let (from, [first, second, last], listing) = (layout.from, layout.shares(), layout.listing());
         let places = if places.is_empty() { &[Wire::ZERO] } else { places };
-        let (name, start) = (digest(&("stored move", name, layout, places)), c.slice(places[0], 0, 1));
+        // Wires that are ready early wait for the seeds, and so share their passes with the places.
+        let latest = places.iter().copied().max_by_key(|&bit| c.depth(bit)).expect("there is a bit");
+        let (name, start) = (digest(&("stored move", name, layout, places)), c.slice(latest, 0, 1));
         let seeds = [first, second]
             .map(|share| c.by_pair(share, PairRule::Seed { name }, from.with_len(1), &[start]));
         let mut made = StoredMove { layout, seeds, chunks: Wire::ZERO, places: Wire::ZERO };
 
-        let shuffled = (0..2).fold(places.to_vec(), |wires, pass| made.through(c, pass, false, wires));
-        let numbers = c.on_rows(RowOp::Reveal { share: last }, &[], from, &shuffled);
+        let shuffled =
+            (0..2).fold([places, wires].concat(), |wires, pass| made.through(c, pass, false, wires));
+        let numbers = c.on_rows(RowOp::Reveal { share: last }, &[], from, &shuffled[..places.len()]);
         let mut slots = c.by_pair(last, PairRule::Slots(listing), from, &numbers);
         if layout.deals() {
             made.chunks = c.by_pair(last, PairRule::Chunks(listing), from, &numbers);

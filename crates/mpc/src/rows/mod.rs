@@ -9,7 +9,7 @@ mod proof;
 use std::sync::Arc;
 
 use trefoil_bits::{Isa, Plane};
-use trefoil_gates::rows::{RowOp, Seed};
+use trefoil_gates::rows::{PairRule, RowOp, Seed};
 use zeroize::Zeroizing;
 
 pub(crate) use self::exchange::MoveProof;
@@ -93,6 +93,10 @@ pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
                 rounds: 1,
                 ..Cost::default()
             }
+        }
+        // The slots' numbers twice over, and a copy of the result.
+        RowOp::ByPair { rule: PairRule::Places(_), .. } => {
+            Cost { peak_memory_bytes: from as u64 / 4 + 2 * bytes, ..Cost::default() }
         }
         // A number for each row, and a copy of the result.
         RowOp::ByPair { .. } => {

@@ -28,11 +28,19 @@ fn sorting(times: usize) -> Graph {
     c.finish(&[(TABLE, wires)])
 }
 
+/// The bytes that each party sends. The plan has party 0's, and the party that is not shown a move's places sends fewer.
+async fn sent_as_planned(rig: &Rig, graph: &Graph) -> Vec<u64> {
+    let planned: u64 =
+        graph.tasks().map(|task| trefoil_mpc::cost(&graph.stages[task.stage].program).bytes).sum();
+    let sent = Vec::from_iter(run(rig, graph, 0).await.iter().map(|outcome| outcome.traffic.bytes_sent));
+    assert!(sent[0] == planned && sent.iter().filter(|&&bytes| bytes == planned).count() == 2, "{sent:?}");
+    sent
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_sort_outlives_workers_and_coordinators() {
     let graph = sorting(3);
-    let bytes: u64 =
-        graph.tasks().map(|task| trefoil_mpc::cost(&graph.stages[task.stage].program).bytes).sum();
+    let bytes = sent_as_planned(&Rig::new(TABLE).await.start([2; PARTIES], AMPLE_MIB), &graph).await;
     for (memory_mib, party) in [(AMPLE_MIB, 0), (SCANT_MIB, 1), (SCANT_MIB, 2)] {
         let mut rig = Rig::new(TABLE).await.start([2; PARTIES], memory_mib);
         let job = Prepared::new(rig.spec(&graph, 0, Class::Background));
@@ -42,9 +50,7 @@ async fn a_sort_outlives_workers_and_coordinators() {
         rig.workers.remove(&(party, 0));
         eventually(async || views[1].borrow().tasks.0 >= 30).await;
         rig.start_coordinator(party);
-        for outcome in run(&rig, &graph, 0).await {
-            assert_eq!(outcome.traffic.bytes_sent, bytes);
-        }
+        assert_eq!(Vec::from_iter(run(&rig, &graph, 0).await.iter().map(|it| it.traffic.bytes_sent)), bytes);
     }
 }
 
@@ -60,12 +66,7 @@ async fn a_counting_sort_and_its_way_back_send_what_was_planned() {
     c.shuffles = Shuffles::Always;
     let across_chunks = counting_passes(&mut c, CHUNKS, &wires[..2]).unwrap()[0].back(&mut c, &sorted);
     let graph = c.finish(&[(CHUNKS, [sorted, restored, across_chunks].concat())]);
-    let bytes: u64 =
-        graph.tasks().map(|task| trefoil_mpc::cost(&graph.stages[task.stage].program).bytes).sum();
-    let rig = Rig::new(CHUNKS).await.start([2; PARTIES], AMPLE_MIB);
-    for outcome in run(&rig, &graph, 0).await {
-        assert_eq!(outcome.traffic.bytes_sent, bytes);
-    }
+    sent_as_planned(&Rig::new(CHUNKS).await.start([2; PARTIES], AMPLE_MIB), &graph).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
