@@ -143,8 +143,8 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+    use crate::Piece;
     use crate::plain::Bench;
-    use crate::{Piece, Reads};
 
     /// A wire, and the bits that it should have.
     type Known = (Shape, Wire, Vec<bool>);
@@ -222,7 +222,8 @@ mod tests {
         let moved = shapes.windows(2).fold(product, |wire, step| c.rechunk(step[0], wire, step[1]));
         let shifted = c.shift_rows(shapes[2], moved, 1);
         let both = c.and(moved, shifted);
-        let reads = c.finish(&[(shapes[2], vec![both])]).reads_by_stage();
-        assert!(matches!(reads[..], [_, Reads { across, along, .. }] if across + along == 2 * (4096 + 3)));
+        let graph = c.finish(&[(shapes[2], vec![both])]);
+        let read: u64 = (0..4).map(graph.reads(1, |_| 1)).flat_map(|bits| bits.into_values()).sum();
+        assert_eq!((graph.stages.len(), read), (2, 4096 + 3));
     }
 }

@@ -19,7 +19,7 @@ use std::path::Path;
 use std::time::Instant;
 
 use rayon::prelude::*;
-use trefoil_gates::{Origin, Reads};
+use trefoil_gates::{Graph, Origin};
 use trefoil_plan::{CostModel, Disclosure, Options, Query, compile};
 use trefoil_schema::{Schema, Selection, Sizes};
 
@@ -83,8 +83,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (time_ms, cost) = (started.elapsed().as_secs_f64() * 1e3, query.graph.cost());
         let (gates, products, stages) =
             (per_row(cost.gates), per_row(cost.products), query.graph.stages.len());
-        let reads = query.graph.reads_by_stage().into_iter().fold(Reads::default(), |sum, reads| sum + reads);
-        let [across, along] = [reads.across, reads.along].map(per_row);
+        let reads = reads_by_stage(&query.graph);
+        let [across, along] = [0, 1].map(|kind| per_row(reads.iter().map(|bits| bits[kind]).sum()));
         let mut lines = vec![format!(
             "{name:<36} {gates:>9.1} {products:>12.1} {:>6} {stages:>6} {time_ms:>7.1} {:>11} {:>11} {:>9.1} {across:>10.1} {along:>9.1}",
             cost.rounds,
@@ -157,10 +157,28 @@ fn steps(query: &Query, per_row: impl Fn(u64) -> f64) -> impl Iterator<Item = St
     )
 }
 
+/// The bits of shares that each stage reads from other chunks, and from earlier stages of its own.
+fn reads_by_stage(graph: &Graph) -> Vec<[u64; 2]> {
+    let moved = Vec::from_iter(graph.stages.iter().map(|stage| stage.program.moved_outputs()));
+    // The three parties hold six shares, of which a pass leaves four as key streams.
+    let shares =
+        |origin| if matches!(origin, Origin::Output { stage, index } if moved[stage][index]) { 2 } else { 6 };
+    let of_stage = |stage: usize| {
+        let (reads, mut sums) = (graph.reads(stage, shares), [0; 2]);
+        for chunk in 0..graph.stages[stage].chunks {
+            for (task, bits) in reads(chunk).into_iter().filter_map(|(task, bits)| Some((task?, bits))) {
+                sums[usize::from(task.chunk == chunk)] += bits;
+            }
+        }
+        sums.map(|bits| bits / 3)
+    };
+    (0..graph.stages.len()).map(of_stage).collect()
+}
+
 /// What each stage sends and reads, and from which stages.
 fn stages_of(query: &Query, per_row: impl Fn(u64) -> f64) -> impl Iterator<Item = String> {
-    let stages = query.graph.stages.iter().zip(query.graph.reads_by_stage()).enumerate();
-    stages.map(move |(number, (stage, Reads { across, along }))| {
+    let stages = query.graph.stages.iter().zip(reads_by_stage(&query.graph)).enumerate();
+    stages.map(move |(number, (stage, [across, along]))| {
         let mut sources = BTreeMap::<_, usize>::new();
         for input in &stage.inputs {
             if let Origin::Output { stage, .. } = input.origins[0] {
