@@ -126,8 +126,8 @@ pub fn merge_into(
     }
     let datasets: usize = sources().map(|source| source.schema.table_groups.len()).sum();
     let of_lists: usize = corrections.lists.iter().map(|(batch, _)| batch.sizes.table_groups.len()).sum();
-    // After a withdrawal no structure follows from one that had those rows.
-    let structures = (!corrections.withdraws()).then_some(datasets + of_lists);
+    // A structure is kept up only while its bounds never shrink, as they do when batches leave.
+    let structures = corrections.leaving.is_empty().then_some(datasets + of_lists);
     for (number, TableGroup { layout, .. }) in schema.table_groups.iter().enumerate() {
         let extent = sizes.table_groups[number];
         if extent.rows == 0 {

@@ -20,9 +20,7 @@ use trefoil_circuits::compare::equal_constant;
 use trefoil_circuits::sort::{Rows, compact_in_turns, would_shuffle};
 use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Route, Shape, Wire};
-use trefoil_schema::{
-    Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes, Table, WITHDRAWN_PATIENTS,
-};
+use trefoil_schema::{Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Schema, Sizes, Table};
 
 pub(crate) use self::by_order::Order;
 pub use self::erasing::{Erasing, RawBatch, RewriteSize, needs_earlier_batches};
@@ -76,12 +74,6 @@ pub struct Corrections<'a> {
 }
 
 impl Corrections<'_> {
-    /// Whether they take out patients or a hospital's batches, and do not only correct rows.
-    pub(crate) fn withdraws(&self) -> bool {
-        let mut lists = self.lists.iter().flat_map(|&(batch, stamp)| Entries::all(batch, stamp, 0));
-        !self.leaving.is_empty() || lists.any(|entries| entries.list.name == WITHDRAWN_PATIENTS)
-    }
-
     /// The padded rows that leave the table with this name.
     pub(crate) fn rows_leaving(&self, table: &str) -> usize {
         self.leaving.iter().map(|(batch, _)| batch.rows_of(table)).sum()

@@ -6,6 +6,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use test_case::test_case;
 use trefoil_bits::Plane;
 use trefoil_circuits::sort::Rows;
 use trefoil_gates::plain::Bench;
@@ -116,8 +117,8 @@ fn check_history(ddls: &[String], nights: usize, seed: u64) {
         println!("night {night}: {change:?} of {hospitals:?}");
         let keeps_up = history.merge(&schemas[version], hospitals, sizes, change == Refresh);
         match change {
-            Rows | Updates | Deletions => assert!(keeps_up || !is_long),
-            Patients | Refresh => assert!(!keeps_up, "a withdrawal sorts in full"),
+            Rows | Updates | Deletions | Patients => assert!(keeps_up || !is_long),
+            Refresh => assert!(!keeps_up, "a refresh sorts in full"),
             Schema => {}
         }
         history.chunk_len = if night == nights / 2 { 1024 } else { history.chunk_len };
@@ -142,6 +143,39 @@ fn another_long_history_of_crowded_rows_equals_a_full_sort() {
 #[test]
 fn a_history_of_tidewater_equals_a_full_sort() {
     check_history(&[TIDEWATER.into(), TIDEWATER.replace("'TH')),", "'TH', 'ZZ')),")], 10, 2);
+}
+
+/// Each patient has many rows, in every order and set. The lists come alone, with rows, and with updates.
+#[test_case(CROWDED.into(); "by the key of the timeline")]
+#[test_case(by_bed(""); "by a sort")]
+#[test_case(by_bed("CREATE INDEX ON visits (person); CREATE INDEX ON people (person);"); "by a stored order")]
+fn withdrawn_patients_leave_no_trace_in_the_structures_that_are_kept_up(ddl: String) {
+    let schema = Schema::parse(&ddl, HOSPITALS).unwrap();
+    let mut history = loaded(&schema, 3);
+    let rows = |history: &History| in_the_clear(&schema, &Vec::from_iter(&history.sent)).concat().len();
+    let before = rows(&history);
+    for (hospitals, sizes) in [
+        (&[1][..], [0, 0, 1]),
+        (&[2, 3], [0, 0, 12]),
+        (&[1, 3], [5, 0, 3]),
+        (&[2, 2], [5, 2, 3]),
+        (&[1], [0, 0, 100]),
+    ] {
+        assert!(history.merge(&schema, hospitals, sizes, false), "{sizes:?} of {hospitals:?}");
+    }
+    assert!(rows(&history) < before * 2 / 3, "the lists have named few rows");
+}
+
+/// The tables are stored by another column than the patient.
+fn by_bed(indexes: &str) -> String {
+    format!(
+        "CREATE TABLE people (person INT CHECK (person BETWEEN 0 AND 40), hospital_id INT, bed INT NOT NULL CHECK (bed BETWEEN 0 AND 7));
+         CREATE TABLE visits (person INT CHECK (person BETWEEN 0 AND 40), hospital_id INT, bed INT NOT NULL CHECK (bed BETWEEN 0 AND 7),
+                              ward INT NOT NULL CHECK (ward IN (0, 1, 200)));
+         CREATE INDEX ON people (bed); CREATE INDEX ON visits (bed); CREATE INDEX ON visits (ward); {indexes}
+         COMMENT ON COLUMN people.person IS 'trefoil: patient'; COMMENT ON COLUMN visits.person IS 'trefoil: patient';
+         COMMENT ON TABLE people IS 'trefoil: key (person)'; COMMENT ON TABLE visits IS 'trefoil: key (ward, bed)';"
+    )
 }
 
 /// A fault of the program has left padding among the rows, or has made rows of the padding up to one beyond the bound.
