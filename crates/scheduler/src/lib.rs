@@ -10,8 +10,7 @@
 //! [`admission`] and [`overload`] whether one may begin.
 
 mod admission;
-mod caching;
-mod cuts;
+mod complaints;
 mod fleet;
 mod job;
 mod links;
@@ -21,6 +20,7 @@ mod priority;
 mod shares;
 #[cfg(test)]
 mod simulation;
+mod waves;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,14 +28,14 @@ use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::query::Wait;
-use trefoil_protocol::schedule::{Priority, Report, SchedulerCommand};
+use trefoil_protocol::schedule::{Opened, Priority, Report, SchedulerCommand};
 use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
 use self::admission::Grant;
 use self::fleet::Fleet;
 pub use self::fleet::memory_for_outputs;
-use self::job::Job;
+use self::job::{Job, Timesheet};
 use self::links::Links;
 use self::overload::{Crowd, DoublingBudget, Slowdown};
 use self::priority::{Contention, Kind};
@@ -128,13 +128,21 @@ impl Scheduler {
             Report::Echo(sent_at) => self.fleet.note_round_trip(party, now.saturating_sub(sent_at)),
             Report::Store(store) => self.fleet.set_store(party, store),
             Report::Member(member) => self.fleet.update(party, member),
+            Report::Served(worker, percent) => self.fleet.set_served(party, worker, percent),
             Report::Gone(worker) => self.fleet.remove(party, worker),
             Report::Opened(opened) if self.jobs.len() >= MAX_JOBS && !self.jobs.contains_key(&opened.job) => {
             }
             Report::Opened(opened) => {
-                let others = self.jobs.values().take_while(|_| !opened.attempts.is_empty());
-                let room_bytes = MAX_ADOPTED_BYTES.saturating_sub(others.map(|job| job.adopted_bytes).sum());
-                self.jobs.entry(opened.job).or_default().open_at(party, opened.attempts, room_bytes)
+                self.jobs.entry(opened.job).or_default().open_at(party);
+                self.adopt(party, opened);
+            }
+            Report::Brought(brought) => self.adopt(party, brought),
+            Report::Unanswered { job, reader, input } => {
+                if let Some(job) = self.jobs.get(&job)
+                    && let [Some(reader), Some(holder)] = [reader, input].map(|it| job.worker_of(it, party))
+                {
+                    self.links.note_complaint(reader, (party, holder), job.patience(&self.fleet), now);
+                }
             }
             Report::Closed(id) => {
                 if let Some(job) = self.jobs.get_mut(&id) {
@@ -149,9 +157,21 @@ impl Scheduler {
                 }
             }
             Report::Failed(id, name) => _ = self.jobs.entry(id).and_modify(|job| job.fail(name)),
+            Report::Saved(id, name, is_stored) => {
+                _ = self.jobs.entry(id).and_modify(|job| job.note_saved(party, name, is_stored, now))
+            }
+            Report::Age(id, age) => _ = self.jobs.entry(id).and_modify(|job| job.timesheet.note_age(age)),
             Report::Starving(id, starves) => {
                 _ = self.jobs.entry(id).and_modify(|job| job.starving[party] = starves)
             }
+        }
+    }
+
+    fn adopt(&mut self, party: Party, opened: Opened) {
+        let others = self.jobs.values().take_while(|_| !opened.attempts.is_empty());
+        let room_bytes = MAX_ADOPTED_BYTES.saturating_sub(others.map(|job| job.adopted_bytes).sum());
+        if let Some(job) = self.jobs.get_mut(&opened.job).filter(|job| job.open[party]) {
+            job.adopt(party, opened.attempts, room_bytes);
         }
     }
 
@@ -182,16 +202,19 @@ impl Scheduler {
 
     /// What all three parties should do now. Call it after each burst of reports, and now and then.
     pub fn commands(&mut self, now: Time) -> Vec<SchedulerCommand> {
-        self.links.steer(&mut self.fleet);
+        self.links.steer(&mut self.fleet, now);
         self.jobs.retain(|_, job| job.open.contains(&true));
         self.jobs.values_mut().for_each(|job| job.tick(now));
-        if self.is_ready() {
+        let is_ready = self.is_ready();
+        Timesheet::pass(self.jobs.values_mut().map(|job| &mut job.timesheet), is_ready, &self.fleet, now);
+        if is_ready {
             self.fleet.begin_pass(now);
             let is_any_new = self.jobs.values().any(|job| job.can_run() && job.kind.is_none());
             self.welcome_new_jobs();
             self.contention.review(&mut self.jobs, is_any_new, now);
             let mut order = priority::order(&mut self.jobs, &self.fleet, now);
             self.shares.even_out(&mut order, &self.jobs, &self.fleet, now);
+            order.sort_by_key(|id| !priority::is_self_test(&self.jobs[id]));
             priority::mark_those_behind(&mut self.jobs, &order);
             let missing = self.review(now);
             self.renew_grants();
@@ -207,6 +230,9 @@ impl Scheduler {
         for job in self.jobs.values_mut().filter(|job| job.can_run() && job.kind.is_none()) {
             (job.kind, job.counted_time) =
                 (Some(Kind::of(job, &self.fleet)), self.fleet.time_busy(&job.size));
+            if job.is_long() {
+                job.profile.leave_memory_to_tasks(&job.summary().clone(), &self.fleet);
+            }
             if !job.is_background() {
                 job.adopt_homes(&mut self.fleet);
             }
@@ -227,9 +253,12 @@ impl Scheduler {
     fn review_job(&mut self, id: JobId, now: Time) -> Option<Vec<TaskIndex>> {
         let job = self.jobs.get_mut(&id).filter(|job| job.is_to_be_reviewed(now))?;
         job.may_double = self.doubling.has_room();
-        let review = job.review(&mut self.fleet, now);
+        let review = job.review(&mut self.fleet, &self.links, now);
         self.commands.extend(review.winners.map(|winners| SchedulerCommand::Finish(id, winners)));
         self.commands.extend(review.dropped.into_iter().map(|name| SchedulerCommand::Drop(id, name)));
+        self.commands.extend(review.writes.to_save.into_iter().map(|name| SchedulerCommand::Save(id, name)));
+        self.commands
+            .extend(review.writes.to_evict.into_iter().map(|name| SchedulerCommand::Evict(id, name)));
         Some(review.missing)
     }
 
@@ -352,7 +381,7 @@ impl Scheduler {
 #[cfg(test)]
 mod tests {
     use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
-    use trefoil_protocol::schedule::{AttemptName, Capacity, Member, Opened, Placement, Progress, WorkerId};
+    use trefoil_protocol::schedule::{AttemptName, Capacity, Member, Placement, Progress, WorkerId};
 
     use super::*;
 
@@ -384,7 +413,8 @@ mod tests {
                 now,
             );
         }
-        assert!((0..5000).filter_map(|run| scheduler.fleet.suspects(1, worker(run))).count() == 4096);
+        let is_known = |&run: &u64| scheduler.links.standing((1, worker(run))).takes_tasks;
+        assert_eq!(((0..5000).filter(is_known).count(), scheduler.fleet.has_choice()), (4096, true));
 
         let link = ImpairedLink { to: Target::Store, impairment: Impairment::Dead };
         let links = |run| Report::Links(worker(run), vec![link; 1 << 19]);

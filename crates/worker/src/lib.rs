@@ -33,6 +33,7 @@ use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
 use trefoil_protocol::job::{Delivery, JobId, Plan};
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{AttemptName, Capacity, Priority, Progress};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::{Scratch, StoreToken};
@@ -45,15 +46,15 @@ use self::cache::{Memory, StoredPlanes};
 use self::fetch::Siblings;
 use self::links::Links;
 use self::outbox::Outbox;
-use self::pace::Stopwatch;
+use self::pace::{Host, Stopwatch};
 pub use self::seeds::check_seeds;
 use self::sharing::{JobShare, Resources};
 
 /// How often a worker tells its coordinator that it is alive, while it has a job and while it has none.
 pub const HEARTBEAT: Duration = Duration::from_millis(20);
 pub const IDLE_HEARTBEAT: Duration = Duration::from_millis(200);
-/// A worker that has had no coordinator for this long forgets its jobs.
-const ORPHANED: Duration = Duration::from_secs(120);
+/// A worker that has had no coordinator for this long forgets its jobs. None waits so long for a party.
+const ORPHANED: Duration = MAX_OUTAGE.saturating_add(Duration::from_secs(120));
 /// After this long without a word from a coordinator, a worker does not count as ready.
 const COORDINATOR_SILENCE: Duration = Duration::from_secs(3);
 /// How often a worker looks whether it still has the same store, and how long a hello waits for that.
@@ -71,7 +72,8 @@ struct Worker {
     links: Links,
     monitor: Monitor,
     stopwatch: Stopwatch,
-    checkpoints: checkpoint::Reader,
+    host: Mutex<Host>,
+    checkpoints: checkpoint::Checkpoints,
     traffic: Mutex<Traffic>,
     holdings: Mutex<Holdings>,
     resources: Arc<Resources>,
@@ -155,7 +157,8 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
         stopwatch: Stopwatch::new(),
-        checkpoints: checkpoint::Reader::new(scratch.clone()),
+        host: Mutex::default(),
+        checkpoints: checkpoint::Checkpoints::open(&config.store)?,
         traffic: Mutex::default(),
         holdings: Mutex::default(),
         resources: Resources::new(own.cores, own.link_mbit),
@@ -298,9 +301,11 @@ impl Worker {
 
     fn report_condition(&self) {
         let is_busy = self.traffic.lock().note(traffic::machine_bytes(), std::time::Instant::now());
+        let served_percent = self.host.lock().served_percent();
         let (pace, holdings) = (self.stopwatch.pace(), self.holdings.lock());
         let link_is_busy = is_busy && !holdings.attempts.is_empty();
-        holdings.tell(WorkerEvent::Condition { draining: self.monitor.is_draining(), pace, link_is_busy });
+        let draining = self.monitor.is_draining();
+        holdings.tell(WorkerEvent::Condition { draining, pace, link_is_busy, served_percent });
         let has_coordinator =
             holdings.last_heard.is_some_and(|heard| heard.elapsed() < stretched(COORDINATOR_SILENCE));
         let (has_store, attempts) = (self.links.has_store(), holdings.attempts.len());
@@ -321,7 +326,7 @@ impl Worker {
 
     async fn forget_when_orphaned(&self) {
         loop {
-            tokio::time::sleep(ORPHANED / 4).await;
+            tokio::time::sleep(ORPHANED / 32).await;
             let mut holdings = self.holdings.lock();
             if holdings.last_heard.take_if(|heard| heard.elapsed() > ORPHANED).is_some() {
                 holdings.end(|_| true);
@@ -355,6 +360,8 @@ impl Worker {
         coordinator.post(WorkerEvent::Links(self.links.impaired()));
         holdings.alarms.iter().for_each(|(&job, why)| coordinator.post(WorkerEvent::Alarm(job, why.clone())));
         results.into_iter().for_each(|result| coordinator.post(result));
+        let saved = holdings.attempts.iter().filter(|(_, attempt)| attempt.is_saved());
+        saved.for_each(|(&(job, name), _)| coordinator.post(WorkerEvent::Saved(job, name, true)));
         holdings.coordinator = Some(coordinator);
     }
 
@@ -388,6 +395,8 @@ impl Worker {
                     holdings.tell(attempt.event(AttemptState::Failed(Fault::broken("dropped"))));
                 }
             }
+            Command::Save(job, name) => _ = tokio::spawn(checkpoint::save(self.clone(), job, name)),
+            Command::Evict(job, name) => _ = holdings.attempts.remove(&(job, name)),
             Command::Prioritise(priorities) => {
                 let before = std::mem::replace(&mut holdings.priorities, priorities);
                 holdings.pack_stopped_jobs(&before);

@@ -1,5 +1,7 @@
 //! All that a coordinator knows of its workers and its jobs. It is rebuilt from the workers after a restart.
 
+mod cuts;
+
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,8 +11,9 @@ use tokio::sync::{oneshot, watch};
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Plan, Sink};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{
-    AttemptName, Member, Placement, Priority, Progress, Report, SchedulerCommand, StoreRoom, WorkerId,
+    AttemptName, Member, Opened, Placement, Priority, Progress, Report, SchedulerCommand, StoreRoom, WorkerId,
 };
 use trefoil_protocol::status::{Pace, Status, WorkerStatus};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
@@ -18,7 +21,6 @@ use trefoil_store::{ObjectId, Scratch};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender, stretched};
 use trefoil_worker::checkpoint::Record;
-use trefoil_worker::{IDLE_HEARTBEAT, checkpoint};
 
 use super::Prepared;
 use super::accounts::Accounts;
@@ -29,14 +31,8 @@ use super::crashes::Crashes;
 use super::folders::JobFolders;
 use super::job::{Job, LINGER, View};
 use super::late_writes::LateWrites;
-use super::suspicion::Suspicion;
+use super::suspicion::{Signs, Suspicion, Verdict};
 
-/// A worker that has been silent this long is dropped, and so are its attempts, which hold memory at the other parties.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(3);
-/// Or so many times as long as it takes to suspect one, which grows while machines are overloaded.
-const GIVE_UP_SUSPICIONS: u32 = 6;
-/// A longer gap between two ticks means that this process stood still, and silence proves nothing.
-const OWN_STALL: Duration = Duration::from_millis(60);
 const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
 /// How often it is looked whether jobs get on.
 const REVIEW_PERIOD: Duration = Duration::from_millis(250);
@@ -57,10 +53,10 @@ struct Session {
     fetch_address: SocketAddr,
     sender: Sender,
     joined: Instant,
-    last_heard: Instant,
-    /// When it was last seen to have no job. It then speaks less often.
-    last_idle: Instant,
+    suspicion: Suspicion,
     pace: Pace,
+    /// As the scheduler was last told.
+    served_percent: u8,
     link_is_busy: bool,
     impaired_links: Vec<ImpairedLink>,
     /// How many attempts it has lately failed by itself, and when it last did.
@@ -95,6 +91,8 @@ impl Session {
 /// What workers have of a job that this coordinator has not been asked to run, or not yet.
 struct Orphan {
     since: Instant,
+    /// Since when the job could have been asked for. It cannot while a party is away.
+    unclaimed_since: Instant,
     attempts: HashMap<AttemptName, (Placement, AttemptState)>,
 }
 
@@ -106,7 +104,6 @@ pub struct JobTable {
     scratch: Scratch,
     workers: HashMap<WorkerId, Session>,
     sessions: u64,
-    suspicion: Suspicion,
     crashes: Crashes,
     homes: Homes,
     jobs: HashMap<JobId, Job>,
@@ -122,7 +119,6 @@ pub struct JobTable {
     store_room: StoreRoom,
     /// When the scheduler last said that all three parties are there.
     last_ready: Option<Instant>,
-    last_tick: Instant,
     last_review: Instant,
     last_heartbeat: Instant,
     /// What the workers were last told of each other, and of the other parties' workers.
@@ -137,8 +133,8 @@ pub struct JobTable {
 /// Jobs.
 impl JobTable {
     pub fn new(party: Party, scratch: Scratch) -> Self {
-        let (workers, sessions, suspicion, jobs, orphans, alarms, scheduler, last_ready) = Default::default();
-        let (last_tick, last_heartbeat) = (Instant::now(), Instant::now());
+        let (workers, sessions, jobs, orphans, alarms, scheduler, last_ready) = Default::default();
+        let now = Instant::now();
         Self {
             accounts: Accounts::default(),
             folders: JobFolders::default(),
@@ -147,7 +143,6 @@ impl JobTable {
             scratch,
             workers,
             sessions,
-            suspicion,
             crashes: Crashes::default(),
             homes: Homes::default(),
             jobs,
@@ -155,17 +150,16 @@ impl JobTable {
             alarms,
             given_up: [None, None],
             max_task_bytes: None,
-            last_review: last_tick,
+            last_review: now,
             scheduler,
             priorities: Vec::new(),
             store_room: StoreRoom::default(),
             last_ready,
-            last_tick,
-            last_heartbeat,
+            last_heartbeat: now,
             neighbours: Vec::new(),
             lost_workers: VecDeque::new(),
             lacks_store: false,
-            availability: Availability::new(last_tick),
+            availability: Availability::new(now),
         }
     }
 
@@ -185,7 +179,10 @@ impl JobTable {
         let capacities = self.workers.values().map(|session| session.member.capacity);
         // A large worker that is away may come back, so that is no reason to refuse the job for good.
         prepared.check_size(self.max_task_bytes.unwrap_or(u64::MAX))?;
-        if records.is_empty() && !self.workers.is_empty() {
+        // Nor is a job that has begun refused for the memory of workers that are yet to return.
+        let has_begun =
+            !records.is_empty() || self.orphans.get(&id).is_some_and(|it| !it.attempts.is_empty());
+        if !has_begun && !self.workers.is_empty() {
             prepared.check_room(trefoil_scheduler::memory_for_outputs(capacities), self.store_room)?;
         }
         let mut job = Job::new(prepared, parcel);
@@ -193,7 +190,8 @@ impl JobTable {
         let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
         let recovered =
             records.into_iter().map(|record| (record.placement, AttemptState::Settled(record.settlement)));
-        brought.chain(recovered).for_each(|(placement, state)| job.record(placement, state));
+        // The workers know best what is in their memory too.
+        recovered.chain(brought).for_each(|(placement, state)| job.record(placement, state));
         tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.summary.tasks.len(), plan_bytes = prepared.compressed.len(), resumed = job.attempts.len(), "opened");
         self.report(Report::Opened(job.opened(id)));
         // A small query's plan is unpacked while the parties agree to start. Others go only to the workers that get
@@ -218,6 +216,9 @@ impl JobTable {
             if self.workers.get(&worker).is_none_or(|session| session.member.suspected) {
                 self.late_writes.note_missed_end(worker, id);
             }
+        }
+        if job.is_saving() {
+            self.late_writes.expect(id);
         }
         if job.has_scratch {
             let scratch = self.scratch.clone();
@@ -260,10 +261,16 @@ impl JobTable {
         self.jobs.entry(id).and_modify(|job| job.is_detached = true);
     }
 
+    /// See [`super::Jobs::note_asked`].
+    pub fn note_asked(&mut self, id: JobId, arrived: Instant, is_taken_over: bool) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.began = job.began.min(arrived);
+            job.note(|view| view.is_patient |= is_taken_over);
+        }
+    }
+
     pub fn gets_on(&self, id: JobId) -> bool {
-        let gets_on =
-            |job: &Job| job.is_running() && job.stalled_since.is_none() && !job.stagnation.is_notable();
-        self.jobs.get(&id).is_some_and(gets_on)
+        self.jobs.get(&id).is_some_and(Job::gets_on)
     }
 
     pub fn can_run_jobs(&self) -> bool {
@@ -359,16 +366,16 @@ impl JobTable {
         // After a pause of this process, only a little of it counts.
         let time = (now - std::mem::replace(&mut self.last_review, now)).min(4 * REVIEW_PERIOD);
         let (mut reports, mut stagnant) = (Vec::new(), Vec::new());
-        let is_idle = !self
-            .jobs
-            .values()
-            .any(|job| job.plan.spec.class != Class::SELF_TEST && job.has_running_attempts());
+        let is_idle = !self.jobs.values().any(|job| {
+            job.plan.spec.class != Class::SELF_TEST && (job.has_running_attempts() || job.is_saving())
+        });
         for (&id, job) in &mut self.jobs {
             job.has_missed_store &= self.lacks_store;
             let is_starving = self.lacks_store && job.needs_store(now);
             if std::mem::replace(&mut job.is_starving, is_starving) != is_starving {
                 reports.push(Report::Starving(id, is_starving));
             }
+            job.note_age(now);
             if job.stagnates(time, is_idle) {
                 let detail =
                     job.last_fault.as_ref().map_or(String::new(), |fault| format!(" (last: {fault})"));
@@ -383,16 +390,13 @@ impl JobTable {
     /// Sends heartbeats, and acts on all that has taken too long.
     pub fn tick(&mut self) {
         let now = Instant::now();
-        if now - std::mem::replace(&mut self.last_tick, now) > OWN_STALL {
-            self.workers.values_mut().for_each(|session| session.last_heard = now);
-        }
+        let links_are_busy = self.workers.values().any(|session| session.link_is_busy);
         if now - self.last_heartbeat >= COORDINATOR_HEARTBEAT {
             self.last_heartbeat = now;
             self.report(Report::Heartbeat);
-            let links_are_busy = self.workers.values().any(|session| session.link_is_busy);
             self.command_all(&Command::Heartbeat { links_are_busy });
         }
-        self.watch_workers(now);
+        self.watch_workers(links_are_busy, now);
         self.lost_workers.pop_front_if(|(_, since)| now - *since > MISSED_FOR);
         if self.last_ready.is_some_and(|when| now - when > stretched(SCHEDULER_SILENCE)) {
             self.mark_active(None);
@@ -405,6 +409,8 @@ impl JobTable {
         abandoned.collect::<Vec<_>>().into_iter().for_each(|id| self.close(id, None));
         if self.last_ready.is_none() || self.lacks_store {
             self.availability.note_outage(now);
+            let waiting = self.orphans.values_mut().filter(|orphan| now - orphan.since < MAX_OUTAGE);
+            waiting.for_each(|orphan| orphan.unclaimed_since = now);
         }
         let is_overdue = |job: &Job| job.has_waited_too_long(now, &self.availability);
         let stalled = self.jobs.iter().filter_map(|(&id, job)| is_overdue(job).then_some(id));
@@ -417,7 +423,9 @@ impl JobTable {
             };
             self.close(id, Some(JobError::Unavailable(why.into())));
         }
-        for (id, _) in self.orphans.extract_if(|_, orphan| now - orphan.since > LINGER).collect::<Vec<_>>() {
+        for (id, _) in
+            self.orphans.extract_if(|_, orphan| now - orphan.unclaimed_since > LINGER).collect::<Vec<_>>()
+        {
             self.command_all(&Command::End(id));
         }
     }
@@ -433,10 +441,12 @@ impl JobTable {
         });
         for (&id, session) in &self.workers {
             scheduler.post(&Report::Links(id, session.impaired_links.clone()));
+            scheduler.post(&Report::Served(id, session.served_percent));
         }
         for (&id, _) in self.jobs.iter().filter(|(_, job)| job.is_starving) {
             scheduler.post(&Report::Starving(id, true));
         }
+        self.jobs.iter().for_each(|(&id, job)| scheduler.post(&Report::Age(id, job.began.elapsed())));
         scheduler.post(&Report::Store(self.store_room));
         self.scheduler = Some(scheduler);
     }
@@ -458,6 +468,8 @@ impl JobTable {
                 SchedulerCommand::Prioritise(priorities) => self.prioritise(priorities),
                 SchedulerCommand::Place(id, placement) => self.place(id, placement),
                 SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),
+                SchedulerCommand::Save(id, name) => self.save(id, name),
+                SchedulerCommand::Evict(id, name) => self.evict(id, name),
                 SchedulerCommand::Finish(id, winners) => {
                     let Some(job) = self.jobs.get(&id) else { continue };
                     let Some(outcome) = job.outcome(&winners) else { continue };
@@ -536,9 +548,7 @@ impl JobTable {
             session.sender.post(&Command::Drop(id, name));
         }
         if entry.placement.checkpoint {
-            let scratch = self.scratch.clone();
-            // What cannot be deleted now goes with the job.
-            tokio::spawn(async move { checkpoint::delete(&scratch, id, name).await });
+            self.delete_checkpoint(id, name);
         }
     }
 
@@ -608,8 +618,13 @@ impl JobTable {
             job.told.remove(&hello.id);
         }
         for &id in hello.jobs.iter().filter(|id| !self.jobs.contains_key(id)) {
-            self.orphans.entry(id).or_insert_with(|| Orphan { since: now, attempts: HashMap::new() });
+            self.orphans.entry(id).or_insert_with(|| Orphan {
+                since: now,
+                unclaimed_since: now,
+                attempts: HashMap::new(),
+            });
         }
+        let was_lost = self.lost_workers.iter().any(|(lost, _)| *lost == hello.id.socket);
         if let Some(place) = self.lost_workers.iter().position(|(lost, _)| lost.ip() == hello.id.socket.ip())
         {
             self.lost_workers.remove(place);
@@ -622,9 +637,9 @@ impl JobTable {
             fetch_address: hello.fetch_address,
             sender,
             joined: now,
-            last_heard: now,
-            last_idle: now,
+            suspicion: Suspicion::new(was_lost, now),
             pace: Pace::default(),
+            served_percent: 100,
             link_is_busy: false,
             impaired_links: Vec::new(),
             failures: self.crashes.are_frequent(now).then_some((FAILING_AFTER, now)),
@@ -635,32 +650,48 @@ impl JobTable {
         session.sender.post(&Command::Neighbours(self.neighbours.clone()));
         let offer = session.offer();
         self.workers.insert(member.id, session);
+        self.end_missed_jobs(member.id);
+        self.reconcile(member.id, hello.attempts);
+        // Last, since the scheduler takes all for lost that a member has not shown.
         self.report(Report::Member(offer));
+        self.sessions
+    }
 
-        let held: HashSet<_> =
-            hello.attempts.iter().map(|(id, placement, _)| (*id, placement.name)).collect();
+    /// Fails the attempts that a worker has lost, and takes in those that it has.
+    fn reconcile(&mut self, worker: WorkerId, attempts: Vec<(JobId, Placement, AttemptState)>) {
+        let held: HashSet<_> = attempts.iter().map(|(id, placement, _)| (*id, placement.name)).collect();
         let expected =
             self.jobs.iter().flat_map(|(&id, job)| job.attempts.values().map(move |entry| (id, entry)));
         let lost = expected.filter(|(id, entry)| {
             let in_store = entry.placement.checkpoint && matches!(entry.state, AttemptState::Settled(_));
-            entry.placement.workers[self.party] == member.id
+            entry.placement.workers[self.party] == worker
                 && !in_store
                 && !held.contains(&(*id, entry.placement.name))
         });
         for (id, name) in lost.map(|(id, entry)| (id, entry.placement.name)).collect::<Vec<_>>() {
             self.fail_attempt(id, name);
         }
-        for (id, placement, state) in hello.attempts {
+        let mut brought = HashMap::<JobId, Vec<_>>::new();
+        for (id, placement, state) in attempts {
             let name = placement.name;
+            if let Some(job) = self.jobs.get_mut(&id).filter(|job| job.is_new(name))
+                && let Some(progress) = state.progress()
+            {
+                // An earlier coordinator has started it. The scheduler drops it unless the other parties have it too.
+                job.record(placement.clone(), state);
+                brought.entry(id).or_default().push((placement, progress));
+                continue;
+            }
             if let Some(orphan) = self.orphans.get_mut(&id) {
                 orphan.attempts.insert(name, (placement, AttemptState::Going(Progress::Placed)));
             }
             if !self.update(id, name, state) {
-                self.workers[&member.id].sender.post(&Command::Drop(id, name));
+                self.workers[&worker].sender.post(&Command::Drop(id, name));
             }
         }
-        self.end_missed_jobs(member.id);
-        self.sessions
+        brought
+            .into_iter()
+            .for_each(|(job, attempts)| self.report(Report::Brought(Opened { job, attempts })));
     }
 
     /// Stops the attempts of the jobs that have ended while this worker was silent.
@@ -675,18 +706,20 @@ impl JobTable {
         let Some(session) = self.workers.get_mut(&worker).filter(|session| session.number == number) else {
             return;
         };
-        session.last_heard = Instant::now();
         let before = session.offer();
         if let WorkerEvent::Attempt {
             state: AttemptState::Failed(Fault::Store(_) | Fault::Worker(_)), ..
         } = event
         {
             let count = session.failures.map_or(0, |(count, _)| count);
-            session.failures = Some((count.saturating_add(1), session.last_heard));
+            session.failures = Some((count.saturating_add(1), Instant::now()));
         }
         session.failures.take_if(|(_, last)| last.elapsed() > PROBATION);
-        if let WorkerEvent::Condition { draining, pace, link_is_busy } = event {
+        if let WorkerEvent::Condition { draining, pace, link_is_busy, served_percent } = event {
             (session.member.draining, session.pace, session.link_is_busy) = (draining, pace, link_is_busy);
+            if std::mem::replace(&mut session.served_percent, served_percent) != served_percent {
+                self.scheduler.iter().for_each(|it| it.post(&Report::Served(worker, served_percent)));
+            }
         }
         if let WorkerEvent::Checked(number, size) = event
             && let Some(waiting) = session.checks.remove(&number)
@@ -699,7 +732,6 @@ impl JobTable {
         }
         if std::mem::take(&mut session.member.suspected) {
             tracing::info!(worker = %worker.socket, "a suspected worker is back");
-            self.suspicion.was_false(Instant::now());
         }
         let member = session.offer();
         if before.suspected || member.draining != before.draining {
@@ -713,6 +745,7 @@ impl JobTable {
                 self.jobs.entry(id).and_modify(|job| job.sent_bytes += sent_bytes);
                 self.update(id, name, state);
             }
+            WorkerEvent::Saved(id, name, is_stored) => self.note_saved(id, name, is_stored),
             WorkerEvent::Moving(id) => _ = self.jobs.entry(id).and_modify(|job| job.stagnation.note_move()),
             WorkerEvent::NoGuess(account) => self.accounts.refund(account),
             WorkerEvent::Alarm(id, why) => self.raise_alarm(id, why),
@@ -751,15 +784,20 @@ impl JobTable {
             job.stagnation.note_fault(name.task, &fault);
             job.has_missed_store |= matches!(fault, Fault::Store(_));
             job.note(|view| view.store_faults += usize::from(matches!(fault, Fault::Store(_))));
-            if let Fault::InputLost(input, _) = fault {
-                self.fail_attempt(id, input);
+            match fault {
+                Fault::InputLost(input, _) if self.falls_back_on_store(id, input) => {}
+                Fault::InputLost(input, _) | Fault::CheckpointLost(input, _) => self.fail_attempt(id, input),
+                Fault::HolderSilent(input, _) => {
+                    self.report(Report::Unanswered { job: id, reader: name, input })
+                }
+                Fault::Broken(_) | Fault::Store(_) | Fault::Worker(_) | Fault::Tampered(_) => {}
             }
             self.fail_attempt(id, name);
         }
         true
     }
 
-    /// A worker's connection has ended. The scheduler works out what is lost with it.
+    /// A worker's connection has ended. Its settled attempts stay on record, since it may come back with them.
     pub fn part(&mut self, worker: WorkerId, number: u64) {
         if self.workers.get(&worker).is_some_and(|session| session.number == number) {
             tracing::warn!(worker = %worker.socket, "a worker is gone");
@@ -777,21 +815,20 @@ impl JobTable {
         }
     }
 
-    fn watch_workers(&mut self, now: Instant) {
-        let (timeout, mut suspects) = (self.suspicion.timeout(now), Vec::new());
+    fn watch_workers(&mut self, links_are_busy: bool, now: Instant) {
+        let mut suspects = Vec::new();
         for session in self.workers.values_mut() {
-            // A result may be long on its way, and the heartbeats wait behind it.
-            session.last_heard = session.last_heard.max(session.sender.last_heard().min(now));
-            if !self.jobs.values().any(|job| job.told.contains(&session.member.id)) {
-                session.last_idle = now;
-            }
-            let due = session.last_idle.clamp(session.last_heard, session.last_heard + 2 * IDLE_HEARTBEAT);
-            if now - session.last_heard > stretched(GIVE_UP_AFTER).max(GIVE_UP_SUSPICIONS * timeout) {
-                session.sender.close();
-            } else if now - due > timeout && !session.member.suspected {
-                tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");
-                session.member.suspected = true;
-                suspects.push(session.offer());
+            let is_idle = !self.jobs.values().any(|job| job.told.contains(&session.member.id));
+            // Any byte counts. A result may be long on its way, and the heartbeats wait behind it.
+            let signs = Signs { last_heard: session.sender.last_heard(), is_idle, links_are_busy };
+            match session.suspicion.tick(signs, now) {
+                Verdict::GivenUp => session.sender.close(),
+                Verdict::Suspected if !session.member.suspected => {
+                    tracing::warn!(worker = %session.member.id.socket, "a worker is suspected");
+                    session.member.suspected = true;
+                    suspects.push(session.offer());
+                }
+                Verdict::Suspected | Verdict::Sound => {}
             }
         }
         suspects.into_iter().for_each(|member| self.report(Report::Member(member)));
@@ -831,6 +868,22 @@ mod tests {
         assert_ne!(second, first);
         table.note_stalled_check(second);
         assert_eq!(checker(&mut table), None);
+    }
+
+    /// See journal/bugs/B6040.
+    #[tokio::test]
+    async fn work_that_nobody_asks_for_is_kept_while_a_party_is_away() {
+        let store = tempfile::tempdir().unwrap();
+        let mut table = JobTable::new(1, Scratch::open(store.path().to_str().unwrap()).unwrap());
+        let since = Instant::now() - 2 * LINGER;
+        for is_ready in [false, true] {
+            table.mark_active(is_ready.then(Vec::new));
+            table
+                .orphans
+                .insert(JobId::default(), Orphan { since, unclaimed_since: since, attempts: HashMap::new() });
+            table.tick();
+            assert_eq!(table.orphans.is_empty(), is_ready);
+        }
     }
 
     /// See journal/bugs/X2609.

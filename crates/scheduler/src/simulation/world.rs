@@ -1,12 +1,14 @@
 //! Three parties in simulated time, around the real scheduler. Each step is one flight between parties.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_protocol::job::{Class, JobId};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Target};
-use trefoil_protocol::schedule::{AttemptName, Capacity, Member, Opened, Placement, Progress, WorkerId};
+use trefoil_protocol::schedule::{
+    AttemptName, Capacity, Member, Opened, Placement, Progress, StoreRoom, WorkerId,
+};
 use trefoil_protocol::summary::GraphSummary;
 use trefoil_store::Digest;
 use trefoil_wire::{PARTIES, Party};
@@ -15,10 +17,14 @@ use crate::*;
 
 pub const STEP: Duration = Duration::from_millis(5);
 pub const CAPACITY: Capacity = Capacity { cores: 4, memory_bytes: 2 << 30, link_mbit: None };
-const SUSPECT_STEPS: u32 = 30;
+const SUSPECT_STEPS: u32 = 60;
 const GIVE_UP_STEPS: u32 = 600;
 /// After so many steps both ends know that a link is dead, and break off whatever waits on it.
 const PROBE_STEPS: u32 = 320;
+/// For so many steps a reader tries a fetch that gets no answer.
+const FETCH_STEPS: u32 = 800;
+/// By then the scheduler has heard that an attempt has settled, and no earlier command is on its way.
+const NEWS_TIME: Duration = STEP.saturating_mul(3);
 
 type Node = (Party, WorkerId);
 type Key = (JobId, AttemptName);
@@ -43,6 +49,11 @@ struct Real {
     flights_left: u32,
     /// The inputs that it has not yet seen settled.
     unsettled: Vec<AttemptName>,
+    /// When it last got further.
+    since: Duration,
+    unanswered_steps: u32,
+    /// The other parties may not have, so it is of no use.
+    has_missed_its_drop: bool,
 }
 
 pub struct Submitted {
@@ -51,6 +62,9 @@ pub struct Submitted {
     since: Duration,
     pub took: Option<Duration>,
     pub placements: Vec<Placement>,
+    /// The task of each attempt that has settled, and of each that was to be saved.
+    pub settled: Vec<usize>,
+    pub saved: Vec<usize>,
 }
 
 pub struct World {
@@ -61,7 +75,18 @@ pub struct World {
     pub peak_bytes: u64,
     /// The most that checkpoints took at once.
     pub peak_stored_bytes: u64,
+    /// How fast each store takes the writes of cuts, and whether those fail.
+    pub store_bytes_per_s: u64,
+    pub saves_fail: bool,
+    /// As it was last reported.
+    store: StoreRoom,
+    /// With the bytes that each has yet to write.
+    saves: VecDeque<(Key, u64)>,
     pub priorities: BTreeMap<JobId, Priority>,
+    /// The workers that live, but have no connection to their coordinator.
+    pub absent: BTreeMap<Node, Machine>,
+    /// From a reader to a holder: links that carry no fetch, though their probes pass.
+    pub mute_links: BTreeSet<[Node; 2]>,
     scheduler: Scheduler,
     attempts: BTreeMap<Key, Real>,
     reports: Vec<(Party, Report)>,
@@ -84,7 +109,13 @@ impl World {
             jobs,
             peak_bytes,
             peak_stored_bytes: 0,
+            store_bytes_per_s: 1 << 30,
+            saves_fail: false,
+            store: StoreRoom::default(),
+            saves: VecDeque::new(),
             priorities: BTreeMap::new(),
+            absent: BTreeMap::new(),
+            mute_links: BTreeSet::new(),
             scheduler: Scheduler::new(0),
             attempts,
             reports,
@@ -109,6 +140,9 @@ impl World {
     }
 
     pub fn report_all(&mut self, report: Report) {
+        if let Report::Store(store) = report {
+            self.store = store;
+        }
         (0..PARTIES).for_each(|party| self.report(party, report.clone()));
     }
 
@@ -127,20 +161,37 @@ impl World {
         self.report(party, Report::Gone(id));
     }
 
+    /// Ends a worker's connection to its coordinator. It keeps all that it has, until it is resumed.
+    pub fn hang_up(&mut self, party: Party, id: WorkerId) {
+        self.absent.extend(self.machines[party].get(&id).map(|machine| ((party, id), machine.clone())));
+        self.kill_worker(party, id);
+    }
+
     pub fn resume_worker(&mut self, party: Party, id: WorkerId) {
+        if let Some(machine) = self.absent.remove(&(party, id)) {
+            self.machines[party].insert(id, machine);
+            for job in Vec::from_iter(self.jobs.keys().copied()) {
+                self.report(party, Report::Brought(self.opened(job, |workers| workers[party] == id)));
+            }
+        }
         if let Some(machine) = self.machines[party].get_mut(&id) {
             machine.paused = None;
             self.report(
                 party,
                 Report::Member(Member { id, capacity: CAPACITY, suspected: false, draining: false }),
             );
+            self.report_links((party, id));
         }
     }
 
     pub fn kill_coordinator(&mut self, party: Party) {
         self.away.insert(party);
         self.reports.retain(|(from, _)| *from != party);
-        self.commands.clear();
+        for command in std::mem::take(&mut self.commands) {
+            if let SchedulerCommand::Drop(job, name) = command {
+                self.attempts.entry((job, name)).and_modify(|real| real.has_missed_its_drop = true);
+            }
+        }
         self.scheduler.disconnect(party);
     }
 
@@ -161,7 +212,8 @@ impl World {
                 draining: false,
             };
             let open = self.jobs.iter().filter(|(_, job)| job.took.is_none());
-            let jobs = open.map(|(&job, _)| self.opened(job)).collect();
+            let is_heard = |workers: &[WorkerId]| !self.absent.contains_key(&(party, workers[party]));
+            let jobs = open.map(|(&job, _)| self.opened(job, is_heard)).collect();
             self.report(
                 party,
                 Report::Hello { members: self.machines[party].iter().map(member).collect(), jobs },
@@ -169,6 +221,10 @@ impl World {
             for id in self.machines[party].keys().copied().collect::<Vec<_>>() {
                 self.report_links((party, id));
             }
+            self.report(party, Report::Store(self.store));
+            let open = self.jobs.iter().filter(|(_, job)| job.took.is_none());
+            let ages = Vec::from_iter(open.map(|(&id, job)| Report::Age(id, self.now - job.since)));
+            ages.into_iter().for_each(|age| self.report(party, age));
         }
     }
 
@@ -207,8 +263,19 @@ impl World {
         gates.chain(fetches).filter_map(|ends| self.cuts.get(&ends).copied()).max()
     }
 
-    fn opened(&self, job: JobId) -> Opened {
-        let own = self.attempts.iter().filter(|((id, _), _)| *id == job);
+    /// A party at which an attempt's fetch gets no answer, and the input that it asks for.
+    fn unanswered(&self, job: JobId, real: &Real) -> Option<(Party, AttemptName)> {
+        let inputs = real.unsettled.iter().filter_map(|&input| self.attempts.get(&(job, input)));
+        inputs.map(|input| &input.placement).filter(|input| !input.checkpoint).find_map(|input| {
+            let ends = |party: Party| [(party, real.placement.workers[party]), (party, input.workers[party])];
+            Some(((0..PARTIES).find(|&party| self.mute_links.contains(&ends(party)))?, input.name))
+        })
+    }
+
+    /// With the attempts whose workers `are_meant`.
+    fn opened(&self, job: JobId, are_meant: impl Fn(&[WorkerId]) -> bool) -> Opened {
+        let own =
+            self.attempts.iter().filter(|((id, _), real)| *id == job && are_meant(&real.placement.workers));
         Opened { job, attempts: own.map(|(_, real)| (real.placement.clone(), real.progress)).collect() }
     }
 
@@ -220,9 +287,11 @@ impl World {
             since: self.now,
             took: None,
             placements: Vec::new(),
+            settled: Vec::new(),
+            saved: Vec::new(),
         };
         self.jobs.insert(id, job);
-        self.report_all(Report::Opened(self.opened(id)));
+        self.report_all(Report::Opened(self.opened(id, |_| true)));
         id
     }
 
@@ -242,7 +311,10 @@ impl World {
 
     pub fn step(&mut self) {
         self.now += STEP;
-        std::mem::take(&mut self.commands).into_iter().for_each(|order| self.apply(order));
+        let commands = std::mem::take(&mut self.commands);
+        let dropped = self.settled_drops(&commands);
+        commands.into_iter().for_each(|order| self.apply(order));
+        dropped.into_iter().for_each(|(job, tasks)| self.assert_not_needed(job, &tasks));
         for (party, report) in std::mem::take(&mut self.reports) {
             for (&id, job) in self.jobs.iter().filter(|(_, job)| job.took.is_none()) {
                 if party == SCHEDULING_PARTY && matches!(report, Report::Hello { .. } | Report::Opened(_)) {
@@ -258,16 +330,51 @@ impl World {
         self.miss_heartbeats();
         self.probe_links();
         self.work();
+        self.write();
         self.assert_no_standstill();
     }
 
+    /// The tasks of which `commands` drop an attempt that the scheduler knows to be settled.
+    fn settled_drops(&self, commands: &[SchedulerCommand]) -> BTreeMap<JobId, BTreeSet<usize>> {
+        let mut dropped = BTreeMap::<_, BTreeSet<_>>::new();
+        for command in commands {
+            if let SchedulerCommand::Drop(job, name) = *command
+                && let Some(real) = self.attempts.get(&(job, name))
+                && real.progress == Progress::Settled
+                && !real.has_missed_its_drop
+                && self.now - real.since > NEWS_TIME
+            {
+                dropped.entry(job).or_default().insert(name.task);
+            }
+        }
+        dropped
+    }
+
+    /// No store or worker of this world ever says that it lacks an output. So whatever else has happened, the job must be
+    /// able to end from the settled attempts that are left, without running any of the `dropped` tasks again.
+    fn assert_not_needed(&self, job: JobId, dropped: &BTreeSet<usize>) {
+        let Submitted { summary, took: None, .. } = &self.jobs[&job] else { return };
+        let own =
+            self.attempts.iter().filter(|((id, _), real)| *id == job && real.progress == Progress::Settled);
+        let mut is_seen = vec![false; summary.tasks.len()];
+        own.for_each(|((_, name), _)| is_seen[name.task] = true);
+        let mut needed = summary.finals.clone();
+        while let Some(task) = needed.pop() {
+            if !std::mem::replace(&mut is_seen[task], true) {
+                assert!(!dropped.contains(&task), "the outputs of task {task} are dropped at {:?}", self.now);
+                needed.extend(&summary.tasks[task].inputs);
+            }
+        }
+    }
+
     /// Idle workers and an open job mean that a task is placed, or that a known timer runs. A job that has begun waits only
-    /// for its next review or try. If none has, the first may also wait until the contention has ended.
+    /// for its next review or try, or for a silent holder. If none has, the first may also wait until the contention has ended.
     fn assert_no_standstill(&mut self) {
         let runs = self.attempts.values().any(|real| real.progress < Progress::Settled);
         let open = || self.scheduler.jobs.values().filter(|job| job.can_run());
         let is_placing = self.commands.iter().any(|command| matches!(command, SchedulerCommand::Place(..)));
         if runs
+            || !self.saves.is_empty()
             || is_placing
             || !self.scheduler.is_ready()
             || !self.away.is_empty()
@@ -283,7 +390,7 @@ impl World {
             "the workers idle at {:?}, beside open jobs",
             self.now
         );
-        if open().any(|job| job.backs_off(self.now)) {
+        if open().any(|job| job.backs_off(self.now) || job.awaits_a_worker()) {
             self.idle_since = None;
         }
     }
@@ -305,8 +412,31 @@ impl World {
                 let cost = job.summary.stage_of(task).cost;
                 let (work_left, flights_left, unsettled) =
                     (cost.work, cost.rounds + 1, placement.inputs.clone());
-                let real = Real { placement, progress: Progress::Placed, work_left, flights_left, unsettled };
+                let (progress, since) = (Progress::Placed, self.now);
+                let real = Real {
+                    placement,
+                    progress,
+                    work_left,
+                    flights_left,
+                    unsettled,
+                    since,
+                    unanswered_steps: 0,
+                    has_missed_its_drop: false,
+                };
                 assert!(self.attempts.insert((id, real.placement.name), real).is_none());
+            }
+            SchedulerCommand::Save(id, name) => {
+                let job = self.jobs.get_mut(&id).unwrap();
+                if self.saves.iter().all(|(key, _)| *key != (id, name)) {
+                    job.saved.push(name.task);
+                    self.saves.push_back(((id, name), job.summary.stage_of(name.task).cost.output_bytes));
+                }
+            }
+            SchedulerCommand::Evict(id, name) => {
+                if let Some(real) = self.attempts.get_mut(&(id, name)) {
+                    assert!(real.placement.checkpoint);
+                    real.placement.cached = false;
+                }
             }
             SchedulerCommand::Finish(id, winners) => {
                 let job = self.jobs.get_mut(&id).unwrap();
@@ -335,7 +465,7 @@ impl World {
                         party,
                         Report::Member(Member { id, capacity: CAPACITY, suspected: true, draining: false }),
                     ),
-                    GIVE_UP_STEPS => self.kill_worker(party, id),
+                    GIVE_UP_STEPS => self.hang_up(party, id),
                     _ => {}
                 }
             }
@@ -410,6 +540,16 @@ impl World {
             Some(_) => return,
             None => {}
         }
+        if !self.mute_links.is_empty()
+            && let Some((party, input)) = self.unanswered(job, real)
+        {
+            if real.unanswered_steps == FETCH_STEPS {
+                self.report(party, Report::Unanswered { job, reader: name, input });
+                self.fail(job, name);
+            }
+            self.attempts.entry((job, name)).and_modify(|real| real.unanswered_steps += 1);
+            return;
+        }
         let share = |(&id, machine): (_, &Machine)| {
             let rank = self.rank(job);
             let more_urgent: u64 = busy.range((id, 0)..(id, rank)).map(|(_, attempts)| attempts).sum();
@@ -442,8 +582,41 @@ impl World {
         }
         let progress = real.progress;
         if progress != before {
+            real.since = self.now;
             self.report_all(Report::Progress(job, name, progress));
+            self.jobs
+                .get_mut(&job)
+                .unwrap()
+                .settled
+                .extend((progress == Progress::Settled).then_some(name.task));
         }
+    }
+
+    /// The stores take the writes of cuts one after another. Those of a worker that does not run are passed over.
+    fn write(&mut self) {
+        let mut left_bytes = self.store_bytes_per_s / 1000 * STEP.as_millis() as u64;
+        for (key @ (job, name), bytes) in std::mem::take(&mut self.saves) {
+            let Some(real) = self.attempts.get(&key) else { continue };
+            assert_eq!(real.progress, Progress::Settled);
+            let written_bytes = if self.running(real).is_some() { bytes.min(left_bytes) } else { 0 };
+            left_bytes -= written_bytes;
+            if written_bytes < bytes && !self.saves_fail {
+                self.saves.push_back((key, bytes - written_bytes));
+                continue;
+            }
+            let placement = &mut self.attempts.get_mut(&key).unwrap().placement;
+            (placement.checkpoint, placement.cached) = (!self.saves_fail, true);
+            self.report_all(Report::Saved(job, name, !self.saves_fail));
+        }
+    }
+
+    /// Those that would outlast the loss of all memory.
+    pub fn stored_tasks(&self, job: JobId) -> BTreeSet<usize> {
+        let stored = self
+            .attempts
+            .iter()
+            .filter(|(_, it)| it.placement.checkpoint && it.progress == Progress::Settled);
+        stored.filter(|((id, _), _)| *id == job).map(|((_, name), _)| name.task).collect()
     }
 
     /// Breaks the attempt with this place among those that run, as a lost connection would.
