@@ -34,6 +34,9 @@ pub(crate) fn between(old: &Schema, new: &Schema) -> Result<Vec<Change>, SchemaE
             Some(earlier) => {
                 comparison.tables(earlier, table);
                 comparison.new_patient(earlier, table, new.token_check.is_some());
+                if old.token_check.is_some() {
+                    comparison.bare_columns(earlier, table);
+                }
             }
             None => {
                 comparison.allow(&table.name, format!("is a new table, with {}", column_names(table)));
@@ -104,36 +107,62 @@ impl Comparison {
         }
     }
 
-    /// Hospitals hash the patient's column, and the policy counts by it, so no index may take that role from it.
+    /// Hospitals hash the patient's column, and the policy counts by it. So only a declaration about its own table takes
+    /// that role from a presumed patient, and no index takes it from any.
     fn presumed_patient(&mut self, old: &Schema, new: &Schema) {
-        let mut columns = new.tables.iter().flat_map(|table| &table.columns);
-        let Some(presumed) = columns.find(|column| column.is_presumed_patient) else { return };
+        let presumed = new.tables.iter().flat_map(|table| &table.columns).find(|it| it.is_presumed_patient);
         for table in &old.tables {
-            if let Some(patient) = table.patient_column().map(|number| &table.columns[number].name)
-                && *patient != presumed.name
-            {
-                let subject = format!("{}.{patient}", table.name);
-                let why = format!(
-                    "would cease to be the patient, since most tables are indexed by {}; add COMMENT ON COLUMN \
-                     {subject} IS 'trefoil: patient'; to move the patient, declare the new column instead",
-                    presumed.name
-                );
-                self.refuse(&subject, why);
-            }
+            let Some(patient) = table.patient_column().map(|number| &table.columns[number]) else { continue };
+            let has_lapsed = |now: &Table| {
+                now.patient_column().is_none()
+                    && now.column(&patient.name).is_some_and(|it| it.privacy == Privacy::Undeclared)
+            };
+            let (cause, otherwise) = match presumed {
+                Some(presumed) if presumed.name != patient.name => (
+                    format!("most tables are indexed by {}", presumed.name),
+                    "to move the patient, declare the new column instead",
+                ),
+                None if patient.is_presumed_patient && new.table(&table.name).is_some_and(has_lapsed) => (
+                    "it is presumed to be only while it is indexed and no patient is declared".to_owned(),
+                    "if it names no patient, declare it 'trefoil: identifier' instead",
+                ),
+                _ => continue,
+            };
+            let subject = format!("{}.{}", table.name, patient.name);
+            let why = format!(
+                "would cease to be the patient, since {cause}; add COMMENT ON COLUMN {subject} IS 'trefoil: patient'; \
+                 {otherwise}"
+            );
+            self.refuse(&subject, why);
+        }
+    }
+
+    /// Whoever signs must see where hospitals will send bare identifiers.
+    fn bare_columns(&mut self, old: &Table, new: &Table) {
+        let was_hashed = |column: &&Column| old.column(&column.name).is_some_and(Column::names_patients);
+        for column in new.columns.iter().filter(was_hashed).filter(|it| !it.names_patients()) {
+            let subject = format!("{}.{}", new.name, column.name);
+            self.allow(
+                &subject,
+                "is no longer hashed by the token key, so later rows may have record numbers there",
+            );
         }
     }
 
     /// Whoever signs must see which stored rows the opt-out lists will miss.
     fn new_patient(&mut self, old: &Table, new: &Table, has_token_key: bool) {
         let Some(patient) = new.patient_column().map(|number| &new.columns[number].name) else { return };
-        let flaw = match old.column(patient) {
-            None => "is NULL",
-            Some(stored) if has_token_key && !stored.names_patients() => "was not hashed",
+        let (flaw, effect) = match old.column(patient) {
+            None => ("is NULL", ""),
+            Some(stored) if has_token_key && !stored.names_patients() => (
+                "was not hashed",
+                ". Queries on the table are refused meanwhile, if that hospital has a list",
+            ),
             Some(_) => return,
         };
         let description = format!(
             "becomes the patient, and {flaw} in stored rows. No opt-out list reaches those until their hospital has sent \
-             them again"
+             them again{effect}"
         );
         self.allow(&format!("{}.{patient}", new.name), description);
     }

@@ -45,8 +45,8 @@ fn whatever_keeps_every_possible_row_is_allowed_and_described() {
         ("visits (person)", "visits (person, day)", "visits is sorted anew, by (person, day)"),
         (
             "CREATE INDEX ON visits (person);",
-            "",
-            "visits.person goes from patient to undeclared for the disclosure policy; visits loses its index",
+            "COMMENT ON COLUMN visits.person IS 'trefoil: identifier';",
+            "visits.person goes from patient to identifier for the disclosure policy; visits loses its index",
         ),
         (" CHECK (left_on >= day)", "", "visits loses CHECK (left_on >= day)"),
         ("VALUES (1)", "VALUES (2), (3)", "wards is replaced: it had 1 rows, and has 2"),
@@ -79,6 +79,13 @@ fn whatever_some_stored_row_might_not_fit_is_refused_with_the_reason() {
         ("DECIMAL(6, 2)", "DECIMAL(6, 3)", "stored rows may hold -9999.99"),
         ("note VARCHAR(5),", "", "visits.note is dropped or renamed"),
         ("note VARCHAR(5),", "note VARCHAR(5), age INT NOT NULL,", "visits.age is new and NOT NULL"),
+        // See journal/bugs/W5763.
+        ("CREATE INDEX ON visits (person);", "", "visits.person would cease to be the patient"),
+        (
+            "CREATE INDEX",
+            "CREATE TABLE labs (a INT); COMMENT ON COLUMN labs.a IS 'trefoil: patient'; CREATE INDEX",
+            "visits.person would cease to be the patient",
+        ),
         ("visits", "stays", "visits is dropped, renamed or made public"),
         ("left_on >= day", "left_on > day", "gains CHECK (left_on > day), which stored rows may break"),
         (
