@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{join, join_all, try_join, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -31,6 +31,9 @@ enum Part {
     Mark,
     /// All that is in both catalog and store: certified records, members, tickets, lineages and so on.
     Records,
+    /// Those of the records that each party writes by itself, and that the others can tell it: the hospitals' last
+    /// places, and what the stewards are asked.
+    SharedKnowledge,
     /// The snapshot log's entries and pages, and the note of what was vouched for.
     Log,
     Schemas,
@@ -44,9 +47,9 @@ enum Part {
     Shares,
 }
 
-const PARTS: [Part; 8] = {
+const PARTS: [Part; 9] = {
     use Part::*;
-    [Mark, Records, Log, Schemas, Audit, Vocabulary, Results, Shares]
+    [Mark, Records, SharedKnowledge, Log, Schemas, Audit, Vocabulary, Results, Shares]
 };
 
 pub(crate) struct Inventory {
@@ -85,6 +88,8 @@ impl Inventory {
         match part {
             Part::Mark => Ok(!self.owner.check_store().await?),
             Part::Records => self.term.mirrors().lack_a_file().await,
+            // Its files are among the records'.
+            Part::SharedKnowledge => Ok(false),
             Part::Log => self.ledger.lacks_a_log_file().await,
             Part::Schemas => self.ledger.lacks_a_schema().await,
             Part::Audit => self.audit.lacks_a_file().await,
@@ -99,6 +104,14 @@ impl Inventory {
         match (part, depth) {
             (Part::Mark, _) => Ok(self.owner.claim_store().await?),
             (Part::Records, _) => Ok(self.term.mirrors().repair(depth).await?),
+            (Part::SharedKnowledge, _) => {
+                let ledger = &self.ledger;
+                ledger.await_caught_up().await?;
+                let learned =
+                    try_join(ledger.learn_last_places(), ledger.continuity().learn_stewards_records(ledger));
+                // The party whose disks are to be replaced may have stopped before the scrub.
+                learned.await.map(drop).or_else(|failure| self.rebuilding().map_or(Ok(()), |_| Err(failure)))
+            }
             (Part::Log, _) => self.ledger.repair_log(depth).await,
             (Part::Schemas, _) => {
                 self.ledger.pin_newest().await?;

@@ -318,7 +318,7 @@ impl Continuity {
         for &hospital in ledger.withheld().keys() {
             ledger.note_losses(hospital, &[]).await?;
         }
-        self.learn_stewards_answers(ledger).await
+        self.learn_stewards_records(ledger).await
     }
 
     /// Returns what still keeps the gap open, now that the operator has decided.

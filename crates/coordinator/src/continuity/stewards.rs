@@ -1,5 +1,6 @@
 //! A restore may have undone the withdrawal of a study, and stewards keep no receipts. So wherever the hospitals are asked,
-//! each steward's approvals are suspended until that steward has answered.
+//! each steward's approvals are suspended until that steward has answered. The parties learn of each other's questions and
+//! answers, so those outlast any party's disks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,8 +21,8 @@ const MAX_RESTORES: usize = 256;
 
 /// The names of restores, which are random. So no answer is for a later restore.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct StewardRecord {
-    /// Those after which this party was reopened.
+pub(crate) struct StewardRecord {
+    /// Those after which some party was reopened.
     asked: BTreeSet<Digest>,
     /// Those of any party.
     answered: BTreeSet<Digest>,
@@ -31,6 +32,25 @@ impl Merge for StewardRecord {
     fn merge(&mut self, other: Self) {
         self.asked.extend(other.asked);
         self.answered.extend(other.answered);
+    }
+}
+
+impl StewardRecord {
+    fn unanswered(&self) -> impl Iterator<Item = &Digest> {
+        self.asked.difference(&self.answered)
+    }
+
+    /// Takes the answers that both other parties have heard, since one of them is honest, and the questions of either.
+    fn learn_from(&mut self, peers: &[Self; 2]) {
+        self.answered.extend(peers[0].answered.intersection(&peers[1].answered));
+        // One open question suspends the studies, so a corrupt party cannot pile them up.
+        if self.unanswered().next().is_none() {
+            for peer in peers {
+                self.asked.extend(
+                    peer.unanswered().filter(|it| !self.answered.contains(it)).take(MAX_RESTORES / 4),
+                );
+            }
+        }
     }
 }
 
@@ -44,7 +64,7 @@ fn stewards_of(ledger: &Ledger) -> Vec<String> {
 }
 
 impl Continuity {
-    fn steward_record(&self, steward: &str) -> StewardRecord {
+    pub(crate) fn steward_record(&self, steward: &str) -> StewardRecord {
         self.stewards.get(&key_of(steward)).unwrap_or_default()
     }
 
@@ -63,10 +83,6 @@ impl Continuity {
         &(&asked | &self.open_restores()) - &answered
     }
 
-    pub(crate) fn answered_by(&self, steward: &str) -> BTreeSet<Digest> {
-        self.steward_record(steward).answered
-    }
-
     pub(crate) async fn note_answer_of(
         &self,
         steward: &str,
@@ -81,20 +97,77 @@ impl Continuity {
             .await?)
     }
 
-    /// This party's backup may be older than an answer. Each party keeps every answer, so both others can tell.
-    pub(super) async fn learn_stewards_answers(&self, ledger: &Arc<Ledger>) -> Result<(), Failure> {
+    /// This party may have lost its disks, or have gone back to before a question or its answer.
+    pub(crate) async fn learn_stewards_records(&self, ledger: &Arc<Ledger>) -> Result<(), Failure> {
         for steward in stewards_of(ledger) {
-            let (asked, request) = (self.asked_of(&steward), Request::AnsweredBy(steward.clone()));
-            if asked.is_empty() {
-                continue;
-            }
-            let [next, other] = ledger.peers().map(|peer| ledger.ask::<BTreeSet<Digest>>(peer, &request));
-            let (next, other) = try_join(next, other).await?;
-            let answered = &asked & &(&next & &other);
-            if !answered.is_empty() {
-                self.note_answer_of(&steward, answered).await?;
+            let request = Request::StewardRecord(steward.clone());
+            let [next, other] = ledger.peers().map(|peer| ledger.ask::<StewardRecord>(peer, &request));
+            let (peers, before) = (try_join(next, other).await?.into(), self.steward_record(&steward));
+            let mut record = before.clone();
+            record.learn_from(&peers);
+            if record != before {
+                self.stewards.put(&key_of(&steward), record).await?;
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    fn learn(records: &mut [StewardRecord; 3], party: usize) {
+        let peers = [1, 2].map(|step| records[(party + step) % 3].clone());
+        records[party].learn_from(&peers);
+    }
+
+    /// See journal/bugs/S5580.
+    #[test]
+    fn studies_are_suspended_just_until_the_answer_whichever_disks_are_replaced() {
+        for seed in 0..1000 {
+            let (mut random, mut records) = (StdRng::seed_from_u64(seed), Default::default());
+            let records: &mut [StewardRecord; 3] = &mut records;
+            let (mut is_due, mut was_interrupted) = (false, false);
+            for step in 0..30 {
+                let party = random.random_range(0..3);
+                match random.random_range(0..5) {
+                    0 => is_due = records[party].asked.insert(Digest([step; 32])),
+                    // The steward's command reaches all parties, or is interrupted.
+                    1 => {
+                        let open =
+                            BTreeSet::from_iter(records.iter().flat_map(|it| it.unanswered()).copied());
+                        records[party..].iter_mut().for_each(|it| it.answered.extend(&open));
+                        (is_due, was_interrupted) = (false, party > 0);
+                    }
+                    2 => learn(records, party),
+                    // Both others are scrubbed first, as the runbook asks.
+                    _ => {
+                        [1, 2].into_iter().for_each(|step| learn(records, (party + step) % 3));
+                        records[party] = StewardRecord::default();
+                        learn(records, party);
+                    }
+                }
+                let is_suspended = records.iter().any(|it| it.unanswered().next().is_some());
+                assert!(
+                    is_suspended == is_due || is_suspended && was_interrupted,
+                    "seed {seed}, step {step}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn one_party_can_neither_answer_for_a_steward_nor_pile_up_questions() {
+        let mut record = StewardRecord::default();
+        for round in 0..8 {
+            let asked = (0..4 * MAX_RESTORES).map(|it| Digest::of("made up", &(round, it))).collect();
+            let lie = StewardRecord { asked, answered: record.asked.clone() };
+            record.learn_from(&[lie, StewardRecord::default()]);
+            assert!((1..MAX_RESTORES).contains(&record.asked.len()) && record.answered.is_empty());
+        }
     }
 }

@@ -240,7 +240,7 @@ pub(super) struct Intake {
     /// signed. Until then its upload can be resumed. Nothing that the proposer says counts towards that.
     abandon_after: Duration,
     pending_changes: watch::Sender<PendingChanges>,
-    /// By the hospital's number. The log has no places, so nothing else could bring them back.
+    /// By the hospital's number. The log has no places, so only the other parties could bring them back.
     last_places: Mirrored<KeptPlaces>,
     /// Held while a change is recorded or ended, so that the catalog keeps none that is ended.
     recording: tokio::sync::RwLock<()>,
@@ -465,9 +465,14 @@ impl Intake {
     pub(super) async fn keep_place(&self, pending: &PendingChange, log: &Log) -> Result<(), StoreError> {
         let rank = self.pending_changes.borrow().waiting.get(&pending.digest()).map(|it| it.rank);
         let Some(rank) = rank.filter(|_| pending.is_done_in(&log.history())) else { return Ok(()) };
-        let mut kept = KeptPlaces(pending.name().hospital, LastPlaces::new());
-        note_done(&mut kept.1, rank);
-        self.last_places.put(&kept.0.to_string(), kept).await
+        let mut places = LastPlaces::new();
+        note_done(&mut places, rank);
+        self.keep_places(pending.name().hospital, places).await
+    }
+
+    /// Raises a hospital's last places to these.
+    pub(super) async fn keep_places(&self, hospital: u32, places: LastPlaces) -> Result<(), StoreError> {
+        self.last_places.put(&hospital.to_string(), KeptPlaces(hospital, places)).await
     }
 
     /// Both copies of some object in `folder` are gone. If that is a waiting batch, its hospital is asked

@@ -192,7 +192,7 @@ impl Ledger {
         self.log.history().snapshot(snapshot).map(|snapshot| snapshot.time_s)
     }
 
-    async fn await_caught_up(&self) -> Result<(), Failure> {
+    pub(crate) async fn await_caught_up(&self) -> Result<(), Failure> {
         if let Some(why) = self.conflict() {
             return Err(Failure::Tampered(why));
         }

@@ -80,8 +80,10 @@ pub(crate) enum Request {
     Awaits(u32),
     /// Which of these losses has an answer of that hospital made good?
     MadeGood(u32, Vec<Loss>),
-    /// Which restores has the steward of this name answered?
-    AnsweredBy(String),
+    /// Which restores has the steward of this name been asked about, and which has that steward answered?
+    StewardRecord(String),
+    /// Each hospital's last places.
+    LastPlaces,
     /// From this party's operator: read every file now, and repair what is damaged. Gives the number of share objects.
     Scrub(Digest),
     /// Which sharings does this party's last backup have?
@@ -186,7 +188,8 @@ impl Storage {
                 Request::Backup => reply(self.last_backup().await),
                 Request::Awaits(hospital) => reply(self.ledger.awaits(hospital)),
                 Request::MadeGood(hospital, losses) => reply(self.ledger.made_good_among(hospital, &losses)),
-                Request::AnsweredBy(steward) => reply(Ok(self.ledger.continuity().answered_by(&steward))),
+                Request::StewardRecord(name) => reply(Ok(self.ledger.continuity().steward_record(&name))),
+                Request::LastPlaces => reply(Ok(self.ledger.all_last_places())),
                 Request::Scrub(name) if asker == self.ledger.party => reply(self.poll_scrub(name).await),
                 Request::Scrub(_) => Err(Failure::Refused("only its own operator may ask for that".into())),
                 Request::FinalizedFormat => reply(Ok(self.ledger.parts.finalized_format.now())),

@@ -4,8 +4,10 @@
 //! merges nothing that a later change has overtaken. The proposer holds later changes back, so that overtaking is rare.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
+use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use trefoil_store::upload::{Failure, Places, Stamp};
 use trefoil_store::{BatchKind, BatchName, Digest, History, OptOuts, StoreError};
@@ -13,6 +15,7 @@ use trefoil_store::{BatchKind, BatchName, Digest, History, OptOuts, StoreError};
 use super::Ledger;
 use super::hospital::check_lists_stand;
 use super::intake::{PendingChange, Stage};
+use super::parties::Request;
 use super::refresh::refresh_is_overtaken;
 
 /// Two centuries. No clock is that wrong, and no stamp can use up the numbers.
@@ -310,6 +313,37 @@ impl Ledger {
     fn queues(&self) -> Vec<Queue> {
         let hospitals = BTreeSet::from_iter(self.intake.hospitals().into_values());
         hospitals.into_iter().map(|hospital| self.queue_of(hospital)).collect()
+    }
+
+    /// For another party, by hospital.
+    pub(super) fn all_last_places(&self) -> BTreeMap<u32, LastPlaces> {
+        let hospitals = Vec::from_iter(self.log.history().hospitals());
+        hospitals.into_iter().map(|hospital| (hospital, self.queue_of(hospital).last_places)).collect()
+    }
+
+    /// Takes the lower of the other parties' last places, where this one has lost its own. One of the two is honest, so a
+    /// change in the log has that place or a later one.
+    pub(crate) async fn learn_last_places(self: &Arc<Self>) -> Result<(), Failure> {
+        let asked =
+            self.peers().map(|peer| self.ask::<BTreeMap<u32, LastPlaces>>(peer, &Request::LastPlaces));
+        let [next, other] = asked;
+        let ((mut learned, other), own) = (try_join(next, other).await?, self.all_last_places());
+        learned.retain(|hospital, places| {
+            places.retain(|reach, place| {
+                let known_to = |all: &BTreeMap<u32, LastPlaces>| all.get(hospital)?.get(reach).copied();
+                *place = known_to(&other).unwrap_or(0).min(*place);
+                *place > known_to(&own).unwrap_or(0)
+            });
+            !places.is_empty()
+        });
+        if !learned.is_empty() {
+            // Or a refresh that the others have just put in would seem here to be overtaken by itself.
+            self.fetch_log().await?;
+        }
+        for (hospital, places) in learned {
+            self.intake.keep_places(hospital, places).await?;
+        }
+        Ok(())
     }
 
     /// Fails if a change that has not been offered would be refused for its place.

@@ -264,6 +264,8 @@ async fn replace_disks(cluster: &Cluster, parties: &[usize]) {
         fs::remove_dir_all(cluster.path(party, "")).unwrap();
         cluster.start_party(party);
         cluster.await_ready();
+        let inventory = || cluster.ledger(party).inventory.get()?.upgrade();
+        eventually(async || inventory().is_some_and(|it| it.rebuilding().is_none())).await;
         list_batches(&cluster.hospitals[&1]).await.unwrap();
     }
 }
@@ -297,22 +299,15 @@ async fn a_start_that_only_one_party_has_heard_of_is_not_swapped_by_a_repeat_on_
 
 /// See journal/bugs/W5501.
 #[tokio::test]
-async fn no_repeat_passes_a_refresh_or_undoes_a_change_after_all_disks_were_replaced() {
-    for kinds in [[Kind::Insert, Kind::Refresh], [Kind::Refresh, Kind::Insert]] {
-        assert_is_overtaken(repeat_on_new_disks(kinds).await.1);
+async fn no_repeat_passes_a_later_change_after_all_disks_were_replaced() {
+    for kinds in [[Kind::Insert, Kind::Refresh], [Kind::Refresh, Kind::Insert], [Kind::Insert, Kind::Delete]]
+    {
+        assert_is_overtaken(repeat_on_new_disks(kinds).await);
     }
 }
 
-/// See journal/bugs/W5501.
-#[tokio::test]
-#[should_panic(expected = "the deleted row counts")]
-async fn known_issue_an_upload_passes_a_later_correction_after_all_disks_were_replaced() {
-    let (cluster, ending) = repeat_on_new_disks([Kind::Insert, Kind::Delete]).await;
-    assert!(ending.is_err() || visits(&cluster).await.is_empty(), "the deleted row counts");
-}
-
 /// The first command is interrupted and the second goes in. Once all disks are replaced, the first is repeated.
-async fn repeat_on_new_disks(kinds: [Kind; 2]) -> (Cluster, Result<(), Failure>) {
+async fn repeat_on_new_disks(kinds: [Kind; 2]) -> Result<(), Failure> {
     let cluster = keyed_cluster();
     let [first, second] = [0, 1].map(|number| Command { number, kind: kinds[number], person: 1 });
     // Without workers it passes no check, and the parties forget it at their restart.
@@ -325,8 +320,7 @@ async fn repeat_on_new_disks(kinds: [Kind; 2]) -> (Cluster, Result<(), Failure>)
     let cluster = cluster.started();
     second.finish(&cluster, 0, None).await.unwrap();
     replace_disks(&cluster, &[0, 1, 2]).await;
-    let ending = first.finish(&cluster, 0, None).await;
-    (cluster, ending)
+    first.finish(&cluster, 0, None).await
 }
 
 /// See journal/bugs/U14.
