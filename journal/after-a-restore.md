@@ -40,17 +40,17 @@ In 0.4.0 any refresh with `--opt-outs` was an answer, and the party worked out f
 
 `coordinator/src/continuity/model` runs the real record and the real advice on plain sets. It takes every history of three changes after a retained snapshot, and cuts each at every point.
 Either all three parties go back, and each lost receipt is on one of two machines or on none. Or two go back, and the later shares are lost, with a batch of another hospital.
-Then come reports, true, mistaken and interrupted statements, answers, withdrawals, and each operator's word and each party's signature on its own. Up to three surprises fall between them: a scheduled refresh, a new list under a lost one's name, a rebuilt party, or a second restore.
+Then come reports, true, mistaken and interrupted statements, answers, answers that name nobody, withdrawals, and each operator's word and each party's signature on its own. Up to three surprises fall between them: a scheduled refresh, a new list under a lost one's name, a rebuilt party, or a second restore.
 
 | when | what must hold |
 | --- | --- |
-| in every state, unless a mistaken statement was believed and no loss is reported | No snapshot that can be read has a patient who has opted out, or an erased row. |
+| in every state, unless a mistaken statement or an empty answer was believed, and no receipt has contradicted it | No snapshot that can be read has a patient who has opted out, or an erased row. |
 | when the empty refresh goes in | No answer of the hospital has exited 0. |
 | from every state | If the hospital does what is printed, one refresh gives it the newest and the retained snapshot as they were. If it stays silent, the operators alone get an open network. |
 
 Each check plays the advice to its end, so a state costs about 150 microseconds even in a release build. The usual test therefore makes one random walk for each disaster, and 60 further seeds have found nothing.
 An ignored test searches every order, for two changes (134,132 states), and for one change with a surprise (234,723). The search for three changes had not ended after twenty minutes on a loaded machine.
-The model was not run on the rules of 0.4.0 themselves. Instead it can be given each old rule back, and a test for each shows that it then finds that bug. It has no schemas, and no command of it is overtaken by another.
+The model was not run on the rules of 0.4.0 themselves. Instead it can be given each old rule back, and a test for each shows that it then finds that bug. Of schemas it has only a new key that the answers need, and no command of it is overtaken by another.
 
 ## What the design had to add
 

@@ -72,9 +72,13 @@ pub struct Question {
     /// The lists in force that an answer ends: those whose end is lost, and those whose shares are.
     #[n(2)]
     pub ends: BTreeSet<String>,
-    /// The lost lists that had yet to take their patients out of stored rows. An answer's opt-outs have those patients too.
+    /// The lost lists that were in force, or had yet to take their patients out of stored rows. An answer's opt-outs have
+    /// those patients too.
     #[n(3)]
     pub lists: BTreeSet<String>,
+    /// Those of them that the log has, and whose patients are still in stored rows. Only an answer may end one.
+    #[n(4)]
+    pub unerased: BTreeSet<String>,
 }
 
 impl Question {
@@ -91,7 +95,8 @@ impl Question {
         let lists = BTreeSet::from_iter(asked.iter().flat_map(|it| it.lists.clone()));
         let code =
             Digest::of("trefoil agreed question", &(asked.each_ref().map(|it| it.code), &ends, &lists));
-        Self { code, dues, ends, lists }
+        let unerased = asked.iter().flat_map(|it| it.unerased.clone()).collect();
+        Self { code, dues, ends, lists, unerased }
     }
 
     /// True if nothing is asked.

@@ -93,10 +93,10 @@ impl fmt::Display for Advice {
         if !question.lists.is_empty() {
             write!(
                 f,
-                " That file must also have every patient whom you have sent under the names {}, since stored rows of theirs \
-                 are not erased. If some have consented again, end the new list afterwards, as you did before. If you no \
-                 longer know those patients, add --give-up-snapshots. You then withdraw your earlier batches, which erases \
-                 the retained snapshots that have them.",
+                " That file must also have every patient whom you have sent under the names {}, since those lists are lost. If \
+                 some have consented again, end the new list afterwards. If you no longer know who has, add \
+                 --give-up-snapshots, and only the file's patients stay out. You then withdraw your earlier batches, which \
+                 erases the retained snapshots that have them.",
                 listed(question.lists.iter().map(|it| &**it))
             )?;
         }

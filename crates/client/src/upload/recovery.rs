@@ -140,9 +140,9 @@ impl Hospital {
         export: &FullExport,
     ) -> Result<Option<Advice>, Failure> {
         let advice = self.advice(receipts).await?;
-        let Question { dues, ends, lists, .. } = &advice.question;
+        let Question { dues, ends, lists, unerased, .. } = &advice.question;
         let objection = match &export.answering {
-            None if dues.is_empty() && export.ends.is_disjoint(lists) => return Ok(None),
+            None if dues.is_empty() && export.ends.is_disjoint(unerased) => return Ok(None),
             None => format!("{advice}"),
             Some(_) if advice.is_empty() => "The parties ask for no answer, so leave --answer out.".into(),
             Some(given)

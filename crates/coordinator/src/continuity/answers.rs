@@ -119,6 +119,15 @@ impl HospitalRecord {
         is_forgotten.then_some(name)
     }
 
+    /// The name of a list that is lost, if no machine has reported its end. Its patients are still to be kept out.
+    fn missing_list<'a>(&self, loss: &'a Loss) -> Option<&'a String> {
+        let Lost::List(name) = &loss.change else { return None };
+        let is_its_end = |it: &Loss| {
+            it.time_s >= loss.time_s && matches!(&it.change, Lost::Withdrawal(list) if list == name)
+        };
+        (!self.losses.keys().any(is_its_end)).then_some(name)
+    }
+
     /// The refresh that has made this known `loss` good.
     fn made_good_by(&self, loss: &Loss, now: &Situation) -> Option<Digest> {
         let report = self.losses[loss];
@@ -127,7 +136,9 @@ impl HospitalRecord {
         }
         let covers = |(answer, rows): &(&Announced, &Logged)| {
             let has_patients = |list| answer.gives_up_snapshots || answer.lists.contains(list);
+            let names_anybody = || answer.gives_up_snapshots || now.has_list_beside(rows);
             self.forgotten_list(loss, now).is_none_or(has_patients)
+                && (names_anybody() || self.missing_list(loss).is_none())
                 && (report.first_answer <= answer.number || self.follows(answer, rows, loss, now))
         };
         self.answers(now).find(covers).map(|(answer, _)| answer.refresh)
@@ -175,6 +186,11 @@ impl HospitalRecord {
         self.dues(now).iter().any(|it| !matches!(it, Due::Withdraw(_)))
     }
 
+    /// Whether only a refresh can answer. The hospital's present rows are then never again read in the newest snapshot.
+    pub(crate) fn must_refresh(&self, now: &Situation) -> bool {
+        self.dues(now).contains(&Due::Refresh)
+    }
+
     /// The numbers of the snapshots that may have rows which the hospital has withdrawn. No query reads those.
     pub(crate) fn withheld(&self, now: &Situation) -> Vec<Range<u64>> {
         match self.is_awaited(now) {
@@ -193,15 +209,18 @@ impl HospitalRecord {
         let open = self.open_losses(now);
         let ended = open.iter().filter_map(|loss| Self::ended_list(loss, now)).filter(|it| it.is_live());
         let mut ends = BTreeSet::from_iter(ended.map(|it| it.name.clone()));
-        let mut lists =
-            BTreeSet::from_iter(open.iter().filter_map(|it| self.forgotten_list(it, now)).cloned());
+        let unlogged = open.iter().filter_map(|it| self.forgotten_list(it, now).or(self.missing_list(it)));
+        let mut lists = BTreeSet::from_iter(unlogged.chain(now.lists_ended_by_operators()).cloned());
+        let mut unerased = BTreeSet::new();
         for (list, &is_unerased) in lost.iter().filter_map(|(name, it)| Some((now.batch(name)?, it))) {
-            ends.extend(list.is_live().then(|| list.name.clone()));
-            if is_unerased && self.answer_for(list, now).is_none() {
+            if list.is_live() && ends.insert(list.name.clone()) {
                 lists.insert(list.name.clone());
             }
+            if is_unerased && self.answer_for(list, now).is_none() {
+                unerased.insert(list.name.clone());
+            }
         }
-        Question { code: self.code(now), dues: self.dues(now), ends, lists }
+        Question { code: self.code(now), dues: self.dues(now), ends, lists: &lists | &unerased, unerased }
     }
 
     /// An answer that was given for the patients of this `list`, and that the list has not outlasted.

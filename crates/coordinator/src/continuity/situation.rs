@@ -103,6 +103,22 @@ impl Situation {
         self.batches.iter().any(|it| it.kind == Kind::LeftOut && it.added > last_rows)
     }
 
+    /// The lists that the operators have ended by leaving the hospital out, unless it has answered since.
+    pub(super) fn lists_ended_by_operators(&self) -> impl Iterator<Item = &String> {
+        let last_rows = self.last_rows();
+        let entries = self.batches.iter().filter(move |it| it.kind == Kind::LeftOut && it.added > last_rows);
+        let ended_by = |entry: &Logged| {
+            let end = Some(entry.added);
+            self.batches.iter().filter(move |it| it.kind == Kind::List && it.superseded == end)
+        };
+        entries.flat_map(ended_by).map(|list| &list.name)
+    }
+
+    /// Whether the refresh with these `rows` has opt-outs that name anybody.
+    pub(super) fn has_list_beside(&self, rows: &Logged) -> bool {
+        self.batches.iter().any(|it| it.kind == Kind::List && it.added == rows.added)
+    }
+
     /// Whether the newest snapshot may have rows of the hospital.
     pub(crate) fn has_rows(&self) -> bool {
         self.batches.iter().any(|it| it.has_rows() && it.is_live())

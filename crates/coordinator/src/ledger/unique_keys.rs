@@ -112,8 +112,18 @@ impl Ledger {
     pub(super) fn repeats_under(&self, schema: SchemaId) -> Option<String> {
         let (known, mut hospitals) = self.repeating.0.lock().clone();
         hospitals.retain(|&it, last| known == schema && self.log.history().last_change_by(it) == *last);
-        let reasons =
-            Vec::from_iter(hospitals.into_keys().map(|it| Judged::Stored(it).refusal().to_string()));
+        let reason = |hospital| {
+            let (record, now) = self.record_of(hospital);
+            let remedy = match record.is_awaited(&now) {
+                true => {
+                    ". Since the restore it has to run `trefoil batches` first. If that reports no loss, and its export \
+                     needs the new schema, all three operators name it in `trefoil reopen --without-hospitals`"
+                }
+                false => "",
+            };
+            (!record.must_refresh(&now)).then(|| format!("{}{remedy}", Judged::Stored(hospital).refusal()))
+        };
+        let reasons = Vec::from_iter(hospitals.into_keys().filter_map(reason));
         (!reasons.is_empty()).then(|| reasons.join("; "))
     }
 
@@ -238,10 +248,15 @@ impl Commit {
             if !open(&shares.each_ref().map(|bits| bits[bit]))? {
                 continue;
             }
-            tracing::warn!(failure = %change.refusal(), "a change has failed the check of its keys");
             if let &Judged::Stored(hospital) = change {
+                // No query reads those rows until a refresh has superseded them, and that may need the new schema.
+                let (record, now) = self.ledger.record_of(hospital);
+                if record.must_refresh(&now) {
+                    continue;
+                }
                 repeating.insert(hospital, self.ledger.log.history().last_change_by(hospital));
             }
+            tracing::warn!(failure = %change.refusal(), "a change has failed the check of its keys");
             for (digest, pending) in proposed.iter().filter(|(_, it)| change.is(it)) {
                 let tries = self.ledger.intake.changes_of(pending.name().hospital).0;
                 for tried in tries.iter().filter(|it| it.digest == *digest) {

@@ -166,3 +166,75 @@ fn a_party_that_has_not_heard_of_an_answer_learns_of_it_from_the_other_two() {
     }
     assert_eq!(it.rows(), "5,1 6,1 8,1");
 }
+
+/// See journal/bugs/S5581.
+#[test]
+fn no_answer_that_names_nobody_passes_for_a_lost_list() {
+    let mut it = Hospital::start(VISITS);
+    let kept = it.keep();
+    it.back_up();
+    it.withdraw("1", "out", "7");
+    it.go_back();
+    it.present("5,1 6,1 7,1", "");
+    // This machine has no receipt of the list.
+    it.take("office", REFRESH);
+    assert_eq!(it.advice("1"), [REFRESH]);
+    let answer = it.filled_in("1", REFRESH);
+    it.is_refused("1", &answer, "sent under the names \"out\"");
+    it.present("5,1 6,1 7,1", "7");
+    it.follow("1", &[REFRESH]);
+    it.reopen();
+    assert_eq!([it.rows(), it.rows_in(&kept)], ["5,1 6,1"; 2]);
+}
+
+/// See journal/bugs/S5581.
+#[test]
+fn nor_for_one_that_the_operators_have_ended() {
+    let mut it = Hospital::start(VISITS);
+    it.back_up();
+    it.withdraw("1", "out", "7");
+    it.two_go_back();
+    it.act("2", "confirm --nothing-sent");
+    it.reopen_with("--without-hospitals 1");
+    assert_eq!(it.rows(), "");
+    it.present("5,1 6,1 7,1", "");
+    let answer = it.filled_in("1", REFRESH);
+    it.is_refused("1", &answer, "sent under the names \"out\"");
+    it.present("5,1 6,1 7,1", "7");
+    it.follow("1", &[REFRESH]);
+    assert_eq!(it.rows(), "5,1 6,1");
+}
+
+/// See journal/bugs/X5582.
+#[test]
+fn a_new_key_does_not_wait_for_an_answer_that_needs_its_schema() {
+    for has_receipt in [true, false] {
+        let mut it = Hospital::start(&with_claims("payer"));
+        it.upload("1", "again", "5,2");
+        it.back_up();
+        present_claims(&mut it);
+        let refresh =
+            |machine: &str| _ = it.act(machine, &format!("upload --batch clean --refresh {}", it.export));
+        if has_receipt {
+            refresh("1")
+        } else {
+            it.interrupted(refresh)
+        }
+        it.install(&with_claims("member").replace("x INT", "x INT, UNIQUE (person)"));
+        it.await_schema();
+        it.go_back();
+        let status = || Ended::of(&mut it.site.command("status --profile ada")).stdout;
+        eventually(|| status().contains("it has to run `trefoil batches` first"));
+        it.act("2", "confirm --nothing-sent");
+        match has_receipt {
+            true => assert_eq!(it.advice("1"), [REFRESH]),
+            false => it.reopen_with("--without-hospitals 1"),
+        }
+        eventually(|| !status().contains("another schema"));
+        it.follow("1", &[REFRESH]);
+        if has_receipt {
+            it.reopen_with("");
+        }
+        assert_eq!([it.rows(), it.ask("SELECT member FROM claims", "")], ["5,1 6,1", "9"]);
+    }
+}

@@ -10,9 +10,10 @@ use std::collections::BTreeSet;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
+use trefoil_store::recovery::{Loss, Lost};
 
-use self::log::{Log, RETAINED, Rows};
-use self::steps::{Disaster, Move, State};
+use self::log::{Batch, Log, RETAINED, Rows};
+use self::steps::{Disaster, Move, NewKey, OptOuts, State};
 
 /// A rule that has once been in force, or nearly so. The model must find each.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,6 +27,9 @@ enum Flaw {
     LateReportStopsNoQuery,
     AnswerLacksFormerPatients,
     RebuiltPartyAsksNobody,
+    EmptyAnswerIsTaken,
+    NewKeyWaitsForAnswers,
+    NewKeySkipsWhoeverIsAwaited,
 }
 
 impl Disaster<'_> {
@@ -40,10 +44,22 @@ impl Disaster<'_> {
         state.log.rows(number).filter(|_| state.log.can_make(number) && !(0..2).any(is_refused))
     }
 
-    /// Nothing that was withdrawn can be read. The only excuse is a wrong statement that no receipt has contradicted yet.
+    /// Whether a person has said something wrong, and nothing that the parties know has contradicted it yet.
+    fn is_excused(&self, state: &State) -> bool {
+        let reported = || (0..2).filter(|&it| state.has_reported[it]).flat_map(|it| &self.machines[it]);
+        let is_of_list_in_force = |loss: &Loss| matches!(&loss.change, Lost::List(name) if self.truth.live().any(|it| it.logged.name == *name));
+        state.was_misled && reported().next().is_none()
+            || state.has_named_nobody && !self.spares_a_party && !reported().any(is_of_list_in_force)
+    }
+
+    /// Nothing that was withdrawn can be read, nor any rows that a new key was not checked against.
     fn check_nothing_is_back(&self, state: &State) {
-        let has_reported_a_loss = (0..2).any(|it| state.has_reported[it] && !self.machines[it].is_empty());
-        if state.was_misled && !has_reported_a_loss {
+        if let NewKey::InForce { unchecked_up_to } = state.new_key {
+            let is_unchecked = |it: &Batch| it.logged.has_rows() && it.logged.added <= unchecked_up_to;
+            let is_read = state.log.live().any(is_unchecked) && self.read(state, state.log.head).is_some();
+            assert!(!is_read, "rows that share a key are read: {self:?} {state:?}");
+        }
+        if self.is_excused(state) {
             return;
         }
         let [newest, retained] =
@@ -72,15 +88,25 @@ impl Disaster<'_> {
     /// If the hospital does just what is printed, one refresh gives it all that it had.
     fn check_advice_leads_through(&self, mut state: State) {
         (0..2).for_each(|machine| self.report(&mut state, machine));
+        self.bring_new_key(&mut state);
+        if state.new_key == NewKey::Waits && state.is_awaited() {
+            assert!(
+                self.machines.iter().all(Vec::is_empty),
+                "the key and the answer wait: {self:?} {state:?}"
+            );
+            // No receipt shows a loss, so `status` has the operators leave the hospital out.
+            (0..2).for_each(|party| self.name(&mut state, party));
+            self.let_parties_work(&mut state);
+        }
         // A hospital that has confirmed is told to send its lost batches again, or to refresh.
         if state.advice().takes_refresh() || state.log.has_live_loss() {
-            assert!(self.answer(&mut state, false), "the answer waits for lost shares: {self:?} {state:?}");
+            assert!(self.answer(&mut state, OptOuts::AsPrinted), "the answer waits: {self:?} {state:?}");
         }
         state.advice().withdrawals().for_each(|name| self.withdraw(&mut state, name));
         self.let_parties_work(&mut state);
         assert!(state.advice().is_empty(), "one answer is not enough: {self:?} {state:?}");
         self.check_nothing_is_back(&state);
-        if state.was_misled {
+        if state.was_misled || state.has_named_nobody {
             return;
         }
         let left_out = &state.opt_outs | &state.former;
@@ -108,6 +134,9 @@ impl Disaster<'_> {
     /// Makes random moves until none is left. Each adds to the log or the records, so there is no circle.
     fn walk(&self, random: &mut StdRng) {
         let (mut state, mut moves) = (self.start(random.random_range(0..=3)), Move::all());
+        if self.may_undo_new_key() && random.random() {
+            state.new_key = NewKey::Waits;
+        }
         loop {
             self.check_nothing_is_back(&state);
             if random.random_ratio(1, 4) {
@@ -214,6 +243,9 @@ finds! {
     finds_s5102: EndedListIsKept, "the retained snapshot is not as it was";
     finds_x5103: LostListsStay, "the network stays closed";
     finds_x5105: NamingAwaitsOtherHospitals, "the network stays closed";
+    finds_s5581: EmptyAnswerIsTaken, "a patient is back";
+    finds_x5582: NewKeyWaitsForAnswers, "the key and the answer wait";
+    finds_a_key_that_skips_a_hospital_which_confirms: NewKeySkipsWhoeverIsAwaited, "rows that share a key are read";
     finds_u2: LateReportStopsNoQuery, " is back";
     finds_u4: ListIsKnownByNameAlone, "a sound list is ended unasked";
     finds_an_answer_without_a_lost_list_s_patients: AnswerLacksFormerPatients, "an erased row is back";

@@ -36,11 +36,29 @@ pub(super) enum Move {
         reached: usize,
     },
     ConfirmWhatIsListed,
-    Answer,
-    GiveUpSnapshots,
+    Answer(OptOuts),
+    BringNewKey,
     /// The batch with this place in the advice.
     Withdraw(usize),
     Surprise(Surprise),
+}
+
+/// What a person gives with the refresh that is printed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OptOuts {
+    AsPrinted,
+    /// Only those who have opted out now, and `--give-up-snapshots`.
+    GivingUpSnapshots,
+    /// By mistake, a file with only its header.
+    Nobody,
+}
+
+/// A change of the schema that the restore has undone. It gains a key that the backups' rows share, and answers need it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum NewKey {
+    None,
+    Waits,
+    InForce { unchecked_up_to: u64 },
 }
 
 #[derive(Clone, Copy)]
@@ -65,9 +83,10 @@ impl Move {
                 Self::Withdraw(at),
             ]
         };
-        let others = [Self::LeaveOut, Self::ConfirmWhatIsListed, Self::Answer, Self::GiveUpSnapshots];
+        let others = [Self::LeaveOut, Self::ConfirmWhatIsListed, Self::BringNewKey];
+        let answers = [OptOuts::AsPrinted, OptOuts::GivingUpSnapshots, OptOuts::Nobody].map(Self::Answer);
         let surprises = [ScheduledJob, NewList, Restore, RestoreOfFirstBackups, Rebuild].map(Self::Surprise);
-        (0..2).flat_map(of_each).chain(others).chain(surprises).collect()
+        (0..2).flat_map(of_each).chain(others).chain(answers).chain(surprises).collect()
     }
 }
 
@@ -94,6 +113,9 @@ pub(super) struct State {
     pub(super) former: Patients,
     /// Whether a person has stated a change that was not the last, and was believed.
     pub(super) was_misled: bool,
+    /// Whether the last answer's opt-outs named nobody, although no list in force has some who have opted out.
+    pub(super) has_named_nobody: bool,
+    pub(super) new_key: NewKey,
     /// Whether a person's answer has exited 0, and nothing has been lost or reported since.
     has_answered: bool,
     pub(super) has_given_up: bool,
@@ -156,6 +178,8 @@ impl Disaster<'_> {
             opt_outs: self.truth.opt_outs(),
             former: [].into(),
             was_misled: false,
+            has_named_nobody: false,
+            new_key: NewKey::None,
             has_answered: false,
             has_given_up: false,
             other_waits: self.spares_a_party,
@@ -200,9 +224,19 @@ impl Disaster<'_> {
     }
 
     /// Runs the refresh that is printed. Returns false if it has to wait.
-    pub(super) fn answer(&self, state: &mut State, gives_up_snapshots: bool) -> bool {
-        let (Question { mut ends, lists, .. }, questions) = (state.advice(), state.questions());
+    pub(super) fn answer(&self, state: &mut State, given: OptOuts) -> bool {
+        let (Question { mut ends, mut lists, .. }, questions) = (state.advice(), state.questions());
         let (refresh, mut opt_outs) = (state.log.next_identity(), state.opt_outs.clone());
+        if given == OptOuts::Nobody {
+            opt_outs.clear();
+            lists.retain(|_| !self.has(Flaw::EmptyAnswerIsTaken));
+        }
+        if given == OptOuts::Nobody && !lists.is_empty()
+            || state.new_key == NewKey::Waits && state.is_awaited()
+        {
+            return false;
+        }
+        let gives_up_snapshots = given == OptOuts::GivingUpSnapshots;
         let lists = if gives_up_snapshots { [].into() } else { lists };
         let is_taken = state.tell(|at, record, now| {
             let answer =
@@ -236,6 +270,7 @@ impl Disaster<'_> {
             return false;
         }
         (state.log, state.has_answered, state.was_misled) = (log, true, false);
+        state.has_named_nobody = !state.opt_outs.is_subset(&state.log.opt_outs());
         state.has_given_up |= gives_up_snapshots;
         state.note_change();
         true
@@ -291,7 +326,10 @@ impl Disaster<'_> {
             let first = self.start(0);
             state.log = Log { time_s: state.log.time_s, ..first.log };
             (state.parties, state.has_reported) = (first.parties, first.has_reported);
-            (state.was_misled, state.former) = (false, [].into());
+            (state.was_misled, state.has_named_nobody, state.former) = (false, false, [].into());
+            if state.new_key != NewKey::None {
+                state.new_key = NewKey::Waits;
+            }
         }
         state.log.time_s += 10;
         state.has_answered = false;
@@ -347,6 +385,25 @@ impl Disaster<'_> {
         }
     }
 
+    /// Whether the hospital has refreshed since the backups, which may have taken repeated keys away.
+    pub(super) fn may_undo_new_key(&self) -> bool {
+        let is_lost_refresh =
+            |it: &Batch| matches!(it.logged.kind, Kind::Refresh(_)) && it.logged.added > self.cut;
+        !self.spares_a_party && self.truth.batches.iter().any(is_lost_refresh)
+    }
+
+    pub(super) fn bring_new_key(&self, state: &mut State) {
+        let is_skipped = |at: usize| match self.flaw {
+            Some(Flaw::NewKeyWaitsForAnswers) => false,
+            Some(Flaw::NewKeySkipsWhoeverIsAwaited) => state.parties[at].record.is_awaited(&state.now(at)),
+            _ => state.parties[at].record.must_refresh(&state.now(at)),
+        };
+        let is_shared = state.log.live().any(|it| it.logged.has_rows() && it.logged.added <= self.cut);
+        if state.new_key == NewKey::Waits && (!is_shared || (0..2).all(is_skipped)) {
+            state.new_key = NewKey::InForce { unchecked_up_to: self.cut };
+        }
+    }
+
     /// What follows without anybody's doing.
     fn keep_up(&self, state: &mut State) {
         state.other_waits &= state.log.has_live_loss();
@@ -362,6 +419,7 @@ impl Disaster<'_> {
     pub(super) fn let_parties_work(&self, state: &mut State) {
         (0..2).for_each(|party| self.sign(state, party));
         self.leave_out(state);
+        self.bring_new_key(state);
         self.keep_up(state);
         (0..2).for_each(|party| self.reopen(state, party));
     }
@@ -377,8 +435,9 @@ impl Disaster<'_> {
             Move::LeaveOut => self.leave_out(&mut next),
             Move::Confirm { reached } => self.confirm(&mut next, state.last_change.clone(), reached),
             Move::ConfirmWhatIsListed => self.confirm(&mut next, state.log.last_change(), 2),
-            Move::Answer if state.advice().takes_refresh() => _ = self.answer(&mut next, false),
-            Move::GiveUpSnapshots if !state.advice().lists.is_empty() => _ = self.answer(&mut next, true),
+            Move::Answer(OptOuts::GivingUpSnapshots) if state.advice().lists.is_empty() => {}
+            Move::Answer(given) if state.advice().takes_refresh() => _ = self.answer(&mut next, given),
+            Move::BringNewKey => self.bring_new_key(&mut next),
             Move::Withdraw(place) => self.withdraw(&mut next, state.advice().withdrawals().nth(place)?),
             Move::Surprise(surprise) if state.surprises > 0 => {
                 let is_settled =
