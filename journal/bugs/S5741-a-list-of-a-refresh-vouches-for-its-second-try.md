@@ -1,7 +1,9 @@
-# S5741 (open). A misspelled list that came with a refresh vouches for its second try
+# S5741. A misspelled list that came with a refresh vouched for its second try
 
 - **Found by** a model that tested the counts of opt-out lists.
-- **How it shows.** `--refresh --opt-outs` says "rows of 0 of the 2" and exits 0. The same file with `withdraw --patients` then says that both were in an earlier list, and exits 0 where it should exit 5. All rows stay.
-- **Cause.** The parties keep no count for a refresh's list, and `earlier_list_of_nobody` takes a list without a count for one that has matched. By reading, the same holds for lists of 0.4.0, and for counts older than 30 days. A second misspelled list also vouches for a third once the first is withdrawn.
-- **Why it is open.** A refresh that already leaves its opted-out patients out of the export rightly matches nobody. To doubt every list without a count would fail that hospital's nightly lists. The parties would have to count a refresh's list against the rows that it supersedes.
-- **Test.** `known_issue_a_misspelled_list_of_a_refresh_vouches_for_its_second_try` in `trefoil/tests/matches.rs`.
+- **How it showed.** `--refresh --opt-outs` said "rows of 0 of the 2" and exited 0. The same file with `withdraw --patients` then said that both were in an earlier list, and exited 0 where it should exit 5. All rows stayed.
+- **Cause.** The parties kept no count for a refresh's list, and a list without a count is taken to have matched.
+- **Fix.** They count it as any other, in the refresh's rows and in those that it supersedes. So an export that already leaves its opted-out patients out casts no doubt on later lists. A list that has matched only a doubted one is doubted too, so a second try does not vouch for a third once the first has ended.
+- **Cost.** One more background job for each refresh with opt-outs. Its rewrites, and the discarding of its superseded batches, wait for that.
+- **Limit.** A list of 0.4.0, one whose count has failed, and one that is over 30 days old have no count. To doubt those would fail every nightly list that has no new patient.
+- **Test.** `a_misspelled_list_vouches_for_no_later_try`.

@@ -108,11 +108,19 @@ fn a_refresh_with_under_half_of_a_table_needs_its_count_of_rows() {
 
 /// See journal/bugs/S5741.
 #[test]
-#[should_panic(expected = "the second try passes")]
-fn known_issue_a_misspelled_list_of_a_refresh_vouches_for_its_second_try() {
+fn a_misspelled_list_vouches_for_no_later_try() {
     let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
-    let options = format!("q1 --opt-outs {}", network.write("out.csv", "person\n8\n").display());
-    assert!(refresh(&network, &options, 4).succeeds().contains("rows of 0 of the 1"));
-    let again = withdraw(&network, "--name again", "person 8");
-    assert_ne!(again.code, Some(0), "the second try passes");
+    let refresh = |name: &str, list: &str, people| {
+        let options = format!("{name} --opt-outs {}", network.write("out.csv", list).display());
+        assert!(refresh(&network, &options, people).succeeds().contains("rows of 0 of the 1"));
+    };
+    upload(&network, 1, "first", &[("", "visits", &visits("3,1,3,1"))]).succeeds();
+    // The export leaves this patient out, so the list matches only a row that the refresh supersedes.
+    refresh("q1", "person\n3\n", 3);
+    withdraw(&network, "--name right", "person 3").succeeds();
+
+    refresh("q2", "person\n8\n", 3);
+    withdraw(&network, "--name second", "person 8").fails(5, &["q2.opt-outs, which matched nobody"]);
+    refresh("q3 --end-list q2.opt-outs", "person\n3\n", 3);
+    withdraw(&network, "--name third", "person 8").fails(5, &["second, which matched nobody"]);
 }

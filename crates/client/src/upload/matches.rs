@@ -20,8 +20,8 @@ use super::{AGREEMENT_TIMEOUT, Failure, Hospital, Receipt};
 
 /// A party that has its shares answers at once, and the others hold the question open.
 const ASKING_PAUSE: Duration = Duration::from_millis(50);
-/// A month of nightly lists.
-const RECENT_LISTS: usize = 32;
+/// A month of nightly lists and refreshes.
+const RECENT_LISTS: usize = 64;
 
 /// The distinct patients of one opt-out list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,38 +43,47 @@ impl Matches {
 
 /// What the parties have counted for an acknowledged `list`. The requests are the same whatever that is.
 pub async fn count_matches(profile: &Profile, list: &str) -> Result<Matches, Failure> {
-    let (hospital, mut first_shares) = (Hospital::new(profile)?, None);
-    loop {
-        let shares = hospital.shares_of_count(list).await?;
-        if let Some(all) = of_one_run(&shares) {
-            return open(all);
-        }
-        // The job ends at all three parties together.
-        if !shares.is_empty()
-            && first_shares.get_or_insert_with(Instant::now).elapsed() > stretched(AGREEMENT_TIMEOUT)
-        {
-            return Err(Failure::Unavailable("not all parties have their shares of the count".into()));
-        }
-        sleep(ASKING_PAUSE).await;
-    }
+    Hospital::new(profile)?.count_of(list).await
 }
 
-/// The name of a recent list in force that came before this one, and has matched nobody. A patient whom that names may be
-/// misspelled in both. The requests are the same whatever any count is.
+/// The name of a recent list that was in force when this one went in, and has matched no row, nor only lists that have.
+/// A patient whom that names may be misspelled in both. The requests are the same whatever any count is.
 pub async fn earlier_list_of_nobody(profile: &Profile, list: &Receipt) -> Result<Option<String>, Failure> {
     let hospital = &Hospital::new(profile)?;
-    let batches = hospital.agreed_batches(profile).await?;
-    let earlier = batches.into_iter().rev().filter(|Logged { receipt, schema, is_live }| {
-        *is_live && is_list(receipt, schema) && receipt.fate.added < list.fate.added
-    });
-    let if_of_nobody = async |batch: Logged| {
-        let shares = hospital.shares_of_count(&batch.receipt.name.name).await.ok()?;
-        open(of_one_run(&shares)?).ok()?.is_of_nobody().then_some(batch.receipt.name.name)
-    };
-    Ok(join_all(earlier.take(RECENT_LISTS).map(if_of_nobody)).await.into_iter().flatten().next())
+    let mut earlier = hospital.agreed_batches(profile).await?;
+    earlier.retain(|it| is_list(&it.receipt, &it.schema) && it.receipt.fate.added < list.fate.added);
+    let earlier = &earlier[earlier.len().saturating_sub(RECENT_LISTS)..];
+    let counts = join_all(earlier.iter().map(|it| hospital.count_of(&it.receipt.name.name))).await;
+    let was_in_force =
+        |earlier: &Logged, later: &Receipt| earlier.end.is_none_or(|end| end >= later.fate.added.number);
+    let mut doubted = Vec::<&Logged>::new();
+    for (batch, matches) in earlier.iter().zip(counts).filter_map(|(it, count)| Some((it, count.ok()?))) {
+        let follows_doubted = doubted.iter().any(|it| was_in_force(it, &batch.receipt));
+        if matches.is_of_nobody() || matches.with_rows == 0 && follows_doubted {
+            doubted.push(batch);
+        }
+    }
+    Ok(doubted.into_iter().find(|it| was_in_force(it, list)).map(|it| it.receipt.name.name.clone()))
 }
 
 impl Hospital {
+    async fn count_of(&self, list: &str) -> Result<Matches, Failure> {
+        let mut first_shares = None;
+        loop {
+            let shares = self.shares_of_count(list).await?;
+            if let Some(all) = of_one_run(&shares) {
+                return open(all);
+            }
+            // The job ends at all three parties together.
+            if !shares.is_empty()
+                && first_shares.get_or_insert_with(Instant::now).elapsed() > stretched(AGREEMENT_TIMEOUT)
+            {
+                return Err(Failure::Unavailable("not all parties have their shares of the count".into()));
+            }
+            sleep(ASKING_PAUSE).await;
+        }
+    }
+
     /// Those of the parties that have theirs by now. Fails if one never will.
     async fn shares_of_count(&self, list: &str) -> Result<Vec<CountShares>, Failure> {
         let replies = try_join_all(self.parties.iter().map(|party| party.count(list))).await?;
@@ -154,7 +163,7 @@ pub async fn tables_no_longer_reached(
     if unreached.is_empty() {
         return Ok(filled);
     }
-    for Logged { receipt, schema, is_live } in hospital.agreed_batches(profile).await? {
+    for Logged { receipt, schema, end } in hospital.agreed_batches(profile).await? {
         let tables = schema
             .tables
             .iter()
@@ -162,7 +171,7 @@ pub async fn tables_no_longer_reached(
             .filter(|(table, _)| unreached.contains(&&table.name));
         for (table, rows) in tables {
             had_patients.extend(table.patient_column().map(|_| table.name.clone()));
-            filled.extend((rows > 0 && is_live).then(|| table.name.clone()));
+            filled.extend((rows > 0 && end.is_none()).then(|| table.name.clone()));
         }
     }
     Ok(&had_patients & &filled)

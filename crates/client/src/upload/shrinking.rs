@@ -16,8 +16,8 @@ use super::{Failure, Hospital, Receipt};
 pub(super) struct Logged {
     pub(super) receipt: Receipt,
     pub(super) schema: Arc<Schema>,
-    /// True unless it is withdrawn or superseded.
-    pub(super) is_live: bool,
+    /// The number of the snapshot that has superseded or withdrawn it.
+    pub(super) end: Option<u64>,
 }
 
 impl Hospital {
@@ -36,8 +36,9 @@ impl Hospital {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(new) => new.insert(self.schemas.record(receipt.schema).await?.version.schema),
             };
-            let is_live = receipt.fate.withdrawn.is_none() && !superseded.contains_key(&receipt.name.name);
-            batches.push(Logged { receipt: receipt.clone(), schema: schema.clone(), is_live });
+            let end = superseded.get(&receipt.name.name).map(|it| it.snapshot);
+            let end = end.or(receipt.fate.withdrawn.map(|it| it.number));
+            batches.push(Logged { receipt: receipt.clone(), schema: schema.clone(), end });
         }
         batches.sort_by_key(|batch| batch.receipt.fate.added);
         Ok(batches)
@@ -57,7 +58,7 @@ impl Hospital {
         for (number, table) in input.schema.tables.iter().enumerate() {
             let (name, rows) = (&table.name, shared.tallies[number].rows as u64);
             // A first load may have come table by table, after a trial, or as a replacement.
-            let sizes = batches.iter().filter(|batch| batch.is_live).filter_map(
+            let sizes = batches.iter().filter(|batch| batch.end.is_none()).filter_map(
                 |Logged { receipt, schema, .. }| {
                     let padded = *receipt.table_rows.get(schema.table_number(name)?)?;
                     (padded > 0).then_some((&receipt.name.name, padded))

@@ -139,7 +139,11 @@ impl Commit {
                 self.erasures.snapshots.lock().remove(&number);
             }
         }
-        let discarded = self.discardable_everywhere().await;
+        let mut discarded = self.discardable_everywhere().await;
+        if !discarded.is_empty() {
+            let counted = self.batches_to_count();
+            discarded.retain(|name| !counted.contains(name));
+        }
         if !self.due_batches(&self.ledger.log.history()).is_empty() {
             let mut spared = self.repair.batches_lost_anywhere().await;
             spared.extend(discarded.iter().cloned());

@@ -70,7 +70,7 @@ pub(super) struct Counts {
 /// What the count of one list reads.
 struct Subject {
     list: Batch,
-    /// The batches of rows and the lists that were in force when it was added.
+    /// The batches of rows and the lists that were in force when it was added, with those that its refresh has superseded.
     earlier: Vec<Batch>,
     /// That of the snapshot which has added it.
     manifest: Arc<Manifest>,
@@ -86,15 +86,15 @@ impl Subject {
         };
         let (added, turn) = (fate.added.number, history.turn_of(list, 0));
         let snapshot = history.snapshot(added).expect("the log has the entry that has added a batch");
-        if history.refresh_of(name).is_some() {
-            return refuse("it came with a refresh, which counts in its own files");
-        } else if !is_recent(snapshot.time_s, now_s) {
+        if !is_recent(snapshot.time_s, now_s) {
             return refuse("no count was made in time, or it is no longer kept");
         }
         let earlier = history.batches_of(name.hospital).filter(|(batch, fate)| {
             let counts = batch.kind != BatchKind::Patients
                 || history.stands(&batch.name) && history.turn_of(batch, 0) < turn;
-            counts && history.was_in(&batch.name, added) && fate.withdrawn.is_none_or(|it| it.number > added)
+            let was_in =
+                history.was_in(&batch.name, added) || history.superseded_in(&batch.name) == Some(added);
+            counts && was_in && fate.withdrawn.is_none_or(|it| it.number > added)
         });
         let earlier = Vec::from_iter(earlier.map(|(batch, _)| batch));
         let is_changed = |batch: &Batch| {
@@ -123,7 +123,7 @@ impl Ledger {
         let (history, now_s) = (self.log.history(), self.clock_s());
         let newest_first = (1..=history.head().number).rev().filter_map(|number| history.snapshot(number));
         let added = newest_first.take_while(|it| is_recent(it.time_s, now_s)).flat_map(|it| &it.change.added);
-        let lists = added.filter(|batch| batch.kind == BatchKind::Patients && batch.refresh.is_none());
+        let lists = added.filter(|batch| batch.kind == BatchKind::Patients);
         lists.map(|list| list.name.clone()).collect()
     }
 
@@ -186,7 +186,7 @@ impl Commit {
         lists
     }
 
-    /// At the proposer: the batches that are not to be rewritten yet, since a count has to read them first.
+    /// At the proposer: the batches that are not to be rewritten or discarded yet, since a count has to read them first.
     pub(super) fn batches_to_count(&self) -> BTreeSet<BatchName> {
         let mut hospitals = BTreeSet::from_iter(self.lists_to_count().iter().map(|list| list.hospital));
         let mut busy_since = self.counts.busy_since.lock();
