@@ -33,11 +33,11 @@ The first design was a private mark in each batch's nonce. Only the profile that
 **The design.** The parties list the hospital's stored and waiting batches, superseded ones too, each with its schema, its filled tables and its nonce. The uploader believes what two say, fetches the schemas by their digests, and compares table by table (`client/src/upload/naming`).
 
 - *The column.* A batch's schema says whether the column existed and whether a key hashed it. A file must have its patient column.
-- *The key.* Rows have the key of their schema's check value. A list may have an older one, so the nonce now ends in the check value of the command's key, behind a tag that anybody can verify.
+- *The key.* Rows have the key of their schema's check value. A list may have an older one, so the nonce has 32 bits of a hash of the command's check value, behind a tag of 32 bits that anybody can verify. Its second half is still the private mark, [which 0.4.0 needs after a rollback](bugs/S5762-a-new-key-passes-a-list-after-a-rollback.md).
 - *Age.* All lists are listed, and the latest 400 batches for each schema, table and state. An older batch has a listed one beside it with the same schema and table, so it has the same columns and, under a check value, the same key.
 - *Order.* Rows are compared before they are sent. A list is compared again once it is in, and at each repeat, so batches that came meanwhile count.
 
-**What the parties learn** is the check value of each batch's key. For rows that was in the schema already. For a list it is that of the hospital's earlier rows, which under 0.3.0 may never have been signed. It is as safe as a signed one, and a key that may be guessed has none, so it is recorded only as "weak". The salt has 128 random bits.
+**What the parties learn** is at most the check value of each batch's key. For rows that was in the schema already. For a list it is that of the hospital's earlier rows, which under 0.3.0 may never have been signed. It is as safe as a signed one, and a key that may be guessed has none, so it is recorded only as "weak". The nonce has 64 random bits. If two of a hospital's batches shared those, the parties would see which of their tables are equal. Among 10,000 batches that has a chance of 3 in 10^12.
 
 | other way | why not |
 | --- | --- |
@@ -52,8 +52,7 @@ The first design was a private mark in each batch's nonce. Only the profile that
 
 **Limits.**
 
-- A batch of 0.2.0 records no key, and neither, for other profiles, does one of 0.3.0 or 0.4.0 from before the first check value. Such rows are taken to have the first key, and a list warns.
+- A batch of 0.2.0 records no key, and neither, for other profiles, does one of 0.3.0 or 0.4.0 from before the first check value. Such rows are taken to have the first key, and a list warns. While the network has no key, those of 0.3.0 and 0.4.0 are taken to have none.
 - A list that 0.4.0 sent without a key under the first check value passes, for other profiles, for one under that key.
 - Nobody can see that a patient column is NULL in every row, as in files that 0.4.0 took without it.
 - An upload that has passed its comparison, and is paused before it offers its batch, does not meet a list under an older key that comes meanwhile.
-- The client of 0.4.0 cannot read the new nonce, and takes such a batch for one of 0.2.0. So [a new key passes such a list](bugs/S5762-a-new-key-passes-a-list-after-a-rollback.md).

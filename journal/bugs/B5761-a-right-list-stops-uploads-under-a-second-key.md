@@ -1,8 +1,7 @@
-# B5761 (open in part). Under a second token key, a right list of 0.4.0 from another enrolment stops all uploads
+# B5761. Under a second token key, a right list of 0.4.0 from another enrolment stopped all uploads
 
 - **Found by** a model that tested upgrades and token keys.
 - **How it showed.** The operators had once replaced the check value. After the upgrade, each upload of a hospital exited 2 beside a list that its other profile had sent under the present key. The message advised `--allow-other-token-key`, which changed nothing.
-- **Cause.** Only the profile that sent such a list can read its key, and 0.4.0 let a list have an older key than its schema's. No option lets rows past a list, but all refusals shared one wording.
-- **Fix.** The refusal advises only what helps: send the patients as a new list, and withdraw the old one.
-- **What stays.** The refusal. To presume the key could bring withdrawn patients back.
-- **Test.** `a_refusal_that_no_option_overrides_advises_none`, and `known_issue_a_right_list_of_another_enrolment_stops_uploads_under_a_second_key`.
+- **Cause.** Only the profile that sent such a list can read its key, and 0.4.0 let a list have an older key than its schema's.
+- **Fix.** It did so only for the key of the hospital's stored rows. If the log shows no rows under another key at that time, the list has its schema's. Otherwise its key cannot be known, and the refusal advises to send the patients as a new list, and to withdraw the old one.
+- **Tests.** `a_list_of_0_4_0_has_its_schema_s_key_unless_rows_under_another_were_stored` and `a_refusal_that_no_option_overrides_advises_none`.

@@ -133,8 +133,7 @@ impl SharedBatch {
         step: &mut dyn FnMut(),
     ) -> io::Result<Self> {
         let (name, mut spool) = (input.name.clone(), input.workspace.spool());
-        let nonce =
-            super::token_key::PublicKey::of(&input.export.dialect).nonce(resume_token.derive(&"nonce"));
+        let nonce = super::token_key::nonce(input, &tallies, resume_token.derive(&"nonce"));
         let (mut objects, mut datasets) = (HashMap::new(), Vec::new());
         for (table_group, (size, slots)) in plain.table_groups.iter().enumerate() {
             let (size, mut chunks) = (*size, Vec::new());

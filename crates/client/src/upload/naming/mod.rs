@@ -20,9 +20,11 @@ use trefoil_store::upload::{Failure, Receipt, StoredBatch};
 use trefoil_store::{BatchKind, RecordedSchema, SchemaId};
 
 use super::Hospital;
+use super::receipts::is_list;
 use super::sharing::{Input, SharedBatch};
+use super::shrinking::Logged;
 use super::stale::Earlier;
-use super::token_key::SentUnder;
+use super::token_key::{PublicKey, SentUnder};
 
 /// Compares one command with the stored batches. It fetches each of their schemas once.
 pub(super) struct Namings<'a> {
@@ -57,6 +59,7 @@ impl<'a> Namings<'a> {
             schema: self.schema(input.schema_id).await?,
             filled: shared.batch.manifest.sizes.filled_tables(),
             key: SentUnder::SameKey,
+            has_mark: true,
             state: State::Current,
         };
         let verdict = match input.export.kind() {
@@ -84,7 +87,7 @@ impl<'a> Namings<'a> {
                 let schema = self.schema(stored.schema).await?;
                 let key = SentUnder::read(stored.nonce, &schema, &input.profile, dialect);
                 let (name, filled) = (stored.name.clone(), stored.filled.clone());
-                batches.push(Sent { name, schema, filled, key, state });
+                batches.push(Sent { name, schema, filled, key, has_mark: stored.has_mark, state });
             }
         }
         let has_no_known_key = |batch: &Sent| matches!(batch.key, SentUnder::NoKey | SentUnder::Unknown);
@@ -92,6 +95,19 @@ impl<'a> Namings<'a> {
             true => self.first_check(earlier).await?,
             false => None,
         };
+        let is_doubtful = |it: &Sent| {
+            it.is_list()
+                && it.key == SentUnder::Unknown
+                && ![None, first_check].contains(&it.schema.token_check)
+        };
+        if batches.iter().any(is_doubtful) {
+            let log = self.hospital.agreed_batches(&input.profile).await?;
+            for list in batches.iter_mut().filter(|it| is_doubtful(it)) {
+                if let Some(check) = only_possible_key(&list.name, &log) {
+                    list.key = SentUnder::comparing(PublicKey::Checked(check), PublicKey::of(dialect));
+                }
+            }
+        }
         Ok(Holdings { dialect, newest: self.newest.clone(), first_check, batches })
     }
 
@@ -117,6 +133,20 @@ impl<'a> Namings<'a> {
             }
         })
     }
+}
+
+/// Release 0.4.0 sent a list under the key of its schema, or else under that of the hospital's stored rows. So this is
+/// the key of the list with this `name`, unless rows under another were stored when it went in.
+fn only_possible_key(name: &str, log: &[Logged]) -> Option<TokenCheck> {
+    let list = log.iter().find(|it| it.receipt.name.name == name)?;
+    let may_have_met = |it: &&Logged| {
+        !is_list(&it.receipt, &it.schema)
+            && it.receipt.fate.withdrawn.is_none_or(|end| end >= list.receipt.fate.added)
+    };
+    let check = list.schema.token_check;
+    let mut met =
+        log.iter().filter(may_have_met).filter(|it| it.receipt.schema.version <= list.receipt.schema.version);
+    check.filter(|_| met.all(|it| it.schema.token_check == check))
 }
 
 /// The batches on which two parties agree. One party alone can neither hide a batch, nor call a list ended.

@@ -27,6 +27,8 @@ pub(super) struct Sent {
     /// The numbers of its tables that have rows. The schema's lists are numbered after its tables.
     pub filled: BTreeSet<usize>,
     pub key: SentUnder,
+    /// True if the profile that has sent it can tell its key.
+    pub has_mark: bool,
     pub state: State,
 }
 
@@ -42,7 +44,7 @@ impl Sent {
         lists.filter(|(_, number)| self.filled.contains(number)).map(|(table, _)| table)
     }
 
-    fn is_list(&self) -> bool {
+    pub fn is_list(&self) -> bool {
         let last = self.filled.last().and_then(|number| number.checked_sub(self.schema.tables.len()));
         last.is_some_and(|at| self.schema.lists().get(at).is_some_and(|list| list.name == WITHDRAWN_PATIENTS))
     }
@@ -299,15 +301,18 @@ impl Holdings<'_> {
     fn column_difference(&self, table: &Table, column: &Column) -> Option<Difference> {
         let name = format!("{}.{}", table.name, column.name);
         let Some(stored) = table.column(&column.name) else { return Some(Difference::LacksColumn(name)) };
-        let has_key = self.dialect.key().is_some() || self.newest.token_check.is_some();
         if stored.names_patients() == column.names_patients() {
             None
-        } else if has_key {
+        } else if self.has_any_key() {
             Some(Difference::Hashing(name))
         } else {
             let may_be_empty = stored.nullable && (stored.is_added || table.patient_column().is_some());
             may_be_empty.then_some(Difference::MayLackColumn(name))
         }
+    }
+
+    fn has_any_key(&self) -> bool {
+        self.dialect.key().is_some() || self.newest.token_check.is_some()
     }
 
     /// Rows are only ever sent under the key of their schema. A list may have had the key of older rows.
@@ -335,6 +340,8 @@ impl Holdings<'_> {
             {
                 None
             }
+            // A second enrolment is far likelier than a key that the operators have never signed. A list still warns.
+            SentUnder::Unknown if batch.has_mark && !self.has_any_key() => None,
             SentUnder::Unknown => Some(Difference::UnknownKey),
         }
     }

@@ -7,10 +7,13 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_node::dev::DevNetwork;
 use trefoil_schema::{Definition, Schema, SchemaVersion};
-use trefoil_store::Digest;
+use trefoil_store::upload::Receipt;
+use trefoil_store::{BatchName, Digest, Fate, Position, SchemaId};
 use trefoil_wire::{Policy, Profile, Role};
 
-use super::super::token_key::{PublicKey, SentUnder, is_marked, private_nonce};
+use super::super::shrinking::Logged;
+use super::super::token_key::{Patients, PublicKey, SentUnder, is_marked, privately_marked};
+use super::only_possible_key;
 use super::rules::{Holdings, Sent, State};
 use crate::files::Dialect;
 use crate::token::TokenKey;
@@ -114,7 +117,14 @@ impl World<'_> {
             Some(_) => [TABLES.len()].into(),
             None => batch.values.keys().map(|(table, _)| *table).collect(),
         };
-        Sent { name: batch.name.clone(), schema: batch.schema.clone(), filled, key, state: batch.state }
+        Sent {
+            name: batch.name.clone(),
+            schema: batch.schema.clone(),
+            filled,
+            key,
+            has_mark: true,
+            state: batch.state,
+        }
     }
 
     fn holdings<'d>(&self, profile: &Profile, dialect: &'d Dialect) -> Holdings<'d> {
@@ -146,10 +156,11 @@ impl World<'_> {
             if listed.is_some() { &[0, 1] } else { tables }.iter().find_map(|&it| patient(&schema, it));
         // What such a list of record numbers records in private cannot be told from a list under the signed key.
         let is_beyond_telling = listed == Some(None) && self.design.key.is_some();
-        let nonce = match self.random.random_bool(0.3) && !is_beyond_telling {
-            true => private_nonce(self.random.random(), profile, &dialect, hashed.as_deref()),
-            false => PublicKey::of(&dialect).nonce(self.random.random()),
+        let salt = match self.random.random_bool(0.3) && !is_beyond_telling {
+            true => self.random.random::<[u8; 32]>().as_chunks().0[0],
+            false => PublicKey::of(&dialect).salt(self.random.random()),
         };
+        let nonce = privately_marked(salt, profile, &dialect, Patients::InRows, hashed.as_deref());
         self.sent += 1;
         Batch { name: format!("b{}", self.sent), schema, nonce, state: State::Current, values, listed }
     }
@@ -272,6 +283,7 @@ fn a_list_after_unmarked_batches_does_not_settle_the_token_key() {
         schema: Arc::clone(&earlier),
         filled: [table].into(),
         key,
+        has_mark: false,
         state: State::Current,
     };
     let holdings = Holdings {
@@ -287,7 +299,7 @@ fn a_list_after_unmarked_batches_does_not_settle_the_token_key() {
 /// A batch that fills one table, or the list after the tables.
 fn current(schema: &Arc<Schema>, table: usize, key: SentUnder) -> Sent {
     let (name, schema) = ("batch".into(), Arc::clone(schema));
-    Sent { name, schema, filled: [table].into(), key, state: State::Current }
+    Sent { name, schema, filled: [table].into(), key, has_mark: true, state: State::Current }
 }
 
 /// The verdict on rows under the network's second key, beside a list of 0.4.0 from another enrolment under that key.
@@ -313,22 +325,51 @@ fn a_refusal_that_no_option_overrides_advises_none() {
 
 /// See journal/bugs/B5761.
 #[test]
-#[should_panic(expected = "may keep nobody out")]
-fn known_issue_a_right_list_of_another_enrolment_stops_uploads_under_a_second_key() {
-    rows_beside_an_unreadable_list().unwrap();
+fn a_list_of_0_4_0_has_its_schema_s_key_unless_rows_under_another_were_stored() {
+    let keys = [(); 2].map(|()| TokenKey::generate().parse::<TokenKey>().unwrap());
+    let at = |number| Position { number, ..Position::default() };
+    let logged = |name: &str, key: Option<usize>, added, withdrawn: Option<u64>| {
+        let design = Design { patients: [Some("id"), None], has_link: false, key };
+        let receipt = Receipt {
+            name: BatchName { hospital: 1, name: name.into() },
+            table_rows: if name == "list" { vec![0, 0, 16] } else { vec![16, 0] },
+            schema: SchemaId { version: key.map_or(1, |key| key as u32 + 2), ..SchemaId::default() },
+            fate: Fate { added: at(added), withdrawn: withdrawn.map(at) },
+            content: Default::default(),
+            time_s: 0,
+        };
+        Logged { receipt, schema: definition(design, &keys).parse().unwrap().into(), end: withdrawn }
+    };
+    for (key, withdrawn, is_known) in [
+        (Some(1), None, true),
+        (Some(0), Some(4), true),
+        (Some(0), Some(5), false),
+        (Some(0), None, false),
+        (None, None, false),
+    ] {
+        let log = [logged("rows", key, 1, withdrawn), logged("list", Some(1), 5, None)];
+        assert_eq!(only_possible_key("list", &log), keys[1].check_value().ok().filter(|_| is_known));
+    }
 }
 
 /// See journal/bugs/B5760.
 #[test]
-#[should_panic(expected = "does not say whether")]
-fn known_issue_a_list_without_a_key_is_refused_beside_another_enrolment_s_old_rows() {
+fn without_any_key_another_enrolment_s_old_rows_hold_up_no_list_and_no_refresh() {
     let design = Design { patients: [Some("id"), None], ..Design::default() };
     let schema = Arc::new(definition(design, &[]).parse().unwrap());
-    let holdings = Holdings {
-        dialect: &Dialect::default(),
-        newest: Arc::clone(&schema),
-        first_check: None,
-        batches: vec![current(&schema, 0, SentUnder::Unknown)],
-    };
-    holdings.check_list(&schema, false).unwrap();
+    for has_mark in [true, false] {
+        let holdings = Holdings {
+            dialect: &Dialect::default(),
+            newest: Arc::clone(&schema),
+            first_check: None,
+            batches: vec![Sent { has_mark, ..current(&schema, 0, SentUnder::Unknown) }],
+        };
+        let refresh = holdings.check_rows(&current(&schema, 0, SentUnder::SameKey), None, Some(&[].into()));
+        let passed = [
+            holdings.check_list(&schema, false).is_ok(),
+            holdings.missed_by("list", &schema).is_none(),
+            refresh.is_ok(),
+        ];
+        assert!(passed == [has_mark; 3] && holdings.has_unknown_key());
+    }
 }
