@@ -112,6 +112,16 @@ pub fn check_newest(schema: &Schema, newest: &Schema, sql: &str, permit: &Permit
     trefoil_plan::check_policy(schema, newest, sql, disclosure).map_err(refusal)
 }
 
+/// Refuses a query that reads one of the `closed` tables. Those come by name, each with its reason.
+pub fn check_open(schema: &Schema, closed: &BTreeMap<String, String>, sql: &str) -> Result<(), Refusal> {
+    if closed.is_empty() {
+        return Ok(());
+    }
+    let read = trefoil_plan::tables_read(schema, sql).map_err(refusal)?;
+    let why = read.into_iter().find_map(|table| closed.get(&schema.tables[table].name));
+    why.map_or(Ok(()), |why| Err(Failure::Refused(why.clone()).into()))
+}
+
 /// Finds the columns that a query, with no settings before it, would return, and what a time zone could change in it.
 #[derive(Serialize, Deserialize)]
 pub struct Describe {

@@ -1,10 +1,12 @@
-//! No answer joins or counts patients who are named under two token keys. `journal/token-keys.md` has the argument.
+//! No answer joins or counts patients who are named under two token keys, or has rows that an opt-out list misses for lack of
+//! their key. `journal/token-keys.md` has the argument.
 //!
 //! An uploader sends rows only under the key whose check value the batch's schema has, so the log tells each batch's key.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use trefoil_schema::Column;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Position, SchemaId};
 
@@ -13,58 +15,92 @@ use super::{Ledger, Pinned};
 /// The verdicts on so many snapshots are kept, since each takes a pass over all batches and their schemas.
 const MAX_VERDICTS: usize = 256;
 
-/// For the snapshots that were last asked for, why each must not be read, if it must not.
+/// For the snapshots that were last asked for.
 #[derive(Default)]
-pub(super) struct Verdicts(parking_lot::Mutex<BTreeMap<Position, Option<String>>>);
+pub(super) struct Verdicts(parking_lot::Mutex<BTreeMap<Position, Arc<Verdict>>>);
+
+/// How one snapshot's rows name patients. A batch from before the first check value has no key that is known.
+#[derive(Default)]
+struct Verdict {
+    /// For each check value, the hospitals with such rows.
+    keys: BTreeMap<u64, BTreeSet<u32>>,
+    /// That of the snapshot's schema.
+    own_key: u64,
+    /// By table, the hospitals whose key has not hashed the patients of some rows, since that column was not yet the patient.
+    unhashed: BTreeMap<String, BTreeSet<u32>>,
+}
+
+fn listed<'a>(hospitals: impl IntoIterator<Item = &'a u32>) -> String {
+    Vec::from_iter(BTreeSet::from_iter(hospitals).iter().map(ToString::to_string)).join(", ")
+}
 
 impl Ledger {
     /// Fails if a snapshot has rows that name patients under two keys.
     pub(crate) async fn check_one_token_key(self: &Arc<Self>, snapshot: &Pinned) -> Result<(), Failure> {
-        let known = self.token_keys.0.lock().get(&snapshot.position).cloned();
-        let verdict = match known {
-            Some(verdict) => verdict,
-            None => self.mix_of_keys_in(snapshot).await?,
+        let verdict = self.verdict_on(snapshot).await?;
+        if verdict.keys.len() < 2 {
+            return Ok(());
+        }
+        let behind = verdict.keys.iter().filter(|(key, _)| **key != verdict.own_key).flat_map(|(_, it)| it);
+        Err(Failure::Refused(format!(
+            "snapshot {} has rows under two token keys, so one patient could count as two. These hospitals have yet to \
+             send their rows again under the new key: {}. Until then, only a retained snapshot with one key can be read",
+            snapshot.position.number,
+            listed(behind)
+        )))
+    }
+
+    /// The tables of a snapshot with rows that an opt-out list in force cannot reach, each with what a query is told.
+    pub(crate) async fn tables_that_lists_miss(
+        self: &Arc<Self>,
+        snapshot: &Pinned,
+    ) -> Result<BTreeMap<String, String>, Failure> {
+        let (verdict, history) = (self.verdict_on(snapshot).await?, self.log.history());
+        let why = |(table, hospitals): (&String, &BTreeSet<u32>)| {
+            let with_lists =
+                listed(hospitals.iter().filter(|&&it| history.standing_lists(it).next().is_some()));
+            let why = format!(
+                "in snapshot {}, {table} may have patients who have opted out, since some rows were sent before it had \
+                 its patient column. These hospitals have yet to send those rows again: {with_lists}",
+                snapshot.position.number
+            );
+            (!with_lists.is_empty()).then(|| (table.clone(), why))
         };
+        Ok(verdict.unhashed.iter().filter_map(why).collect())
+    }
+
+    async fn verdict_on(self: &Arc<Self>, snapshot: &Pinned) -> Result<Arc<Verdict>, Failure> {
+        if let Some(known) = self.token_keys.0.lock().get(&snapshot.position) {
+            return Ok(known.clone());
+        }
+        let verdict = Arc::new(self.judge_names_in(snapshot).await?);
         let mut verdicts = self.token_keys.0.lock();
         if verdicts.len() >= MAX_VERDICTS {
             verdicts.clear();
         }
         verdicts.insert(snapshot.position, verdict.clone());
-        verdict.map_or(Ok(()), |why| Err(Failure::Refused(why)))
+        Ok(verdict)
     }
 
-    /// A batch from before the first check value has no key that is known.
-    async fn mix_of_keys_in(self: &Arc<Self>, snapshot: &Pinned) -> Result<Option<String>, Failure> {
-        let Some(newest) = self.schema_of(&snapshot.manifest).await?.version.schema.token_check else {
-            return Ok(None);
-        };
-        // For each check value, the hospitals with such rows.
-        let mut hospitals = BTreeMap::<u64, BTreeSet<u32>>::new();
+    async fn judge_names_in(self: &Arc<Self>, snapshot: &Pinned) -> Result<Verdict, Failure> {
+        let own = self.schema_of(&snapshot.manifest).await?.version.schema.clone();
+        let Some(own_key) = own.token_check else { return Ok(Verdict::default()) };
+        let mut verdict = Verdict { own_key: own_key.0, ..Verdict::default() };
         for (id, filled) in self.filled_tables(snapshot.position.number) {
             let schema = self.schema_named(id).await?.version.schema.clone();
             let Some(check) = schema.token_check else { continue };
-            let names_patients = |table: usize| {
-                schema
-                    .tables
-                    .get(table)
-                    .is_some_and(|it| it.columns.iter().any(|column| column.names_patients()))
-            };
-            for (hospital, _) in filled.into_iter().filter(|&(_, table)| names_patients(table)) {
-                hospitals.entry(check.0).or_default().insert(hospital);
+            for (hospital, number) in filled {
+                let Some(table) = schema.tables.get(number) else { continue };
+                if table.columns.iter().any(Column::names_patients) {
+                    verdict.keys.entry(check.0).or_default().insert(hospital);
+                }
+                let patient = own.table(&table.name).and_then(|it| Some(&it.columns[it.patient_column()?]));
+                if patient.and_then(|it| table.column(&it.name)).is_some_and(|it| !it.names_patients()) {
+                    verdict.unhashed.entry(table.name.clone()).or_default().insert(hospital);
+                }
             }
         }
-        if hospitals.len() < 2 {
-            return Ok(None);
-        }
-        hospitals.remove(&newest.0);
-        let behind =
-            Vec::from_iter(BTreeSet::from_iter(hospitals.into_values().flatten()).iter().map(u32::to_string));
-        Ok(Some(format!(
-            "snapshot {} has rows under two token keys, so one patient could count as two. These hospitals have yet to \
-             send their rows again under the new key: {}. Until then, only a retained snapshot with one key can be read",
-            snapshot.position.number,
-            behind.join(", ")
-        )))
+        Ok(verdict)
     }
 
     /// For each schema of a snapshot's batches, which hospital has sent rows for which table.

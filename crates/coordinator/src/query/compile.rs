@@ -1,5 +1,6 @@
 //! From a query's text to this party's own plan for it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,12 +11,12 @@ use trefoil_protocol::query::Refusal;
 use trefoil_protocol::retention::RetentionRequest;
 use trefoil_protocol::tables::{TableShares, may_read_stored};
 use trefoil_sandbox::permit::Permit;
-use trefoil_sandbox::planning::{check_newest, lacks_vocabulary, plan_with};
+use trefoil_sandbox::planning::{check_newest, check_open, lacks_vocabulary, plan_with};
 use trefoil_sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
 use trefoil_store::{ChunkSize, Dataset, Digest, Folder, Manifest, encode};
-use trefoil_wire::{Links, PARTIES};
+use trefoil_wire::{Links, PARTIES, Role};
 
 use super::room::Reservation;
 use super::tables::{Claim, Readable};
@@ -35,6 +36,7 @@ pub struct Compile {
     permit: Permit,
     schema: Arc<Schema>,
     later_schemas: Vec<Arc<Schema>>,
+    closed_tables: BTreeMap<String, String>,
     sizes: Sizes,
     links: Links,
     label: Digest,
@@ -70,6 +72,7 @@ impl Work for Compile {
             permit,
             schema,
             later_schemas,
+            closed_tables,
             sizes,
             links,
             label,
@@ -82,6 +85,7 @@ impl Work for Compile {
         for later in later_schemas {
             check_newest(&schema, &later, &sql, &permit)?;
         }
+        check_open(&schema, &closed_tables, &sql)?;
         let stored =
             TableOptions::new(tables.iter().map(|(id, (layout, _))| (*id, layout.clone())).collect());
         let Plan { graph, result: layout, charged_bits, tables: used, .. } =
@@ -180,6 +184,10 @@ impl Queries {
         let later_schemas =
             pending.into_iter().chain((newest.schema != snapshot.manifest.schema).then_some(newest_schema));
         let later_schemas = later_schemas.map(|later| later.version.schema.clone()).collect();
+        let closed_tables = match Role::of_asker(&query.researcher) {
+            Role::Hospital(_) => BTreeMap::new(),
+            _ => self.ledger.tables_that_lists_miss(snapshot).await?,
+        };
         let (sql, links) = (query.request.sql.clone(), self.links);
         let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();
         // The position covers the schema, except for snapshot 0, whose schema is the network file's.
@@ -199,6 +207,7 @@ impl Queries {
             permit,
             schema,
             later_schemas,
+            closed_tables,
             sizes,
             links,
             label,

@@ -261,8 +261,7 @@ fn rows_whose_new_patient_column_was_never_hashed_are_named_until_they_are_repla
 
 /// See journal/bugs/S5540.
 #[test]
-#[should_panic(expected = "the withdrawn patient's row counts")]
-fn known_issue_a_list_in_force_misses_the_rows_of_a_table_that_gets_a_patient_column() {
+fn no_query_reads_a_table_whose_rows_a_list_in_force_misses_since_it_has_got_a_patient_column() {
     let network = Network::with_schema(LABS, &["--hospitals", "1"]);
     let send = |command: &str, rows: &str| send(&network, command, rows, Some("a")).succeeds();
     sign_key(&network, &key_file(&network, "a"));
@@ -270,25 +269,26 @@ fn known_issue_a_list_in_force_misses_the_rows_of_a_table_that_gets_a_patient_co
     send("upload --batch labs labs=", "subject,result\n7,70\n8,80\n");
     send("withdraw --patients=", "id\n7\n");
     alter(&network, &format!("{LABS} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';")).succeeds();
-    let results = answer(&network, "SELECT result FROM labs ORDER BY 1");
-    assert_ne!(results, "result\n70\n80\n", "the withdrawn patient's row counts");
-}
-
-/// A network in which hospital 1 has sent a token in `t.id`, which has since ceased to be the presumed patient.
-fn with_a_lapsed_patient() -> (Network, String) {
-    let first = format!("{SCHEMA} CREATE TABLE labs (subject BIGINT, result INT);");
-    let network = Network::with_schema(&first, &["--hospitals", "2"]);
-    sign_key(&network, &key_file(&network, "a"));
-    send(&network, "upload --batch first t=", "id,visit\n7,1\n", Some("a")).succeeds();
-    let next = format!("{first} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';");
-    alter(&network, &next).succeeds();
-    (network, next)
+    for sql in ["SELECT result FROM labs", "SELECT COUNT(*) FROM t WHERE EXISTS (SELECT 1 FROM labs)"] {
+        Ended::of(network.client("query", "researcher").arg(sql))
+            .fails(2, &["labs may have patients", "again: 1"]);
+    }
+    assert_eq!(answer(&network, "SELECT COUNT(*) n FROM t"), "n\n1\n");
+    send("upload --batch again --replaces labs labs=", "subject,result\n7,70\n8,80\n");
+    assert_eq!(answer(&network, "SELECT result FROM labs"), "result\n80\n");
 }
 
 /// See journal/bugs/W5763.
 #[test]
 fn no_column_ceases_to_be_hashed_unasked() {
-    let (network, ddl) = with_a_lapsed_patient();
+    let first = format!("{SCHEMA} CREATE TABLE labs (subject BIGINT, result INT);");
+    let network = Network::with_schema(&first, &["--hospitals", "1"]);
+    sign_key(&network, &key_file(&network, "a"));
+    send(&network, "upload --batch first t=", "id,visit\n7,1\n", Some("a")).succeeds();
+    let ddl = format!("{first} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';");
+    alter(&network, &ddl).fails(2, &["t.id would cease to be the patient"]);
+    let altered = alter(&network, &format!("{ddl} COMMENT ON COLUMN t.id IS 'trefoil: identifier';"));
+    assert!(altered.code == Some(0) && (altered.stdout + &altered.stderr).contains("no longer hashed"));
     let send = |how: &str| send(&network, &format!("upload {how} t="), "id,visit\n7,2\n", Some("a"));
     let refresh =
         format!("--refresh --batch all labs={}", network.write("labs.csv", "subject,result\n").display());
@@ -298,16 +298,6 @@ fn no_column_ceases_to_be_hashed_unasked() {
     alter(&network, &format!("{ddl} COMMENT ON COLUMN t.id IS 'trefoil: patient';")).succeeds();
     send("--batch next").succeeds();
     assert_eq!(answer(&network, "SELECT COUNT(DISTINCT id) p, COUNT(*) n FROM t"), "p,n\n1,2\n");
-}
-
-/// See journal/bugs/W5763.
-#[test]
-#[should_panic(expected = "a bare identifier is stored")]
-fn known_issue_a_hospital_s_first_rows_are_not_hashed_after_a_patient_has_lapsed() {
-    let (network, _) = with_a_lapsed_patient();
-    send_from(2, &network, "upload --batch first t=", "id,visit\n7,2\n", Some(("--token-key", "a")));
-    let bare = answer(&network, "SELECT COUNT(*) n FROM t WHERE id = 7");
-    assert_eq!(bare, "n\n0\n", "a bare identifier is stored");
 }
 
 /// See journal/bugs/S5541 and S5545.
