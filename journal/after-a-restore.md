@@ -40,7 +40,7 @@ In 0.4.0 any refresh with `--opt-outs` was an answer, and the party worked out f
 
 `coordinator/src/continuity/model` runs the real record and the real advice on plain sets. It takes every history of three changes after a retained snapshot, and cuts each at every point.
 Either all three parties go back, and each lost receipt is on one of two machines or on none. Or two go back, and the later shares are lost, with a batch of another hospital.
-Then come reports, true, mistaken and interrupted statements, answers, answers that name nobody, withdrawals, and each operator's word and each party's signature on its own. Up to three surprises fall between them: a scheduled refresh, a new list under a lost one's name, a rebuilt party, or a second restore.
+Then come reports, true, mistaken and interrupted statements, answers, answers that name nobody, withdrawals, and each operator's word and each party's signature on its own. Up to three surprises fall between them: a scheduled refresh, a new list under a lost one's name, new disks at all parties in turn, or a second restore.
 
 | when | what must hold |
 | --- | --- |

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, try_join, try_join_all};
+use futures::future::{join, join_all, try_join_all, try_join3};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -32,7 +32,7 @@ enum Part {
     /// All that is in both catalog and store: certified records, members, tickets, lineages and so on.
     Records,
     /// Those of the records that each party writes by itself, and that the others can tell it: the hospitals' last
-    /// places, and what the stewards are asked.
+    /// places, and what hospitals and stewards are asked.
     SharedKnowledge,
     /// The snapshot log's entries and pages, and the note of what was vouched for.
     Log,
@@ -107,8 +107,8 @@ impl Inventory {
             (Part::SharedKnowledge, _) => {
                 let ledger = &self.ledger;
                 ledger.await_caught_up().await?;
-                let learned =
-                    try_join(ledger.learn_last_places(), ledger.continuity().learn_stewards_records(ledger));
+                let stewards = ledger.continuity().learn_stewards_records(ledger);
+                let learned = try_join3(ledger.learn_last_places(), ledger.learn_outstanding(), stewards);
                 // The party whose disks are to be replaced may have stopped before the scrub.
                 learned.await.map(drop).or_else(|failure| self.rebuilding().map_or(Ok(()), |_| Err(failure)))
             }

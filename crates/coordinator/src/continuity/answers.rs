@@ -27,6 +27,17 @@ pub(crate) struct HospitalRecord {
     pub(crate) losses: BTreeMap<Loss, Report>,
     /// Oldest first. Each counts while the log has its refresh.
     pub(crate) answers: Vec<Announced>,
+    /// The batches that both other parties have said are to be withdrawn, as in [`Outstanding`].
+    pub(crate) withdrawals: BTreeSet<(String, u64)>,
+}
+
+/// What a party still asks of a hospital, although queries on the newest snapshot are answered and disks may be replaced.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Outstanding {
+    /// A restore that it has yet to answer.
+    restore: Option<(Digest, Standing)>,
+    /// The batches that it has yet to withdraw, each with the number of the snapshot that has added it.
+    withdrawals: BTreeSet<(String, u64)>,
 }
 
 /// Where a hospital stands with one restore.
@@ -162,7 +173,10 @@ impl HospitalRecord {
         });
         let given_up =
             self.answers(now).filter(|(it, _)| it.gives_up_snapshots).map(|(_, it)| it.added).max();
-        withdrawn.chain(now.retained_batches().filter(move |it| Some(it.added) < given_up))
+        let learned = self.withdrawals.iter().filter_map(|(name, added)| {
+            now.batch(name).filter(|it| it.added == *added && it.has_rows() && it.is_stored)
+        });
+        withdrawn.chain(learned).chain(now.retained_batches().filter(move |it| Some(it.added) < given_up))
     }
 
     /// The steps that the hospital has yet to take.
@@ -278,6 +292,29 @@ impl HospitalRecord {
         let last = now.refreshes().max_by_key(|(rows, _)| rows.added).map(|(_, identity)| identity);
         for (_, report) in self.losses.iter_mut().filter(|(loss, _)| losses.contains(loss)) {
             report.made_good_by = last;
+        }
+    }
+
+    /// For another party, which may have lost its record.
+    pub(crate) fn outstanding(&self, now: &Situation) -> Outstanding {
+        let unanswered = self.unanswered_restores(now);
+        Outstanding {
+            restore: unanswered.iter().find_map(|name| Some((*name, *self.restores.get(name)?))),
+            withdrawals: self.to_withdraw(now).map(|it| (it.name.clone(), it.added)).collect(),
+        }
+    }
+
+    /// Takes over what the other two parties ask. A withdrawal erases snapshots, so it needs the word of both. One party's
+    /// is enough to await a hospital that has no rows, whose uploads it could refuse by itself.
+    pub(crate) fn learn_from(&mut self, peers: [&Outstanding; 2], now: &Situation) {
+        let own = self.outstanding(now);
+        self.withdrawals.extend(&(&peers[0].withdrawals & &peers[1].withdrawals) - &own.withdrawals);
+        if own.restore.is_none() && !now.has_rows() {
+            for (name, standing) in peers.iter().filter_map(|it| it.restore) {
+                if matches!(standing, Standing::Awaited { since, .. } if since >= now.last_rows()) {
+                    self.restores.entry(name).or_insert(standing);
+                }
+            }
         }
     }
 

@@ -25,7 +25,7 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Mirrored, Position, StoreError, Versioned};
 use trefoil_wire::stretched;
 
-pub(crate) use self::answers::{Announced, HospitalRecord, Rejection, Report, Standing};
+pub(crate) use self::answers::{Announced, HospitalRecord, Outstanding, Rejection, Report, Standing};
 pub use self::lineage::Gap;
 pub(crate) use self::lineage::Record;
 use self::lineage::{Lineages, Testimony, Witnessed};

@@ -82,6 +82,8 @@ pub(crate) enum Request {
     MadeGood(u32, Vec<Loss>),
     /// Which restores has the steward of this name been asked about, and which has that steward answered?
     StewardRecord(String),
+    /// What does this party still ask of each hospital?
+    Outstanding,
     /// Each hospital's last places.
     LastPlaces,
     /// From this party's operator: read every file now, and repair what is damaged. Gives the number of share objects.
@@ -189,6 +191,7 @@ impl Storage {
                 Request::Awaits(hospital) => reply(self.ledger.awaits(hospital)),
                 Request::MadeGood(hospital, losses) => reply(self.ledger.made_good_among(hospital, &losses)),
                 Request::StewardRecord(name) => reply(Ok(self.ledger.continuity().steward_record(&name))),
+                Request::Outstanding => reply(Ok(self.ledger.outstanding())),
                 Request::LastPlaces => reply(Ok(self.ledger.all_last_places())),
                 Request::Scrub(name) if asker == self.ledger.party => reply(self.poll_scrub(name).await),
                 Request::Scrub(_) => Err(Failure::Refused("only its own operator may ask for that".into())),

@@ -12,7 +12,7 @@ use trefoil_store::{Batch, BatchKind, BatchName, Digest, History, OptOuts, Recor
 use super::leaving_out::LEFT_OUT;
 use super::parties::Request;
 use super::{Ledger, Repair};
-use crate::continuity::{HospitalRecord, Kind, Logged, Rejection, Situation, Withheld};
+use crate::continuity::{HospitalRecord, Kind, Logged, Outstanding, Rejection, Situation, Withheld};
 
 fn kind_of(batch: &Batch, refresh: Option<&Refresh>) -> Kind {
     match refresh {
@@ -131,6 +131,33 @@ impl Ledger {
         }
         let (record, now) = self.record_of(hospital);
         Ok(record.made_good_among(losses, &now))
+    }
+
+    /// For another party, by hospital.
+    pub(super) fn outstanding(&self) -> BTreeMap<u32, Outstanding> {
+        let of_hospital = |hospital| {
+            let (record, now) = self.record_of(hospital);
+            (hospital, record.outstanding(&now))
+        };
+        self.known_hospitals().into_iter().map(of_hospital).collect()
+    }
+
+    fn known_hospitals(&self) -> BTreeSet<u32> {
+        self.log.history().hospitals().chain(self.endpoint().network().hospitals.iter().copied()).collect()
+    }
+
+    /// This party may have lost its disks while a hospital had steps to take.
+    pub(crate) async fn learn_outstanding(self: &Arc<Self>) -> Result<(), Failure> {
+        let [next, other] =
+            self.peers().map(|peer| self.ask::<BTreeMap<u32, Outstanding>>(peer, &Request::Outstanding));
+        let (told, nothing) = (<[_; 2]>::from(try_join(next, other).await?), Outstanding::default());
+        for hospital in self.known_hospitals() {
+            let peers = told.each_ref().map(|all| all.get(&hospital).unwrap_or(&nothing));
+            self.continuity()
+                .change_record(self, hospital, |record, now| record.learn_from(peers, now))
+                .await?;
+        }
+        Ok(())
     }
 
     pub(super) async fn confirm(&self, hospital: u32, last: &StatedChange) -> Result<(), Failure> {

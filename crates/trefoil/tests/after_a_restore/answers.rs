@@ -238,3 +238,29 @@ fn a_new_key_does_not_wait_for_an_answer_that_needs_its_schema() {
         assert_eq!([it.rows(), it.ask("SELECT member FROM claims", "")], ["5,1 6,1", "9"]);
     }
 }
+
+/// See journal/bugs/S6120.
+#[test]
+fn steps_stay_due_while_all_parties_replace_their_disks() {
+    let mut it = Hospital::start(VISITS);
+    it.upload("1", "faulty", "8,1");
+    let kept = it.keep();
+    it.back_up();
+    it.act("1", "withdraw --batch faulty");
+    it.withdraw("2", "out", "20");
+    shell(&it.site, "rm -r 2.notes");
+    it.go_back();
+    it.present("5,1 6,1 7,1", "");
+    it.take("1", REFRESH);
+    it.reopen_with("--without-hospitals 1,2");
+    assert_eq!(it.rows(), "5,1 6,1 7,1");
+    for party in 0..3 {
+        crate::restores::offline(&mut it.site, &format!("rm -r store-{party} catalog-{party}"));
+        eventually(|| it.site.run("status --profile ada").0 == 0);
+    }
+    let (_, said) = it.try_query(&format!("--snapshot {kept}"));
+    assert!(said.contains("rows of hospital 1"), "{said}");
+    it.write_visits("night.csv", "2", "20,1");
+    it.is_refused("2", "upload --batch night visits=night.csv", "trefoil confirm");
+    it.follow("office", &["withdraw --batch=faulty"]);
+}

@@ -27,6 +27,7 @@ enum Flaw {
     LateReportStopsNoQuery,
     AnswerLacksFormerPatients,
     RebuiltPartyAsksNobody,
+    NewDisksForgetSteps,
     EmptyAnswerIsTaken,
     NewKeyWaitsForAnswers,
     NewKeySkipsWhoeverIsAwaited,
@@ -246,6 +247,7 @@ finds! {
     finds_s5581: EmptyAnswerIsTaken, "a patient is back";
     finds_x5582: NewKeyWaitsForAnswers, "the key and the answer wait";
     finds_a_key_that_skips_a_hospital_which_confirms: NewKeySkipsWhoeverIsAwaited, "rows that share a key are read";
+    finds_s6120: NewDisksForgetSteps, "new disks change what is due";
     finds_u2: LateReportStopsNoQuery, " is back";
     finds_u4: ListIsKnownByNameAlone, "a sound list is ended unasked";
     finds_an_answer_without_a_lost_list_s_patients: AnswerLacksFormerPatients, "an erased row is back";

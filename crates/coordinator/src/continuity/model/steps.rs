@@ -440,8 +440,7 @@ impl Disaster<'_> {
             Move::BringNewKey => self.bring_new_key(&mut next),
             Move::Withdraw(place) => self.withdraw(&mut next, state.advice().withdrawals().nth(place)?),
             Move::Surprise(surprise) if state.surprises > 0 => {
-                let is_settled =
-                    || state.advice().is_empty() && state.parties.iter().all(|it| it.gaps.is_empty());
+                let is_ready = || self.read(state, state.log.head).is_some();
                 match surprise {
                     Surprise::ScheduledJob => self.run_job(&mut next),
                     Surprise::NewList => self.send_list(&mut next),
@@ -449,7 +448,7 @@ impl Disaster<'_> {
                     Surprise::RestoreOfFirstBackups if !self.spares_a_party => {
                         self.restore_again(&mut next, true)
                     }
-                    Surprise::Rebuild if is_settled() => self.rebuild(&mut next),
+                    Surprise::Rebuild if is_ready() => self.rebuild(&mut next),
                     _ => {}
                 }
                 next.surprises -= u8::from(next != *state);
@@ -460,11 +459,27 @@ impl Disaster<'_> {
         (next != *state).then_some(next)
     }
 
-    /// One party loses its disks, and the machines report their old losses again.
+    /// The parties replace their disks in turn, each after the others' scrubs. The machines report their old losses again.
     fn rebuild(&self, state: &mut State) {
-        state.parties[1] = Keeper::default();
-        let reported = state.has_reported;
-        (0..2).filter(|&it| reported[it]).for_each(|machine| self.report(state, machine));
-        assert!(!state.is_awaited(), "one party's catching up needs an answer: {self:?} {state:?}");
+        let asked = |state: &State| {
+            (state.is_awaited(), Vec::from_iter(state.advice().withdrawals().map(String::from)))
+        };
+        let (before, now, reported) = (asked(state), state.now(0), state.has_reported);
+        for _ in 0..2 {
+            let [two, one] = state.parties.each_ref().map(|it| it.record.outstanding(&now));
+            state.parties[1] = Keeper::default();
+            if !self.has(Flaw::NewDisksForgetSteps) {
+                state.parties[0].record.learn_from([&two, &one], &now);
+                let two = state.parties[0].record.outstanding(&now);
+                state.parties[1].record.learn_from([&two; 2], &now);
+            }
+            (0..2).filter(|&it| reported[it]).for_each(|machine| self.report(state, machine));
+            assert!(
+                before.0 || !state.is_awaited(),
+                "one party's catching up needs an answer: {self:?} {state:?}"
+            );
+            state.parties.swap(0, 1);
+        }
+        assert_eq!(asked(state), before, "new disks change what is due: {self:?} {state:?}");
     }
 }
