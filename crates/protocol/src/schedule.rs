@@ -156,9 +156,12 @@ pub enum Report {
     Echo(Duration),
     Store(StoreRoom),
     Member(Member),
+    /// Its connection has ended. It may come back, with all that it held.
     Gone(WorkerId),
     /// All of a worker's links that are not sound.
     Links(WorkerId, Vec<ImpairedLink>),
+    /// Of the processor time that a worker's machine has lately asked for, the percentage that its host has given it.
+    Served(WorkerId, u8),
     Opened(Opened),
     Closed(JobId),
     Progress(JobId, AttemptName, Progress),
@@ -166,6 +169,14 @@ pub enum Report {
     Failed(JobId, AttemptName),
     /// Whether the job waits for the party's store, which is down. For that job the party is then away.
     Starving(JobId, bool),
+    /// More attempts of an open job, which a worker has brought late. They come before its [`Report::Member`].
+    Brought(Opened),
+    /// The worker of the attempt `reader` has got no answer from that of its `input`. [`Report::Failed`] follows.
+    Unanswered {
+        job: JobId,
+        reader: AttemptName,
+        input: AttemptName,
+    },
 }
 
 /// From the scheduler to a coordinator, which checks each against its own plan.
