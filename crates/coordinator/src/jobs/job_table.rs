@@ -1,5 +1,7 @@
 //! All that a coordinator knows of its workers and its jobs. It is rebuilt from the workers after a restart.
 
+mod cuts;
+
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
 use trefoil_store::{ObjectId, Scratch};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender, stretched};
-use trefoil_worker::checkpoint::{self, Record};
+use trefoil_worker::checkpoint::Record;
 
 use super::Prepared;
 use super::accounts::Accounts;
@@ -188,7 +190,8 @@ impl JobTable {
         let brought = self.orphans.remove(&id).into_iter().flat_map(|orphan| orphan.attempts.into_values());
         let recovered =
             records.into_iter().map(|record| (record.placement, AttemptState::Settled(record.settlement)));
-        brought.chain(recovered).for_each(|(placement, state)| job.record(placement, state));
+        // The workers know best what is in their memory too.
+        recovered.chain(brought).for_each(|(placement, state)| job.record(placement, state));
         tracing::info!(job = ?id, class = ?job.plan.spec.class, tasks = job.plan.summary.tasks.len(), plan_bytes = prepared.compressed.len(), resumed = job.attempts.len(), "opened");
         self.report(Report::Opened(job.opened(id)));
         // A small query's plan is unpacked while the parties agree to start. Others go only to the workers that get
@@ -213,6 +216,9 @@ impl JobTable {
             if self.workers.get(&worker).is_none_or(|session| session.member.suspected) {
                 self.late_writes.note_missed_end(worker, id);
             }
+        }
+        if job.is_saving() {
+            self.late_writes.expect(id);
         }
         if job.has_scratch {
             let scratch = self.scratch.clone();
@@ -255,10 +261,16 @@ impl JobTable {
         self.jobs.entry(id).and_modify(|job| job.is_detached = true);
     }
 
+    /// See [`super::Jobs::note_asked`].
+    pub fn note_asked(&mut self, id: JobId, arrived: Instant, is_taken_over: bool) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.began = job.began.min(arrived);
+            job.note(|view| view.is_patient |= is_taken_over);
+        }
+    }
+
     pub fn gets_on(&self, id: JobId) -> bool {
-        let gets_on =
-            |job: &Job| job.is_running() && job.stalled_since.is_none() && !job.stagnation.is_notable();
-        self.jobs.get(&id).is_some_and(gets_on)
+        self.jobs.get(&id).is_some_and(Job::gets_on)
     }
 
     pub fn can_run_jobs(&self) -> bool {
@@ -354,16 +366,16 @@ impl JobTable {
         // After a pause of this process, only a little of it counts.
         let time = (now - std::mem::replace(&mut self.last_review, now)).min(4 * REVIEW_PERIOD);
         let (mut reports, mut stagnant) = (Vec::new(), Vec::new());
-        let is_idle = !self
-            .jobs
-            .values()
-            .any(|job| job.plan.spec.class != Class::SELF_TEST && job.has_running_attempts());
+        let is_idle = !self.jobs.values().any(|job| {
+            job.plan.spec.class != Class::SELF_TEST && (job.has_running_attempts() || job.is_saving())
+        });
         for (&id, job) in &mut self.jobs {
             job.has_missed_store &= self.lacks_store;
             let is_starving = self.lacks_store && job.needs_store(now);
             if std::mem::replace(&mut job.is_starving, is_starving) != is_starving {
                 reports.push(Report::Starving(id, is_starving));
             }
+            job.note_age(now);
             if job.stagnates(time, is_idle) {
                 let detail =
                     job.last_fault.as_ref().map_or(String::new(), |fault| format!(" (last: {fault})"));
@@ -434,6 +446,7 @@ impl JobTable {
         for (&id, _) in self.jobs.iter().filter(|(_, job)| job.is_starving) {
             scheduler.post(&Report::Starving(id, true));
         }
+        self.jobs.iter().for_each(|(&id, job)| scheduler.post(&Report::Age(id, job.began.elapsed())));
         scheduler.post(&Report::Store(self.store_room));
         self.scheduler = Some(scheduler);
     }
@@ -455,6 +468,8 @@ impl JobTable {
                 SchedulerCommand::Prioritise(priorities) => self.prioritise(priorities),
                 SchedulerCommand::Place(id, placement) => self.place(id, placement),
                 SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),
+                SchedulerCommand::Save(id, name) => self.save(id, name),
+                SchedulerCommand::Evict(id, name) => self.evict(id, name),
                 SchedulerCommand::Finish(id, winners) => {
                     let Some(job) = self.jobs.get(&id) else { continue };
                     let Some(outcome) = job.outcome(&winners) else { continue };
@@ -533,9 +548,7 @@ impl JobTable {
             session.sender.post(&Command::Drop(id, name));
         }
         if entry.placement.checkpoint {
-            let scratch = self.scratch.clone();
-            // What cannot be deleted now goes with the job.
-            tokio::spawn(async move { checkpoint::delete(&scratch, id, name).await });
+            self.delete_checkpoint(id, name);
         }
     }
 
@@ -732,6 +745,7 @@ impl JobTable {
                 self.jobs.entry(id).and_modify(|job| job.sent_bytes += sent_bytes);
                 self.update(id, name, state);
             }
+            WorkerEvent::Saved(id, name, is_stored) => self.note_saved(id, name, is_stored),
             WorkerEvent::Moving(id) => _ = self.jobs.entry(id).and_modify(|job| job.stagnation.note_move()),
             WorkerEvent::NoGuess(account) => self.accounts.refund(account),
             WorkerEvent::Alarm(id, why) => self.raise_alarm(id, why),
@@ -771,7 +785,8 @@ impl JobTable {
             job.has_missed_store |= matches!(fault, Fault::Store(_));
             job.note(|view| view.store_faults += usize::from(matches!(fault, Fault::Store(_))));
             match fault {
-                Fault::InputLost(input, _) => self.fail_attempt(id, input),
+                Fault::InputLost(input, _) if self.falls_back_on_store(id, input) => {}
+                Fault::InputLost(input, _) | Fault::CheckpointLost(input, _) => self.fail_attempt(id, input),
                 Fault::HolderSilent(input, _) => {
                     self.report(Report::Unanswered { job: id, reader: name, input })
                 }

@@ -77,7 +77,9 @@ pub struct Outcome {
     /// The most memory that was in use on any worker, and the most that checkpoints took at once.
     pub peak_bytes: u64,
     pub peak_stored_bytes: u64,
+    /// All that was written to the store, and the part of that which was for cuts.
     pub written_bytes: u64,
+    pub saved_bytes: u64,
     /// Of one party: the gates of all attempts, those of each task's first alone, and what its workers fetched from each other
     /// and read from the store.
     pub sent_bytes: u64,
@@ -103,6 +105,8 @@ enum Phase {
     Gates,
     Proofs,
     Writing,
+    /// It has settled, and is being written for a cut.
+    Saving,
     Settled,
 }
 
@@ -112,7 +116,7 @@ impl Phase {
             Phase::Waiting | Phase::Reading => Progress::Placed,
             Phase::Gates => Progress::Running,
             Phase::Proofs | Phase::Writing => Progress::Computed,
-            Phase::Settled => Progress::Settled,
+            Phase::Saving | Phase::Settled => Progress::Settled,
         }
     }
 }
@@ -297,6 +301,18 @@ impl Network {
                     Attempt { placement, cost, phase: Phase::Waiting, inputs_seen, needs, left, time, uses };
                 self.attempts.insert((number, name), attempt);
             }
+            SchedulerCommand::Save(id, name) => {
+                let key = (self.number_of(id)?, name);
+                let (bytes, needs) = (self.attempts[&key].cost.output_bytes, self.saving(key));
+                self.outcome.written_bytes += bytes;
+                self.outcome.saved_bytes += bytes;
+                let attempt = self.attempts.get_mut(&key)?;
+                (attempt.phase, attempt.needs, attempt.left) = (Phase::Saving, needs, 1.0);
+                self.time_phase(key);
+            }
+            SchedulerCommand::Evict(id, name) => {
+                self.attempts.get_mut(&(self.number_of(id)?, name))?.placement.cached = false
+            }
             SchedulerCommand::Finish(id, _) => {
                 let number = self.number_of(id)?;
                 self.jobs.remove(&number);
@@ -371,6 +387,12 @@ impl Network {
                 self.has_inputs(key, Progress::Settled).then(|| (Phase::Writing, self.writing(key)))
             }
             Phase::Writing => Some((Phase::Settled, Default::default())),
+            Phase::Saving => {
+                let placement = &mut self.attempts.get_mut(&key)?.placement;
+                (placement.checkpoint, placement.cached) = (true, true);
+                self.reports.push(Report::Saved(self.jobs[&key.0].0, key.1, true));
+                Some((Phase::Settled, Default::default()))
+            }
             Phase::Settled => None,
         }
     }
@@ -485,6 +507,16 @@ impl Network {
         let mut amounts = BTreeMap::new();
         for (party, worker) in self.workers_of(key).into_iter().enumerate() {
             self.carry(&mut amounts, party, [Some(worker), None], bytes);
+        }
+        Needs { amounts, rounds: 0, delay: self.wiring.store_delay }
+    }
+
+    fn saving(&self, key: (usize, AttemptName)) -> Needs {
+        let (bytes, mut amounts) = (self.attempts[&key].cost.output_bytes, BTreeMap::new());
+        let work_s = (bytes * CHECKPOINT_WORK_PER_BYTE) as f64 * self.hardware.work_ns / 1e9;
+        for (party, worker) in self.workers_of(key).into_iter().enumerate() {
+            amounts.insert(self.resource(party, worker, Fluid::Cores), work_s);
+            self.carry(&mut amounts, party, [Some(worker), None], bytes * u64::from(self.wiring.is_shared));
         }
         Needs { amounts, rounds: 0, delay: self.wiring.store_delay }
     }
