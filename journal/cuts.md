@@ -52,9 +52,22 @@ GB that one party writes for cuts at 75 million rows, with the real plans on 8 w
 
 So a night writes less than before, and no reader waits for it. A slow load writes more, because the old cuts did not keep the promise. The quicker the jobs get, the less they write.
 
+An hour of 100 queries in six minutes, in the model of real links:
+
+| queries | machines | sent, GB | written | p95 | p95 with no room for cuts |
+| --- | --- | --- | --- | --- | --- |
+| `held-out-5` | equal | 133 | none | 9.1 s | |
+| | hosts steal | 133 | 3.3 | 27.0 s | 27.0 s |
+| `held-out-8` | equal | 224 | none | 15.7 s | |
+| | hosts steal | 225 | 16.8 | 55.6 s | 53.5 s |
+
+In the last row the cuts are those of sorts that took 55 to 151 s. Some would have taken under a minute alone, so that is the price of erring on the long side.
+
+On real processes, a sort of 3 million rows and 2.7 GB lost one of a party's two workers after about 80 s. On one busy core it had the limit of a minute, wasted 23% of its bytes, and ended after 125 s. Over links of 150 Mbit/s its cuts were cheap, and it wasted 0.5%. Nothing here has run on separate machines yet.
+
 ## Wrong guesses
 
-- We meant to drop the old rule for jobs whose checkpoints cost next to nothing. But a sort of many rounds and 22 s then lost 15% to a fault, where it had lost nothing. Such jobs have a limit of a second.
+- We meant to drop the old rule for jobs whose checkpoints cost next to nothing. But a short sort of many rounds then had 15% more attempts after a fault, which a test forbids. Such jobs have a limit of a second.
 - We thought that outputs are always best in memory. Three sorts that had been quick while they wrote everything did not end in 600 s, since their outputs left their tasks no memory. That is [K1524](bugs/K1524-a-sort-of-a-billion-rows-crawls.md), and led to `waves.rs`.
 - A job at its limit waited 30 s for each cut on a store that hung, and took twice as long. It now waits again only after some write has succeeded.
 

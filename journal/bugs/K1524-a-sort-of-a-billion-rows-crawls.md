@@ -11,4 +11,11 @@ Tasks now have 10/12 of a worker's memory, or 8/12 beside S3, and not 7/12 ([the
 A sort now weighs its flights by its waves, and takes a third to a half as many where it has several ([counted](../shorter-sorts.md)). That has not been run at a billion rows, where the buckets still lay out several times their rows.
 
 **One cause is fixed.** Beside other queries, a sort's tasks had 15% of the memory however few cores that kept busy. They now have at least 224 MB a core, which nearly halves the worst wait [in the simulation](../many-workers.md#the-lane-where-memory-is-short-k1524).
-The test is `the_lane_keeps_the_cores_busy_beside_cheap_queries_where_memory_is_short`. No machines have run it at a billion rows.
+The test is `the_lane_keeps_the_cores_busy_beside_cheap_queries_where_memory_is_short`.
+
+**A second is fixed.** Outputs took all the memory that they fitted in, however many waves that cost the tasks. The scheduler now weighs the waves against the writes (`waves.rs`). The test is `outputs_that_would_fit_go_to_the_store_if_tasks_of_many_rounds_need_their_memory`, whose sort takes 582 s without that, and under two thirds of it with.
+
+**In the model of real links,** with today's plan, that query sends 467 GB and at most 60 GB wait. On 100 workers of 5,500 MiB it takes 136 s alone, and 139 s beside cheap queries, which take 1 to 3 s. It writes 26 GB, all for [cuts](../cuts.md).
+The largest query of `held-out-5` sends 1,816 GB, takes 338 s and writes 373 GB. Alone, both take just as long without the rule for waves, so these figures are owed to smaller plans and to other changes. The test is `a_sort_ends_beside_cheap_queries_on_workers_of_little_memory`, one of the long ones.
+
+No machines have run any of this at a billion rows, so the bug stays open.

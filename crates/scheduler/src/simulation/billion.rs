@@ -42,3 +42,28 @@ fn a_night_and_a_thousand_queries_an_hour_meet_their_goals() {
     );
     assert!(p95 < Duration::from_secs(60) && night < Duration::from_secs(1200));
 }
+
+/// See journal/bugs/K1524. The sort is the one that had not ended after 365 s on real machines.
+#[test]
+#[ignore = "it takes minutes"]
+fn a_sort_ends_beside_cheap_queries_on_workers_of_little_memory() {
+    let sent_bytes = |query: &Arc<GraphSummary>| -> u64 {
+        query.stages.iter().map(|stage| stage.tasks.len() as u64 * stage.cost.sent_bytes).sum()
+    };
+    let mut deck = Plans::new(800_000_000, 100).deck("held-out-5");
+    deck.sort_by_cached_key(sent_bytes);
+    let sort = deck.iter().min_by_key(|query| sent_bytes(query).abs_diff(470_000_000_000)).unwrap();
+    let cheap = (0..20)
+        .map(|place| (Duration::from_secs(10 * place), deck[3 * place as usize].clone(), researcher("bo")));
+    let arrivals =
+        Vec::from_iter([(Duration::ZERO, sort.clone(), researcher("ada"))].into_iter().chain(cheap));
+
+    let each = Capacity { cores: 8, memory_bytes: 5500 * MIB / 3 * 2, link_mbit: Some(2500) };
+    let store = StoreRoom { is_remote: true, ..StoreRoom::default() };
+    let hardware = Hardware { workers: 100, each, store, work_ns: 1.45, step: Duration::from_millis(200) };
+    let outcome = super::machines::even(hardware).run(&arrivals, |_| ());
+    let [written_gb, saved_gb] =
+        [outcome.written_bytes, outcome.saved_bytes].map(|bytes| bytes / 1_000_000_000);
+    println!("{:.0?}; {written_gb} GB written, {saved_gb} of them for cuts", outcome.waits);
+    assert!(outcome.waits[0] < Duration::from_secs(240));
+}

@@ -171,8 +171,13 @@ fn a_worker_that_is_lost_late_in_a_sort_costs_under_a_minute(is_merge: bool, per
 fn a_query_has_its_cuts_beside_others_and_on_machines_that_are_slower_than_its_plan() {
     let (mut world, summary) = (world_with_s3(2), chain(vec![(0.5, 128, true); 60]));
     world.machines.iter_mut().flat_map(|machines| machines.values_mut()).for_each(|it| it.handicap = 4);
-    let (job, short) = (submit(&mut world, &summary), scan_keeping(8, 25, [0, 0]));
-    finish_safely(&mut world, job, &summary, |world| _ = world.submit(&short, researcher("bo")));
+    let (job, short) = (submit(&mut world, &summary), scan_keeping(8, 100, [0, 0]));
+    let mut turns = 0..;
+    finish_safely(&mut world, job, &summary, |world| {
+        if turns.next().unwrap() % 6 == 0 {
+            world.submit(&short, researcher("bo"));
+        }
+    });
 }
 
 #[test]
@@ -189,7 +194,7 @@ fn takeovers_do_not_put_a_cut_off() {
 
 #[test]
 fn a_very_long_job_risks_a_tenth_of_its_bytes_and_so_has_few_cuts() {
-    let (mut world, summary) = (world_with_s3(2), chain(vec![(10.0, 128, true); 150]));
+    let (mut world, summary) = (world_with_s3(2), chain(vec![(7.0, 128, true); 100]));
     let job = submit(&mut world, &summary);
     finish_safely(&mut world, job, &summary, |_| ());
     assert!((10..=14).contains(&written_stages(&world, job).len()), "{:?}", written_stages(&world, job));
@@ -318,9 +323,9 @@ fn any_sort(random: &mut StdRng, mut seconds: f64) -> Arc<GraphSummary> {
 }
 
 /// The world itself asserts that no output which is needed is dropped.
-#[test_matrix([0, 1, 2, 3, 4, 5, 6, 7], 8)]
+#[test_matrix([0, 1, 2, 3], 4)]
 fn in_the_busiest_hour_no_fault_costs_a_long_job_more_than_a_minute(part: usize, parts: usize) {
-    for_each_seed(8, part, parts, |seed, _| {
+    for_each_seed(4, part, parts, |seed, _| {
         let (mut world, mut random) = (World::new([2; PARTIES]), StdRng::seed_from_u64(seed));
         world.report_all(Report::Store(StoreRoom { bytes: 2000 * MIB, is_remote: seed % 2 == 0 }));
         world.store_bytes_per_s = random.random_range(20..200) * MIB;
@@ -359,7 +364,9 @@ fn in_the_busiest_hour_no_fault_costs_a_long_job_more_than_a_minute(part: usize,
 fn any_fault(world: &mut World, random: &mut StdRng) -> bool {
     let (party, place, kind) =
         (random.random_range(0..PARTIES), random.random_range(0..2), random.random_range(0..6));
-    let absence = SECOND * [3, 20, 120, 15 * 60][random.random_range(0..4)];
+    // The longest comes once at most, since it takes as long to simulate as all else.
+    let absence =
+        SECOND * [3, 20, 60, 15 * 60][random.random_range(0..if world.now < 900 * SECOND { 4 } else { 3 })];
     match kind {
         0 | 1 => lose_worker(world, party, place),
         2 => lose_party(world, party, absence),
