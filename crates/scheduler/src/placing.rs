@@ -18,8 +18,13 @@ impl Scheduler {
             // What these store takes a third of the room of the checkpoints that they free.
             missing.sort_by_cached_key(|&task| !summary.is_final(task));
         }
-        // A passing suspicion must not decide where all of a job's stages run.
-        let stages_ahead = if self.fleet.is_shorthanded() { 0 } else { STAGES_AHEAD };
+        let stages_ahead = match (self.fleet.is_shorthanded(), job.is_long()) {
+            // A passing suspicion must not decide where all of a job's stages run.
+            (true, _) => 0,
+            // Its stages take seconds, and each teaches who should get the next.
+            (false, true) => 1,
+            (false, false) => STAGES_AHEAD,
+        };
         for &task in &missing {
             if !grant.allows(job, task) {
                 break;

@@ -14,7 +14,7 @@ use crate::Time;
 
 const MIN_SERVED: f64 = 0.05;
 /// A machine that is kept waiting also answers late, so its speed falls by this power of what its host leaves it.
-const SERVED_POWER: f64 = 1.3;
+const SERVED_POWER: f64 = 1.5;
 /// The usual speed follows the present one with this half-life.
 const USUAL_HALF_LIFE: Duration = Duration::from_secs(30);
 /// How soon a lag is forgotten, if nothing confirms it.

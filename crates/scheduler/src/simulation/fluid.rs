@@ -51,6 +51,8 @@ pub struct Machine {
     pub link_mbit: f64,
     /// The part of its processors that its host leaves it, which its worker reports. It slows the link even more.
     pub served: f64,
+    /// Whether it has a part of its party's store, if that is on the workers' machines.
+    pub has_store: bool,
 }
 
 /// What the traffic of separate machines costs.
@@ -191,6 +193,7 @@ impl Network {
         let machine = Machine {
             speed: 1.0,
             served: 1.0,
+            has_store: true,
             link_mbit: hardware.each.link_mbit.map_or(f64::INFINITY, f64::from),
         };
         let member =
@@ -434,11 +437,12 @@ impl Network {
             (time, uses, if time.is_zero() { 0.0 } else { attempt.left });
     }
 
-    /// Adds a transfer within a party. `None` is the store, which is spread over all of its machines.
+    /// Adds a transfer within a party. `None` is the store, which is spread evenly over its machines.
     fn carry(&self, amounts: &mut BTreeMap<usize, f64>, party: Party, ends: [Option<usize>; 2], bytes: u64) {
         for (end, fluid) in ends.into_iter().zip([Fluid::Out, Fluid::In]).filter(|_| bytes > 0) {
-            let workers = end.map_or(0..self.hardware.workers as usize, |worker| worker..worker + 1);
-            for worker in workers.clone() {
+            let stores = (0..self.hardware.workers as usize).filter(|&it| self.machines[party][it].has_store);
+            let workers = end.map_or_else(|| stores.collect(), |worker| vec![worker]);
+            for &worker in &workers {
                 *amounts.entry(self.resource(party, worker, fluid)).or_default() +=
                     megabits(bytes) / workers.len() as f64;
             }

@@ -232,14 +232,20 @@ fn real_plans_on_uneven_machines_take_under_twice_as_long_as_on_even_ones() {
 #[test]
 fn one_narrow_link_hardly_slows_the_long_queries_of_an_hour() {
     let sort = Arc::into_inner(sorts(1, 64).remove(0).1).unwrap();
-    let (sort, cheap) = (Arc::new(GraphSummary { is_merge: false, ..sort }), scan(64, 100));
+    let (sort, cheap) = (Arc::new(GraphSummary { is_merge: false, ..sort }), scan_keeping(64, 100, [0, 0]));
     let query = |place: u64| {
         let summary = if place % 5 == 4 { &sort } else { &cheap };
         (Duration::from_secs(4 * place), summary.clone(), researcher("ada"))
     };
     let (hardware, arrivals) = (Hardware { workers: 12, ..COARSE }, Vec::from_iter((0..25).map(query)));
     let mut network = even(hardware);
-    network.machines[1][5].link_mbit = 100.0;
-    let [calm, narrow] = [even(hardware), network].map(|mut it| it.run(&arrivals, |_| ()).percentile(95));
-    assert!(narrow < calm.mul_f64(1.5), "{narrow:?} against {calm:?}");
+    // As in that run, the machine has no part of the store.
+    (network.machines[1][5].link_mbit, network.machines[1][5].has_store) = (100.0, false);
+    let [calm, narrow] = [even(hardware), network].map(|mut it| it.run(&arrivals, |_| ()));
+    assert!(
+        narrow.percentile(95) < calm.percentile(95).mul_f64(1.5),
+        "{:.1?} against {:.1?}",
+        narrow.waits,
+        calm.waits
+    );
 }
