@@ -206,7 +206,7 @@ fn fast_workers_hold_no_more_outputs_than_they_have_memory_for() {
     );
 }
 
-/// It prints the figures of journal/uneven-machines.md.
+/// It prints what the model expects at full size.
 #[test]
 #[ignore = "it takes minutes"]
 fn real_plans_on_uneven_machines_take_under_twice_as_long_as_on_even_ones() {
