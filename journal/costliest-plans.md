@@ -1,0 +1,3 @@
+# The costliest plans
+
+The counts of `held-out-10` follow.
