@@ -248,3 +248,7 @@ This set was written from another request, which had the model invent its author
 
 **The goals of 200 and 600 are missed,** and self-service costs 1.4 times a study. This set is cheaper than `held-out-8`, which was tuned on and now costs 267 and 1,167.
 Its dearest query is again the share of telehealth by race, so the model still repeats itself, and over half of the gain is in that twin.
+
+## `held-out-10`
+
+Under a study its first count was a weighted mean of 496 gates a row, a p95 of 1,468 and a worst of 7,893. [The costliest plans](costliest-plans.md) has the other counts, and what was then changed.
