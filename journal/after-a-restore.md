@@ -48,7 +48,7 @@ Then come reports, true, mistaken and interrupted statements, answers, answers t
 | when the empty refresh goes in | No answer of the hospital has exited 0. |
 | from every state | If the hospital does what is printed, one refresh gives it the newest and the retained snapshot as they were. If it stays silent, the operators alone get an open network. |
 
-Each check plays the advice to its end, so a state costs about 150 microseconds even in a release build. The usual test therefore makes one random walk for each disaster, and 60 further seeds have found nothing.
+Each check plays the advice to its end, so a state costs about 150 microseconds even in a release build. The usual test therefore makes one random walk for each disaster, and 60 further seeds found nothing. With the later rule for lost lists, two of five seeds show [B6121](bugs/B6121-parties-differ-after-an-interrupted-statement.md).
 An ignored test searches every order, for two changes (134,132 states), and for one change with a surprise (234,723). The search for three changes had not ended after twenty minutes on a loaded machine.
 The model was not run on the rules of 0.4.0 themselves. Instead it can be given each old rule back, and a test for each shows that it then finds that bug. Of schemas it has only a new key that the answers need, and no command of it is overtaken by another.
 

@@ -207,6 +207,10 @@ fn for_each_disaster(changes: usize, flaw: Option<Flaw>, mut visit: impl FnMut(&
 fn walk(changes: usize, rounds: u64, flaw: Option<Flaw>) {
     let seed =
         std::env::var("TREFOIL_SEED").ok().filter(|_| flaw.is_none()).map_or(0, |it| it.parse().unwrap());
+    walk_from(seed, changes, rounds, flaw);
+}
+
+fn walk_from(seed: u64, changes: usize, rounds: u64, flaw: Option<Flaw>) {
     let mut random = StdRng::seed_from_u64(seed);
     (0..rounds).for_each(|_| for_each_disaster(changes, flaw, |it| it.walk(&mut random)));
 }
@@ -215,6 +219,13 @@ fn walk(changes: usize, rounds: u64, flaw: Option<Flaw>) {
 #[test]
 fn no_steps_bring_a_patient_back_and_the_advice_always_leads_to_the_present_rows() {
     walk(3, 1, None);
+}
+
+/// See journal/bugs/B6121.
+#[test]
+#[should_panic(expected = "one party passes over a loss")]
+fn known_issue_the_parties_differ_on_a_loss_after_an_interrupted_statement() {
+    walk_from(1, 3, 1, None);
 }
 
 #[test]
