@@ -27,6 +27,17 @@ pub(crate) struct HospitalRecord {
     pub(crate) losses: BTreeMap<Loss, Report>,
     /// Oldest first. Each counts while the log has its refresh.
     pub(crate) answers: Vec<Announced>,
+    /// The batches that both other parties have said are to be withdrawn, as in [`Outstanding`].
+    pub(crate) withdrawals: BTreeSet<(String, u64)>,
+}
+
+/// What a party still asks of a hospital, although queries on the newest snapshot are answered and disks may be replaced.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Outstanding {
+    /// A restore that it has yet to answer.
+    restore: Option<(Digest, Standing)>,
+    /// The batches that it has yet to withdraw, each with the number of the snapshot that has added it.
+    withdrawals: BTreeSet<(String, u64)>,
 }
 
 /// Where a hospital stands with one restore.
@@ -119,6 +130,15 @@ impl HospitalRecord {
         is_forgotten.then_some(name)
     }
 
+    /// The name of a list that is lost, if no machine has reported its end. Its patients are still to be kept out.
+    fn missing_list<'a>(&self, loss: &'a Loss) -> Option<&'a String> {
+        let Lost::List(name) = &loss.change else { return None };
+        let is_its_end = |it: &Loss| {
+            it.time_s >= loss.time_s && matches!(&it.change, Lost::Withdrawal(list) if list == name)
+        };
+        (!self.losses.keys().any(is_its_end)).then_some(name)
+    }
+
     /// The refresh that has made this known `loss` good.
     fn made_good_by(&self, loss: &Loss, now: &Situation) -> Option<Digest> {
         let report = self.losses[loss];
@@ -127,7 +147,9 @@ impl HospitalRecord {
         }
         let covers = |(answer, rows): &(&Announced, &Logged)| {
             let has_patients = |list| answer.gives_up_snapshots || answer.lists.contains(list);
+            let names_anybody = || answer.gives_up_snapshots || now.has_list_beside(rows);
             self.forgotten_list(loss, now).is_none_or(has_patients)
+                && (names_anybody() || self.missing_list(loss).is_none())
                 && (report.first_answer <= answer.number || self.follows(answer, rows, loss, now))
         };
         self.answers(now).find(covers).map(|(answer, _)| answer.refresh)
@@ -151,7 +173,10 @@ impl HospitalRecord {
         });
         let given_up =
             self.answers(now).filter(|(it, _)| it.gives_up_snapshots).map(|(_, it)| it.added).max();
-        withdrawn.chain(now.retained_batches().filter(move |it| Some(it.added) < given_up))
+        let learned = self.withdrawals.iter().filter_map(|(name, added)| {
+            now.batch(name).filter(|it| it.added == *added && it.has_rows() && it.is_stored)
+        });
+        withdrawn.chain(learned).chain(now.retained_batches().filter(move |it| Some(it.added) < given_up))
     }
 
     /// The steps that the hospital has yet to take.
@@ -175,6 +200,11 @@ impl HospitalRecord {
         self.dues(now).iter().any(|it| !matches!(it, Due::Withdraw(_)))
     }
 
+    /// Whether only a refresh can answer. The hospital's present rows are then never again read in the newest snapshot.
+    pub(crate) fn must_refresh(&self, now: &Situation) -> bool {
+        self.dues(now).contains(&Due::Refresh)
+    }
+
     /// The numbers of the snapshots that may have rows which the hospital has withdrawn. No query reads those.
     pub(crate) fn withheld(&self, now: &Situation) -> Vec<Range<u64>> {
         match self.is_awaited(now) {
@@ -193,15 +223,18 @@ impl HospitalRecord {
         let open = self.open_losses(now);
         let ended = open.iter().filter_map(|loss| Self::ended_list(loss, now)).filter(|it| it.is_live());
         let mut ends = BTreeSet::from_iter(ended.map(|it| it.name.clone()));
-        let mut lists =
-            BTreeSet::from_iter(open.iter().filter_map(|it| self.forgotten_list(it, now)).cloned());
+        let unlogged = open.iter().filter_map(|it| self.forgotten_list(it, now).or(self.missing_list(it)));
+        let mut lists = BTreeSet::from_iter(unlogged.chain(now.lists_ended_by_operators()).cloned());
+        let mut unerased = BTreeSet::new();
         for (list, &is_unerased) in lost.iter().filter_map(|(name, it)| Some((now.batch(name)?, it))) {
-            ends.extend(list.is_live().then(|| list.name.clone()));
-            if is_unerased && self.answer_for(list, now).is_none() {
+            if list.is_live() && ends.insert(list.name.clone()) {
                 lists.insert(list.name.clone());
             }
+            if is_unerased && self.answer_for(list, now).is_none() {
+                unerased.insert(list.name.clone());
+            }
         }
-        Question { code: self.code(now), dues: self.dues(now), ends, lists }
+        Question { code: self.code(now), dues: self.dues(now), ends, lists: &lists | &unerased, unerased }
     }
 
     /// An answer that was given for the patients of this `list`, and that the list has not outlasted.
@@ -259,6 +292,29 @@ impl HospitalRecord {
         let last = now.refreshes().max_by_key(|(rows, _)| rows.added).map(|(_, identity)| identity);
         for (_, report) in self.losses.iter_mut().filter(|(loss, _)| losses.contains(loss)) {
             report.made_good_by = last;
+        }
+    }
+
+    /// For another party, which may have lost its record.
+    pub(crate) fn outstanding(&self, now: &Situation) -> Outstanding {
+        let unanswered = self.unanswered_restores(now);
+        Outstanding {
+            restore: unanswered.iter().find_map(|name| Some((*name, *self.restores.get(name)?))),
+            withdrawals: self.to_withdraw(now).map(|it| (it.name.clone(), it.added)).collect(),
+        }
+    }
+
+    /// Takes over what the other two parties ask. A withdrawal erases snapshots, so it needs the word of both. One party's
+    /// is enough to await a hospital that has no rows, whose uploads it could refuse by itself.
+    pub(crate) fn learn_from(&mut self, peers: [&Outstanding; 2], now: &Situation) {
+        let own = self.outstanding(now);
+        self.withdrawals.extend(&(&peers[0].withdrawals & &peers[1].withdrawals) - &own.withdrawals);
+        if own.restore.is_none() && !now.has_rows() {
+            for (name, standing) in peers.iter().filter_map(|it| it.restore) {
+                if matches!(standing, Standing::Awaited { since, .. } if since >= now.last_rows()) {
+                    self.restores.entry(name).or_insert(standing);
+                }
+            }
         }
     }
 
