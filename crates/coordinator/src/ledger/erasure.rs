@@ -102,14 +102,13 @@ impl MergeCommand {
 }
 
 impl Commit {
-    /// At the proposer: waits until some erasure is due. If it has had its turn in the newest entry, hospitals
+    /// At the proposer: waits until some erasure is due. If the newest entry was not theirs, hospitals
     /// that wait go first, but only for as long as gathering them takes: a window, or a lost batch, may hold them up.
     pub(super) async fn await_erasure(self: &Arc<Self>, do_hospitals_wait: impl Fn() -> bool) -> Erasure {
         let (mut grown, began) = (self.ledger.log.subscribe(), Instant::now());
         loop {
             let is_paused = self.erasures.failed_at.lock().is_some_and(|at| at.elapsed() < RETRY_PAUSE);
-            let head = self.ledger.head().number;
-            let had_turn = self.ledger.log.history().snapshot(head).is_some_and(|it| it.change.is_upkeep());
+            let had_turn = self.has_passed_hospitals_over();
             if is_paused || had_turn && do_hospitals_wait() && began.elapsed() < LONGEST_GATHERING {
                 sleep(POLL).await;
             } else if let Some(erasure) = self.due_erasure().await {

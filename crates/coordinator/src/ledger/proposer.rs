@@ -229,18 +229,21 @@ impl Commit {
         self.ledger.due_among(for_one_entry(in_turn))
     }
 
-    /// Whether hospitals wait, and the newest entry has done nothing for any.
+    /// Whether the newest entry has done nothing that a hospital has asked for. Those that wait then go next, so that they
+    /// do not wait for a rewrite, a change of the schema and a revision in a row.
+    pub(super) fn has_passed_hospitals_over(&self) -> bool {
+        let history = self.ledger.log.history();
+        let newest = history.snapshot(history.head().number);
+        newest.is_some_and(|it| it.change == Change::default() || it.change.is_upkeep())
+    }
+
     async fn is_hospitals_turn(self: &Arc<Self>) -> bool {
-        let is_idle = {
-            let history = self.ledger.log.history();
-            history.snapshot(history.head().number).is_some_and(|it| it.change == Change::default())
-        };
         let (ready, is_checking) = {
             let pending_changes = self.ledger.intake.subscribe();
             let pending_changes = pending_changes.borrow();
             (admitted(&pending_changes), is_checking(&pending_changes))
         };
-        is_idle && (is_checking || !self.mergeable(ready).await.is_empty())
+        self.has_passed_hospitals_over() && (is_checking || !self.mergeable(ready).await.is_empty())
     }
 
     /// Waits until both other parties' network files ask for the `next` version too, which may be never.

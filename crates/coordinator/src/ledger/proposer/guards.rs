@@ -86,3 +86,25 @@ async fn a_merge_anew_takes_no_new_sharing_along_and_waits_for_what_is_being_che
     });
     assert_eq!(tokio::join!(biased; ledger.commit.taken_along(&called_off), pass).0, [checked.digest()]);
 }
+
+/// See journal/bugs/B6082.
+#[tokio::test]
+async fn hospitals_go_next_after_any_entry_that_was_not_theirs() {
+    let cluster = Cluster::start();
+    let ada = cluster.keys.profile(trefoil_wire::Role::Researcher("ada".into())).unwrap();
+    cluster.upload(1, "first", &[1, 2]).await.unwrap();
+    trefoil_client::retention::RetentionClient::new(&ada).unwrap().keep(1, 1).await.unwrap();
+    cluster.correct(1, "list", trefoil_client::files::Action::Withdraw, &[1], None).await.unwrap();
+    trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+    let ledger = cluster.ledger(1);
+    admit(&ledger, PendingChange::Add(batch(2, 0, 0)));
+    assert!(ledger.commit.is_hospitals_turn().await, "a change of the schema would follow the rewrite");
+
+    let eve = cluster.keys.profile(trefoil_wire::Role::Auditor("eve".into())).unwrap();
+    let number = trefoil_client::remerge::remerge(&eve).await.unwrap();
+    crate::testing::eventually(async || ledger.head().number == number).await;
+    ledger.commit.want_revision(1);
+    let has_looked = std::cell::Cell::new(false);
+    ledger.commit.await_erasure(|| has_looked.replace(true)).await;
+    assert!(has_looked.get(), "a revision would follow the merge anew");
+}
