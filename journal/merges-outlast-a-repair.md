@@ -45,3 +45,30 @@ For [X4862](bugs/X4862-a-finished-merge-is-thrown-away.md), the first fix let a 
 To lift the ration of empty entries on one party's word, or once a job has begun, would have let a corrupt party make them without bound. So the word only doubles it.
 
 ## The runs
+
+Both ran `scripts/promises/run --combined --orders --seed 486004 --minutes 12 --query-rests 8 --change-rest-s 300` on five cores. The first loads' options were not recorded, so these are a guess that gives as many faults.
+The seed does not fix the timing, so the two runs met different faults. **Neither had its cores to itself,** and the second has the day's changes to the scheduler too. So they show causes, and are no comparison of speed.
+
+| | before: 3bb1f89e, release build | after: dd390f9e, `quick` build |
+| --- | --- | --- |
+| its cores were busy | 99%, at a load of 3 to 100 on the machine | 99%, at a load of 240 to 510. The nodes had about three of the five |
+| faults, calls, answers checked | 43, 2,478, 523 | 41, 2,511, 507 |
+| wrong answers, losses, false erasures | none | none |
+| merges called off | 9, and more for forgotten changes | 3, each after two parties had lost their stores or timelines |
+| calls over 120 s | 12 | 10 |
+| the longest upload, and query | 347 s, 279 s | 266 s, 126 s |
+| a change of the schema | not ended after 420 s | 100 s |
+| other breaches | [B6080](bugs/B6080-a-rewritten-refresh-refused-later-uploads.md), [T6081](bugs/T6081-the-check-asked-after-a-reported-loss.md) | none |
+
+One merge of the second run went on through a replaced store and three emptied catalogs. **The limit of 120 s is still not kept.** These are its ten breaches:
+
+| calls | took | why |
+| --- | --- | --- |
+| 3 uploads | 120 to 127 s | They waited 35 s for the merge before theirs, under lost packets. Then a store was lost three times in 35 s, and their main job of 35 s began again |
+| 1 upload | 172 s | It came just after that merge had begun, and waited 94 s for it. Its own main job took 83 s, amid a drain and a party's rebuild |
+| 4 uploads | 266 s | Two parties lost their stores twice, and one batch with them, so two merges were called off. The second waited for that batch in vain, for 44 s with further faults. A change of the schema and a revision ([X4784](bugs/X4784-uploads-wait-for-a-revision.md)) then went first, for 129 s, and their own merge took 68 s |
+| 2 queries | 125 and 126 s | Sorts of 385 and 487 MB. They met four and two losses of stores, which take a query's checkpoints too |
+
+The 129 s were [B6082](bugs/B6082-uploads-waited-for-three-other-merges.md), which was fixed after the run. What remains is that a lost store costs the job under way, on cores where one job takes a quarter of the limit.
+
+Not run: the other loads of [promises-of-0.4.md](promises-of-0.4.md), the seeds of X1841 and X253, and any load on a quiet machine.
