@@ -19,7 +19,8 @@ Figures are for each of 75 million rows: the weighted mean; the weighted p95; th
 | under the open policy | 182; 822; 1,611 | 177; 782; 1,570 | 46; 362 | 26; 154 | 227; 1,184 | 203; 935 |
 
 `held-out-9` was counted as a whole, once before and once after, and none of its queries was read. **Its bits fall by a tenth in the mean and a fifth at the p95, and its gates by only 2% and 5%.** Flights stay as they were.
-The new set costs two and a half times as much, since five of its queries meet cliffs. In self-service `held-out-9` costs what it did before [the policy's last fixes](ways-into-a-value.md).
+The new set costs two and a half times as much, since five of its queries meet cliffs. In self-service `held-out-9` cost what it had before [the policy's last fixes](ways-into-a-value.md).
+On the queries that it answers, self-service now takes 1.4 times a study's gates in the new set, and 1.5 times in `held-out-9`.
 
 ## What each change gains
 
@@ -48,7 +49,7 @@ The second and third changes take about 1% off the gates of a night. We did not 
 ## What failed, and wrong guesses
 
 - **To count fetches in the cost model changed no plan** of the 120 queries of sets 6 and 10. A plan that fetches much also moves many rows, which already weighs. We built it, and took it out.
-- **We expected fetches to be as many as gates.** They were a quarter to a third. Tasks read about as much again from earlier stages of their own chunk, and only the placing of tasks can keep that off the links.
+- **We expected fetches to be as many as gates.** They were an eighth to a third, by the set. Tasks read more than that from earlier stages of their own chunk, and only the placing of tasks can keep that off the links.
 - We expected much from routes of routes, since many stages only copy. Most of those copies went with the old move.
 - To shuffle a compaction's blocks in the table's own 72 chunks would save a change of chunks. But its slots would be 40% padding, in five times as many pieces, which comes out the same on paper.
 - The sample of a large sort begins with one task of about 40 to 60 MB. To weigh its gates twice as much would save about an eighth of its time on paper, for more flights in every small sort. We did not build that.
