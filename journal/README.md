@@ -138,6 +138,14 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [billion-rows](billion-rows.md): the same again with partitions, the policy and a night.
 - [ten-workers](ten-workers.md): 99 million rows on separate machines with etcd and S3, and what a billion will need.
 - [a-billion-rows](a-billion-rows.md): two loads of a billion rows that did not end, and the goals measured on 24 workers a party.
+- [separate-machines](separate-machines.md): the hour, the night and the load on 24 workers' machines, before and after, and what stands in the way.
+- [uneven-machines](uneven-machines.md): a model of separate machines, and dealing each stage by speed and near its inputs.
+- [full-links](full-links.md): windows by rank, which won behind narrow wires and not on separate machines, and a bound on unsent bytes.
+- [who-holds-an-output](who-holds-an-output.md): settled outputs outlast silence, and suspicion follows each worker's heartbeats.
+- [cuts](cuts.md): one rule for what queries and merges save, by the work that is at risk.
+- [merges-outlast-a-repair](merges-outlast-a-repair.md): each party seals a merge's finished jobs.
+- [costliest-plans](costliest-plans.md): a tenth set of queries, and the bits that cross between chunks.
+- [against-0.4](against-0.4.md): the fixes and the work on speed, timed in turn with the release.
 - [many-workers](many-workers.md): threads, odd chunks, routes as runs, and checks by workers.
 - [shared-scans](shared-scans.md): why waiting queries do not share a scan.
 - [links](links.md): threads for gates, an imitated delay, and 40 ms of entropy.

@@ -149,3 +149,5 @@ These are all the runs of `.ci/run` since 93b05b7f, on 32 virtual cores. The las
 | d5b824b8 | seven builds | 1,019 | six tests failed: four for real flaws, one that relied on B5252, and one by a stray signal |
 | 21a87523 | a few builds and small networks | 891 | three tests failed, as they would every time: one for a real flaw, and two where fixes met older tests |
 | a3853c5c | three builds, and some tests | 1,147 | passed |
+| 59eadca3 | nothing | 784 | passed |
+| 917910b8 | eight builds and their tests, at a load of 200 to 600 | 1,875 | stopped after nine tenths of the tests. Links to unwritten pages and one simulation failed, as they would every time. So did a set-up's upload that timed out, a browser that crashed, and two tests in which a coordinator was deposed unasked, which were not traced |

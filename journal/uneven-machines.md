@@ -13,7 +13,7 @@ That was fitted to eight real machines, on which the stolen share correlated wit
 | --- | --- | --- | --- |
 | measured, where hosts took 7% | 502 | 300 | 4.3, 36, 72 |
 | the model, uneven links | 648 | 356 | 3.9, 35, 55 |
-| measured, where hosts took about 21% | 821 for its two jobs | 395 | 6.2, 61, 89 |
+| measured, where hosts took 12 to 16% | 821 for its two jobs | 395 | 6.2, 61, 120 |
 | the model, hosts steal | 876 | 464 | 7.6, 85, 138 |
 
 Each is one run or one seed, with passes 30 ms apart. The first form of the model, with passes 10 ms apart and two seeds, gave 588, 287 and a p95 of 32. So the model is within a quarter for the nights, the medians and the first p95, and up to 55% too slow elsewhere.

@@ -1,4 +1,4 @@
-# K1524. A sort of a billion rows takes many minutes (open in part)
+# K1524 (open in part). A sort of a billion rows takes many minutes
 
 **How it shows.** On 100 workers of 5,500 MiB a party, a query that sends 470 GB had not ended after 365 s. At the links' rate, with its checkpoints and fetches, it needs about 140 s.
 Two queries of 47 and 95 GB that came after it had not ended either. Cheap queries passed it in 3 to 25 s. The one machine that we looked at sent a tenth to a half of what it can for most of that time.

@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-545 are fixed, 30 are open in part, 28 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+571 are fixed, 29 are open in part, 18 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -596,7 +596,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | X4600 | fixed | Closing idle gate connections broke the peer's attempts |
 | T4660 | fixed | Four planted bugs had lost their places |
 | X4661 | open | After three years of batches, a night has not been shown to end |
-| K4662 | open | A lost worker can cost a long job much of its work |
+| K4662 | fixed | A lost worker can cost a long job much of its work |
 | B4663 | fixed | A test backed up only once after a discard |
 | X4664 | open | A rewrite that is tried again leaves the first try's objects |
 | B4665 | fixed | An extract's shares were said to be lost at a party that had lost no disk |
@@ -618,17 +618,18 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B4861 | fixed | `explain` said "each party sends", and counted only party 0 |
 | T4880 | fixed | A test raced the collector's own census |
 | L4881 | fixed | An interrupted refresh could lapse although a withdrawal was lost |
-| X4821 | open | A large merge waits for a few starved workers |
-| X4862 | open | A finished merge is thrown away |
-| X4863 | open | `status` gave up on a busy network |
+| X4821 | fixed | A large merge waits for a few starved workers |
+| X4862 | fixed | A finished merge is thrown away |
+| X4863 | fixed | `status` gave up on a busy network |
 | B4882 | fixed | An upload can fail just after `finalize` |
 
 ## The bugs of 295a1301 and later
 
-Those with a U are older, and had not been listed.
+K1524 and those with a U are older, and had not been listed.
 
 | | state | the bug |
 | --- | --- | --- |
+| K1524 | open in part | A sort of a billion rows takes many minutes |
 | L5000 | fixed | A refresh that exited 3 dropped a later night when it was repeated |
 | W5001 | fixed | An upload that exited 3 counted twice after a refresh |
 | W5002 | fixed | Changes that waited for a party lost their order |
@@ -661,9 +662,9 @@ Those with a U are older, and had not been listed.
 | W5159 | fixed | The proxy of 0.3.0 read a query under an extract that nobody had set |
 | W5160 | fixed | A refresh left the extract out |
 | B5161 | fixed | A parameter beside `MODE`, `ARG_MIN` or `ARG_MAX` had no type |
-| B5200 | open | Beside other queries, a query of many minutes has no checkpoints |
-| B5201 | open | One broken connection between two sound workers restarts a whole query |
-| B5202 | open | A passing cut of a party's links costs a query outputs that nobody has lost |
+| B5200 | fixed | Beside other queries, a query of many minutes had no checkpoints |
+| B5201 | fixed | One broken connection between two sound workers restarted a whole query |
+| B5202 | fixed | A passing cut of a party's links cost a query outputs that nobody had lost |
 | X5203 | fixed | A slow deletion of checkpoints stopped all jobs |
 | X5250 | fixed | Two expensive queries and a long one waited for each other on idle workers |
 | S5251 | fixed | After a hundred small nights of OMOP, nobody could be erased |
@@ -693,14 +694,14 @@ Those with a U are older, and had not been listed.
 | S5403 | fixed | Old shares went one folder at a time |
 | B5404 | fixed | One "503 Slow Down" failed a backup |
 | S5500 | fixed | A batch that was sent again could outlast the list that applied to it |
-| W5501 | open in part | The places of changes were lost with the three catalogs |
+| W5501 | fixed | The places of changes were lost with the three catalogs |
 | S5502 | fixed | Erased shares were back after a power cut |
 | B5503 | fixed | `status` missed the loss of a ticket's snapshot |
 | S5504 | open in part | A paused worker writes after an erasure |
 | W5521 | fixed | `SET intervalstyle = 'sql_standard'` was ignored |
 | W5522 | fixed | A ticket skipped the check of the time zone |
 | L5523 | fixed | Statements after a `COPY FROM` of the extended protocol were dropped |
-| S5540 | open in part | A table that got a patient column kept its withdrawn patients |
+| S5540 | fixed | A table that got a patient column kept its withdrawn patients |
 | S5541 | fixed | A list by a new patient column missed superseded rows |
 | S5542 | fixed | A new token key passed the lists of another enrolment |
 | S5543 | fixed | Tokens that were sent without a key passed for those of any key |
@@ -721,9 +722,9 @@ Those with a U are older, and had not been listed.
 | L5566 | fixed | Row-level security behind a foreign table cut a refresh short |
 | W5567 | fixed | A control character before a `CHAR`'s padding was stored |
 | B5568 | fixed | Ordinary keys and a short file in GBK were refused |
-| S5580 | open | Replacing all parties' disks in turn ends a steward's suspension |
-| S5581 | open | An answer whose opt-outs name nobody passes for a lost list |
-| X5582 | open | After a restore, a new key and the hospitals' answers wait for each other |
+| S5580 | fixed | Replacing all parties' disks in turn ended a steward's suspension |
+| S5581 | fixed | An answer whose opt-outs named nobody passed for a lost list |
+| X5582 | fixed | After a restore, a new key and the hospitals' answers waited for each other |
 | L5583 | fixed | `scrub` read neither detached results nor their snapshots |
 | B5620 | fixed | A retained snapshot that could never be made again gave exit 3 |
 | B5621 | fixed | `party start` wrote over the folder of the same party of another network |
@@ -739,17 +740,26 @@ Those with a U are older, and had not been listed.
 | B5703 | open | Small faults of the console, and of a whole study |
 | S5720 | open | A branch of a union brings one patient's value into a sum |
 | B5740 | fixed | The guard of a refresh went by a small night |
-| S5741 | open | A misspelled list that came with a refresh vouches for its second try |
+| S5741 | fixed | A misspelled list that came with a refresh vouched for its second try |
 | S5742 | fixed | A list overtook a waiting deletion, and the patient's key stayed |
-| B5760 | open | Without any token key, a list or a refresh is refused beside old batches of another enrolment |
-| B5761 | open in part | Under a second token key, a right list of 0.4.0 from another enrolment stops all uploads |
-| S5762 | open | Under the client of 0.4.0, a new token key passes a list that 0.5.0 has sent |
-| W5763 | open in part | Declaring one table's patient stopped the hashing in another |
+| B5760 | fixed | Without any token key, a list or a refresh was refused beside old batches of another enrolment |
+| B5761 | fixed | Under a second token key, a right list of 0.4.0 from another enrolment stopped all uploads |
+| S5762 | fixed | Under the client of 0.4.0, a new token key passed a list that 0.5.0 had sent |
+| W5763 | fixed | Declaring one table's patient stopped the hashing in another |
 | W5780 | fixed | A list for other columns passed for unchanged |
 | W5781 | fixed | Two sources with swapped names passed for unchanged |
 | W5782 | fixed | A refresh skipped rows that a deletion had read |
 | W5783 | fixed | A temporary view was refreshed on a table that it no longer read |
 | B5784 | open | `REVERT TABLE` fails once if patients have left the dropped table's snapshot |
+| B6040 | fixed | A worker that came back had lost its outputs |
+| B6041 | fixed | Fetches dialled a silent holder in turn, and took minutes to fail |
+| B6080 | fixed | After lost disks, the rewrite of a refresh had its hospital's uploads refused |
+| T6081 | fixed | The outside check demanded an answer that the manual withholds |
+| B6082 | fixed | Uploads could wait for a rewrite, a change of the schema and a revision in a row |
+| S6120 | fixed | Replacing all parties' disks in turn ended a hospital's open steps |
+| B6121 | open | After an interrupted statement, the parties can differ on whether a loss is made good |
+| B6160 | fixed | Each task that shuffled read all its job's salts from the store |
+| B6161 | open | A party's lost store costs a running job its cuts |
 | U1 | fixed | A repeat knew its start only by its resume token |
 | U2 | fixed | A loss that was reported after `reopen` stopped no query |
 | U3 | fixed | An interrupted upload outlasted an erasure |
@@ -762,3 +772,8 @@ Those with a U are older, and had not been listed.
 | U13 | fixed | After a change of the token key, people counted twice and no answer said so |
 | U14 | open in part | An offer could follow an old comparison, and a stale export counted twice |
 | U15 | open in part | What W3905 and W3904 had left |
+| U21 | fixed | Each lost disk called the merge off |
+| U22 | open | An exchange between a thousand chunks is slow, or has not been shown to be quick |
+| U23 | fixed | Healthy workers were suspected |
+| U24 | open in part | A few faulty workers doubled the p95 |
+| U26 | open in part | A standby took over from a coordinator that nobody had paused |
