@@ -46,7 +46,15 @@ On the model of one machine the hour is unchanged, and a night takes 144 s for 1
 An early form ran 40 queries on the separate machines, while the reads of salts still bounded those that shuffle. The median was 7.1 s for 8.7, and the sum 758 s for 822. That is one run each.
 A task on a machine with 60 to 80% stolen had taken 1.4 to 1.8 times its stage's median, and now took 1.0 to 1.2.
 
-The same form lost on one machine with links capped at 140 to 560 Mbit/s (`bench/narrow`), as the first row below says. The form that mends this has been compared only in the model of those links, where its p95 was 74 s for the old scheduler's 163.
+**On capped links no gain is shown.** These are 24 queries of `held-out-8` in 120 s, on 7.5 million rows and four workers a party with links of 140 to 560 Mbit/s (`bench/narrow`). Each is one run on a machine that other work overloaded, and no query failed.
+
+| | median, s | p95, s | worst, s | the narrowest links' share of the bytes; their due is 10% |
+| --- | --- | --- | --- | --- |
+| the old scheduler | 6.7 | 30 | 49 | 14 to 18% |
+| the early form | 8.8 | 42 | 56 | 17 to 21% |
+| with the learning of today, but four stages placed early, and other data of the same size | 7.4 | 25 | 61 | 15 to 16% |
+
+The model of those links, at 100 queries in 360 s, had expected a p95 of 74 s for 163. So a slowness that no worker reports is learnt less well than the model says, or needs more than two minutes.
 
 ## What failed
 
