@@ -233,7 +233,7 @@ async fn stand_and_serve(
         });
         let rebuild = || coordinator.inventory.note_loss();
         tokio::select! {
-            () = coordinator.work(&endpoint, listener, schedule, monitor) => {}
+            () = Box::pin(coordinator.work(&endpoint, listener, schedule, monitor)) => {}
             never = coordinator.inspect_storage(&shares, &own.catalog) => match never {},
             foreign = ownership::keep_marking(&owner, &scratch, rebuild) => return Err(foreign.into()),
             () = keep_alarms => unreachable!("it keeps them for ever"),

@@ -85,7 +85,8 @@ pub async fn run(arguments: Arguments) -> Result<(), Failure> {
     }
     let run_node = async {
         match &config.duty {
-            Duty::Coordinator(own) => trefoil_coordinator::run(&config, own, &monitor).await,
+            // Each caller would otherwise have copies of this large future on its stack.
+            Duty::Coordinator(own) => Box::pin(trefoil_coordinator::run(&config, own, &monitor)).await,
             Duty::Worker(own) => trefoil_worker::run(&config, own, &monitor).await,
         }
     };

@@ -11,7 +11,7 @@ use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 27] = [
+const UNTIMED: [&str; 29] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
@@ -30,6 +30,8 @@ const UNTIMED: [&str; 27] = [
     "request: NewestHeld",
     "reply: NewestHeld",
     "reply: NotPassed",
+    "request: StewardRecord",
+    "reply: StewardRecord",
     "request: Learn",
     "reply: Learn",
     "from hospital: Announce",
