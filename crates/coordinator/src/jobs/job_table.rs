@@ -310,6 +310,12 @@ impl JobTable {
         self.workers.values().map(|session| session.member.capacity.max_task_bytes()).max()
     }
 
+    /// Whether the job of this name is open, and may yet read its files. A finished query stays open for as long as its
+    /// client does, but its result is in memory.
+    pub fn needs_files(&self, name: &str) -> bool {
+        self.jobs.iter().any(|(id, job)| (job.is_background() || job.is_running()) && id.to_string() == name)
+    }
+
     pub fn job_names(&self) -> HashSet<String> {
         self.jobs.keys().map(JobId::to_string).collect()
     }

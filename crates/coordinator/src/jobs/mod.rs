@@ -370,22 +370,22 @@ impl Jobs {
         }
     }
 
-    /// Deletes the files of every job that is not open, since they may have been computed from a withdrawn batch. One
-    /// that is resumed after all computes them again.
+    /// Deletes the files of every job that does not need them, since they may have been computed from a withdrawn batch.
+    /// One that is resumed after all computes them again.
     pub(crate) async fn delete_idle_scratch(&self) -> Result<(), StoreError> {
         for job in self.scratch.jobs().await? {
-            self.delete_unless_open(&job).await?;
+            self.delete_unless_needed(&job).await?;
         }
         Ok(())
     }
 
     /// Only this job's own opening waits for that.
-    async fn delete_unless_open(&self, job: &str) -> Result<(), StoreError> {
+    async fn delete_unless_needed(&self, job: &str) -> Result<(), StoreError> {
         let folder = self.job_table.lock().folders.of(job);
         // A job that is stuck in the store must not hold up an erasure.
         let _not_opening = tokio::time::timeout(stretched(OPENING_TIMEOUT), folder.lock()).await;
-        let is_open = self.job_table.lock().job_names().iter().any(|it| it == job);
-        if is_open { Ok(()) } else { self.scratch.delete_job(job).await }
+        let is_needed = self.job_table.lock().needs_files(job);
+        if is_needed { Ok(()) } else { self.scratch.delete_job(job).await }
     }
 
     /// Whether a worker that has been silent may just now be writing the shares of a job that has ended.
@@ -399,7 +399,7 @@ impl Jobs {
             let jobs = Vec::from_iter(self.job_table.lock().late_writes.jobs());
             for job in jobs {
                 // What cannot be deleted now is swept later.
-                _ = self.delete_unless_open(&job.to_string()).await;
+                _ = self.delete_unless_needed(&job.to_string()).await;
             }
         }
     }
@@ -417,7 +417,7 @@ impl Jobs {
                 .filter(|job| !open.contains(job))
                 .partition(|job| unclaimed.contains(job));
             for job in old {
-                if let Err(error) = self.delete_unless_open(&job).await {
+                if let Err(error) = self.delete_unless_needed(&job).await {
                     tracing::warn!(job, %error, "cannot delete scratch files");
                 }
             }

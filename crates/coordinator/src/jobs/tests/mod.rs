@@ -182,6 +182,29 @@ async fn a_job_opens_while_the_files_of_another_are_being_deleted() {
     }
 }
 
+/// See journal/bugs/S6220.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_erasure_takes_the_files_of_a_finished_query_whose_client_stays() {
+    let (rig, graph) = (Rig::new(SHAPE).await.start([1; PARTIES], AMPLE_MIB), stirring(1));
+    let job = Prepared::new(rig.spec(&graph, 1, Class::Query("ada".into())));
+    let (jobs, name) = (Vec::from_iter(rig.jobs.values()), job.id.to_string());
+    let outlasts_an_erasure = async || {
+        jobs[0].delete_idle_scratch().await.unwrap();
+        jobs[0].scratch.get(&name, "half-written").await.is_ok()
+    };
+    let mut views = vec![jobs[0].open(&job).await.unwrap()];
+    jobs[0].scratch.put(&name, "half-written", vec!["shares".into()]).await.unwrap();
+    assert!(outlasts_an_erasure().await);
+
+    views.extend(try_join_all(jobs[1..].iter().map(|jobs| jobs.open(&job))).await.unwrap());
+    for view in &mut views {
+        drop(view.wait_for(|view| view.ended.is_some()).await.unwrap());
+    }
+    assert!(!outlasts_an_erasure().await);
+    let outcomes = Vec::from_iter(views.iter().map(|view| view.borrow().ended.clone().unwrap().unwrap()));
+    rig.assert_right(&graph, &outcomes);
+}
+
 /// See journal/bugs/S5504.
 #[tokio::test]
 async fn what_a_worker_writes_for_a_job_that_ended_in_its_absence_is_swept_at_its_return() {
