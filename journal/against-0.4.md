@@ -4,6 +4,7 @@
 
 **The first load, a plain night and `status` cost what they did. Three guarantees cost more:** the erasure of keys, the count of a list, and the check of a new unique key.
 A patient's withdrawal no longer sorts the orders again, which more than pays for its count at 3.75 million rows.
+With the work for separate machines, [the load, a night and the hour](#the-load-a-night-and-the-hour) lose nothing on one machine, and gain 7 to 14%.
 
 ## The method
 
@@ -100,6 +101,29 @@ A large batch is in order of its patients already, so a search could replace mos
 **The checks of identifiers** are spread over the reader, and a profile showed no one function that explains the rise. They were left as they are.
 
 **A saved table** takes about 15 ms more for each statement, which starts one more process of the planner.
+
+## The load, a night and the hour
+
+605b038d has the fixes, and this round's changes to the scheduler, the links and the plans for [separate machines](separate-machines.md). A few later commits were not timed. Each program ran this three times, in turn:
+
+    TREFOIL=old/trefoil SEED=6142 bench/day files 8000000 60 --queries workload/held-out-9
+
+That is 10 million rows under the guarded policy, on the same kind of machine. The hour's 100 requests arrive within 60 s, which keeps the cores about three quarters busy. All runs had the same rows and arrivals, and all 600 answers were right.
+
+| s: the median, and each run in its order | 0.4.0 | 605b038d | ratio |
+| --- | --- | --- | --- |
+| the first load | 82 (119, 82, 80) | 76 (77, 75, 76) | 0.93 |
+| a night | 43 (54, 43, 43) | 39 (40, 39, 39) | 0.91 |
+| their processor time | 2,328 (2,940, 2,328, 2,311) | 2,205 (2,205, 2,151, 2,219) | 0.95 |
+| the hour's median wait | 1.26 (1.34, 1.26, 1.20) | 1.16 (1.13, 1.16, 1.20) | 0.92 |
+| its mean | 2.93 (3.44, 2.93, 2.74) | 2.51 (2.56, 2.47, 2.51) | 0.86 |
+| **its p95** | **10.5** (11.6, 10.5, 9.9) | **9.0** (9.0, 8.4, 9.1) | 0.86 |
+| its worst | 24.0 (33.1, 24.0, 22.3) | 20.4 (21.2, 20.4, 20.0) | 0.85 |
+| its processor time | 1,472 (1,490, 1,472, 1,444) | 1,359 (1,374, 1,339, 1,359) | 0.92 |
+
+**No figure shows a loss.** The worst new run beats the best old one in each, but for the median wait, where the two are equal.
+The first run of 0.4.0 was disturbed: its cores waited 669 s in all for their host, where no other run's waited over 18 s. The comparison holds without it.
+The queries send the same bytes and take the same flights, within 0.2% as geometric means. This run does not say which change gains what, and its p95 says nothing about the goal at 75 million rows.
 
 ## Wrong guesses
 
