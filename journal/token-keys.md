@@ -52,7 +52,7 @@ The first design was a private mark in each batch's nonce. Only the profile that
 
 **Limits.**
 
-- A batch of 0.2.0 records no key, and neither, for other profiles, does one of 0.3.0 or 0.4.0 from before the first check value. Such rows are taken to have the first key, and a list warns. While the network has no key, those of 0.3.0 and 0.4.0 are taken to have none.
+- A batch of 0.2.0 records no key, and neither, for other profiles, does one of 0.3.0 or 0.4.0 from before the first check value. Such rows are taken to have the first key, and a list warns.
 - A list that 0.4.0 sent without a key under the first check value passes, for other profiles, for one under that key.
 - Nobody can see that a patient column is NULL in every row, as in files that 0.4.0 took without it.
 - An upload that has passed its comparison, and is paused before it offers its batch, does not meet a list under an older key that comes meanwhile.

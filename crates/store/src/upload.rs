@@ -277,9 +277,6 @@ pub struct StoredBatch {
     /// True if it is a list of patients that applies only to earlier batches.
     #[n(5)]
     pub spares_later_batches: bool,
-    /// False if release 0.2.0 or 0.1.0 has sent it, whose nonces record no key.
-    #[n(6)]
-    pub has_mark: bool,
 }
 
 /// A piece of a share object. The pieces of one object come in order, on one connection.

@@ -98,8 +98,6 @@ impl<'a> Earlier<'a> {
                 filled,
                 is_superseded,
                 spares_later_batches,
-                // Those releases gave at most one MAC for each table.
-                has_mark: batch.table_macs.len() > batch.manifest.sizes.table_rows.len(),
             }));
         }
         stored

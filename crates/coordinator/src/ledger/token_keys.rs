@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trefoil_schema::Column;
+use trefoil_schema::{Column, Schema, Table};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Position, SchemaId};
 
@@ -24,10 +24,8 @@ pub(super) struct Verdicts(parking_lot::Mutex<BTreeMap<Position, Arc<Verdict>>>)
 struct Verdict {
     /// For each check value, the hospitals with such rows.
     keys: BTreeMap<u64, BTreeSet<u32>>,
-    /// That of the snapshot's schema.
-    own_key: u64,
-    /// By table, the hospitals whose key has not hashed the patients of some rows, since that column was not yet the patient.
-    unhashed: BTreeMap<String, BTreeSet<u32>>,
+    /// By table and column, the hospitals with rows that were sent while that column named no patient. No key has hashed it.
+    unhashed: BTreeMap<(String, String), BTreeSet<u32>>,
 }
 
 fn listed<'a>(hospitals: impl IntoIterator<Item = &'a u32>) -> String {
@@ -37,11 +35,14 @@ fn listed<'a>(hospitals: impl IntoIterator<Item = &'a u32>) -> String {
 impl Ledger {
     /// Fails if a snapshot has rows that name patients under two keys.
     pub(crate) async fn check_one_token_key(self: &Arc<Self>, snapshot: &Pinned) -> Result<(), Failure> {
+        let Some(own) = self.schema_of(&snapshot.manifest).await?.version.schema.token_check else {
+            return Ok(());
+        };
         let verdict = self.verdict_on(snapshot).await?;
         if verdict.keys.len() < 2 {
             return Ok(());
         }
-        let behind = verdict.keys.iter().filter(|(key, _)| **key != verdict.own_key).flat_map(|(_, it)| it);
+        let behind = verdict.keys.iter().filter(|(key, _)| **key != own.0).flat_map(|(_, it)| it);
         Err(Failure::Refused(format!(
             "snapshot {} has rows under two token keys, so one patient could count as two. These hospitals have yet to \
              send their rows again under the new key: {}. Until then, only a retained snapshot with one key can be read",
@@ -51,22 +52,29 @@ impl Ledger {
     }
 
     /// The tables of a snapshot with rows that an opt-out list in force cannot reach, each with what a query is told.
+    /// Lists go by the `newest` schema, in a retained snapshot too.
     pub(crate) async fn tables_that_lists_miss(
         self: &Arc<Self>,
         snapshot: &Pinned,
+        newest: &Schema,
     ) -> Result<BTreeMap<String, String>, Failure> {
+        if newest.token_check.is_none() {
+            return Ok(BTreeMap::new());
+        }
         let (verdict, history) = (self.verdict_on(snapshot).await?, self.log.history());
-        let why = |(table, hospitals): (&String, &BTreeSet<u32>)| {
+        let why = |table: &Table| {
+            let (table, patient) = (&table.name, &table.columns[table.patient_column()?].name);
+            let hospitals = verdict.unhashed.get(&(table.clone(), patient.clone()))?;
             let with_lists =
                 listed(hospitals.iter().filter(|&&it| history.standing_lists(it).next().is_some()));
             let why = format!(
                 "in snapshot {}, {table} may have patients who have opted out, since some rows were sent before it had \
-                 its patient column. These hospitals have yet to send those rows again: {with_lists}",
+                 its patient column. These hospitals have yet to send those rows again: {with_lists}. Only snapshots from then on can be read",
                 snapshot.position.number
             );
             (!with_lists.is_empty()).then(|| (table.clone(), why))
         };
-        Ok(verdict.unhashed.iter().filter_map(why).collect())
+        Ok(newest.tables.iter().filter_map(why).collect())
     }
 
     async fn verdict_on(self: &Arc<Self>, snapshot: &Pinned) -> Result<Arc<Verdict>, Failure> {
@@ -83,20 +91,22 @@ impl Ledger {
     }
 
     async fn judge_names_in(self: &Arc<Self>, snapshot: &Pinned) -> Result<Verdict, Failure> {
-        let own = self.schema_of(&snapshot.manifest).await?.version.schema.clone();
-        let Some(own_key) = own.token_check else { return Ok(Verdict::default()) };
-        let mut verdict = Verdict { own_key: own_key.0, ..Verdict::default() };
+        let mut verdict = Verdict::default();
         for (id, filled) in self.filled_tables(snapshot.position.number) {
             let schema = self.schema_named(id).await?.version.schema.clone();
-            let Some(check) = schema.token_check else { continue };
             for (hospital, number) in filled {
                 let Some(table) = schema.tables.get(number) else { continue };
-                if table.columns.iter().any(Column::names_patients) {
+                if let Some(check) = schema.token_check
+                    && table.columns.iter().any(Column::names_patients)
+                {
                     verdict.keys.entry(check.0).or_default().insert(hospital);
                 }
-                let patient = own.table(&table.name).and_then(|it| Some(&it.columns[it.patient_column()?]));
-                if patient.and_then(|it| table.column(&it.name)).is_some_and(|it| !it.names_patients()) {
-                    verdict.unhashed.entry(table.name.clone()).or_default().insert(hospital);
+                for column in table.columns.iter().filter(|it| !it.names_patients()) {
+                    verdict
+                        .unhashed
+                        .entry((table.name.clone(), column.name.clone()))
+                        .or_default()
+                        .insert(hospital);
                 }
             }
         }

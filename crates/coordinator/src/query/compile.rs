@@ -181,12 +181,13 @@ impl Queries {
         let newest_schema = self.ledger.schema_of(&newest).await?;
         // Another party can put off a change of schema, but not the declarations that come with it.
         let pending = self.ledger.pending_schema(&newest).await?;
-        let later_schemas =
-            pending.into_iter().chain((newest.schema != snapshot.manifest.schema).then_some(newest_schema));
+        let later_schemas = pending
+            .into_iter()
+            .chain((newest.schema != snapshot.manifest.schema).then(|| newest_schema.clone()));
         let later_schemas = later_schemas.map(|later| later.version.schema.clone()).collect();
         let closed_tables = match Role::of_asker(&query.researcher) {
             Role::Hospital(_) => BTreeMap::new(),
-            _ => self.ledger.tables_that_lists_miss(snapshot).await?,
+            _ => self.ledger.tables_that_lists_miss(snapshot, &newest_schema.version.schema).await?,
         };
         let (sql, links) = (query.request.sql.clone(), self.links);
         let Manifest { schema: schema_id, sizes, datasets, .. } = snapshot.manifest.clone();

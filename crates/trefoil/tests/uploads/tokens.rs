@@ -259,7 +259,7 @@ fn rows_whose_new_patient_column_was_never_hashed_are_named_until_they_are_repla
     assert_eq!(answer(&network, "SELECT result FROM labs"), "result\n80\n");
 }
 
-/// See journal/bugs/S5540.
+/// See journal/bugs/S5540 and S6261.
 #[test]
 fn no_query_reads_a_table_whose_rows_a_list_in_force_misses_since_it_has_got_a_patient_column() {
     let network = Network::with_schema(LABS, &["--hospitals", "1"]);
@@ -268,6 +268,7 @@ fn no_query_reads_a_table_whose_rows_a_list_in_force_misses_since_it_has_got_a_p
     send("upload --batch people t=", "id\n7\n8\n");
     send("upload --batch labs labs=", "subject,result\n7,70\n8,80\n");
     send("withdraw --patients=", "id\n7\n");
+    let kept = Ended::of(&mut network.client("snapshots keep", "researcher")).succeeds();
     alter(&network, &format!("{LABS} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';")).succeeds();
     for sql in ["SELECT result FROM labs", "SELECT COUNT(*) FROM t WHERE EXISTS (SELECT 1 FROM labs)"] {
         Ended::of(network.client("query", "researcher").arg(sql))
@@ -276,6 +277,21 @@ fn no_query_reads_a_table_whose_rows_a_list_in_force_misses_since_it_has_got_a_p
     assert_eq!(answer(&network, "SELECT COUNT(*) n FROM t"), "n\n1\n");
     send("upload --batch again --replaces labs labs=", "subject,result\n7,70\n8,80\n");
     assert_eq!(answer(&network, "SELECT result FROM labs"), "result\n80\n");
+    let on_kept = ["--snapshot", kept.trim(), "SELECT result FROM labs"];
+    Ended::of(network.client("query", "researcher").args(on_kept)).fails(2, &["labs may have patients"]);
+}
+
+/// See journal/bugs/S6262.
+#[test]
+fn nor_one_whose_rows_are_older_than_the_first_check_value() {
+    let network = Network::with_schema(LABS, &["--hospitals", "1"]);
+    send(&network, "upload --batch labs labs=", "subject,result\n7,70\n8,80\n", None).succeeds();
+    sign_key(&network, &key_file(&network, "a"));
+    send(&network, "upload --batch people t=", "id\n7\n8\n", Some("a")).succeeds();
+    send(&network, "withdraw --patients=", "id\n7\n", Some("a")).succeeds();
+    alter(&network, &format!("{LABS} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';")).succeeds();
+    Ended::of(network.client("query", "researcher").arg("SELECT result FROM labs"))
+        .fails(2, &["labs may have patients"]);
 }
 
 /// See journal/bugs/W5763.

@@ -59,7 +59,6 @@ impl<'a> Namings<'a> {
             schema: self.schema(input.schema_id).await?,
             filled: shared.batch.manifest.sizes.filled_tables(),
             key: SentUnder::SameKey,
-            has_mark: true,
             state: State::Current,
         };
         let verdict = match input.export.kind() {
@@ -87,7 +86,7 @@ impl<'a> Namings<'a> {
                 let schema = self.schema(stored.schema).await?;
                 let key = SentUnder::read(stored.nonce, &schema, &input.profile, dialect);
                 let (name, filled) = (stored.name.clone(), stored.filled.clone());
-                batches.push(Sent { name, schema, filled, key, has_mark: stored.has_mark, state });
+                batches.push(Sent { name, schema, filled, key, state });
             }
         }
         let has_no_known_key = |batch: &Sent| matches!(batch.key, SentUnder::NoKey | SentUnder::Unknown);

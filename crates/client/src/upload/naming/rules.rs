@@ -27,8 +27,6 @@ pub(super) struct Sent {
     /// The numbers of its tables that have rows. The schema's lists are numbered after its tables.
     pub filled: BTreeSet<usize>,
     pub key: SentUnder,
-    /// True if the profile that has sent it can tell its key.
-    pub has_mark: bool,
     pub state: State,
 }
 
@@ -340,8 +338,6 @@ impl Holdings<'_> {
             {
                 None
             }
-            // A second enrolment is far likelier than a key that the operators have never signed. A list still warns.
-            SentUnder::Unknown if batch.has_mark && !self.has_any_key() => None,
             SentUnder::Unknown => Some(Difference::UnknownKey),
         }
     }
