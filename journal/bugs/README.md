@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-571 are fixed, 29 are open in part, 18 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+575 are fixed, 29 are open in part, 25 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -742,7 +742,7 @@ K1524 and those with a U are older, and had not been listed.
 | B5740 | fixed | The guard of a refresh went by a small night |
 | S5741 | fixed | A misspelled list that came with a refresh vouched for its second try |
 | S5742 | fixed | A list overtook a waiting deletion, and the patient's key stayed |
-| B5760 | fixed | Without any token key, a list or a refresh was refused beside old batches of another enrolment |
+| B5760 | open | Without any token key, a list or a refresh is refused beside old batches of another enrolment |
 | B5761 | fixed | Under a second token key, a right list of 0.4.0 from another enrolment stopped all uploads |
 | S5762 | fixed | Under the client of 0.4.0, a new token key passed a list that 0.5.0 had sent |
 | W5763 | fixed | Declaring one table's patient stopped the hashing in another |
@@ -760,6 +760,17 @@ K1524 and those with a U are older, and had not been listed.
 | B6121 | open | After an interrupted statement, the parties can differ on whether a loss is made good |
 | B6160 | fixed | Each task that shuffled read all its job's salts from the store |
 | B6161 | open | A party's lost store costs a running job its cuts |
+| X6162 | open | A count of joined pairs in one of two ranges uses up the planner's steps |
+| S6200 | open | While a party has no worker, a merge's parts keep an abandoned upload's rows |
+| S6220 | fixed | A finished query's checkpoints outlasted an erasure while its client stayed |
+| S6221 | fixed | A slow write of a cut landed after its query had ended, and after an erasure |
+| S6260 | open | New disks at all parties forget a reported list of a hospital without rows |
+| S6261 | fixed | A retained snapshot answered with a withdrawn patient, after a table had got its patient column |
+| S6262 | fixed | Rows from before the first check value escaped the fix of S5540 |
+| S6263 | fixed | A refresh without the key passed a list, and stored bare record numbers |
+| B6264 | open | After one list that matched nobody, right lists exit 5 |
+| B6266 | open | A table stays closed if a hospital with a list has left the network |
+| S6267 | open | An answer that gives up snapshots and names nobody makes good a list that is reported later |
 | U1 | fixed | A repeat knew its start only by its resume token |
 | U2 | fixed | A loss that was reported after `reopen` stopped no query |
 | U3 | fixed | An interrupted upload outlasted an erasure |

@@ -141,10 +141,16 @@ impl Attempt {
         self.computed.get().map_or(&[], |computed| &computed.outputs)
     }
 
-    /// Runs `write` unless that has been done, and stops it if the attempt is dropped.
-    pub async fn save_by(&self, write: impl Future<Output = Result<(), Fault>>) -> Result<(), Fault> {
-        let saved = self.cancelled.run_until_cancelled(self.saved.get_or_try_init(|| write)).await;
-        saved.map_or_else(|| Err(Fault::broken("cancelled")), |saved| saved.copied())
+    /// Waits for a `turn`, and runs `write` unless that has been done or the attempt is dropped by then. A write that has
+    /// begun is seen to its end, since the store could finish it anyway, and an erasure must know when it has.
+    pub async fn save_by(
+        &self,
+        turn: impl Future,
+        write: impl Future<Output = Result<(), Fault>>,
+    ) -> Result<(), Fault> {
+        let _turn =
+            self.cancelled.run_until_cancelled(turn).await.ok_or_else(|| Fault::broken("cancelled"))?;
+        self.saved.get_or_try_init(|| write).await.copied()
     }
 
     pub fn is_saved(&self) -> bool {

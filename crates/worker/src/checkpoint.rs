@@ -164,13 +164,13 @@ pub(super) async fn save(worker: Arc<Worker>, job: JobId, name: AttemptName) {
         let AttemptState::Settled(settlement) = attempt.state() else {
             return Err(Fault::broken("it has not settled"));
         };
-        let (_turn, scratch) = (worker.checkpoints.saves.acquire().await, worker.checkpoints.durable.clone());
+        let scratch = worker.checkpoints.durable.clone();
         let laid_out =
             tokio::task::spawn_blocking(move || lay_out(scratch, &attempt, settlement, attempt.outputs()));
         laid_out.await.map_err(|error| Fault::Worker(error.to_string()))?.await
     };
     let saved = match &attempt {
-        Some(attempt) => attempt.save_by(write(attempt.clone())).await,
+        Some(attempt) => attempt.save_by(worker.checkpoints.saves.acquire(), write(attempt.clone())).await,
         None => Err(Fault::broken("it is gone")),
     };
     match &saved {

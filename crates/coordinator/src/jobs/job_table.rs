@@ -217,9 +217,6 @@ impl JobTable {
                 self.late_writes.note_missed_end(worker, id);
             }
         }
-        if job.is_saving() {
-            self.late_writes.expect(id);
-        }
         if job.has_scratch {
             let scratch = self.scratch.clone();
             // What cannot be deleted now is swept later.
@@ -314,6 +311,14 @@ impl JobTable {
     /// client does, but its result is in memory.
     pub fn needs_files(&self, name: &str) -> bool {
         self.jobs.iter().any(|(id, job)| (job.is_background() || job.is_running()) && id.to_string() == name)
+    }
+
+    fn is_running(&self, id: JobId) -> bool {
+        self.jobs.get(&id).is_some_and(Job::is_running)
+    }
+
+    pub fn saves_for_ended_job(&self) -> bool {
+        self.late_writes.saving().any(|id| !self.is_running(id))
     }
 
     pub fn job_names(&self) -> HashSet<String> {
@@ -656,6 +661,7 @@ impl JobTable {
         session.sender.post(&Command::Neighbours(self.neighbours.clone()));
         let offer = session.offer();
         self.workers.insert(member.id, session);
+        self.late_writes.note_gone(member.id);
         self.end_missed_jobs(member.id);
         self.reconcile(member.id, hello.attempts);
         // Last, since the scheduler takes all for lost that a member has not shown.
@@ -751,7 +757,10 @@ impl JobTable {
                 self.jobs.entry(id).and_modify(|job| job.sent_bytes += sent_bytes);
                 self.update(id, name, state);
             }
-            WorkerEvent::Saved(id, name, is_stored) => self.note_saved(id, name, is_stored),
+            WorkerEvent::Saved(id, name, is_stored) => {
+                self.late_writes.note_saved(id, name, !self.is_running(id));
+                self.note_saved(id, name, is_stored);
+            }
             WorkerEvent::Moving(id) => _ = self.jobs.entry(id).and_modify(|job| job.stagnation.note_move()),
             WorkerEvent::NoGuess(account) => self.accounts.refund(account),
             WorkerEvent::Alarm(id, why) => self.raise_alarm(id, why),
@@ -808,6 +817,7 @@ impl JobTable {
         if self.workers.get(&worker).is_some_and(|session| session.number == number) {
             tracing::warn!(worker = %worker.socket, "a worker is gone");
             self.report(Report::Gone(worker));
+            self.late_writes.note_gone(worker);
             if let Some(session) = self.workers.remove(&worker) {
                 self.command_all(&Command::Forget(session.fetch_address));
                 if !session.member.draining {

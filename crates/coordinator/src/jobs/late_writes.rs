@@ -5,7 +5,7 @@ use std::collections::{HashMap, VecDeque};
 use std::time::{Duration, Instant};
 
 use trefoil_protocol::job::JobId;
-use trefoil_protocol::schedule::WorkerId;
+use trefoil_protocol::schedule::{AttemptName, WorkerId};
 
 /// Most silent workers never come back. The periodic sweeps find what a forgotten one writes.
 const MAX_MISSED_ENDS: usize = 1 << 14;
@@ -18,6 +18,8 @@ pub struct LateWrites {
     missed_ends: VecDeque<(WorkerId, JobId)>,
     /// Those whose worker is back, and since when.
     writing: HashMap<JobId, Instant>,
+    /// The saves for cuts that have been ordered and not answered. They outlast their attempts and their jobs.
+    saves: HashMap<(JobId, AttemptName), WorkerId>,
 }
 
 impl LateWrites {
@@ -28,9 +30,26 @@ impl LateWrites {
         self.missed_ends.push_back((worker, job));
     }
 
-    /// The job has ended in the middle of a cut. Its workers stop their writes, but one may be as good as done.
-    pub fn expect(&mut self, job: JobId) {
-        self.writing.insert(job, Instant::now());
+    pub fn note_save(&mut self, worker: WorkerId, job: JobId, name: AttemptName) {
+        self.saves.insert((job, name), worker);
+    }
+
+    /// The job may have ended meanwhile, so its folder is swept.
+    pub fn note_saved(&mut self, job: JobId, name: AttemptName, has_ended: bool) {
+        if self.saves.remove(&(job, name)).is_some() && has_ended {
+            self.writing.insert(job, Instant::now());
+        }
+    }
+
+    /// Its connection has ended, so the end of its saves may never be heard of.
+    pub fn note_gone(&mut self, worker: WorkerId) {
+        let saves = self.saves.extract_if(|_, by| *by == worker);
+        self.writing.extend(saves.map(|((job, _), _)| (job, Instant::now())));
+    }
+
+    /// The jobs for which a worker has yet to end a save.
+    pub fn saving(&self) -> impl Iterator<Item = JobId> {
+        self.saves.keys().map(|&(job, _)| job)
     }
 
     /// Returns the jobs whose end it has missed.

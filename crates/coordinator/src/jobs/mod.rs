@@ -393,6 +393,11 @@ impl Jobs {
         self.job_table.lock().late_writes.jobs().next().is_some()
     }
 
+    /// Whether a worker still writes a cut of a job that has ended. No query waits for such a write, but an erasure does.
+    pub(crate) fn saves_for_ended_job(&self) -> bool {
+        self.job_table.lock().saves_for_ended_job()
+    }
+
     async fn sweep_late_writes(&self) {
         loop {
             tokio::time::sleep(LATE_SWEEP_PERIOD).await;

@@ -145,6 +145,38 @@ async fn a_saved_output_is_read_from_the_store_once_its_memory_is_freed_and_a_fa
     .await;
 }
 
+/// See journal/bugs/S6221.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_save_is_awaited_though_its_attempt_is_dropped_and_its_job_has_ended() {
+    Puppeteer::undisturbed(SHAPE, async |scheduler| {
+        let rig = &scheduler.rig;
+        let job = Prepared::new(rig.spec(&stirring(2), 0, Class::Query("ada".into())));
+        let (views, name, jobs) = (open_everywhere(rig, &job).await, name(0, 0), &rig.jobs[&0]);
+        let placement = Placement {
+            name,
+            workers: scheduler.workers,
+            inputs: Vec::new(),
+            checkpoint: false,
+            cached: false,
+        };
+        (0..PARTIES)
+            .for_each(|party| scheduler.order(party, SchedulerCommand::Place(job.id, placement.clone())));
+        eventually(async || views.iter().all(|view| view.borrow().tasks.0 > 0)).await;
+        {
+            // The worker's answer waits for this lock.
+            let mut table = jobs.job_table.lock();
+            table.apply(vec![SchedulerCommand::Save(job.id, name), SchedulerCommand::Drop(job.id, name)]);
+            assert!(!table.saves_for_ended_job());
+            table.close(job.id, None);
+            assert!(table.saves_for_ended_job());
+        }
+        eventually(async || !jobs.saves_for_ended_job()).await;
+        jobs.delete_idle_scratch().await.unwrap();
+        assert!(jobs.scratch.list(&job.id.to_string()).await.unwrap().is_empty());
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_job_waits_at_all_three_parties_for_a_store_that_is_down() {
     let (graph, rig) = (stirring(2), Rig::new(SHAPE).await.start([1; PARTIES], SCANT_MIB));

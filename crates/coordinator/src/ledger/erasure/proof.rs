@@ -193,7 +193,7 @@ impl Span {
     async fn search_and_finish(self, collector: Arc<Collector>) -> Result<bool, Failure> {
         // One page that is cut short ends a whole listing.
         let search = || self.is_in_raw_shares(collector.clone());
-        if search().or_else(|_| search()).await? {
+        if search().or_else(|_| search()).await? || collector.ledger.parts.jobs.saves_for_ended_job() {
             return Ok(true);
         }
         collector.ledger.parts.term.confirm().await?;
