@@ -1,7 +1,8 @@
-# B5761. Under a second token key, a right list of 0.4.0 from another enrolment stopped all uploads
+# B5761 (open in part). Under a second token key, a right list of 0.4.0 from another enrolment stopped all uploads
 
 - **Found by** a model that tested upgrades and token keys.
 - **How it showed.** The operators had once replaced the check value. After the upgrade, each upload of a hospital exited 2 beside a list that its other profile had sent under the present key. The message advised `--allow-other-token-key`, which changed nothing.
 - **Cause.** Only the profile that sent such a list can read its key, and 0.4.0 let a list have an older key than its schema's.
 - **Fix.** It did so only for the key of the hospital's stored rows. If the log shows no rows under another key at that time, the list has its schema's. Otherwise its key cannot be known, and the refusal advises to send the patients as a new list, and to withdraw the old one.
 - **Tests.** `a_list_of_0_4_0_has_its_schema_s_key_unless_rows_under_another_were_stored` and `a_refusal_that_no_option_overrides_advises_none`.
+- **Left.** A tester found that superseded batches count as stored for ever. So the refusal stays for a hospital that followed the new key by a refresh. That has no test.
