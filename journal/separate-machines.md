@@ -98,7 +98,16 @@ So the bound was taken, and the congestion control is left to the system. Cheap 
 | Two nights beside queries, with power cuts, a cut link and lost coordinators | They took 973 and 1,011 s. The first wasted 7.7 of 184 GB. |
 | One machine starved by 48 idle loops | The hour's p95 was 1.2 times the calm one. |
 
-FAULTS
+**At 1351c0f7,** both sorts began together beside 600 queries an hour. Party 0 was cut off from 75 to 135 s, and a worker's machine was destroyed at 215 s.
+
+| | what happened |
+| --- | --- |
+| the sort of 46 GB, with its client attached | It waited the cut out, was answered after 174 s, and wasted 3.6 GB. |
+| the sort of 90 GB, detached | It met both faults, was answered after 307 s, and wasted 13.3 GB in all. That is about half a minute of its own work. `fetch` exited 3 in the cut, and was repeated. |
+| 53 other queries | Ten met the cut, and exited 3. The others had a median of 2.5 s and a p95 of 18 s. |
+
+So neither sort began again, and no node logged a panic or an alarm. **The answers of this trial are unconfirmed:** the check ran, but its verdict was cut from the output, and the machines had been given back.
+Power cuts, takeovers and nights under faults were not repeated. All three clusters together took 238 core-hours.
 
 ## What stands in the way
 

@@ -1,43 +1,43 @@
 # Status
 
-This round has four stages: the worst bugs of 0.4.0, speed, bugs at full size, and the last checks. The first is over. [The list of bugs](bugs/README.md) has the counts, the testers' runs and each open one.
+This round has four stages: the worst bugs of 0.4.0, speed, bugs at full size, and the last checks. The first two are over. [The list of bugs](bugs/README.md) has the counts, the testers' runs and each open one.
 
 ## Done
 
 | | where |
 | --- | --- |
-| A change has its place from its first start | [places-from-the-start](places-from-the-start.md) |
-| Only a person answers a restore | [after-a-restore](after-a-restore.md) |
-| A list says whom it has matched, and which rows it cannot reach | [identifiers](identifiers.md), [token-keys](token-keys.md) |
-| An erasure takes the patient's keys, and is confirmed only by a store that erases | [erasing-keys](erasing-keys.md) |
-| One inventory behind `status`, the rebuild and the scrubs | [one-inventory](one-inventory.md) |
-| A saved table keeps its statements | [tables-as-versions](tables-as-versions.md) |
-| The policy follows each way into a value | [ways-into-a-value](ways-into-a-value.md) |
-| The panic under an extract, the scheduler's deadlock, and lopsided merges | X5150, X5250, X5050 to X5052 |
+| A change has its place from its first start, and only a person answers a restore | [places-from-the-start](places-from-the-start.md), [after-a-restore](after-a-restore.md) |
+| A list says whom it has matched, and an erasure takes the patient's keys | [identifiers](identifiers.md), [token-keys](token-keys.md), [erasing-keys](erasing-keys.md) |
+| One inventory, saved tables as versions, and the policy's ways into a value | [one-inventory](one-inventory.md), [tables-as-versions](tables-as-versions.md), [ways-into-a-value](ways-into-a-value.md) |
+| Stages are dealt by speed and near their inputs, and workers read far less from S3 | [uneven-machines](uneven-machines.md), [B6160](bugs/B6160-each-task-read-all-salts.md), [full-links](full-links.md) |
+| Settled outputs outlast silence, queries have cuts, and a merge keeps its finished jobs | [who-holds-an-output](who-holds-an-output.md), [cuts](cuts.md), [merges-outlast-a-repair](merges-outlast-a-repair.md) |
+| Moves fetch less, and a withdrawal keeps the orders up | [costliest-plans](costliest-plans.md), [against-0.4](against-0.4.md) |
 
-The stored format is still 4, so this round's one new format is unused. Researchers' notes migrate once. A real network of 0.4.0 was upgraded, rolled back and upgraded again, with every answer right.
+The stored format is still 4, so this round's one new format is unused.
 
-## What this stage has not shown
+## Measured
 
-- **No fix was timed against 0.4.0, and none has run at full size.** These may cost much: the sort of a hospital's keys after each night under an opt-out list, the count of a list, the check of a new unique key, and the listings of `status`. Making or refreshing a chain of saved tables took about 1.8 times the processor time, in one run of a less optimised build.
-- The hour has not been simulated or run with the fix of X5250, and no tester has run that fix.
-- Many new tests with processes have had 5 to 15 runs under load, and not 20. Many were not seen to fail on the old code, though their bugs' scripts were.
-- The outside check has run only as `.ci/run` runs it, with no faults and no backups.
-- The fixes of the second round of testers' finds, and the console's, have had no tester.
-- X5582, B5760, B5761 and S5762 were caused by this stage's fixes, and are open. No fix of X5582, S5580 or S5581 has been tried.
-- The plain evaluator asserts no bounds (U16). U8 and U17 to U34 are as they were, but for parts of U20 and U31, and most are still in no list here.
-- `docs/` has grown from 192 to about 198 KB, half of it in the known issues.
-- The model of restores is weaker in CI than it was, and so is the test of stolen keys. [The changed tests](bugs/README.md#changed-tests) say how.
+**On separate machines all three goals are missed, but by much less.** The hour's p95 is 24 s for 63, a night 173 s for 345, and the first load 425 s for 707. The goals are 10, 125 and 290.
+Each is one run, and the hosts took less during the second. [That page](separate-machines.md) has the tables, and what stands in the way.
+
+**On one machine** the load, a night and the hour are each about a tenth quicker than at 295a1301, [in turn and at 10 million rows](against-0.4.md). Three guarantees cost more than in 0.4.0: the erasure of keys, the count of a list, and the check of a new unique key.
+Nothing has run at full size on one machine since [295a1301](where-the-time-goes.md), whose figures the README still has. So the disk's peak and the memory there are not known.
+
+## What has not been shown
+
+- **The limit of 120 s under repeated faults.** One load was run, on overloaded cores. Ten calls passed the limit, and each is traced. The other seeds were not run. A lost store still costs the running job (B6161).
+- **A slow worker costs a short merge more than was aimed at.** A night's first job takes under 1.3 times as long in the simulation, but a merge of 44 s took 1.7 times. On capped links, real processes showed no gain from the dealing.
+- The model of machines is within a quarter for nights and medians, and up to 55% too slow elsewhere.
+- The answers of the trial with faults on separate machines are unconfirmed. The billion rows and the large exchange (U22) were not run.
+- The outside check has had only that one load with faults, before the last merges of this stage.
+- The fixes of S6220, S6221, S6261, S6262 and S6263 have had no tester. Most new tests with processes have had fewer than 20 runs under load.
+- These open bugs have no `known_issue_` test: S6200, S6221, S6260, S6267, B6161, B6264, B6266, B5761, X6162, U22, U24, U26, S5662, U12, W4166 and K1524. This stage's fixes have caused or exposed S6200, S6221, B6121, B6264 and B6266.
+- Tests are weaker in T6201 and T6240, in the model of restores, which passes only on some seeds (B6121), and in that of stolen keys. One simulated merge of 26 s no longer has to write cuts.
+- By reading, a corrupt party's complaints can pass the scheduler's bound on links, and take gigabytes of party 0's coordinator. That has not been run.
+- The plain evaluator asserts no bounds (U16). U8, U17 to U19, U25 and U27 to U34 are mostly as they were, and in no list here. Workers can still pass `--memory-mib`. X4661, X4784 and K1870 are untouched.
 - Each new tester has found new bugs, some of them caused by fixes. So the search has not converged.
 
-## Measured at 295a1301
-
-**The goal of the hour is missed.** On the unseen `held-out-9` its median was 2.7 s, and its p95 27 and 32 s for two sets of arrivals. Under faults the p95 was 35 s, and all 300 answers were right. A night took 206 s, and the first load 500.
-[Where the time goes](where-the-time-goes.md) has the runs. That set costs a mean of 201 gates a row and a p95 of 822 ([counted](first-sight.md#held-out-9)). It is lighter than the set before, whose p95 was 79 and 92 s.
-
-**The billion rows were uploaded, and never merged.** [The run](a-billion-rows.md) measured the goals at 238 million rows on 24 workers a party instead, and met only that of the night.
-
-## What stands in the way of the hour
+## What stands in the way of the hour on one machine
 
 - **Sixteen of the hundred requests send two thirds of the bits,** and eight would take over 10 s even alone (paper). So [no order of the queries](who-goes-first.md) reaches the goal. On an ideal server, 30% less work would halve the p95.
 - **Duplicates in `patients`.** A join of visits to that table must be exact however many rows a patient has there, which costs about three times what unique rows would. [We know no public bound](weights.md#what-was-set-aside-on-paper) that the design allows.
@@ -46,17 +46,17 @@ The stored format is still 4, so this round's one new format is unused. Research
 
 ## Left
 
-**Slow and lost workers.** B5200, B5201, B5202 and K4662 each have a `known_issue_` test. X4821, X4862 and X4863 have none.
+The figures here are of 295a1301, on one machine.
 
 **The hour** has not been run beside a night, or with three seeds of data. Its goals for the worst wait and for faults held on that set, and those for the median, the p95 and a bit's time did not. A restore and the console were not timed.
-The machine held 107 of its 128 GB in that hour, and healthy workers are sometimes suspected under load.
+The machine held 107 of its 128 GB in that hour.
 `held-out-9` has been counted and timed, but not tuned on. Self-service costs 1.4 times a study's mean. Sorts are no nodes of the search, and joins, windows and counts still exist twice.
 [The journal of weights](weights.md#what-is-left) and [that of wires](fewer-wires.md#what-is-left) name the next plans to improve. The new compaction sends fewer bits, and saved no processor time.
 
-**The night** misses its goal of 170 s, and one of updates takes 1.36 times as long, where the goal is 1.3. A patient's withdrawal sorts everything again, and takes seven minutes.
+**The night** misses its goal of 170 s, and one of updates takes 1.36 times as long, where the goal is 1.3.
 Small nights wear the bound on patients down from 8% to 25% in a year (paper). Data that repeats one row makes a cap bind, so a comparison of traffic must use equal padded sizes.
 
-**Scale.** Before another try at a billion rows, fix [X4821](bugs/X4821-a-merge-waits-for-a-few-starved-workers.md), and time one large exchange by itself. The fix of [X4820](bugs/X4820-a-first-load-merged-what-it-then-sorted.md) has not run on separate machines, nor has `bench/hour --night` with updates.
+**Scale.** Before another try at a billion rows, time one large exchange by itself. The fix of [X4820](bugs/X4820-a-first-load-merged-what-it-then-sorted.md) has not run on separate machines, nor has `bench/hour --night` with updates.
 Repairs still pass through coordinators. Twenty billion rows cannot run, and `transfer_flows` cannot be planned at that size. A takeover, `status` and backups still grow with all of history, and a night after three years has not been shown to end (X4661).
 
 **Extracts.** A cheap saved table is computed again when it is joined to the network's tables. Fifteen of 36 follow-ups sent more than a twentieth of their bytes on the whole network. A study with models was not timed.

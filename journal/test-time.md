@@ -150,4 +150,6 @@ These are all the runs of `.ci/run` since 93b05b7f, on 32 virtual cores. The las
 | 21a87523 | a few builds and small networks | 891 | three tests failed, as they would every time: one for a real flaw, and two where fixes met older tests |
 | a3853c5c | three builds, and some tests | 1,147 | passed |
 | 59eadca3 | nothing | 784 | passed |
-| 917910b8 | eight builds and their tests, at a load of 200 to 600 | 1,875 | stopped after nine tenths of the tests. Links to unwritten pages and one simulation failed, as they would every time. So did a set-up's upload that timed out, a browser that crashed, and two tests in which a coordinator was deposed unasked, which were not traced |
+| 917910b8 | eight builds and their tests, at a load of 200 to 600 | 1,875 | stopped after nine tenths of the tests. Links to unwritten pages and one simulation failed, as they would every time. So did a set-up's upload that timed out, a browser that crashed, and two tests in which a coordinator was deposed unasked, which were not traced. The machine had run out of memory |
+| c35f77ba | four testers | 571 | stopped, since it would fail every time: an unoptimised coordinator overflowed its stack, the judge's grammar had one name twice, and a transcript had a new poll |
+| 977e7b74 | four testers, and some checks of types | 858 | passed |

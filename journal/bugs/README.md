@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-575 are fixed, 29 are open in part, 25 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+573 are fixed, 31 are open in part, 27 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -50,6 +50,10 @@
 | 21a87523 | the fixes of erasure, and the count of a list | 448 steps in nine histories; no lost batches, restores or rewrites of several jobs | B5740 to S5742 |
 | 21a87523 | an upgrade from 0.4.0, token keys, readiness | two upgrades with a rollback, one of them on etcd and SeaweedFS; 14 kinds of lost file, on folders | B5760 to W5763 |
 | 21a87523 | the new saved tables | 17 histories that 0.4.0 began, five killed migrations, 84 sequences around `COPY`, 161 forms of SQL | W5780 to B5784 |
+| 1351c0f7 | lists, restores and token keys | about 55 small networks, with no load or random faults | S6260 to B6266, S6267 |
+| 1351c0f7 | merges under losses, and withdrawals that keep the orders up | small networks, and both arguments by reading | S6200, T6201 |
+| 1351c0f7 | outputs, cuts and dealing | small networks with killed workers and a slow store | S6220, S6221 |
+| 1351c0f7 | the new moves and plans | the argument by reading, and queries | T6240 |
 
 ## Changed tests
 
@@ -743,7 +747,7 @@ K1524 and those with a U are older, and had not been listed.
 | S5741 | fixed | A misspelled list that came with a refresh vouched for its second try |
 | S5742 | fixed | A list overtook a waiting deletion, and the patient's key stayed |
 | B5760 | open | Without any token key, a list or a refresh is refused beside old batches of another enrolment |
-| B5761 | fixed | Under a second token key, a right list of 0.4.0 from another enrolment stopped all uploads |
+| B5761 | open in part | Under a second token key, a right list of 0.4.0 from another enrolment stopped all uploads |
 | S5762 | fixed | Under the client of 0.4.0, a new token key passed a list that 0.5.0 had sent |
 | W5763 | fixed | Declaring one table's patient stopped the hashing in another |
 | W5780 | fixed | A list for other columns passed for unchanged |
@@ -762,8 +766,10 @@ K1524 and those with a U are older, and had not been listed.
 | B6161 | open | A party's lost store costs a running job its cuts |
 | X6162 | open | A count of joined pairs in one of two ranges uses up the planner's steps |
 | S6200 | open | While a party has no worker, a merge's parts keep an abandoned upload's rows |
+| T6201 | open | The tests of a merge's progress no longer meet a timeline that lacks its structures |
 | S6220 | fixed | A finished query's checkpoints outlasted an erasure while its client stayed |
-| S6221 | fixed | A slow write of a cut landed after its query had ended, and after an erasure |
+| S6221 | open in part | A slow write of a cut landed after its query had ended, and after an erasure |
+| T6240 | open | No test of a plan checks the places of the rows that a compaction drops |
 | S6260 | open | New disks at all parties forget a reported list of a hospital without rows |
 | S6261 | fixed | A retained snapshot answered with a withdrawn patient, after a table had got its patient column |
 | S6262 | fixed | Rows from before the first check value escaped the fix of S5540 |

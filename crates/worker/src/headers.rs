@@ -29,7 +29,7 @@ impl Headers {
     /// Callers that come while it is being read wait for that read.
     pub async fn get(&self, shares: &Shares, id: ObjectId) -> Result<Header, StoreError> {
         // A header can hold a whole share. Nothing of a batch stays in a worker's memory, where no erasure would find it.
-        if matches!(id.folder, Folder::Upload(_)) {
+        if id.folder.is_raw() {
             return shares.header(&id).await;
         }
         self.cell(id).get_or_try_init(|| shares.header(&id)).await.cloned()

@@ -1,9 +1,10 @@
 //! All hospitals name their patients in one way, against real processes.
 
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 
 use crate::lists::alter;
-use crate::support::{Ended, Network, trefoil};
+use crate::support::{Ended, Network, eventually, trefoil};
 
 const SCHEMA: &str =
     "CREATE TABLE t (old BIGINT NOT NULL, visit BIGINT PRIMARY KEY); ALTER TABLE t RENAME old TO id;
@@ -274,11 +275,23 @@ fn no_query_reads_a_table_whose_rows_a_list_in_force_misses_since_it_has_got_a_p
         Ended::of(network.client("query", "researcher").arg(sql))
             .fails(2, &["labs may have patients", "again: 1"]);
     }
+    // The change has the list applied again, so the retained snapshot gets a new number.
+    let kept = RefCell::new(kept.trim().to_owned());
+    eventually(|| {
+        let ended = Ended::of(network.client("query", "researcher").args([
+            "--snapshot",
+            kept.borrow().as_str(),
+            "SELECT result FROM labs",
+        ]));
+        assert_ne!(ended.code, Some(0), "{}", ended.stdout);
+        if let Some((_, new)) = ended.stderr.split_once("without them as snapshot ") {
+            kept.replace(new.chars().take_while(char::is_ascii_digit).collect());
+        }
+        ended.stderr.contains("labs may have patients")
+    });
     assert_eq!(answer(&network, "SELECT COUNT(*) n FROM t"), "n\n1\n");
     send("upload --batch again --replaces labs labs=", "subject,result\n7,70\n8,80\n");
     assert_eq!(answer(&network, "SELECT result FROM labs"), "result\n80\n");
-    let on_kept = ["--snapshot", kept.trim(), "SELECT result FROM labs"];
-    Ended::of(network.client("query", "researcher").args(on_kept)).fails(2, &["labs may have patients"]);
 }
 
 /// See journal/bugs/S6262.
