@@ -126,13 +126,26 @@ impl World {
         graph: &Graph,
         stored: impl Fn(usize, usize, usize) -> [Shared; 3],
     ) -> Result<Vec<Vec<Vec<[Shared; 3]>>>, Error> {
+        self.evaluate_showing(graph, stored, |_| {})
+    }
+
+    /// The same, but `show` is first handed each task, as a function that attempts it in any world.
+    pub fn evaluate_showing(
+        &self,
+        graph: &Graph,
+        stored: impl Fn(usize, usize, usize) -> [Shared; 3],
+        mut show: impl FnMut(&dyn Fn(&World) -> [Outcome; 3]),
+    ) -> Result<Vec<Vec<Vec<[Shared; 3]>>>, Error> {
         let mut held = Held::new();
         for task in graph.tasks() {
             let stage = &graph.stages[task.stage];
             let inputs: Vec<_> =
                 (0..stage.inputs.len()).map(|i| gather(graph, task, i, &mut held, &stored)).collect();
-            let outcomes =
-                self.attempt(&stage.program, task.chunk, |party, i| inputs[i][party.index()].clone());
+            let attempt = |world: &World| {
+                world.attempt(&stage.program, task.chunk, |party, i| inputs[i][party.index()].clone())
+            };
+            show(&attempt);
+            let outcomes = attempt(self);
             let errors = outcomes.iter().filter_map(|outcome| outcome.as_ref().err());
             if let Some(error) = errors.min_by_key(|error| !matches!(error, Error::Tampering(_))) {
                 return Err(error.clone());

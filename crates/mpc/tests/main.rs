@@ -1,5 +1,6 @@
 //! The tests of the public interface. They are one binary, which is linked once.
 
+mod cheating_in_graphs;
 mod joined;
 mod overlapping;
 mod protocol;

@@ -75,7 +75,7 @@ pub fn recording(alter: impl Fn(Envelope, &mut Vec<u8>) + Send + Sync + 'static)
     (World::with_hook(hook), log)
 }
 
-fn follows_handshake(at: &Envelope) -> bool {
+pub fn follows_handshake(at: &Envelope) -> bool {
     at.lane > 0 || at.index >= 2
 }
 

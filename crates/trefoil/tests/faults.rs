@@ -6,8 +6,7 @@ use std::path::Path;
 use trefoil_chaos::{check, load, nemesis, record, summary};
 
 #[test]
-#[ignore = "needs a machine to itself; the simulator has the same test, and this one is run before a release"]
-fn every_promise_is_kept_when_the_faults_never_let_up() {
+fn alone_every_promise_is_kept_when_the_faults_never_let_up() {
     run(None);
 }
 

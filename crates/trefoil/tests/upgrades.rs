@@ -134,7 +134,7 @@ impl Drop for SetOnDrop<'_> {
 }
 
 #[test]
-fn an_upgrade_and_its_rollback_under_load_lose_nothing_and_fail_no_client() {
+fn alone_an_upgrade_and_its_rollback_under_load_lose_nothing_and_fail_no_client() {
     let site = Upgrade::prepared(&["--workers", "2", "--standby"]);
     let (nodes, acknowledged, is_over) = (site.nodes(), AtomicU64::new(1), AtomicBool::new(false));
     let checked = |count: &dyn Fn() -> u64| {

@@ -10,7 +10,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use super::site::Site;
-use super::{Ended, Network, eventually};
+use super::{Ended, Network, assert_real_deadlines, eventually};
 
 impl Network {
     /// Runs `harm` while all nodes stand still.
@@ -31,6 +31,7 @@ impl Site {
 /// A node that the test has paused itself stays so. One that has ended may have left its number to a process that works
 /// in another folder.
 fn while_paused<T>(folder: &Path, pids: impl Iterator<Item = i32>, harm: impl FnOnce() -> T) -> T {
+    assert_real_deadlines();
     let folder = folder.canonicalize().unwrap();
     let is_ours = |pid| fs::read_link(format!("/proc/{pid}/cwd")).is_ok_and(|own| own.starts_with(&folder));
     let running = Vec::from_iter(pids.filter(|&pid| is_ours(pid) && !stands_still(pid)));

@@ -36,6 +36,17 @@ pub fn trefoil() -> Command {
     command
 }
 
+/// A fault must be noticed in the time that users get.
+#[track_caller]
+fn assert_real_deadlines() {
+    let second = std::time::Duration::from_secs(1);
+    assert_eq!(
+        trefoil_wire::stretched(second),
+        second,
+        ".config/nextest.toml stretches a test that causes faults"
+    );
+}
+
 /// The program, for the network in `folder`. Uploads that share a work folder take turns, so each network has its own.
 pub fn trefoil_for(folder: &Path) -> Command {
     let mut command = trefoil();
@@ -155,6 +166,7 @@ impl Network {
 
     /// Kills the nodes that `dev ps` lists and `is_doomed` picks, and waits until they are gone.
     pub fn kill(&self, is_doomed: impl Fn(&Value) -> bool) {
+        assert_real_deadlines();
         loop {
             let nodes = Ended::of(self.dev("ps").arg("--json")).succeeds();
             let mut nodes: Vec<Value> = serde_json::from_str(&nodes).unwrap();
