@@ -13,6 +13,7 @@ use trefoil_store::{BatchName, Position, StoreError, decode, encode};
 use super::Ledger;
 
 const PREFIX: &str = "starts/";
+const PRECISION_US: u64 = START_PRECISION.as_micros() as u64;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Start {
@@ -73,18 +74,7 @@ impl Starts {
     /// The earliest place that this party knows for a command that is to be `offered` at one. It fails if that move, or
     /// another command's, would swap two starts.
     pub(super) async fn earliest_place(&self, name: &BatchName, offered: u64) -> Result<u64, Failure> {
-        let note = |starts: &mut Vec<Start>| {
-            let is_moved = |it: &Start| it.name == name.name && it.has_other_origins && it.place < offered;
-            let earliest = starts.iter().find(|it| is_moved(it)).map_or(offered, |it| it.place);
-            let is_swapped =
-                |it: &Start| it.place < offered && (earliest < it.place || Some(offered) < it.moved_to);
-            if starts.iter().any(|it| it.name != name.name && is_swapped(it)) {
-                return None;
-            }
-            starts.iter_mut().filter(|it| is_moved(it)).for_each(|it| it.moved_to = Some(offered));
-            Some(earliest)
-        };
-        self.change(name.hospital, note).await?.ok_or_else(|| {
+        self.change(name.hospital, |starts| note_move(starts, &name.name, offered)).await?.ok_or_else(|| {
             Failure::Refused(format!(
                 "{name} could pass another of your changes, since two parties have missed a start that was repeated on \
                  another machine. It is not added. Export its rows again, and send them under a new name"
@@ -136,7 +126,7 @@ impl Ledger {
             let (start, is_caught_up) = (&mut starts[at], self.is_caught_up());
             let history = self.log.history();
             // The first call may have been held up on its way.
-            if start.origin == origin && place + (START_PRECISION.as_micros() as u64) < start.place {
+            if start.origin == origin && place + PRECISION_US < start.place {
                 start.place = place;
             }
             start.has_other_origins |= start.origin != origin;
@@ -151,6 +141,40 @@ impl Ledger {
     }
 }
 
+/// The earliest place of the command `name`, unless its move to the `offered` one, or another's, would swap two starts.
+fn note_move(starts: &mut [Start], name: &str, offered: u64) -> Option<u64> {
+    // The parties date one start a little differently, and that is no move.
+    let is_moved = |it: &Start| it.name == name && it.has_other_origins && it.place + PRECISION_US < offered;
+    let earliest = starts.iter().find(|it| is_moved(it)).map_or(offered, |it| it.place);
+    let is_swapped = |it: &Start| it.place < offered && (earliest < it.place || Some(offered) < it.moved_to);
+    if starts.iter().any(|it| it.name != name && is_swapped(it)) {
+        return None;
+    }
+    starts.iter_mut().filter(|it| is_moved(it)).for_each(|it| it.moved_to = Some(offered));
+    Some(earliest)
+}
+
 fn last_of(starts: &[Start], offered: &Places) -> u64 {
     starts.iter().map(|it| it.place).fold(offered.last, u64::max)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// See journal/bugs/B6400.
+    #[test]
+    fn a_start_has_moved_only_if_the_parties_dating_cannot_explain_its_place() {
+        let start = |name: &str, place| Start {
+            name: name.into(),
+            place,
+            after: None,
+            origin: 0,
+            has_other_origins: true,
+            moved_to: None,
+        };
+        let mut starts = [start("monday", 100), start("tuesday", 200)];
+        assert_eq!(note_move(&mut starts, "monday", 300), Some(300));
+        assert_eq!(note_move(&mut starts, "monday", 2 * PRECISION_US), None);
+    }
 }
