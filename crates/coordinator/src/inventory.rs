@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, try_join_all, try_join3};
+use futures::future::{join, join_all, try_join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -108,9 +108,9 @@ impl Inventory {
                 let ledger = &self.ledger;
                 ledger.await_caught_up().await?;
                 let stewards = ledger.continuity().learn_stewards_records(ledger);
-                let learned = try_join3(ledger.learn_last_places(), ledger.learn_outstanding(), stewards);
+                let (hospitals, stewards) = join(ledger.exchange_knowledge(), stewards).await;
                 // The party whose disks are to be replaced may have stopped before the scrub.
-                learned.await.map(drop).or_else(|failure| self.rebuilding().map_or(Ok(()), |_| Err(failure)))
+                hospitals.and(stewards).or_else(|failure| self.rebuilding().map_or(Ok(()), |_| Err(failure)))
             }
             (Part::Log, _) => self.ledger.repair_log(depth).await,
             (Part::Schemas, _) => {

@@ -88,6 +88,8 @@ impl Hospital {
             // A refresh that follows the last lost batch follows them all.
             let last_batch = losses.extract_if(.., |it| it.change == Lost::Batch).max();
             losses.extend(last_batch);
+            // A party knows the end of a list for one only once it has heard of that list.
+            losses.sort_by_key(|it| matches!(it.change, Lost::Withdrawal(_)));
         }
         let mut asked = <[Question; PARTIES]>::default();
         for start in (0..losses.len().max(1)).step_by(LOSSES_PER_REPORT) {

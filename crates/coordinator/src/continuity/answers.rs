@@ -4,6 +4,10 @@
 //! change, or a refresh that was announced with the code of the party's [`Question`]. No other command counts.
 //! A party stores only what it was told. What is due follows from that and from the log, so an answer that a later
 //! restore undoes is due again.
+//!
+//! **A reported loss is made good only by answers in the log that have all that it had.** One was given with that loss in
+//! its question. Or one has the hospital's state of a later time, and one of a later time has the patients of a lost list.
+//! Until then the loss stays open, whichever disks are replaced: `knowledge` hands on the very facts that decide it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -24,20 +28,9 @@ const MAX_TRIES: usize = 8;
 pub(crate) struct HospitalRecord {
     /// By their names, which are random. An open restore that is not here is just awaited.
     pub(crate) restores: BTreeMap<Digest, Standing>,
-    pub(crate) losses: BTreeMap<Loss, Report>,
+    pub(crate) losses: BTreeSet<Loss>,
     /// Oldest first. Each counts while the log has its refresh.
     pub(crate) answers: Vec<Announced>,
-    /// The batches that both other parties have said are to be withdrawn, as in [`Outstanding`].
-    pub(crate) withdrawals: BTreeSet<(String, u64)>,
-}
-
-/// What a party still asks of a hospital, although queries on the newest snapshot are answered and disks may be replaced.
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Outstanding {
-    /// A restore that it has yet to answer.
-    restore: Option<(Digest, Standing)>,
-    /// The batches that it has yet to withdraw, each with the number of the snapshot that has added it.
-    withdrawals: BTreeSet<(String, u64)>,
 }
 
 /// Where a hospital stands with one restore.
@@ -50,19 +43,9 @@ pub(crate) enum Standing {
     Awaited { since: u64, may_confirm: bool },
 }
 
-/// How a loss was reported.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Report {
-    /// The [`Announced::number`] of the first answer that was given with this loss in its question.
-    pub(crate) first_answer: u64,
-    /// A refresh by which it is known to have been made good.
-    pub(crate) made_good_by: Option<Digest>,
-}
-
 /// A refresh that a person has announced as the hospital's answer.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Announced {
-    pub(crate) number: u64,
     pub(crate) refresh: Digest,
     /// Those that its question was about.
     pub(crate) restores: BTreeSet<Digest>,
@@ -71,6 +54,13 @@ pub(crate) struct Announced {
     pub(crate) gives_up_snapshots: bool,
     /// False once a later restore has been answered by a statement.
     pub(crate) is_last: bool,
+    /// The [`fingerprint`] of each loss that was in its question, or that it had made good when that was reported.
+    pub(crate) made_good: BTreeSet<u64>,
+}
+
+/// Stands for a loss in each of a hospital's tries. Only that hospital could bring a collision about.
+pub(crate) fn fingerprint(loss: &Loss) -> u64 {
+    u64::from_le_bytes(Digest::of("trefoil loss", loss).0.as_chunks().0[0])
 }
 
 /// Why a person's word does not count.
@@ -88,15 +78,14 @@ pub(crate) enum Rejection {
 
 impl HospitalRecord {
     /// The answers that are in the log, each with its batch of rows.
-    fn answers<'a>(&'a self, now: &'a Situation) -> impl Iterator<Item = (&'a Announced, &'a Logged)> {
+    pub(super) fn answers<'a>(
+        &'a self,
+        now: &'a Situation,
+    ) -> impl Iterator<Item = (&'a Announced, &'a Logged)> {
         self.answers.iter().filter_map(|it| Some((it, now.refresh(it.refresh)?)))
     }
 
-    fn next_answer(&self) -> u64 {
-        self.answers.last().map_or(0, |it| it.number + 1)
-    }
-
-    fn unanswered_restores(&self, now: &Situation) -> BTreeSet<Digest> {
+    pub(super) fn unanswered_restores(&self, now: &Situation) -> BTreeSet<Digest> {
         let is_open = |name: &&Digest| match self.restores.get(name) {
             Some(Standing::Confirmed) => false,
             Some(Standing::Awaited { since, .. }) if now.last_rows() > *since => false,
@@ -107,7 +96,7 @@ impl HospitalRecord {
 
     /// The losses that the log still lacks. A newer backup may have brought the others back.
     fn real_losses<'a>(&'a self, now: &'a Situation) -> impl Iterator<Item = &'a Loss> {
-        self.losses.keys().filter(|loss| !now.acknowledged.contains(&loss.snapshot))
+        self.losses.iter().filter(|loss| !now.acknowledged.contains(&loss.snapshot))
     }
 
     /// The losses that no answer has made good.
@@ -125,7 +114,7 @@ impl HospitalRecord {
     fn forgotten_list<'a>(&self, loss: &'a Loss, now: &Situation) -> Option<&'a String> {
         let Lost::Withdrawal(name) = &loss.change else { return None };
         let is_forgotten = now.batch_before(name, loss).is_none()
-            && self.losses.keys().any(|it| matches!(&it.change, Lost::List(list) if list == name))
+            && self.losses.iter().any(|it| matches!(&it.change, Lost::List(list) if list == name))
             && now.retained_batches().any(|it| it.time_s <= loss.time_s);
         is_forgotten.then_some(name)
     }
@@ -136,23 +125,27 @@ impl HospitalRecord {
         let is_its_end = |it: &Loss| {
             it.time_s >= loss.time_s && matches!(&it.change, Lost::Withdrawal(list) if list == name)
         };
-        (!self.losses.keys().any(is_its_end)).then_some(name)
+        (!self.losses.iter().any(is_its_end)).then_some(name)
     }
 
-    /// The refresh that has made this known `loss` good.
+    /// The refresh with which this known `loss` was made good.
     fn made_good_by(&self, loss: &Loss, now: &Situation) -> Option<Digest> {
-        let report = self.losses[loss];
-        if let Some(refresh) = report.made_good_by.filter(|&it| now.refresh(it).is_some()) {
-            return Some(refresh);
+        if let Some((answer, _)) = self.answers(now).find(|(it, _)| it.made_good.contains(&fingerprint(loss)))
+        {
+            return Some(answer.refresh);
         }
-        let covers = |(answer, rows): &(&Announced, &Logged)| {
-            let has_patients = |list| answer.gives_up_snapshots || answer.lists.contains(list);
-            let names_anybody = || answer.gives_up_snapshots || now.has_list_beside(rows);
-            self.forgotten_list(loss, now).is_none_or(has_patients)
-                && (names_anybody() || self.missing_list(loss).is_none())
-                && (report.first_answer <= answer.number || self.follows(answer, rows, loss, now))
+        let has_state = |(answer, rows): &(&Announced, &Logged)| {
+            self.follows(answer, rows, loss, now)
+                && (now.has_list_beside(rows) || self.missing_list(loss).is_none())
         };
-        self.answers(now).find(covers).map(|(answer, _)| answer.refresh)
+        let with_state = self.answers(now).find(has_state)?;
+        let Some(list) = self.forgotten_list(loss, now) else { return Some(with_state.0.refresh) };
+        let has_patients = |(answer, rows): &(&Announced, &Logged)| {
+            (loss.snapshot.number <= rows.added || loss.time_s < rows.time_s)
+                && (answer.gives_up_snapshots || answer.lists.contains(list))
+        };
+        let with_patients = self.answers(now).find(has_patients)?;
+        Some(std::cmp::max_by_key(with_state, with_patients, |(_, rows)| rows.added).0.refresh)
     }
 
     /// Whether an `answer`, which knew nothing of the `loss`, has the hospital's state of a later time. A log that had the
@@ -173,10 +166,7 @@ impl HospitalRecord {
         });
         let given_up =
             self.answers(now).filter(|(it, _)| it.gives_up_snapshots).map(|(_, it)| it.added).max();
-        let learned = self.withdrawals.iter().filter_map(|(name, added)| {
-            now.batch(name).filter(|it| it.added == *added && it.has_rows() && it.is_stored)
-        });
-        withdrawn.chain(learned).chain(now.retained_batches().filter(move |it| Some(it.added) < given_up))
+        withdrawn.chain(now.retained_batches().filter(move |it| Some(it.added) < given_up))
     }
 
     /// The steps that the hospital has yet to take.
@@ -243,7 +233,7 @@ impl HospitalRecord {
             (answer.gives_up_snapshots || answer.lists.contains(&list.name))
                 && list.snapshots().end <= rows.added
         };
-        self.answers(now).filter(is_for_it).map(|(answer, _)| answer).last()
+        self.answers(now).filter(is_for_it).max_by_key(|(_, rows)| rows.added).map(|(answer, _)| answer)
     }
 
     /// Whether a person has said that an answer's list has all patients of the ended list `name`. It reaches the same batches.
@@ -251,71 +241,32 @@ impl HospitalRecord {
         now.batch(name).and_then(|list| self.answer_for(list, now)).is_some_and(|it| !it.gives_up_snapshots)
     }
 
-    /// Keeps `losses`. One that is not made good outweighs any confirmation.
+    /// Keeps the `losses` that a machine has reported. One that is not made good outweighs any confirmation.
     pub(crate) fn note_losses(&mut self, losses: &[Loss], now: &Situation) {
-        if self.losses.len() + losses.len() > MAX_LOSSES {
-            let (doubtful, batches) =
-                (self.doubtful_losses(now), Vec::from_iter(self.to_withdraw(now).cloned()));
-            self.losses.retain(|loss, _| {
-                doubtful.contains(loss)
-                    || batches.iter().any(|it| loss.change == Lost::Withdrawal(it.name.clone()))
-            });
-        }
-        let report = Report { first_answer: self.next_answer(), made_good_by: None };
-        for loss in losses.iter().take(MAX_LOSSES.saturating_sub(self.losses.len())) {
-            self.losses.entry(loss.clone()).or_insert(report);
-        }
+        self.keep_losses(losses, now);
         // A later restore leaves these made good, if it keeps their refresh.
-        let by = Vec::from_iter(self.losses.keys().map(|loss| self.made_good_by(loss, now)));
-        self.losses
-            .values_mut()
-            .zip(by)
-            .for_each(|(report, by)| report.made_good_by = by.or(report.made_good_by));
-    }
-
-    /// The open losses, with all others of their snapshots. The end of a list is known for one only beside that list.
-    pub(crate) fn doubtful_losses(&self, now: &Situation) -> Vec<Loss> {
-        let snapshots = BTreeSet::from_iter(self.open_losses(now).into_iter().map(|it| it.snapshot));
-        self.losses.keys().filter(|it| snapshots.contains(&it.snapshot)).cloned().collect()
-    }
-
-    /// For another party, which may have lost its record: those of its `losses` that are made good here.
-    pub(crate) fn made_good_among(mut self, losses: &[Loss], now: &Situation) -> BTreeSet<Loss> {
-        self.note_losses(losses, now);
-        let is_made_good =
-            |loss: &&Loss| self.losses.contains_key(loss) && self.made_good_by(loss, now).is_some();
-        losses.iter().filter(is_made_good).cloned().collect()
-    }
-
-    /// Both other parties say that these `losses` are made good, so by the last refresh at the latest.
-    pub(crate) fn note_made_good(&mut self, losses: &BTreeSet<Loss>, now: &Situation) {
-        let last = now.refreshes().max_by_key(|(rows, _)| rows.added).map(|(_, identity)| identity);
-        for (_, report) in self.losses.iter_mut().filter(|(loss, _)| losses.contains(loss)) {
-            report.made_good_by = last;
+        let made_good =
+            self.losses.iter().filter_map(|it| Some((self.made_good_by(it, now)?, fingerprint(it))));
+        for (refresh, loss) in Vec::from_iter(made_good) {
+            self.answers
+                .iter_mut()
+                .filter(|it| it.refresh == refresh)
+                .for_each(|it| _ = it.made_good.insert(loss));
         }
     }
 
-    /// For another party, which may have lost its record.
-    pub(crate) fn outstanding(&self, now: &Situation) -> Outstanding {
-        let unanswered = self.unanswered_restores(now);
-        Outstanding {
-            restore: unanswered.iter().find_map(|name| Some((*name, *self.restores.get(name)?))),
-            withdrawals: self.to_withdraw(now).map(|it| (it.name.clone(), it.added)).collect(),
+    pub(super) fn keep_losses(&mut self, losses: &[Loss], now: &Situation) {
+        let new = |known: &BTreeSet<Loss>| Vec::from_iter(losses.iter().filter(|it| !known.contains(it)));
+        if self.losses.len() + new(&self.losses).len() > MAX_LOSSES {
+            // The end of a list is known for one only beside that list, which has the same snapshot.
+            let snapshots = BTreeSet::from_iter(self.open_losses(now).into_iter().map(|it| it.snapshot));
+            let due = Vec::from_iter(self.to_withdraw(now).map(|it| Lost::Withdrawal(it.name.clone())));
+            self.losses.retain(|loss| snapshots.contains(&loss.snapshot) || due.contains(&loss.change));
+            let kept = BTreeSet::from_iter(self.losses.iter().map(fingerprint));
+            self.answers.iter_mut().for_each(|it| it.made_good.retain(|loss| kept.contains(loss)));
         }
-    }
-
-    /// Takes over what the other two parties ask. A withdrawal erases snapshots, so it needs the word of both. One party's
-    /// is enough to await a hospital that has no rows, whose uploads it could refuse by itself.
-    pub(crate) fn learn_from(&mut self, peers: [&Outstanding; 2], now: &Situation) {
-        let own = self.outstanding(now);
-        self.withdrawals.extend(&(&peers[0].withdrawals & &peers[1].withdrawals) - &own.withdrawals);
-        if own.restore.is_none() && !now.has_rows() {
-            for (name, standing) in peers.iter().filter_map(|it| it.restore) {
-                if matches!(standing, Standing::Awaited { since, .. } if since >= now.last_rows()) {
-                    self.restores.entry(name).or_insert(standing);
-                }
-            }
-        }
+        let room = MAX_LOSSES.saturating_sub(self.losses.len());
+        self.losses.extend(new(&self.losses).into_iter().take(room).cloned());
     }
 
     /// Takes a person's statement of the hospital's last change.
@@ -349,13 +300,20 @@ impl HospitalRecord {
         if now.refresh(refresh).is_some() {
             return Err(Rejection::NotNew);
         }
-        let (number, restores, lists) =
-            (self.next_answer(), self.unanswered_restores(now), answer.lists.clone());
+        let (restores, lists) = (self.unanswered_restores(now), answer.lists.clone());
+        let made_good = self.open_losses(now).iter().map(fingerprint).collect();
         self.answers.retain(|it| it.refresh != refresh);
         let is_out = |it: &Announced| now.refresh(it.refresh).is_none();
         let excess = (self.answers.iter().filter(|it| is_out(it)).count() + 1).saturating_sub(MAX_TRIES);
         self.answers.extract_if(.., |it| is_out(it)).take(excess).for_each(drop);
-        self.answers.push(Announced { number, refresh, restores, lists, gives_up_snapshots, is_last: true });
+        self.answers.push(Announced {
+            refresh,
+            restores,
+            lists,
+            gives_up_snapshots,
+            is_last: true,
+            made_good,
+        });
         Ok(())
     }
 

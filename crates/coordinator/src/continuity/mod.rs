@@ -4,6 +4,7 @@
 //! rules in `answers`, before the operator's decision in `reopening` takes effect.
 
 mod answers;
+mod knowledge;
 mod lineage;
 #[cfg(test)]
 mod model;
@@ -25,12 +26,14 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, Mirrored, Position, StoreError, Versioned};
 use trefoil_wire::stretched;
 
-pub(crate) use self::answers::{Announced, HospitalRecord, Outstanding, Rejection, Report, Standing};
+pub(crate) use self::answers::{Announced, HospitalRecord, Rejection, Standing, fingerprint};
+pub(crate) use self::knowledge::Knowledge;
 pub use self::lineage::Gap;
 pub(crate) use self::lineage::Record;
 use self::lineage::{Lineages, Testimony, Witnessed};
 pub(crate) use self::reopening::{DECISION_KEY, Decision};
 pub(crate) use self::situation::{Kind, Logged, Situation};
+use crate::ledger::deposits::Deposits;
 use crate::ledger::{Ledger, Repair};
 use crate::legacy;
 use crate::records::Peer;
@@ -87,6 +90,7 @@ pub struct Continuity {
     hospitals: Mirrored<Versioned<HospitalRecord>>,
     earlier: BTreeMap<u32, legacy::hospital_record::HospitalRecord>,
     stewards: Mirrored<stewards::StewardRecord>,
+    pub(crate) deposits: Deposits,
     /// It is dropped when a record changes.
     withheld: parking_lot::Mutex<Option<LastWithheld>>,
     /// Held while a hospital's record is changed, and while the operator's decision is weighed against them all.
@@ -116,6 +120,7 @@ impl Continuity {
             hospitals: Mirrored::open(term.clone(), store, HOSPITALS_PREFIX).await?,
             earlier: legacy::hospital_record::HospitalRecord::read_all(term.catalog(), store).await?,
             stewards: Mirrored::open(term.clone(), store, stewards::PREFIX).await?,
+            deposits: Deposits::open(term.clone(), store).await?,
             withheld: Default::default(),
             changing: Default::default(),
             term,
@@ -140,6 +145,10 @@ impl Continuity {
     /// In seconds since 1970, or 0 if this party was never restored.
     pub(crate) fn last_restore_s(&self) -> u64 {
         self.stored.get("").map_or(0, |record| record.last_restore_s())
+    }
+
+    pub(crate) fn has_record_of(&self, hospital: u32) -> bool {
+        self.hospitals.get(&hospital.to_string()).is_some() || self.earlier.contains_key(&hospital)
     }
 
     pub(crate) fn record_of(&self, hospital: u32, now: &Situation) -> HospitalRecord {

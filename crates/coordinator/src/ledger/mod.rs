@@ -19,6 +19,7 @@ pub(crate) mod check;
 mod clock;
 mod collect;
 mod custody;
+pub(crate) mod deposits;
 mod discard;
 mod earlier;
 mod empty_entry;

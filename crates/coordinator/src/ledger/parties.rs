@@ -10,7 +10,6 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use trefoil_store::backup::{FIRST_SNAPSHOT_KEY, Inventory, PeerBackup};
 use trefoil_store::commit::{PROPOSER, Question};
-use trefoil_store::recovery::Loss;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Digest, ObjectId, SchemaId, encode};
 use trefoil_wire::{Endpoint, PARTIES, Party, Service, WireError, decode_untrusted, rpc, stretched};
@@ -77,14 +76,12 @@ pub(crate) enum Request {
     Revise(u64),
     /// Does this party wait for that hospital's answer to a restore or a loss?
     Awaits(u32),
-    /// Which of these losses has an answer of that hospital made good?
-    MadeGood(u32, Vec<Loss>),
     /// Which restores has the steward of this name been asked about, and which has that steward answered?
     StewardRecord(String),
-    /// What does this party still ask of each hospital?
-    Outstanding,
-    /// Each hospital's last places.
-    LastPlaces,
+    /// What does this party know of all hospitals, or of this one, beyond the log?
+    Knowledge(Option<u32>),
+    /// What has the asker told this party of that?
+    Deposit,
     /// From this party's operator: read every file now, and repair what is damaged. Gives the number of share objects.
     Scrub(Digest),
     /// Which sharings does this party's last backup have?
@@ -189,10 +186,9 @@ impl Storage {
                 Request::Clock => reply(Ok(self.ledger.clock_s())),
                 Request::Backup => reply(self.last_backup().await),
                 Request::Awaits(hospital) => reply(self.ledger.awaits(hospital)),
-                Request::MadeGood(hospital, losses) => reply(self.ledger.made_good_among(hospital, &losses)),
                 Request::StewardRecord(name) => reply(Ok(self.ledger.continuity().steward_record(&name))),
-                Request::Outstanding => reply(Ok(self.ledger.outstanding())),
-                Request::LastPlaces => reply(Ok(self.ledger.all_last_places())),
+                Request::Knowledge(only) => reply(self.ledger.knowledge(only).await),
+                Request::Deposit => reply(Ok(self.ledger.continuity().deposits.of(asker))),
                 Request::Scrub(name) if asker == self.ledger.party => reply(self.poll_scrub(name).await),
                 Request::Scrub(_) => Err(Failure::Refused("only its own operator may ask for that".into())),
                 Request::FinalizedFormat => reply(Ok(self.ledger.parts.finalized_format.now())),

@@ -3,16 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::try_join;
 use trefoil_records::LeaseStatus;
-use trefoil_store::recovery::{Answer, LOSSES_PER_REPORT, Loss, Question, StatedChange, Step};
+use trefoil_store::recovery::{Answer, Loss, Question, StatedChange, Step};
 use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, BatchKind, BatchName, Digest, History, OptOuts, RecordedSchema, Refresh};
 
 use super::leaving_out::LEFT_OUT;
-use super::parties::Request;
 use super::{Ledger, Repair};
-use crate::continuity::{HospitalRecord, Kind, Logged, Outstanding, Rejection, Situation, Withheld};
+use crate::continuity::{HospitalRecord, Kind, Logged, Rejection, Situation, Withheld};
 
 fn kind_of(batch: &Batch, refresh: Option<&Refresh>) -> Kind {
     match refresh {
@@ -106,58 +104,19 @@ impl Ledger {
         Ok(self.continuity().change_record(self, hospital, change).await?)
     }
 
-    /// A party that was rebuilt or restored has not heard of later answers. It takes both others' word for those, and only
-    /// then keeps the `losses` that a machine has reported.
+    /// Keeps the `losses` that a machine has reported. A party that was rebuilt or restored may have missed the answer that
+    /// has made them good, so it first asks the others about any that would be open.
     pub(crate) async fn note_losses(self: &Arc<Self>, hospital: u32, losses: &[Loss]) -> Result<(), Failure> {
         let (mut record, now) = self.record_of(hospital);
         record.note_losses(losses, &now);
-        let (open, mut made_good) = (record.doubtful_losses(&now), BTreeSet::new());
-        if !open.is_empty() {
-            let request = Request::MadeGood(hospital, open);
-            let [next, other] = self.peers().map(|peer| self.ask::<BTreeSet<Loss>>(peer, &request));
+        if !record.open_losses(&now).is_empty() {
             // A party that does not answer must not keep a loss from being known.
-            made_good = try_join(next, other).await.map(|(next, other)| &next & &other).unwrap_or_default();
+            _ = self.learn_of(hospital).await;
         }
-        let note = |record: &mut HospitalRecord, now: &Situation| {
-            record.note_losses(losses, now);
-            record.note_made_good(&made_good, now);
-        };
-        Ok(self.continuity().change_record(self, hospital, note).await?)
-    }
-
-    pub(super) fn made_good_among(&self, hospital: u32, losses: &[Loss]) -> Result<BTreeSet<Loss>, Failure> {
-        if losses.len() > 8 * LOSSES_PER_REPORT {
-            return Err(Failure::Refused("no party keeps so many losses".into()));
-        }
-        let (record, now) = self.record_of(hospital);
-        Ok(record.made_good_among(losses, &now))
-    }
-
-    /// For another party, by hospital.
-    pub(super) fn outstanding(&self) -> BTreeMap<u32, Outstanding> {
-        let of_hospital = |hospital| {
-            let (record, now) = self.record_of(hospital);
-            (hospital, record.outstanding(&now))
-        };
-        self.known_hospitals().into_iter().map(of_hospital).collect()
-    }
-
-    fn known_hospitals(&self) -> BTreeSet<u32> {
-        self.log.history().hospitals().chain(self.endpoint().network().hospitals.iter().copied()).collect()
-    }
-
-    /// This party may have lost its disks while a hospital had steps to take.
-    pub(crate) async fn learn_outstanding(self: &Arc<Self>) -> Result<(), Failure> {
-        let [next, other] =
-            self.peers().map(|peer| self.ask::<BTreeMap<u32, Outstanding>>(peer, &Request::Outstanding));
-        let (told, nothing) = (<[_; 2]>::from(try_join(next, other).await?), Outstanding::default());
-        for hospital in self.known_hospitals() {
-            let peers = told.each_ref().map(|all| all.get(&hospital).unwrap_or(&nothing));
-            self.continuity()
-                .change_record(self, hospital, |record, now| record.learn_from(peers, now))
-                .await?;
-        }
-        Ok(())
+        Ok(self
+            .continuity()
+            .change_record(self, hospital, |record, now| record.note_losses(losses, now))
+            .await?)
     }
 
     pub(super) async fn confirm(&self, hospital: u32, last: &StatedChange) -> Result<(), Failure> {

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use futures::future::try_join;
 use serde::{Deserialize, Serialize};
 use trefoil_store::upload::{Failure, Places, Stamp};
 use trefoil_store::{Batch, BatchKind, BatchName, Digest, History, OptOuts, StoreError};
@@ -15,7 +14,6 @@ use trefoil_store::{Batch, BatchKind, BatchName, Digest, History, OptOuts, Store
 use super::Ledger;
 use super::hospital::check_lists_stand;
 use super::intake::{PendingChange, Stage};
-use super::parties::Request;
 use super::refresh::refresh_is_overtaken;
 
 /// Two centuries. No clock is that wrong, and no stamp can use up the numbers.
@@ -72,6 +70,9 @@ impl Rank {
 
 /// For each reach, the last place of one hospital's changes that are in the log and have left the intake.
 pub(super) type LastPlaces = BTreeMap<Reach, u64>;
+
+/// By hospital.
+pub(super) type AllLastPlaces = BTreeMap<u32, LastPlaces>;
 
 /// A change in the intake.
 pub(super) struct Queued {
@@ -304,6 +305,10 @@ pub(super) fn must_stay(list: BatchName) -> Failure {
     ))
 }
 
+fn place_in(all: &AllLastPlaces, hospital: &u32, reach: &Reach) -> u64 {
+    all.get(hospital).and_then(|places| places.get(reach)).copied().unwrap_or(0)
+}
+
 fn now_us() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
@@ -319,25 +324,33 @@ impl Ledger {
         hospitals.into_iter().map(|hospital| self.queue_of(hospital)).collect()
     }
 
-    /// For another party, by hospital.
-    pub(super) fn all_last_places(&self) -> BTreeMap<u32, LastPlaces> {
+    pub(super) fn all_last_places(&self) -> AllLastPlaces {
         let hospitals = Vec::from_iter(self.log.history().hospitals());
         hospitals.into_iter().map(|hospital| (hospital, self.queue_of(hospital).last_places)).collect()
     }
 
-    /// Takes the lower of the other parties' last places, where this one has lost its own. One of the two is honest, so a
-    /// change in the log has that place or a later one.
-    pub(crate) async fn learn_last_places(self: &Arc<Self>) -> Result<(), Failure> {
-        let asked =
-            self.peers().map(|peer| self.ask::<BTreeMap<u32, LastPlaces>>(peer, &Request::LastPlaces));
-        let [next, other] = asked;
-        let ((mut learned, other), own) = (try_join(next, other).await?, self.all_last_places());
+    /// Takes the lower of the other parties' last places. One of the two is honest, so a change in the log has that place
+    /// or a later one.
+    pub(super) async fn learn_last_places(
+        self: &Arc<Self>,
+        [mut one, other]: [AllLastPlaces; 2],
+    ) -> Result<(), Failure> {
+        for (hospital, places) in &mut one {
+            places
+                .iter_mut()
+                .for_each(|(reach, place)| *place = place_in(&other, hospital, reach).min(*place));
+        }
+        self.raise_last_places(one).await
+    }
+
+    /// Takes these places where this party has lost its own.
+    pub(super) async fn raise_last_places(
+        self: &Arc<Self>,
+        mut learned: AllLastPlaces,
+    ) -> Result<(), Failure> {
+        let own = self.all_last_places();
         learned.retain(|hospital, places| {
-            places.retain(|reach, place| {
-                let known_to = |all: &BTreeMap<u32, LastPlaces>| all.get(hospital)?.get(reach).copied();
-                *place = known_to(&other).unwrap_or(0).min(*place);
-                *place > known_to(&own).unwrap_or(0)
-            });
+            places.retain(|reach, place| *place > place_in(&own, hospital, reach));
             !places.is_empty()
         });
         if !learned.is_empty() {

@@ -7,7 +7,7 @@ use trefoil_store::catalog::Catalog;
 use trefoil_store::recovery::{Loss, Lost};
 use trefoil_store::{Digest, Mirrored, StoreError, Versioned};
 
-use crate::continuity::{self, Announced, Kind, Situation, Standing};
+use crate::continuity::{self, Announced, Kind, Situation, Standing, fingerprint};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Answer {
@@ -53,15 +53,8 @@ impl HospitalRecord {
             Answer::RefreshAfter(number) | Answer::Refreshing(number)
                 if let Some((_, refresh)) = refresh_after(number) =>
             {
-                let (restores, lists) = (self.restores.clone(), BTreeSet::new());
-                record.answers.push(Announced {
-                    number: 0,
-                    refresh,
-                    restores,
-                    lists,
-                    gives_up_snapshots: false,
-                    is_last: true,
-                });
+                let restores = self.restores.clone();
+                record.answers.push(Announced { refresh, restores, is_last: true, ..Announced::default() });
                 None
             }
             Answer::Refreshing(_) => None,
@@ -72,10 +65,14 @@ impl HospitalRecord {
             Answer::Confirmed => Some(Standing::Confirmed),
         };
         record.restores.extend(self.restores.iter().filter_map(|&name| Some((name, standing?))));
+        record.losses.extend(self.losses.keys().cloned());
         for (loss, report) in &self.losses {
-            let (first_answer, made_good_by) =
-                (record.answers.len() as u64, self.made_good_by(loss, report, now));
-            record.losses.insert(loss.clone(), continuity::Report { first_answer, made_good_by });
+            let Some(refresh) = self.made_good_by(loss, report, now) else { continue };
+            let made_good = BTreeSet::from([fingerprint(loss)]);
+            match record.answers.iter_mut().find(|it| it.refresh == refresh) {
+                Some(answer) => answer.made_good.extend(made_good),
+                None => record.answers.push(Announced { refresh, made_good, ..Announced::default() }),
+            }
         }
         record
     }

@@ -264,3 +264,43 @@ fn steps_stay_due_while_all_parties_replace_their_disks() {
     it.is_refused("2", "upload --batch night visits=night.csv", "trefoil confirm");
     it.follow("office", &["withdraw --batch=faulty"]);
 }
+
+/// See journal/bugs/S6260.
+#[test]
+fn a_reported_list_of_a_hospital_without_rows_stays_due_while_all_parties_replace_their_disks() {
+    let mut it = Hospital::start(VISITS);
+    it.site.copy("2", "their-office");
+    it.back_up();
+    it.write_patients("out.csv", "20");
+    it.act("their-office", "withdraw --name out --patients out.csv --allow-unmatched");
+    it.go_back();
+    it.act("1", "confirm --last-sent history");
+    it.act("2", "confirm --nothing-sent");
+    it.reopen_with("");
+    assert_eq!(it.advice("their-office"), [REFRESH]);
+    for party in 0..3 {
+        crate::restores::offline(&mut it.site, &format!("rm -r store-{party} catalog-{party}"));
+        eventually(|| it.site.run("status --profile ada").0 == 0);
+    }
+    it.write_visits("night.csv", "2", "20,1");
+    it.is_refused("2", "upload --batch night visits=night.csv", "sent under the names \"out\"");
+}
+
+/// See journal/bugs/S6267.
+#[test]
+fn an_answer_that_gives_up_snapshots_does_not_pass_for_a_list_that_it_was_not_asked_about() {
+    let mut it = Hospital::start(VISITS);
+    it.keep();
+    it.back_up();
+    it.withdraw("1", "ended", "5");
+    it.act("1", "withdraw --batch ended");
+    it.withdraw("office", "out", "7");
+    it.go_back();
+    it.present("5,1 6,1 7,1", "");
+    it.take("1", &format!("{REFRESH} --give-up-snapshots"));
+    it.follow("1", &["withdraw --batch=history"]);
+    it.reopen();
+    it.present("5,1 6,1 7,1", "7");
+    it.follow("office", &[REFRESH]);
+    assert_eq!(it.rows(), "5,1 6,1");
+}

@@ -6,14 +6,16 @@ mod log;
 mod steps;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use trefoil_store::recovery::{Loss, Lost};
+use trefoil_store::recovery::Lost;
 
 use self::log::{Batch, Log, RETAINED, Rows};
 use self::steps::{Disaster, Move, NewKey, OptOuts, State};
+use super::{Kind, Knowledge, Logged};
 
 /// A rule that has once been in force, or nearly so. The model must find each.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -27,7 +29,10 @@ enum Flaw {
     LateReportStopsNoQuery,
     AnswerLacksFormerPatients,
     RebuiltPartyAsksNobody,
+    RebuiltPartyNeedsBothOthers,
     NewDisksForgetSteps,
+    NewDisksForgetLosses,
+    GivingUpNamesSomebody,
     EmptyAnswerIsTaken,
     NewKeyWaitsForAnswers,
     NewKeySkipsWhoeverIsAwaited,
@@ -48,9 +53,13 @@ impl Disaster<'_> {
     /// Whether a person has said something wrong, and nothing that the parties know has contradicted it yet.
     fn is_excused(&self, state: &State) -> bool {
         let reported = || (0..2).filter(|&it| state.has_reported[it]).flat_map(|it| &self.machines[it]);
-        let is_of_list_in_force = |loss: &Loss| matches!(&loss.change, Lost::List(name) if self.truth.live().any(|it| it.logged.name == *name));
-        state.was_misled && reported().next().is_none()
-            || state.has_named_nobody && !self.spares_a_party && !reported().any(is_of_list_in_force)
+        let unwaived =
+            || self.truth.live().map(|it| &it.logged).filter(|it| !state.waived.contains(&it.name));
+        let is_known = |list: &Logged| match self.spares_a_party {
+            true => list.kind == Kind::List,
+            false => reported().any(|it| matches!(&it.change, Lost::List(name) if *name == list.name)),
+        };
+        state.was_misled && reported().next().is_none() || state.has_named_nobody && !unwaived().any(is_known)
     }
 
     /// Nothing that was withdrawn can be read, nor any rows that a new key was not checked against.
@@ -125,6 +134,15 @@ impl Disaster<'_> {
         }
     }
 
+    /// A corrupt party may hand any deposit back, however old.
+    fn check_old_deposits_change_nothing(&self, state: &State, deposits: &[Knowledge]) {
+        let (mut record, now) = (state.parties[0].record.clone(), state.now(0));
+        let before = record.question(&now, &state.log.lost_lists());
+        deposits.iter().for_each(|it| record.absorb(it.clone(), &now));
+        let after = record.question(&now, &state.log.lost_lists());
+        assert_eq!(after, before, "an old deposit changes what is due: {self:?} {state:?}");
+    }
+
     fn check(&self, state: &State) {
         assert!(state.log.head < 20, "the steps have no end: {self:?} {state:?}");
         self.check_nothing_is_back(state);
@@ -138,10 +156,15 @@ impl Disaster<'_> {
         if self.may_undo_new_key() && random.random() {
             state.new_key = NewKey::Waits;
         }
+        let mut deposits = Vec::<Knowledge>::new();
         loop {
             self.check_nothing_is_back(&state);
+            // Backups have no deposit that is newer than they are.
+            deposits.retain(|it| it.losses.is_subset(&state.parties[0].record.losses));
+            deposits.push(state.parties[0].record.knowledge(&state.now(0)));
             if random.random_ratio(1, 4) {
                 self.check(&state);
+                self.check_old_deposits_change_nothing(&state, &deposits);
             }
             moves.shuffle(random);
             let Some(next) = moves.iter().find_map(|&it| self.after(&state, it)) else {
@@ -204,28 +227,26 @@ fn for_each_disaster(changes: usize, flaw: Option<Flaw>, mut visit: impl FnMut(&
     }
 }
 
-fn walk(changes: usize, rounds: u64, flaw: Option<Flaw>) {
-    let seed =
-        std::env::var("TREFOIL_SEED").ok().filter(|_| flaw.is_none()).map_or(0, |it| it.parse().unwrap());
-    walk_from(seed, changes, rounds, flaw);
-}
-
-fn walk_from(seed: u64, changes: usize, rounds: u64, flaw: Option<Flaw>) {
-    let mut random = StdRng::seed_from_u64(seed);
-    (0..rounds).for_each(|_| for_each_disaster(changes, flaw, |it| it.walk(&mut random)));
+/// `TREFOIL_SEED` gives a model without a flaw other walks.
+fn walk(changes: usize, seeds: Range<u64>, flaw: Option<Flaw>) {
+    let given = std::env::var("TREFOIL_SEED").ok().filter(|_| flaw.is_none());
+    let series: u64 = given.map_or(0, |it| it.parse().unwrap());
+    for seed in seeds {
+        let mut random = StdRng::seed_from_u64(series << 32 | seed);
+        for_each_disaster(changes, flaw, |it| it.walk(&mut random));
+    }
 }
 
 /// Three changes are enough for a list, its end, and the patient's new rows.
 #[test]
 fn no_steps_bring_a_patient_back_and_the_advice_always_leads_to_the_present_rows() {
-    walk(3, 1, None);
+    walk(3, 0..4, None);
 }
 
-/// See journal/bugs/B6121.
+/// These are the very walks by which each flaw below is found.
 #[test]
-#[should_panic(expected = "one party passes over a loss")]
-fn known_issue_the_parties_differ_on_a_loss_after_an_interrupted_statement() {
-    walk_from(1, 3, 1, None);
+fn nor_do_many_walks_after_two_changes() {
+    walk(2, 0..100, None);
 }
 
 #[test]
@@ -243,7 +264,7 @@ macro_rules! finds {
         #[test]
         #[should_panic(expected = $words)]
         fn $test() {
-            walk(2, 100, Some(Flaw::$flaw));
+            walk(2, 0..100, Some(Flaw::$flaw));
         }
     )*};
 }
@@ -259,6 +280,9 @@ finds! {
     finds_x5582: NewKeyWaitsForAnswers, "the key and the answer wait";
     finds_a_key_that_skips_a_hospital_which_confirms: NewKeySkipsWhoeverIsAwaited, "rows that share a key are read";
     finds_s6120: NewDisksForgetSteps, "new disks change what is due";
+    finds_s6260: NewDisksForgetLosses, "new disks change what is due";
+    finds_s6267: GivingUpNamesSomebody, "a patient is back";
+    finds_s6620: RebuiltPartyNeedsBothOthers, "new disks change what is due";
     finds_u2: LateReportStopsNoQuery, " is back";
     finds_u4: ListIsKnownByNameAlone, "a sound list is ended unasked";
     finds_an_answer_without_a_lost_list_s_patients: AnswerLacksFormerPatients, "an erased row is back";

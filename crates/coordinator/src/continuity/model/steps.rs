@@ -7,7 +7,7 @@ use trefoil_store::recovery::{Answer, Due, Loss, Lost, Question, StatedChange, S
 
 use super::Flaw;
 use super::log::{Batch, Log, PATIENTS, Patients, Rows};
-use crate::continuity::{HospitalRecord, Kind, Situation};
+use crate::continuity::{HospitalRecord, Kind, Knowledge, Situation, Standing};
 
 /// What has really happened.
 #[derive(Debug)]
@@ -51,6 +51,8 @@ pub(super) enum OptOuts {
     GivingUpSnapshots,
     /// By mistake, a file with only its header.
     Nobody,
+    /// Both of those.
+    NobodyAndGivingUp,
 }
 
 /// A change of the schema that the restore has undone. It gains a key that the backups' rows share, and answers need it.
@@ -67,11 +69,14 @@ pub(super) enum Surprise {
     NewList,
     Restore,
     RestoreOfFirstBackups,
+    /// The parties lose their keys too, so none knows its own deposit.
     Rebuild,
+    RebuildBesideLiar,
 }
 
 impl Move {
     pub(super) fn all() -> Vec<Self> {
+        use OptOuts::*;
         use Surprise::*;
         let of_each = |at| {
             [
@@ -84,8 +89,9 @@ impl Move {
             ]
         };
         let others = [Self::LeaveOut, Self::ConfirmWhatIsListed, Self::BringNewKey];
-        let answers = [OptOuts::AsPrinted, OptOuts::GivingUpSnapshots, OptOuts::Nobody].map(Self::Answer);
-        let surprises = [ScheduledJob, NewList, Restore, RestoreOfFirstBackups, Rebuild].map(Self::Surprise);
+        let answers = [AsPrinted, GivingUpSnapshots, Nobody, NobodyAndGivingUp].map(Self::Answer);
+        let surprises = [ScheduledJob, NewList, Restore, RestoreOfFirstBackups, Rebuild, RebuildBesideLiar]
+            .map(Self::Surprise);
         (0..2).flat_map(of_each).chain(others).chain(answers).chain(surprises).collect()
     }
 }
@@ -115,6 +121,8 @@ pub(super) struct State {
     pub(super) was_misled: bool,
     /// Whether the last answer's opt-outs named nobody, although no list in force has some who have opted out.
     pub(super) has_named_nobody: bool,
+    /// The lists that such an answer was asked about, and has given up.
+    pub(super) waived: BTreeSet<String>,
     pub(super) new_key: NewKey,
     /// Whether a person's answer has exited 0, and nothing has been lost or reported since.
     has_answered: bool,
@@ -179,6 +187,7 @@ impl Disaster<'_> {
             former: [].into(),
             was_misled: false,
             has_named_nobody: false,
+            waived: [].into(),
             new_key: NewKey::None,
             has_answered: false,
             has_given_up: false,
@@ -199,17 +208,12 @@ impl Disaster<'_> {
 
     pub(super) fn report(&self, state: &mut State, machine: usize) {
         let was_awaited = state.is_awaited();
-        // The party that stands for one gets the report first, and asks the other two about it.
-        let now = [0, 1].map(|at| state.now(at));
-        let [two, one] = state.parties.each_mut().map(|it| &mut it.record);
-        one.note_losses(&self.machines[machine], &now[1]);
-        if !self.has(Flaw::RebuiltPartyAsksNobody) {
-            one.note_made_good(&two.clone().made_good_among(&one.doubtful_losses(&now[1]), &now[0]), &now[1]);
+        for at in [1, 0] {
+            let now = state.now(at);
+            state.parties[at].record.note_losses(&self.machines[machine], &now);
         }
-        two.note_losses(&self.machines[machine], &now[0]);
-        let is_open_at_one = one.open_losses(&now[1]);
-        let is_shared = two.open_losses(&now[0]).iter().all(|it| is_open_at_one.contains(it));
-        assert!(is_shared, "one party passes over a loss: {self:?} {state:?}");
+        let [two, one] = [0, 1].map(|at| state.parties[at].record.open_losses(&state.now(at)));
+        assert_eq!(two, one, "one party passes over a loss: {self:?} {state:?}");
         state.has_reported[machine] = true;
         state.has_answered &= was_awaited || !state.is_awaited();
     }
@@ -227,7 +231,7 @@ impl Disaster<'_> {
     pub(super) fn answer(&self, state: &mut State, given: OptOuts) -> bool {
         let (Question { mut ends, mut lists, .. }, questions) = (state.advice(), state.questions());
         let (refresh, mut opt_outs) = (state.log.next_identity(), state.opt_outs.clone());
-        if given == OptOuts::Nobody {
+        if matches!(given, OptOuts::Nobody | OptOuts::NobodyAndGivingUp) {
             opt_outs.clear();
             lists.retain(|_| !self.has(Flaw::EmptyAnswerIsTaken));
         }
@@ -236,7 +240,8 @@ impl Disaster<'_> {
         {
             return false;
         }
-        let gives_up_snapshots = given == OptOuts::GivingUpSnapshots;
+        let gives_up_snapshots = matches!(given, OptOuts::GivingUpSnapshots | OptOuts::NobodyAndGivingUp);
+        let waived = if given == OptOuts::NobodyAndGivingUp { lists.clone() } else { [].into() };
         let lists = if gives_up_snapshots { [].into() } else { lists };
         let is_taken = state.tell(|at, record, now| {
             let answer =
@@ -258,6 +263,7 @@ impl Disaster<'_> {
             });
             ends.extend(names);
         }
+        opt_outs.extend((gives_up_snapshots && self.has(Flaw::GivingUpNamesSomebody)).then_some(u8::MAX));
         let mut log = state.log.clone();
         log.refresh(Kind::Refresh(refresh), self.export(), opt_outs, &ends);
         let is_ended = |it: &&Batch| ends.contains(&it.logged.name) && !it.is_lost;
@@ -272,6 +278,7 @@ impl Disaster<'_> {
         (state.log, state.has_answered, state.was_misled) = (log, true, false);
         state.has_named_nobody = !state.opt_outs.is_subset(&state.log.opt_outs());
         state.has_given_up |= gives_up_snapshots;
+        state.waived.extend(waived);
         state.note_change();
         true
     }
@@ -326,7 +333,8 @@ impl Disaster<'_> {
             let first = self.start(0);
             state.log = Log { time_s: state.log.time_s, ..first.log };
             (state.parties, state.has_reported) = (first.parties, first.has_reported);
-            (state.was_misled, state.has_named_nobody, state.former) = (false, false, [].into());
+            (state.was_misled, state.has_named_nobody) = (false, false);
+            (state.former, state.waived) = Default::default();
             if state.new_key != NewKey::None {
                 state.new_key = NewKey::Waits;
             }
@@ -435,7 +443,8 @@ impl Disaster<'_> {
             Move::LeaveOut => self.leave_out(&mut next),
             Move::Confirm { reached } => self.confirm(&mut next, state.last_change.clone(), reached),
             Move::ConfirmWhatIsListed => self.confirm(&mut next, state.log.last_change(), 2),
-            Move::Answer(OptOuts::GivingUpSnapshots) if state.advice().lists.is_empty() => {}
+            Move::Answer(OptOuts::GivingUpSnapshots | OptOuts::NobodyAndGivingUp)
+                if state.advice().lists.is_empty() => {}
             Move::Answer(given) if state.advice().takes_refresh() => _ = self.answer(&mut next, given),
             Move::BringNewKey => self.bring_new_key(&mut next),
             Move::Withdraw(place) => self.withdraw(&mut next, state.advice().withdrawals().nth(place)?),
@@ -448,7 +457,8 @@ impl Disaster<'_> {
                     Surprise::RestoreOfFirstBackups if !self.spares_a_party => {
                         self.restore_again(&mut next, true)
                     }
-                    Surprise::Rebuild if is_ready() => self.rebuild(&mut next),
+                    Surprise::Rebuild if is_ready() => self.rebuild(&mut next, false),
+                    Surprise::RebuildBesideLiar if is_ready() => self.rebuild(&mut next, true),
                     _ => {}
                 }
                 next.surprises -= u8::from(next != *state);
@@ -459,23 +469,39 @@ impl Disaster<'_> {
         (next != *state).then_some(next)
     }
 
-    /// The parties replace their disks in turn, each after the others' scrubs. The machines report their old losses again.
-    fn rebuild(&self, state: &mut State) {
-        let asked = |state: &State| {
-            (state.is_awaited(), Vec::from_iter(state.advice().withdrawals().map(String::from)))
+    /// What a party tells the others.
+    fn told(&self, record: &HospitalRecord, now: &Situation) -> Knowledge {
+        let knowledge = record.knowledge(now);
+        match self.flaw {
+            Some(Flaw::NewDisksForgetSteps) => Knowledge { restore: None, ..knowledge },
+            Some(Flaw::NewDisksForgetLosses) => Knowledge { losses: [].into(), ..knowledge },
+            Some(Flaw::RebuiltPartyAsksNobody) => Knowledge { answers: Vec::new(), ..knowledge },
+            _ => knowledge,
+        }
+    }
+
+    /// The parties replace their disks in turn, each after the others' scrubs. No machine reports anything meanwhile.
+    /// A liar keeps no deposit, knows of no loss or answer, and would take a statement for any restore.
+    fn rebuild(&self, state: &mut State, has_liar: bool) {
+        let asked = |state: &State| Question { code: Digest::default(), ..state.advice() };
+        let (before, was_awaited, now) = (asked(state), state.is_awaited(), state.now(0));
+        let peers = |honest: Knowledge, third: Knowledge| {
+            let lenient = honest
+                .restore
+                .map(|(name, _)| (name, Standing::Awaited { since: now.head, may_confirm: true }));
+            [if has_liar { Knowledge { restore: lenient, ..Knowledge::default() } } else { third }, honest]
         };
-        let (before, now, reported) = (asked(state), state.now(0), state.has_reported);
         for _ in 0..2 {
-            let [two, one] = state.parties.each_ref().map(|it| it.record.outstanding(&now));
+            let [two, one] = state.parties.each_ref().map(|it| self.told(&it.record, &now));
+            state.parties[0].record.learn_from(peers(one.clone(), two).each_ref(), &now);
+            let two = self.told(&state.parties[0].record, &now);
             state.parties[1] = Keeper::default();
-            if !self.has(Flaw::NewDisksForgetSteps) {
-                state.parties[0].record.learn_from([&two, &one], &now);
-                let two = state.parties[0].record.outstanding(&now);
-                state.parties[1].record.learn_from([&two; 2], &now);
+            if has_liar && !self.has(Flaw::RebuiltPartyNeedsBothOthers) {
+                state.parties[1].record.absorb(one, &now);
             }
-            (0..2).filter(|&it| reported[it]).for_each(|machine| self.report(state, machine));
+            state.parties[1].record.learn_from(peers(two.clone(), two).each_ref(), &now);
             assert!(
-                before.0 || !state.is_awaited(),
+                was_awaited || !state.is_awaited(),
                 "one party's catching up needs an answer: {self:?} {state:?}"
             );
             state.parties.swap(0, 1);

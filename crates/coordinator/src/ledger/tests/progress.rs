@@ -113,10 +113,17 @@ async fn a_rotten_part_is_repaired_and_one_that_both_holders_have_lost_gives_way
 
 #[tokio::test]
 async fn a_party_that_has_lost_all_believes_only_its_own_seal() {
+    for party in 0..PARTIES {
+        believes_only_its_own_seal(party).await;
+    }
+}
+
+async fn believes_only_its_own_seal(party: Party) {
+    let (own, next) = (party, (party + 1) % PARTIES);
     let (cluster, first) = with_a_deletion().await;
     let last = cluster.merge(&first).await.unwrap();
     let rival = cluster.merge(&MergeCommand { nonce: 1, ..first.clone() }).await.unwrap();
-    let (ledger, change) = (cluster.ledger(1), trefoil_store::Change::default());
+    let (ledger, change) = (cluster.ledger(party), trefoil_store::Change::default());
     let cells = ledger.parts.term.catalog().list("merge/parts/").await.unwrap();
     ledger
         .parts
@@ -127,11 +134,11 @@ async fn a_party_that_has_lost_all_believes_only_its_own_seal() {
 
     type Forgery<'a> = &'a dyn Fn(&mut crate::ledger::progress::EndedJob);
     let forgeries: [Forgery; 8] = [
-        &|ended| ended.commitments[0][0][1].0[0] ^= 1,
-        &|ended| ended.commitments[0][0][2].0[0] ^= 1,
+        &|ended| ended.commitments[0][0][own].0[0] ^= 1,
+        &|ended| ended.commitments[0][0][next].0[0] ^= 1,
         &|ended| ended.commitments[0].clear(),
         &|ended| ended.commitments.push(Vec::new()),
-        &|ended| ended.seals.swap(0, 1),
+        &|ended| ended.seals.swap(party, next),
         &|ended| ended.earlier -= 1,
         &|ended| ended.earlier = usize::MAX,
         &|ended| *ended = rival.after.clone().unwrap(),
@@ -150,8 +157,8 @@ async fn a_party_that_has_lost_all_believes_only_its_own_seal() {
             .is_none()
     );
 
-    // Party 2, which is asked first, has the rival's records in the place of this merge's.
-    let liar = cluster.ledger(2);
+    // The party that is asked first has the rival's records in the place of this merge's.
+    let liar = cluster.ledger(next);
     for (key, _) in cells.iter().filter(|(key, _)| key.contains(&last.first_label().to_string())) {
         let other = key.replace(&last.first_label().to_string(), &rival.first_label().to_string());
         let record = liar.parts.term.catalog().get(&other).await.unwrap().unwrap();
