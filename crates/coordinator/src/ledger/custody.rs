@@ -143,6 +143,11 @@ impl Custodian {
         self.rules.lock().await
     }
 
+    /// The folders of the entries with this number that the party has signed.
+    pub(super) fn signed_for(&self, number: u64) -> BTreeSet<Folder> {
+        self.record.get("").filter(|it| it.number == number).unwrap_or_default().folders
+    }
+
     /// The merges that this run has begun on the newest snapshot, and has not called off to make room.
     pub(super) fn open_merges(&self) -> Vec<MergeCommand> {
         self.drafts.lock().open.iter().map(|draft| draft.order.clone()).collect()

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_store::upload::{AtStake, Failure, StoredBatch, TableMacs};
-use trefoil_store::{Batch, BatchKind, BatchName, Fate, History};
+use trefoil_store::{Batch, BatchKind, BatchName, Fate, Folder, History};
 
 use super::Ledger;
 use super::intake::{PendingChange, Stage};
@@ -149,6 +149,28 @@ impl Ledger {
             }
         }
         offered
+    }
+
+    /// Whether this party has signed for a batch that may yet go in beside this one, and that it no longer lists. A
+    /// signature cannot be called back, so that lasts until the log has an entry of its number.
+    pub(super) fn has_signed_unlisted(&self, own: &BatchName) -> bool {
+        let mut signed = self.custodian.signed_for(self.next_number());
+        signed.retain(|&it| {
+            matches!(it, Folder::Upload(_)) && self.log.history().sharing_since(it, 0).is_none()
+        });
+        if signed.is_empty() {
+            return false;
+        }
+        let hospitals = BTreeSet::from_iter(self.intake.hospitals().into_values());
+        let is_no_rival = |it: &PendingChange| {
+            it.name().hospital != own.hospital
+                || it.name() == own
+                || matches!(it, PendingChange::Resend { .. })
+        };
+        let changes = hospitals.into_iter().flat_map(|it| self.intake.changes_of(it).0).map(|it| it.pending);
+        let others = changes.filter(is_no_rival).filter_map(|it| it.batch().cloned());
+        others.chain(self.offered_by(own.hospital)).for_each(|batch| _ = signed.remove(&batch.folder()));
+        !signed.is_empty()
     }
 
     /// Those of the batch with this name if it is in the log, or else of all others that it is compared with.

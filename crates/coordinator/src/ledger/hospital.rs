@@ -231,6 +231,10 @@ impl UploadSession {
             }
             // It is listed before it looks, so of two batches at least one meets the other.
             ledger.intake.touch(&pending.digest());
+            if compared.is_some() && ledger.has_signed_unlisted(&batch.name) {
+                tokio::join!(ledger.ask_for_empty_entry(ledger.next_number()), tokio::time::sleep(POLL));
+                return Ok(Reply::Noted);
+            }
             if compared.is_some_and(|it| it != comparison_of(&ledger.table_macs(&batch.name))) {
                 return Ok(Reply::CompareAgain);
             }
