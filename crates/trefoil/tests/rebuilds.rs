@@ -137,6 +137,10 @@ fn a_revision_that_two_parties_lose_is_made_again() {
     }
     assert_eq!(answer_in(&site, &revision), "2");
     site.ok("backup --config coordinator-1 --to backup");
+
+    // No query has to ask for it.
+    offline(&mut site, &format!("rm -r store-[12]/timelines/{revision}-*"));
+    eventually(|| site.run("backup --config coordinator-2 --to backup-2").0 == 0);
 }
 
 fn are_all_ready(site: &Site) -> bool {

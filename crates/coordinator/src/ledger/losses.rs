@@ -9,6 +9,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tokio::time::sleep;
 use trefoil_protocol::status::Losses;
+use trefoil_store::commit::PROPOSER;
 use trefoil_store::recovery::LOST_LIST_REMEDY;
 use trefoil_store::upload::Failure;
 use trefoil_store::{BatchKind, BatchName, Dataset, Folder, ObjectId};
@@ -180,6 +181,19 @@ impl Repair {
         )))
     }
 
+    /// No backup is whole while a retained snapshot's revision is lost, so that is made again before any query asks for it.
+    async fn ask_for_lost_revisions(self: &Arc<Self>) {
+        if self.lost.lock().is_empty() || !self.lost_batches().is_empty() {
+            return;
+        }
+        for number in self.ledger.retained_numbers() {
+            let origin = self.ledger.log.history().origin_of(number);
+            if origin != number && self.is_lost_for_good(number).await == Ok(true) {
+                _ = self.ledger.ask::<()>(PROPOSER, &Request::Revise(origin)).await;
+            }
+        }
+    }
+
     /// Looks for what is lost again and again, since an operator may put a backup in its place.
     pub(super) async fn keep_seeking_losses(self: &Arc<Self>) -> Infallible {
         loop {
@@ -192,6 +206,7 @@ impl Repair {
                     tracing::debug!(%id, %failure, "cannot look for a lost object");
                 }
             }
+            self.ask_for_lost_revisions().await;
         }
     }
 }
