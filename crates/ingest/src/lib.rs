@@ -33,7 +33,7 @@ pub use batch::{Batch, BatchBuilder, Violation, rows_in, values_in};
 pub use bounds::{Cause, Extra, Padding, claimed_keys};
 pub use check::check_graph;
 pub use convert::Source;
-pub use corrections::{COUNT_BITS, ListCount};
+pub use corrections::{COUNT_BITS, ListCount, RECENT_LISTS};
 pub use corrections::{
     Corrections, Erasing, KeyCheck, RawBatch, RewriteSize, Stamp, UniqueKeys, batch_schema,
     can_correct_timelines, keyed_tables, named_columns, needs_earlier_batches, ownerless_tables,

@@ -124,3 +124,26 @@ fn a_misspelled_list_vouches_for_no_later_try() {
     refresh("q3 --end-list q2.opt-outs", "person\n3\n", 3);
     withdraw(&network, "--name third", "person 8").fails(5, &["second, which matched nobody"]);
 }
+
+/// See journal/bugs/B6264.
+#[test]
+fn a_misspelled_list_casts_no_doubt_on_right_ones() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    upload(&network, 1, "first", &[("", "visits", &visits("3,1,3,1 4,1,4,1"))]).succeeds();
+    withdraw(&network, "--name monday --wait", "person 3 4").succeeds();
+    withdraw(&network, "--name typo", "person 93 94").fails(5, &["rows of 0 of the 2"]);
+    withdraw(&network, "--name tuesday", "person 3 4").succeeds();
+    withdraw(&network, "--name again", "person 93 94").fails(5, &["typo, which matched nobody"]);
+    Ended::of(&mut network.client("withdraw --batch monday", "hospital-1")).succeeds();
+    withdraw(&network, "--name wednesday", "person 3 4").succeeds();
+}
+
+/// See journal/bugs/B6265.
+#[test]
+#[should_panic(expected = "the right list exits")]
+fn known_issue_a_list_is_doubted_until_one_has_matched_a_row() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let options = format!("first --opt-outs {}", network.write("out.csv", "person\n3\n").display());
+    refresh(&network, &options, 3).succeeds();
+    assert_eq!(withdraw(&network, "--name night", "person 3").code, Some(0), "the right list exits");
+}

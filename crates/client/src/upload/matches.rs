@@ -1,13 +1,13 @@
 //! Whom an opt-out list has reached. `crates/ingest/README.md` has the argument.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::io;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 use trefoil_bits::Plane;
-use trefoil_ingest::COUNT_BITS;
+use trefoil_ingest::{COUNT_BITS, RECENT_LISTS};
 use trefoil_mpc::{Shared, reconstruct};
 use trefoil_schema::{Column, Datum, Schema, Table, TablePrivacy, WITHDRAWN_PATIENTS};
 use trefoil_store::upload::{CountShares, Reply};
@@ -20,8 +20,8 @@ use super::{AGREEMENT_TIMEOUT, Failure, Hospital, Receipt};
 
 /// A party that has its shares answers at once, and the others hold the question open.
 const ASKING_PAUSE: Duration = Duration::from_millis(50);
-/// A month of nightly lists and refreshes.
-const RECENT_LISTS: usize = 64;
+/// Three numbers, a flag for the older lists, and one for each recent list.
+const BITS: usize = 3 * COUNT_BITS + 1 + RECENT_LISTS;
 
 /// The distinct patients of one opt-out list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,33 +41,60 @@ impl Matches {
     }
 }
 
-/// What the parties have counted for an acknowledged `list`. The requests are the same whatever that is.
-pub async fn count_matches(profile: &Profile, list: &str) -> Result<Matches, Failure> {
-    Hospital::new(profile)?.count_of(list).await
+/// What the parties have counted for one list.
+#[derive(Debug, PartialEq)]
+struct Count {
+    matches: Matches,
+    /// For each of its patients, the first list in force that names them: its place among the [recent](recent_lists) ones,
+    /// or `None` for an older list.
+    first_lists: BTreeSet<Option<usize>>,
 }
 
-/// The name of a recent list that was in force when this one went in, and has matched no row, nor only lists that have.
-/// A patient whom that names may be misspelled in both. The requests are the same whatever any count is.
+/// What the parties have counted for an acknowledged `list`. The requests are the same whatever that is.
+pub async fn count_matches(profile: &Profile, list: &str) -> Result<Matches, Failure> {
+    Ok(Hospital::new(profile)?.count_of(list).await?.matches)
+}
+
+/// If this `list` has matched only earlier lists that have themselves matched nobody, the name of one of those. Its patients
+/// may then be misspelled in all. The requests are the same whatever any count is.
 pub async fn earlier_list_of_nobody(profile: &Profile, list: &Receipt) -> Result<Option<String>, Failure> {
-    let hospital = &Hospital::new(profile)?;
-    let mut earlier = hospital.agreed_batches(profile).await?;
-    earlier.retain(|it| is_list(&it.receipt, &it.schema) && it.receipt.fate.added < list.fate.added);
-    let earlier = &earlier[earlier.len().saturating_sub(RECENT_LISTS)..];
-    let counts = join_all(earlier.iter().map(|it| hospital.count_of(&it.receipt.name.name))).await;
-    let was_in_force =
-        |earlier: &Logged, later: &Receipt| earlier.end.is_none_or(|end| end >= later.fate.added.number);
-    let mut doubted = Vec::<&Logged>::new();
-    for (batch, matches) in earlier.iter().zip(counts).filter_map(|(it, count)| Some((it, count.ok()?))) {
-        let follows_doubted = doubted.iter().any(|it| was_in_force(it, &batch.receipt));
-        if matches.is_of_nobody() || matches.with_rows == 0 && follows_doubted {
-            doubted.push(batch);
-        }
+    let (hospital, own) = (&Hospital::new(profile)?, (list.fate.added.number, list.name.name.clone()));
+    let lists =
+        hospital.agreed_batches(profile).await?.into_iter().filter(|it| is_list(&it.receipt, &it.schema));
+    let lists = BTreeSet::from_iter(lists.map(|it| (it.receipt.fate.added.number, it.receipt.name.name)));
+    let asked = [recent_lists(&lists, &own), vec![&own]].concat();
+    let counts = join_all(asked.iter().map(|(_, name)| hospital.count_of(name))).await;
+    let counts = asked.into_iter().zip(counts).filter_map(|(list, count)| Some((list, count.ok()?)));
+    Ok(doubted_source(&own, &lists, counts.collect()))
+}
+
+/// The number of the snapshot that has added a list, and its name.
+type List = (u64, String);
+
+/// The lists that the count of this one tells apart, oldest first.
+fn recent_lists<'a>(all: &'a BTreeSet<List>, list: &List) -> Vec<&'a List> {
+    let earlier = Vec::from_iter(all.iter().filter(|it| it.0 <= list.0 && *it != list));
+    earlier[earlier.len().saturating_sub(RECENT_LISTS)..].to_vec()
+}
+
+/// A list is doubted if it has matched no row, and only doubted lists. One without a count is taken to have matched.
+fn doubted_source(list: &List, all: &BTreeSet<List>, counts: BTreeMap<&List, Count>) -> Option<String> {
+    let sources = |(list, count): (_, Count)| {
+        let recent = recent_lists(all, list);
+        let sources = count.first_lists.iter().map(|&place| recent.get(place?).copied());
+        Some((list, sources.collect::<Option<Vec<_>>>().filter(|_| count.matches.with_rows == 0)?))
+    };
+    let mut doubted = BTreeMap::from_iter(counts.into_iter().filter_map(sources));
+    while let Some((&cleared, _)) =
+        doubted.iter().find(|(_, from)| from.iter().any(|it| !doubted.contains_key(it)))
+    {
+        doubted.remove(cleared);
     }
-    Ok(doubted.into_iter().find(|it| was_in_force(it, list)).map(|it| it.receipt.name.name.clone()))
+    Some(doubted.get(list)?.first()?.1.clone())
 }
 
 impl Hospital {
-    async fn count_of(&self, list: &str) -> Result<Matches, Failure> {
+    async fn count_of(&self, list: &str) -> Result<Count, Failure> {
         let mut first_shares = None;
         loop {
             let shares = self.shares_of_count(list).await?;
@@ -101,8 +128,8 @@ fn of_one_run(shares: &[CountShares]) -> Option<&[CountShares; PARTIES]> {
 }
 
 /// Each share comes from both its holders, so a party that lies about one is found out.
-fn open(shares: &[CountShares; PARTIES]) -> Result<Matches, Failure> {
-    if shares.iter().any(|own| own.bits.len() != 3 * COUNT_BITS) {
+fn open(shares: &[CountShares; PARTIES]) -> Result<Count, Failure> {
+    if shares.iter().any(|own| own.bits.len() != BITS) {
         return Err(Failure::Tampered("a party's shares of the count have another length".into()));
     }
     let plane = |own: &CountShares, share: usize| Plane::from_fn(own.bits.len(), |bit| own.bits[bit][share]);
@@ -110,7 +137,9 @@ fn open(shares: &[CountShares; PARTIES]) -> Result<Matches, Failure> {
     let bits = reconstruct(held.each_ref()).map_err(|tampering| Failure::Tampered(tampering.to_string()))?;
     let number = |first: usize| (0..COUNT_BITS).map(|bit| u64::from(bits.get(first + bit)) << bit).sum();
     let [listed, with_rows, listed_before] = [0, COUNT_BITS, 2 * COUNT_BITS].map(number);
-    Ok(Matches { listed, with_rows, listed_before })
+    let flags = (0..=RECENT_LISTS).filter(|flag| bits.get(3 * COUNT_BITS + flag));
+    let first_lists = flags.map(|flag| flag.checked_sub(1)).collect();
+    Ok(Count { matches: Matches { listed, with_rows, listed_before }, first_lists })
 }
 
 /// Counts in the `rows` and the `list` of a refresh, each of which comes with its batch's schema.
@@ -186,14 +215,22 @@ mod tests {
     #[test]
     fn no_party_can_change_a_count() {
         let (mut random, secret) = (rand::rng(), 8_u128 | 5 << COUNT_BITS | 2 << (2 * COUNT_BITS));
-        let [first, second] = random.random::<[u128; 2]>();
-        let shares = [first, second, first ^ second ^ secret];
+        let share = |bit: usize| {
+            let [first, second] = random.random::<[bool; 2]>();
+            [
+                first,
+                second,
+                first ^ second ^ (bit < 3 * COUNT_BITS && secret >> bit & 1 == 1 || bit == BITS - 1),
+            ]
+        };
+        let shares = Vec::from_iter((0..BITS).map(share));
         let honest: [_; PARTIES] = std::array::from_fn(|party| {
-            let pair = |bit| [party, (party + 1) % PARTIES].map(|share| shares[share] >> bit & 1 == 1);
-            CountShares { lineage: Default::default(), bits: (0..3 * COUNT_BITS).map(pair).collect() }
+            let pair = |bit: &[bool; 3]| [bit[party], bit[(party + 1) % PARTIES]];
+            CountShares { lineage: Default::default(), bits: shares.iter().map(pair).collect() }
         });
-        assert_eq!(open(&honest), Ok(Matches { listed: 8, with_rows: 5, listed_before: 2 }));
-        for (cheat, bit) in (0..PARTIES).flat_map(|party| (0..3 * COUNT_BITS).map(move |bit| (party, bit))) {
+        let matches = Matches { listed: 8, with_rows: 5, listed_before: 2 };
+        assert_eq!(open(&honest), Ok(Count { matches, first_lists: [Some(RECENT_LISTS - 1)].into() }));
+        for (cheat, bit) in (0..PARTIES).flat_map(|party| (0..BITS).map(move |bit| (party, bit))) {
             for flips in [[true, false], [false, true], [true, true]] {
                 let mut told = honest.clone();
                 told[cheat].bits[bit] = [0, 1].map(|share| told[cheat].bits[bit][share] ^ flips[share]);

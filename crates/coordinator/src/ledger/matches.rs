@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use trefoil_gates::rows::Shuffles;
-use trefoil_ingest::ListCount;
+use trefoil_ingest::{ListCount, RECENT_LISTS};
 use trefoil_protocol::job::{Class, Delivery, JobSpec, Outcome, Sink};
 use trefoil_store::upload::{CountShares, Failure, Reply};
 use trefoil_store::{Batch, BatchKind, BatchName, Digest, History, Manifest, decode, encode};
@@ -72,6 +72,8 @@ struct Subject {
     list: Batch,
     /// The batches of rows and the lists that were in force when it was added, with those that its refresh has superseded.
     earlier: Vec<Batch>,
+    /// As in [`ListCount::recent`]. The hospital finds the same lists in its receipts.
+    recent: Vec<Option<usize>>,
     /// That of the snapshot which has added it.
     manifest: Arc<Manifest>,
 }
@@ -108,8 +110,13 @@ impl Subject {
         if datasets.filter(|dataset| !dataset.chunks.is_empty()).count() > MAX_DATASETS {
             return refuse("you have too many batches; a refresh makes them one");
         }
+        let lists = history.batches_of(name.hospital).filter(|(it, _)| it.kind == BatchKind::Patients);
+        let lists = lists.filter(|(it, fate)| fate.added.number <= added && it.name != *name);
+        let lists = BTreeSet::from_iter(lists.map(|(it, fate)| (fate.added.number, &it.name)));
+        let recent = lists.iter().skip(lists.len().saturating_sub(RECENT_LISTS));
+        let recent = recent.map(|(_, name)| earlier.iter().position(|it| it.name == **name)).collect();
         let earlier = earlier.into_iter().cloned().collect();
-        Ok(Self { list: list.clone(), earlier, manifest: snapshot.manifest.clone() })
+        Ok(Self { list: list.clone(), earlier, recent, manifest: snapshot.manifest.clone() })
     }
 }
 
@@ -238,7 +245,7 @@ impl Commit {
     async fn count(self: Arc<Self>, order: CountCommand) -> Result<Digest, Failure> {
         let ledger = &self.ledger;
         let pinned = ledger.for_own_work(ledger.pin(order.seeds).await?);
-        let Subject { list, earlier, manifest } =
+        let Subject { list, earlier, recent, manifest } =
             Subject::of(&ledger.log.history(), &order.list, ledger.clock_s())?;
         let schema = ledger.for_lists(ledger.schema_of(&manifest).await?).await?;
         let inputs = Reader::new(ledger, &schema).logged([list].into_iter().chain(earlier).collect()).await?;
@@ -251,7 +258,8 @@ impl Commit {
         let shuffles = if seeds.is_some() { Shuffles::WhereCheaper } else { Shuffles::Never };
         let graph = blocking(move || {
             let earlier = inputs[1..].iter().map(Input::source).collect();
-            ListCount { schema: &schema.version.schema, list: inputs[0].source(), earlier }.graph(shuffles)
+            ListCount { schema: &schema.version.schema, list: inputs[0].source(), earlier, recent }
+                .graph(shuffles)
         });
         let (label, account) = (Digest::of("trefoil count", &order), ledger.count_name(&order.list));
         let job = JobSpec {

@@ -25,7 +25,7 @@ use trefoil_schema::{Column, Encoding, Extent, HOSPITAL_COLUMN, Layout, List, Sc
 pub(crate) use self::by_order::Order;
 pub use self::erasing::{Erasing, RawBatch, RewriteSize, needs_earlier_batches};
 use self::keys::{KeyColumn, Target};
-pub use self::listed::{COUNT_BITS, ListCount};
+pub use self::listed::{COUNT_BITS, ListCount, RECENT_LISTS};
 pub use self::repeats::{KeyCheck, UniqueKeys, keyed_tables};
 use crate::convert::value::add_constant;
 use crate::convert::{Run, Source};

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use trefoil_gates::plain::evaluate;
 use trefoil_gates::rows::Shuffles;
-use trefoil_ingest::{COUNT_BITS, ListCount, Source, batch_sizes};
+use trefoil_ingest::{COUNT_BITS, ListCount, RECENT_LISTS, Source, batch_sizes};
 use trefoil_schema::{Datum, Domain, Schema};
 
 use crate::correcting::{KEYED, Sent, send_lists};
@@ -69,10 +69,15 @@ fn a_list_s_patients_are_counted_once_each_by_what_names_them() {
                 let earlier = sent
                     .iter()
                     .map(|it| Source { schema: &schemas[source(it).unwrap()], sizes: &it.batch.sizes });
-                let count = ListCount { schema, list: new.stamped().0, earlier: earlier.collect() };
+                // The first two lists count as older ones.
+                let mut recent = Vec::from_iter((3..turn).map(|at| (at % 3 != 1).then_some(at)));
+                recent.splice(..0, vec![None; (RECENT_LISTS - recent.len()) * (turn % 2)]);
+                let (list, earlier) = (new.stamped().0, earlier.collect());
+                let count = ListCount { schema, list, earlier, recent: recent.clone() };
                 let raw = Vec::from_iter([&new].into_iter().chain(&sent).flat_map(|it| &it.batch.planes));
                 let read = |dataset: usize, plane: usize, chunk: usize| raw[dataset][chunk][plane].clone();
                 let bits = evaluate(&count.graph(Shuffles::Never), read).remove(0);
+                let (bits, flags) = bits.split_at(3 * COUNT_BITS);
                 let numbers = bits
                     .chunks(COUNT_BITS)
                     .map(|bits| bits.iter().rev().fold(0, |sum, bit| 2 * sum + usize::from(bit.get(0))));
@@ -83,6 +88,13 @@ fn a_list_s_patients_are_counted_once_each_by_what_names_them() {
                 let right =
                     [all.len(), fresh.len(), (&all & &before).iter().filter(|it| fits(schema, it)).count()];
                 assert_eq!(Vec::from_iter(numbers), right, "turn {turn} of {ddls:?}");
+                let first_list =
+                    |patient: &String| sent.iter().position(|it| listed(it).any(|it| it == *patient));
+                let firsts = all.iter().filter(|it| fits(schema, it)).filter_map(first_list);
+                let right_flags =
+                    firsts.map(|at| recent.iter().position(|&it| it == Some(at)).map_or(0, |it| it + 1));
+                let set = BTreeSet::from_iter((0..=RECENT_LISTS).filter(|&at| flags[at].get(0)));
+                assert_eq!(set, right_flags.collect(), "turn {turn} of {ddls:?}");
                 totals = [0, 1, 2].map(|at| totals[at] + right[at]);
             }
             sent.push(new);
@@ -105,6 +117,7 @@ fn the_plan_of_three_years_of_nights_in_many_tables_stays_small() {
         schema,
         list: Source { schema, sizes: &list },
         earlier: vec![Source { schema, sizes: &night }; 1100],
+        recent: Vec::new(),
     };
     let bytes = count.graph(Shuffles::WhereCheaper).memory_bytes();
     assert!(bytes < 30 << 20, "the plan takes {bytes} bytes");

@@ -61,11 +61,8 @@ pub(super) async fn withdraw(profile: &Profile, arguments: Withdraw) -> Result<(
         Ok(matches @ Matches { with_rows: 0, .. })
             if !arguments.allow_unmatched && (matches.is_of_nobody() || doubted.is_some()) =>
         {
-            let doubted = doubted.filter(|_| !matches.is_of_nobody());
             let count = count
-                + &doubted
-                    .map(|list| format!(" That may be {list}, which matched nobody."))
-                    .unwrap_or_default();
+                + &doubted.map(|list| format!(" That is {list}, which matched nobody.")).unwrap_or_default();
             return Err(Failure::new(
                 Exit::Unmatched,
                 format!(
