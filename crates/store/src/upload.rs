@@ -399,6 +399,9 @@ pub struct Superseded {
     /// True if the batch is not yet deleted, and some of its shares are known to be lost.
     #[n(2)]
     pub is_lost: bool,
+    /// The number of the entry that has discarded or withdrawn it.
+    #[n(3)]
+    pub deleted_in: Option<u64>,
 }
 
 /// What an upload waits for, once its shares have arrived.

@@ -224,11 +224,22 @@ impl Part {
     }
 }
 
-/// The batches that two parties call superseded, by name. Two of any three agree on whether one is lost.
+/// The batches that two parties call superseded, by name, with what two say of each.
 pub async fn superseded(profile: &Profile) -> Result<BTreeMap<String, Superseded>, Failure> {
     let hospital = Hospital::new(profile)?;
     let said = try_join_all(hospital.parties.iter().map(Conversation::superseded)).await?;
-    let said = Vec::from_iter(said.into_iter().map(BTreeSet::from_iter));
-    let agreed = (0..said.len()).flat_map(|party| &said[party] & &said[(party + 1) % said.len()]);
-    Ok(agreed.map(|it| (it.name.clone(), it)).collect())
+    let by_name = |all: Vec<Superseded>| BTreeMap::from_iter(all.into_iter().map(|it| (it.name.clone(), it)));
+    let said = Vec::from_iter(said.into_iter().map(by_name));
+    let seconded = |word: &Superseded| {
+        let all = said.iter().filter_map(|it| it.get(&word.name)).filter(|it| it.snapshot == word.snapshot);
+        let two_say = |holds: &dyn Fn(&Superseded) -> bool| all.clone().filter(|it| holds(it)).count() > 1;
+        let mut deletions = all.clone().filter_map(|it| it.deleted_in);
+        let deleted_in = deletions.find(|&number| two_say(&|it| it.deleted_in == Some(number)));
+        two_say(&|_| true).then(|| Superseded {
+            is_lost: two_say(&|it| it.is_lost),
+            deleted_in,
+            ..word.clone()
+        })
+    };
+    Ok(said.iter().flat_map(BTreeMap::values).filter_map(seconded).map(|it| (it.name.clone(), it)).collect())
 }

@@ -26,9 +26,9 @@ impl Ledger {
         Ok(record.is_awaited(&now))
     }
 
-    /// Whether any party does. It fails if none says so, and some cannot tell.
+    /// Whether any party does, or queries wait for rows that the hospital cannot send. It fails if none says so, and some cannot tell.
     pub(crate) async fn is_awaited_anywhere(self: &Arc<Self>, hospital: u32) -> Result<bool, Failure> {
-        if self.awaits(hospital)? {
+        if self.awaits(hospital)? || self.awaits_rows_of_departed(hospital).await? {
             return Ok(true);
         }
         let request = Request::Awaits(hospital);

@@ -144,7 +144,8 @@ impl Repair {
         let own = names.filter(|it| Some(&it.name) > after.as_ref());
         let describe = |it: &BatchName| {
             let snapshot = history.superseded_in(it)?;
-            Some(Superseded { name: it.name.clone(), snapshot, is_lost: lost.contains(it) })
+            let deleted_in = (!history.is_stored(it)).then(|| history.last_change_of(it));
+            Some(Superseded { name: it.name.clone(), snapshot, is_lost: lost.contains(it), deleted_in })
         };
         Ok(own.filter_map(describe).take(SUPERSEDED_PER_PAGE).collect())
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use trefoil_schema::{Column, Schema, Table};
 use trefoil_store::upload::Failure;
-use trefoil_store::{Position, SchemaId};
+use trefoil_store::{History, Position, SchemaId};
 
 use super::{Ledger, Pinned};
 
@@ -28,6 +28,21 @@ struct Verdict {
     unhashed: BTreeMap<(String, String), BTreeSet<u32>>,
 }
 
+impl Verdict {
+    /// The hospitals whose rows keep the snapshot from having only the key of this `schema`, if it has two.
+    fn behind(&self, schema: &Schema) -> BTreeSet<u32> {
+        let is_other = |key: u64| self.keys.len() > 1 && schema.token_check.is_some_and(|own| own.0 != key);
+        self.keys.iter().filter(|(key, _)| is_other(**key)).flat_map(|(_, it)| it).copied().collect()
+    }
+
+    /// The hospitals with rows in this `table` that their lists in force cannot reach.
+    fn unreached(&self, table: &Table, history: &History) -> BTreeSet<u32> {
+        let column = table.patient_column().map(|at| (table.name.clone(), table.columns[at].name.clone()));
+        let hospitals = column.and_then(|it| self.unhashed.get(&it)).into_iter().flatten().copied();
+        hospitals.filter(|&it| history.standing_lists(it).next().is_some()).collect()
+    }
+}
+
 fn listed<'a>(hospitals: impl IntoIterator<Item = &'a u32>) -> String {
     Vec::from_iter(BTreeSet::from_iter(hospitals).iter().map(ToString::to_string)).join(", ")
 }
@@ -35,19 +50,20 @@ fn listed<'a>(hospitals: impl IntoIterator<Item = &'a u32>) -> String {
 impl Ledger {
     /// Fails if a snapshot has rows that name patients under two keys.
     pub(crate) async fn check_one_token_key(self: &Arc<Self>, snapshot: &Pinned) -> Result<(), Failure> {
-        let Some(own) = self.schema_of(&snapshot.manifest).await?.version.schema.token_check else {
-            return Ok(());
-        };
-        let verdict = self.verdict_on(snapshot).await?;
-        if verdict.keys.len() < 2 {
+        let schema = self.schema_of(&snapshot.manifest).await?.version.schema.clone();
+        if schema.token_check.is_none() {
             return Ok(());
         }
-        let behind = verdict.keys.iter().filter(|(key, _)| **key != own.0).flat_map(|(_, it)| it);
+        let behind = self.verdict_on(snapshot).await?.behind(&schema);
+        if behind.is_empty() {
+            return Ok(());
+        }
         Err(Failure::Refused(format!(
             "snapshot {} has rows under two token keys, so one patient could count as two. These hospitals have yet to \
-             send their rows again under the new key: {}. Until then, only a retained snapshot with one key can be read",
+             send their rows again under the new key: {}. Until then, only a retained snapshot with one key can be read{}",
             snapshot.position.number,
-            listed(behind)
+            listed(&behind),
+            self.remedy_for_departed(&behind)
         )))
     }
 
@@ -63,18 +79,44 @@ impl Ledger {
         }
         let (verdict, history) = (self.verdict_on(snapshot).await?, self.log.history());
         let why = |table: &Table| {
-            let (table, patient) = (&table.name, &table.columns[table.patient_column()?].name);
-            let hospitals = verdict.unhashed.get(&(table.clone(), patient.clone()))?;
-            let with_lists =
-                listed(hospitals.iter().filter(|&&it| history.standing_lists(it).next().is_some()));
+            let (hospitals, table) = (verdict.unreached(table, &history), &table.name);
             let why = format!(
                 "in snapshot {}, {table} may have patients who have opted out, since some rows were sent before it had \
-                 its patient column. These hospitals have yet to send those rows again: {with_lists}. Only snapshots from then on can be read",
-                snapshot.position.number
+                 its patient column. These hospitals have yet to send those rows again: {}. Only snapshots from then on can be read{}",
+                snapshot.position.number,
+                listed(&hospitals),
+                self.remedy_for_departed(&hospitals)
             );
-            (!with_lists.is_empty()).then(|| (table.clone(), why))
+            (!hospitals.is_empty()).then(|| (table.clone(), why))
         };
         Ok(newest.tables.iter().filter_map(why).collect())
+    }
+
+    fn has_left(&self, hospital: u32) -> bool {
+        !self.endpoint().network().hospitals.contains(&hospital)
+    }
+
+    fn remedy_for_departed(&self, hospitals: &BTreeSet<u32>) -> String {
+        match &*listed(hospitals.iter().filter(|&&it| self.has_left(it))).replace(' ', "") {
+            "" => String::new(),
+            left => format!(
+                ". To go on without all rows of those that have left, each operator runs `trefoil reopen --accept-loss \
+                 --without-hospitals {left}`"
+            ),
+        }
+    }
+
+    /// Whether queries on the newest snapshot wait for this hospital to send rows again, although it has left the network.
+    pub(super) async fn awaits_rows_of_departed(self: &Arc<Self>, hospital: u32) -> Result<bool, Failure> {
+        if !self.has_left(hospital) {
+            return Ok(false);
+        }
+        let newest = self.pin_newest().await?;
+        let (schema, verdict) =
+            (self.schema_of(&newest.manifest).await?.version.schema.clone(), self.verdict_on(&newest).await?);
+        let is_unreached = |table| verdict.unreached(table, &self.log.history()).contains(&hospital);
+        Ok(schema.token_check.is_some()
+            && (verdict.behind(&schema).contains(&hospital) || schema.tables.iter().any(is_unreached)))
     }
 
     async fn verdict_on(self: &Arc<Self>, snapshot: &Pinned) -> Result<Arc<Verdict>, Failure> {

@@ -307,6 +307,32 @@ fn nor_one_whose_rows_are_older_than_the_first_check_value() {
         .fails(2, &["labs may have patients"]);
 }
 
+/// See journal/bugs/B6266.
+#[test]
+fn the_operators_open_such_a_table_by_leaving_out_a_hospital_that_has_left() {
+    let network = Network::with_schema(LABS, &["--hospitals", "2"]);
+    sign_key(&network, &key_file(&network, "a"));
+    let send = |hospital, command: &str, rows: &str| {
+        send_from(hospital, &network, command, rows, Some(("--token-key", "a"))).succeeds()
+    };
+    send(1, "upload --batch people t=", "id\n5\n");
+    send(2, "upload --batch people t=", "id\n7\n8\n");
+    send(2, "upload --batch labs labs=", "subject,result\n7,70\n8,80\n");
+    send(2, "withdraw --patients=", "id\n7\n");
+    alter(&network, &format!("{LABS} COMMENT ON COLUMN labs.subject IS 'trefoil: patient';")).succeeds();
+    let labs = || Ended::of(network.client("query", "researcher").arg("SELECT result FROM labs"));
+    assert!(!labs().stderr.contains("--without-hospitals"));
+    Ended::of(network.dev("alter").args(["--hospitals", "1"])).succeeds();
+    labs().fails(2, &["labs may have patients", "--without-hospitals"]);
+    for party in 0..3 {
+        let config = network.path().join(format!("party-{party}/config/coordinator-0.toml"));
+        let words = ["reopen", "--accept-loss", "--without-hospitals", "1,2", "--config"];
+        Ended::of(trefoil().args(words).arg(config)).succeeds();
+    }
+    eventually(|| labs().code == Some(0));
+    assert_eq!(answer(&network, "SELECT COUNT(*) n FROM t"), "n\n1\n");
+}
+
 /// See journal/bugs/W5763.
 #[test]
 fn no_column_ceases_to_be_hashed_unasked() {

@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use rules::{Holdings, Sent, State};
 use trefoil_schema::{Schema, TokenCheck};
-use trefoil_store::upload::{Failure, Receipt, StoredBatch};
+use trefoil_store::upload::{Failure, Receipt, StoredBatch, Superseded};
 use trefoil_store::{BatchKind, RecordedSchema, SchemaId};
 
 use super::Hospital;
@@ -101,8 +101,9 @@ impl<'a> Namings<'a> {
         };
         if batches.iter().any(is_doubtful) {
             let log = self.hospital.agreed_batches(&input.profile).await?;
+            let superseded = super::superseded(&input.profile).await?;
             for list in batches.iter_mut().filter(|it| is_doubtful(it)) {
-                if let Some(check) = only_possible_key(&list.name, &log) {
+                if let Some(check) = only_possible_key(&list.name, &log, &superseded) {
                     list.key = SentUnder::comparing(PublicKey::Checked(check), PublicKey::of(dialect));
                 }
             }
@@ -136,11 +137,17 @@ impl<'a> Namings<'a> {
 
 /// Release 0.4.0 sent a list under the key of its schema, or else under that of the hospital's stored rows. So this is
 /// the key of the list with this `name`, unless rows under another were stored when it went in.
-fn only_possible_key(name: &str, log: &[Logged]) -> Option<TokenCheck> {
+fn only_possible_key(
+    name: &str,
+    log: &[Logged],
+    superseded: &BTreeMap<String, Superseded>,
+) -> Option<TokenCheck> {
     let list = log.iter().find(|it| it.receipt.name.name == name)?;
     let may_have_met = |it: &&Logged| {
+        let discarded = superseded.get(&it.receipt.name.name).and_then(|it| it.deleted_in);
+        let deleted_in = discarded.or(it.receipt.fate.withdrawn.map(|it| it.number));
         !is_list(&it.receipt, &it.schema)
-            && it.receipt.fate.withdrawn.is_none_or(|end| end >= list.receipt.fate.added)
+            && deleted_in.is_none_or(|end| end >= list.receipt.fate.added.number)
     };
     let check = list.schema.token_check;
     let mut met =

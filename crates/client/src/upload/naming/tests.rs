@@ -340,7 +340,12 @@ fn a_list_of_0_4_0_has_its_schema_s_key_unless_rows_under_another_were_stored() 
         (None, None, false),
     ] {
         let log = [logged("rows", key, 1, withdrawn), logged("list", Some(1), 5, None)];
-        assert_eq!(only_possible_key("list", &log), keys[1].check_value().ok().filter(|_| is_known));
+        let right = keys[1].check_value().ok().filter(|_| is_known);
+        assert_eq!(only_possible_key("list", &log, &BTreeMap::new()), right);
+        // The same, if a refresh has superseded the rows, and they were discarded then.
+        let log = [logged("rows", key, 1, None), logged("list", Some(1), 5, None)];
+        let rows = Superseded { name: "rows".into(), snapshot: 2, is_lost: false, deleted_in: withdrawn };
+        assert_eq!(only_possible_key("list", &log, &[("rows".into(), rows)].into()), right);
     }
 }
 
@@ -369,4 +374,11 @@ fn no_refresh_drops_a_key_that_another_enrolment_may_have_used() {
 #[should_panic(expected = "the list is refused")]
 fn known_issue_a_list_without_a_key_is_refused_beside_another_enrolment_s_old_rows() {
     assert!(without_a_key_beside_unreadable_rows()[0], "the list is refused");
+}
+
+/// See journal/bugs/B5761.
+#[test]
+#[should_panic(expected = "the night is refused")]
+fn known_issue_a_list_that_0_4_0_sent_beside_rows_of_an_earlier_key_stops_other_profiles_uploads() {
+    assert!(rows_beside_an_unreadable_list().is_ok(), "the night is refused");
 }
