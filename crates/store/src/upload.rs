@@ -108,6 +108,9 @@ pub enum Request {
     /// Fails if a batch with this stamp has been overtaken. It asks for no change.
     #[n(62)]
     CheckPlace(#[n(0)] Batch, #[n(1)] Stamp),
+    /// Asks for the party's secret for the [MACs](Batch::table_macs) of the hospital's batch with this nonce.
+    #[n(73)]
+    MacSecret(#[n(0)] Digest),
     /// Says what this machine's receipts show the log to have lost, which may be nothing, and asks what the party awaits.
     #[n(80)]
     Ask(#[n(0)] Vec<Loss>),
@@ -193,7 +196,7 @@ pub struct Effect {
 }
 
 /// [`Batch::table_macs`] has two digests of rows for each table, and this many more.
-pub const SPARE_MACS: usize = 17;
+pub const SPARE_MACS: usize = 20;
 
 /// Each batch's nonce and [`Batch::table_macs`], by its name.
 pub type TableMacs = BTreeMap<String, (Digest, Vec<Digest>)>;
@@ -253,6 +256,9 @@ pub struct AtStake {
     /// For each table of [`AtStake::last_changes`], the padded rows that its last change has added.
     #[n(72)]
     pub last_rows: Option<BTreeMap<String, usize>>,
+    /// The nonce of each batch of [`Request::TableMacs`], with its [`Request::MacSecret`].
+    #[n(73)]
+    pub mac_secrets: Option<Vec<(Digest, Digest)>>,
 }
 
 /// What shows how a batch names patients.
@@ -360,6 +366,9 @@ pub enum Reply {
     /// The party has all the shares, but lists other batches than those that the offer was compared with.
     #[n(61)]
     CompareAgain,
+    /// The answer to [`Request::MacSecret`].
+    #[n(73)]
+    MacSecret(#[n(0)] Digest),
     /// The answer to [`Request::Ask`].
     #[n(80)]
     Question(#[n(0)] Question),

@@ -4,6 +4,8 @@
 //! common. Their number follows from the schema alone. First comes one for each table, empty or not. Then come short ones
 //! for the [portions](Portion), and a second for each correction that has its own keys. They are filled up
 //! with others that look the same.
+//! The short ones are there twice, if there is room: under the profile's key, and under a *key of the batch*. Three copies of
+//! that follow, each hidden by the secrets of two parties. So the hospital's other profiles can compare too, and no party can.
 //! The last covers no nonce. It is that of the whole [command], and shows only that a try repeats an earlier one.
 //!
 //! [`Batch::table_macs`]: trefoil_store::Batch::table_macs
@@ -11,8 +13,8 @@
 use serde::Serialize;
 use trefoil_ingest::TableTally;
 use trefoil_store::upload::SPARE_MACS;
-use trefoil_store::{Digest, encode};
-use trefoil_wire::PrivateKey;
+use trefoil_store::{Batch, Digest, encode};
+use trefoil_wire::{PARTIES, PrivateKey};
 
 use super::sharing::Input;
 use crate::files::{Action, Portion};
@@ -41,33 +43,69 @@ impl Macs {
         Self { key: key.secret("trefoil table content"), nonce }
     }
 
-    /// All that go with a batch.
+    /// Under the key of the batch.
+    fn of_any_profile(&self) -> Self {
+        Self { key: self.of(&"key of the batch").0, ..*self }
+    }
+
+    /// Puts the key of a `batch` that this profile has made among its MACs, with each party's secret for its nonce.
+    pub fn hide_key(key: &PrivateKey, batch: &mut Batch, secrets: [Digest; PARTIES]) {
+        let own = Self::new(key, batch.nonce).of_any_profile().key;
+        let copies = batch.table_macs.iter_mut().rev().skip(1).zip(pairs(secrets));
+        copies.for_each(|(copy, pair)| *copy = masked(own, pair));
+    }
+
+    /// The MACs of another profile's batch, once for each pair of parties. One pair is honest.
+    pub fn uncover(
+        nonce: Digest,
+        stored: &[Digest],
+        secrets: [Digest; PARTIES],
+    ) -> impl Iterator<Item = Self> {
+        let copies = stored.iter().rev().skip(1).zip(pairs(secrets));
+        copies.map(move |(copy, pair)| Self { key: masked(copy.0, pair).0, nonce })
+    }
+
+    /// All that go with a batch. Its key is [hidden](Self::hide_key) among them later.
     pub fn of_batch(&self, input: &Input, tallies: &[TableTally], portions: &[Portion]) -> Vec<Digest> {
-        let tables =
-            input.schema.tables.iter().zip(tallies).map(|(it, tally)| self.of_table(&it.name, tally));
+        let tables = || input.schema.tables.iter().map(|it| &it.name).zip(tallies);
         let command = command(&input.profile.key, input, portions);
-        let mut seen = std::collections::BTreeSet::new();
-        let whole = portions.iter().filter(|it| it.has_own_keys && !matches!(it.action, Action::Insert(_)));
-        let whole = whole.map(|it| self.of_whole_correction(input, it));
-        let portions =
-            portions.iter().map(|it| self.of_portion(it)).chain(whole).filter(|&mac| seen.insert(mac));
-        // The first filler always has a place, since it shows whose MACs these are.
-        let portions = [self.filler(0).0.as_chunks().0[0]].into_iter().chain(portions);
-        let mut bytes = portions.flatten().chain((1_u64..).flat_map(|number| self.filler(number).0));
+        // Another profile could guess at the few patients of a list, which is never stale.
+        let rows =
+            Vec::from_iter(portions.iter().filter(|it| !matches!(it.action, Action::Withdraw)).cloned());
+        let is_corrected = |name: &String| {
+            let mut tables = input.corrected_tables();
+            tables.any(|table| table.name == *name || table.deletions_name() == *name)
+        };
+        let any = self.of_any_profile();
+        let corrected =
+            tables().filter(|(name, _)| is_corrected(name)).map(|(name, it)| any.of_table(name, it));
+        // The first filler shows whose MACs these are. It follows those of any profile, to show that all have had room.
+        let shorts = [short(self.filler(0))].into_iter().chain(self.of_portions(input, portions));
+        let shorts =
+            shorts.chain(any.of_portions(input, &rows)).chain(corrected.chain([any.filler(0)]).map(short));
+        let mut bytes = shorts.flatten().chain((1_u64..).flat_map(|number| self.filler(number).0));
         let packed = std::iter::repeat_with(|| {
             Digest(std::array::from_fn(|_| bytes.next().expect("they are endless")))
         });
-        tables.chain(packed.take(tallies.len() + SPARE_MACS - 1)).chain([command]).collect()
+        let whole = tables().map(|(name, tally)| self.of_table(name, tally));
+        whole.chain(packed.take(tallies.len() + SPARE_MACS - 1)).chain([command]).collect()
+    }
+
+    fn of_portions(&self, input: &Input, portions: &[Portion]) -> Vec<Short> {
+        let mut seen = std::collections::BTreeSet::new();
+        let whole = portions.iter().filter(|it| it.has_own_keys && !matches!(it.action, Action::Insert(_)));
+        let whole = whole.map(|it| self.of_whole_correction(input, it));
+        portions.iter().map(|it| self.of_portion(it)).chain(whole).filter(|&mac| seen.insert(mac)).collect()
     }
 
     /// Whether the `stored` MACs were made with this key.
     pub fn have_made(&self, stored: &[Digest]) -> bool {
-        contains(stored, self.filler(0).0.as_chunks().0[0])
+        contains(stored, short(self.filler(0)))
     }
 
     /// Whether these are all the rows of a table, or all the entries of a list, in the batch that has the `stored` MACs.
     pub fn have_table(&self, stored: &[Digest], table: &str, tally: &TableTally) -> bool {
-        stored.contains(&self.of_table(table, tally))
+        contains(stored, short(self.of_table(table, tally)))
     }
 
     /// Whether that batch has this portion too. Those of earlier releases have MACs only of whole tables.
@@ -89,7 +127,7 @@ impl Macs {
         let key = table.map(|it| {
             std::collections::BTreeSet::from_iter(it.row_key.iter().map(|&at| &it.columns[at].name))
         });
-        self.of(&(self.of_portion(portion), key, "whole correction")).0.as_chunks().0[0]
+        short(self.of(&(self.of_portion(portion), key, "whole correction")))
     }
 
     fn filler(&self, number: u64) -> Digest {
@@ -101,7 +139,7 @@ impl Macs {
     }
 
     fn of_portion(&self, Portion { destination, tally, .. }: &Portion) -> Short {
-        self.of(&(destination, tally.rows, tally.values, "portion")).0.as_chunks().0[0]
+        short(self.of(&(destination, tally.rows, tally.values, "portion")))
     }
 
     fn of(&self, message: &impl Serialize) -> Digest {
@@ -111,4 +149,18 @@ impl Macs {
 
 fn contains(stored: &[Digest], mac: Short) -> bool {
     stored.iter().any(|it| it.0.as_chunks().0.contains(&mac))
+}
+
+fn short(mac: Digest) -> Short {
+    mac.0.as_chunks().0[0]
+}
+
+fn pairs(secrets: [Digest; PARTIES]) -> impl Iterator<Item = [Digest; 2]> {
+    (0..PARTIES).map(move |party| [secrets[party], secrets[(party + 1) % PARTIES]])
+}
+
+/// Its own inverse.
+fn masked(key: [u8; 32], pair: [Digest; 2]) -> Digest {
+    let mask = Digest::of("trefoil mask of a batch's key", &pair);
+    Digest(std::array::from_fn(|at| key[at] ^ mask.0[at]))
 }

@@ -238,12 +238,12 @@ async fn send(
         shared = hospital.with_retyped_tallies(shared, &input, &earlier).await?;
     }
     progress(Progress::StandingLists(earlier.standing_lists()));
-    let shared = Arc::new(shared);
     let admitted = async {
         if namings.check(&input, &shared, &earlier, None).await? {
             progress(Progress::UnknownTokenKey);
         }
         check_new(&input, &shared, duplicates, &earlier)?;
+        hospital.hide_key_of(&mut shared, &input).await?;
         // Another batch may have come meanwhile. One that is in adds nothing, and blocked uploads may be waiting for it.
         let is_compared = duplicates == Duplicates::Refuse && !earlier.has(&name.name);
         let turn = if is_compared { Turn::take(&input.workspace.folder).await? } else { None };
@@ -256,7 +256,7 @@ async fn send(
     if matches!(admitted, Err(Failure::Refused(_))) {
         shared.resume_token.spend();
     }
-    let (turn, stamp, compared) = admitted?;
+    let ((turn, stamp, compared), shared) = (admitted?, Arc::new(shared));
     let recheck = compared.as_ref().map(|it| Recheck::new(&input, &shared, it)).transpose()?;
 
     let outcomes = hospital.submit(&shared, Offer::At(stamp), turn, recheck, &progress).await;
@@ -507,6 +507,16 @@ impl Hospital {
         try_join(prepared, self.earlier(input)).await
     }
 
+    /// Lets the hospital's other profiles read the MACs of a batch. It follows the first comparison, since the parties
+    /// could otherwise tell a stale export from a bad one.
+    async fn hide_key_of(&self, shared: &mut SharedBatch, input: &Input) -> Result<(), Failure> {
+        let secrets =
+            try_join_all(self.parties.iter().map(|party| party.mac_secret(shared.batch.nonce))).await;
+        let secrets = secrets.map_err(verdict::turned_away)?.try_into().expect("each party has answered");
+        macs::Macs::hide_key(&input.profile.key, &mut shared.batch, secrets);
+        Ok(())
+    }
+
     /// The receipts for a batch that was submitted. If it was in, and its shares are lost, it is sent again first.
     async fn receipts_after(
         &self,
@@ -705,12 +715,14 @@ impl Hospital {
         input: Input,
         progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Vec<SignedReceipt>, Failure> {
-        let (name, earlier) = (input.name.clone(), self.under_schema(lost.schema, &input).await?);
-        let shared = tokio::task::spawn_blocking(move || sent.share_again(lost, &input, &earlier)).await;
+        let (first, earlier) = (input.clone(), self.under_schema(lost.schema, &input).await?);
+        let shared = tokio::task::spawn_blocking(move || sent.share_again(lost, &first, &earlier)).await;
         let shared = shared.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
         let shared =
             shared.map_err(|error| Failure::Unavailable(format!("cannot share the rows again: {error}")))?;
-        let shared = Arc::new(shared.ok_or_else(|| other_rows(&name))?);
+        let mut shared = shared.ok_or_else(|| other_rows(&input.name))?;
+        self.hide_key_of(&mut shared, &input).await?;
+        let shared = Arc::new(shared);
         let receipts = self
             .submit(&shared, Offer::Instead(lost.folder), None, None, progress)
             .await

@@ -12,7 +12,7 @@ use trefoil_store::upload::{
     AtStake, Begin, Begun, Effect, Failure, LostSharing, OBJECTS_IN_FLIGHT, PART_BYTES, Part, Places,
     Receipt, Reply, Request, START_PRECISION, SignedReceipt, Stamp, Statement, Superseded, TableMacs, Wait,
 };
-use trefoil_store::{Batch, Folder, ObjectId, encode};
+use trefoil_store::{Batch, Digest, Folder, ObjectId, encode};
 use trefoil_wire::{Endpoint, Party, Service, SigningKeys, rpc};
 
 use super::recheck::Recheck;
@@ -175,6 +175,16 @@ impl Conversation {
             match self.call(&request, CALL_TIMEOUT).await? {
                 Reply::AtStake(at_stake) => Ok(Some(at_stake)),
                 _ => Ok(Some(AtStake::default())),
+            }
+        };
+        persist(ask).await
+    }
+
+    pub(super) async fn mac_secret(&self, nonce: Digest) -> Result<Digest, Failure> {
+        let ask = || async {
+            match self.call(&Request::MacSecret(nonce), CALL_TIMEOUT).await? {
+                Reply::MacSecret(secret) => Ok(Some(secret)),
+                _ => Err(self.cheated("sent something other than a secret")),
             }
         };
         persist(ask).await

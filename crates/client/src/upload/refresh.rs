@@ -163,6 +163,7 @@ pub async fn refresh(
         for part in [&mut rows].into_iter().chain(&mut list) {
             part.shared.batch.refresh = Some(refresh.clone());
         }
+        hospital.hide_key_of(&mut rows.shared, &rows.input).await?;
         hospital.announce_answer(asked.as_ref(), &export, &refresh).await?;
         let kept_lists = rows.earlier.standing_lists().map(|count| count.saturating_sub(refresh.ends.len()));
         progress(Progress::StandingLists(kept_lists));

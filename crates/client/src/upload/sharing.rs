@@ -84,7 +84,7 @@ impl Input {
         }
     }
 
-    fn corrected_tables(&self) -> impl Iterator<Item = &Table> {
+    pub(super) fn corrected_tables(&self) -> impl Iterator<Item = &Table> {
         self.schema
             .tables
             .iter()

@@ -3,6 +3,8 @@
 //! The hospital keeps no state for this: each batch has [MACs](super::macs) of its rows, and the parties give those back.
 //! No [portion](Portion) of an export may repeat one of an earlier batch, unless that can change no row.
 
+use std::collections::BTreeMap;
+
 use trefoil_store::Digest;
 use trefoil_store::upload::{AtStake, Failure, Receipt, TableMacs};
 
@@ -50,19 +52,30 @@ impl Earlier {
         self.at_stake.iter().filter(|word| it(word)).count() >= 2
     }
 
-    /// Each batch, under each of the hospital's keys.
+    /// Each batch, under each of this profile's keys, and under its own if another profile has sent it.
     fn batches(&self, input: &Input) -> Vec<Known<'_>> {
-        let mut seconded = std::collections::BTreeMap::new();
+        let mut seconded = BTreeMap::new();
         for (party, list) in self.macs.iter().enumerate() {
             let others = &self.macs[party + 1..];
             seconded.extend(
                 list.iter().filter(|&(name, macs)| others.iter().any(|it| it.get(name) == Some(macs))),
             );
         }
-        let mut batches = Vec::new();
+        let secrets =
+            self.at_stake.iter().map(|it| BTreeMap::from_iter(it.mac_secrets.iter().flatten().copied()));
+        let (secrets, mut batches) = (Vec::from_iter(secrets), Vec::new());
         for (name, (nonce, stored)) in seconded {
             let keys = [&input.profile.key].into_iter().chain(&input.profile.earlier_keys);
-            batches.extend(keys.map(|key| Known { name, macs: Macs::new(key, *nonce), stored }));
+            let mut all = Vec::from_iter(keys.map(|key| Macs::new(key, *nonce)));
+            if !all.iter().any(|it| it.have_made(stored)) {
+                let secret = |party: usize| secrets.get(party)?.get(nonce).copied();
+                all.extend(Macs::uncover(
+                    *nonce,
+                    stored,
+                    std::array::from_fn(|it| secret(it).unwrap_or_default()),
+                ));
+            }
+            batches.extend(all.into_iter().map(|macs| Known { name, macs, stored }));
         }
         batches
     }

@@ -154,8 +154,13 @@ fn a_batch_is_replaced_only_once_two_parties_have_named_its_tables() {
 }
 
 /// The verdict on the rows `0..rows` from the `sender`'s profile, after profile 0 has sent "monday" with 100 rows, and perhaps
-/// a later batch with other rows.
-fn verdict_after_monday(sender: usize, rows: usize, has_later_batch: bool) -> Result<(), Failure> {
+/// a later batch with other rows. So many parties give the secret for Monday's MACs that they gave then.
+fn verdict_after_monday(
+    sender: usize,
+    rows: usize,
+    has_later_batch: bool,
+    secrets: u8,
+) -> Result<(), Failure> {
     let (folder, ddl) =
         (TempDir::new().unwrap(), "CREATE TABLE t (id BIGINT NOT NULL); CREATE INDEX ON t (id);");
     let enrol = |()| {
@@ -176,32 +181,50 @@ fn verdict_after_monday(sender: usize, rows: usize, has_later_batch: bool) -> Re
         (SharedBatch::prepare(&input, &drop).unwrap(), input)
     };
     let mut sent = vec![prepare(0, "monday", 100).0.batch];
+    let monday = sent[0].nonce;
+    super::macs::Macs::hide_key(
+        &profiles[0].key,
+        &mut sent[0],
+        [0, 1, 2].map(|party| Digest([party + 1; 32])),
+    );
     sent.extend(has_later_batch.then(|| prepare(sender, "tuesday", 101).0.batch));
     let macs = sent.iter().map(|it| (it.name.name.clone(), (it.nonce, it.table_macs.clone()))).collect();
     let last = sent.last().unwrap();
-    let word = |()| AtStake {
+    let word = |party: u8| AtStake {
+        mac_secrets: Some(vec![(monday, Digest([if party < secrets { party + 1 } else { 9 }; 32]))]),
         last_changes: Some([("t".into(), last.name.name.clone())].into()),
         last_rows: Some([("t".into(), last.manifest.sizes.table_rows[0])].into()),
         ..AtStake::default()
     };
     let (shared, input) = prepare(sender, "new", rows);
-    check_fresh(&input, &shared, &Earlier { macs: vec![macs; 3], at_stake: [(); 3].map(word).into() })
+    check_fresh(&input, &shared, &Earlier { macs: vec![macs; 3], at_stake: [0, 1, 2].map(word).into() })
 }
 
 /// See journal/bugs/W5550.
 #[test]
 fn the_last_export_of_another_enrolment_is_not_taken_again_unasked() {
     let is_refused_for = |verdict, why| matches!(verdict, Err(Failure::Refused(text)) if text.contains(why));
-    assert!(is_refused_for(verdict_after_monday(0, 100, false), "looks stale"));
-    assert!(is_refused_for(verdict_after_monday(1, 100, false), "a key that this profile lacks"));
-    assert_eq!(verdict_after_monday(0, 99, false), Ok(()));
-    assert_eq!(verdict_after_monday(1, 5000, false), Ok(()));
-    assert_eq!(verdict_after_monday(1, 99, true), Ok(()));
+    assert!(is_refused_for(verdict_after_monday(0, 100, false, 0), "looks stale"));
+    assert!(is_refused_for(verdict_after_monday(1, 100, false, 0), "a key that this profile lacks"));
+    assert_eq!(verdict_after_monday(0, 99, false, 0), Ok(()));
+    assert_eq!(verdict_after_monday(1, 5000, false, 0), Ok(()));
+    assert_eq!(verdict_after_monday(1, 99, true, 0), Ok(()));
+}
+
+/// See journal/bugs/W5550.
+#[test]
+fn any_export_of_another_enrolment_is_known_with_the_secrets_of_two_parties() {
+    for (secrets, has_later_batch) in [(3, false), (3, true), (2, true)] {
+        let refusal = verdict_after_monday(1, 100, has_later_batch, secrets).unwrap_err();
+        assert!(refusal.to_string().contains("just those of batch \"monday\""), "{refusal}");
+        assert_eq!(verdict_after_monday(1, 99, has_later_batch, secrets), Ok(()));
+    }
+    assert_eq!(verdict_after_monday(1, 100, true, 1), Ok(()), "one party's secret opens the MACs");
 }
 
 /// See journal/bugs/W5550.
 #[test]
 #[should_panic(expected = "it counts twice")]
-fn known_issue_an_older_export_of_another_enrolment_is_taken_again() {
-    assert!(verdict_after_monday(1, 100, true).is_err(), "it counts twice");
+fn known_issue_an_older_export_that_0_4_0_sent_from_another_enrolment_is_taken_again() {
+    assert!(verdict_after_monday(1, 100, true, 0).is_err(), "it counts twice");
 }

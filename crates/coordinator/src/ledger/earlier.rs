@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_store::upload::{AtStake, Failure, StoredBatch, TableMacs};
-use trefoil_store::{Batch, BatchKind, BatchName, Fate, Folder, History};
+use trefoil_store::{Batch, BatchKind, BatchName, Digest, Fate, Folder, History, encode};
 
 use super::Ledger;
 use super::intake::{PendingChange, Stage};
@@ -187,13 +187,20 @@ impl Ledger {
             .collect()
     }
 
+    /// This party's secret for each nonce of a hospital. With another party's, it lets any of that hospital's profiles read
+    /// the batch's MACs.
+    pub(super) fn mac_secrets(&self, hospital: u32) -> impl Fn(Digest) -> Digest + use<> {
+        let key = self.parts.signing_key.secret("trefoil secrets of batches' MACs");
+        move |nonce| Digest(blake3::keyed_hash(&key, &encode(&(hospital, nonce))).into())
+    }
+
     pub(super) async fn at_stake(
         self: &Arc<Self>,
         hospital: u32,
         replaced: Option<String>,
         own: Option<String>,
     ) -> Result<AtStake, Failure> {
-        let schemas = self.schemas_in_force();
+        let (schemas, secret) = (self.schemas_in_force(), self.mac_secrets(hospital));
         let (mut at_stake, replaced, latest) = {
             let (offered, history) = (self.offered_by(hospital), self.log.history());
             let earlier = Earlier::new(&history, hospital, &offered);
@@ -213,6 +220,7 @@ impl Ledger {
                 last_refresh: earlier.last_refresh().map(|(_, fate)| fate.added.number),
                 stored: Some(earlier.stored(|it| schemas.contains(&it.manifest.schema))),
                 versions: Some(schemas),
+                mac_secrets: Some(earlier.compared().map(|it| (it.nonce, secret(it.nonce))).collect()),
                 ..AtStake::default()
             };
             let replaced = replaced.filter(|(it, _)| history.is_live(&it.name));

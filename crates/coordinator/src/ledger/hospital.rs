@@ -150,6 +150,7 @@ impl UploadSession {
             Request::Confirm(last) => self.ledger.confirm(self.hospital, &last).await.map(|()| Reply::Noted),
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
+            Request::MacSecret(nonce) => Ok(Reply::MacSecret(self.ledger.mac_secrets(self.hospital)(nonce))),
             Request::AtStake(replaced, own) => self.at_stake(replaced, own).await.map(Reply::AtStake),
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
             Request::LastChange => self.ledger.last_change_by(self.hospital).await.map(Reply::LastChange),
@@ -621,6 +622,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::Announce
         | Request::Places
+        | Request::MacSecret(_)
         | Request::Confirm(StatedChange::Nothing)
         | Request::CheckErasing
         | Request::LastChange
