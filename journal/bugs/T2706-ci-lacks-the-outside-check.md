@@ -4,8 +4,7 @@
 
 So no node in CI reads the structures that only millions of rows bring.
 
-**Fix.** After the tests, `.ci/run` records two minutes of load with corrections on the release build. So that a busy machine cannot fail it, it has no fault but two restarts of everybody,
-and judges only the promises that no delay can break (`--untimed`).
+**Fix.** After the tests, `.ci/run` records two minutes of load with corrections on the release build. It has faults and all limits of time, and no other load beside it.
 
 `a_timeline_with_every_stored_structure_is_read_before_and_after_a_night` loads 2^22 rows into real nodes, adds a night, and checks answers after each.
 The manifest must have secondary indexes, a projection, an order and a set. No test has a correction, a crash or a restore at that size.
