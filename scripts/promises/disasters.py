@@ -110,9 +110,11 @@ def check(judge: Any) -> None:
             judge.require(11, call["code"] == 4 and lost or call["code"] == 0 and not undone, call, f"exit {call['code']}, after the loss of {undone}")
             unnamed = [name for name in sorted(undone) if f'"{name}"' not in call["err"].replace("│", "").replace(" ", "")]
             judge.require(11, not unnamed, call, f"the loss of {unnamed} is not named: {call['err']}")
-        is_reported = any(it.get("code") == 4 for it in judge.of("late batches"))
+        reporters = {it["hospital"] for it in judge.of("late batches") if it.get("code") == 4}
         for call in judge.of("census after reports"):
-            judge.require(175, call.get("code") == (3 if is_reported else 0), call, f"exit {call.get('code')}, after the hospitals' reports: {call.get('err')}")
+            said = " ".join(call.get("err", "").replace("│", " ").split())
+            is_withheld = call.get("code") == 3 and any(f"rows of hospital {it}, which has not answered" in said for it in reporters)
+            judge.require(175, is_withheld if reporters else call.get("code") == 0, call, f"exit {call.get('code')}, after the hospitals' reports: {call.get('err')}")
         superseded = refreshes.superseded(judge, {batch: fate["added"]["number"] for batch, fate in listed.items()})
         contents = [judge.contents[batch] for batch, fate in listed.items() if not fate["withdrawn"] and batch not in superseded and batch in judge.contents]
         census = judge.of("late census")[-1]

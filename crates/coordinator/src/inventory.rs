@@ -108,7 +108,13 @@ impl Inventory {
                 let ledger = &self.ledger;
                 ledger.await_caught_up().await?;
                 let stewards = ledger.continuity().learn_stewards_records(ledger);
-                let (hospitals, stewards) = join(ledger.exchange_knowledge(), stewards).await;
+                let hospitals = async {
+                    match depth {
+                        Depth::Names => ledger.exchange_knowledge_once().await,
+                        Depth::Contents => ledger.exchange_knowledge().await,
+                    }
+                };
+                let (hospitals, stewards) = join(hospitals, stewards).await;
                 // The party whose disks are to be replaced may have stopped before the scrub.
                 hospitals.and(stewards).or_else(|failure| self.rebuilding().map_or(Ok(()), |_| Err(failure)))
             }

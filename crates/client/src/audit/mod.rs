@@ -459,7 +459,15 @@ impl AuditedQuery {
         let (time_s, times_s, studies, output_bits, released_by) = Default::default();
         let mut query =
             Self { time_s, times_s, researcher, sql, snapshot, studies, output_bits, released_by, accounts };
-        sightings.into_iter().for_each(|sighting| query.add(sighting));
+        // A party may copy the others' records of a fetch just before it writes its own, which then joins the copy.
+        let first_hand =
+            BTreeSet::from_iter(sightings.iter().filter(|it| it.restored_from.is_empty()).map(|it| it.party));
+        for mut sighting in sightings {
+            sighting
+                .restored_from
+                .retain(|_| !(sighting.has_own_fetch && first_hand.contains(&sighting.party)));
+            query.add(sighting);
+        }
         let first_times = query.first_times();
         Self { time_s: first_times[first_times.len() / 2], ..query }
     }

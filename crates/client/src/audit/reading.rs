@@ -65,6 +65,8 @@ pub(super) struct Sighting {
     pub output: Option<Output>,
     pub ending: Option<Ending>,
     pub restored_from: Vec<Party>,
+    /// Whether the party has itself recorded a fetch after this entry.
+    pub has_own_fetch: bool,
     pub released_by: Option<String>,
     pub is_genuine: bool,
     pub has_proof: bool,
@@ -196,6 +198,7 @@ impl Chain {
             output: output.clone(),
             ending: ending.clone(),
             restored_from: restored_from.clone(),
+            has_own_fetch: result != begun && evidence.fetch.is_some(),
             released_by: evidence.released_by.clone(),
             is_genuine: question.is_genuine(),
             has_proof: evidence.proof.is_some(),

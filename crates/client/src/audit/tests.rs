@@ -338,3 +338,39 @@ fn each_way_of_doctoring_a_log_is_found() {
         assert!(report(doctored, known).findings[0].contains(finding), "{finding}");
     }
 }
+
+/// See journal/bugs/U20.
+#[test]
+fn an_account_is_called_restored_only_if_the_party_has_not_recorded_it_all_itself() {
+    let network = trefoil_node::dev::DevNetwork::generate(
+        "CREATE TABLE t (id INT);".into(),
+        1,
+        trefoil_wire::Policy::Open,
+        1,
+    )
+    .unwrap();
+    let profile = network.profile(trefoil_wire::Role::Researcher("ada".into())).unwrap();
+    let (question, output) = (asked(&profile.key, "SELECT 1"), Output { study: None, bits: 1 });
+    let own = [
+        Event::Asked(question.clone().into()),
+        Event::Planned { asked: 1, output: output.clone() },
+        Event::Ended { asked: 1, ending: Ending::Stored },
+    ];
+    let copy = Event::Restored(Box::new(Entry {
+        question: question.clone(),
+        time_s: 1,
+        output: Some(output),
+        ending: Some(Ending::Answered),
+        restored_from: vec![1, 2],
+        evidence: Default::default(),
+    }));
+    let request = trefoil_protocol::retention::SignedTicket::new(&profile, question.request.ticket()).into();
+    let fetch = Event::Fetched { identity: question.identity(), request };
+    let logs = [(true, true), (true, false), (false, true)].map(|(has_query, has_fetch)| {
+        let events = own.iter().filter(|_| has_query).chain([&copy]).chain(has_fetch.then_some(&fetch));
+        whole(events.cloned().fold(Vec::new(), extended))
+    });
+    let accounts = compare(&logs, &Seen::default()).queries.remove(0).accounts;
+    assert!(accounts.iter().all(Account::is_answered));
+    assert_eq!(accounts.map(|it| matches!(it, Account::Restored { .. })), [false, true, true]);
+}

@@ -5,6 +5,7 @@ use tempfile::TempDir;
 use trefoil_bits::Plane;
 use trefoil_ingest::BatchBuilder;
 use trefoil_node::dev::DevNetwork;
+use trefoil_store::Digest;
 use trefoil_store::upload::{AtStake, Failure};
 use trefoil_store::{BatchName, Object, Shares};
 use trefoil_wire::{Policy, Profile, Role};

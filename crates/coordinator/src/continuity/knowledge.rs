@@ -81,13 +81,10 @@ impl HospitalRecord {
     pub(crate) fn learn_from(&mut self, peers: [&Knowledge; 2], now: &Situation) {
         self.absorb(Knowledge::common_to(peers), now);
         for (name, standing) in peers.iter().filter_map(|it| it.restore).filter(|_| !now.has_rows()) {
-            if !matches!(standing, Standing::Awaited { since, .. } if since >= now.last_rows()) {
-                continue;
-            }
-            match self.strictest_restore(now).map(|(_, own)| takes_refresh(&own)) {
-                None | Some(false) if takes_refresh(&standing) => _ = self.restores.insert(name, standing),
-                None => _ = self.restores.entry(name).or_insert(standing),
-                Some(_) => {}
+            let is_open = matches!(standing, Standing::Awaited { since, .. } if since >= now.last_rows());
+            let own = self.strictest_restore(now).map(|(_, own)| takes_refresh(&own));
+            if is_open && own < Some(takes_refresh(&standing)) {
+                self.restores.insert(name, standing);
             }
         }
     }

@@ -55,12 +55,13 @@ pub(crate) struct Deposits {
     renewing: Mutex<()>,
     /// Set once this coordinator has taken its party's own back.
     taken_back: OnceCell<()>,
+    exchanged: OnceCell<()>,
 }
 
 impl Deposits {
     pub(crate) async fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
-        let (renewing, taken_back) = Default::default();
-        Ok(Self { held: Mirrored::open(term, store, PREFIX).await?, renewing, taken_back })
+        let (renewing, taken_back, exchanged) = Default::default();
+        Ok(Self { held: Mirrored::open(term, store, PREFIX).await?, renewing, taken_back, exchanged })
     }
 
     pub(super) fn of(&self, owner: Party) -> Deposit {
@@ -131,6 +132,11 @@ impl Ledger {
             Ok(())
         };
         self.continuity().deposits.taken_back.get_or_try_init(take_back).await.copied()
+    }
+
+    /// Unless this coordinator has done so since it started.
+    pub(crate) async fn exchange_knowledge_once(self: &Arc<Self>) -> Result<(), Failure> {
+        self.continuity().deposits.exchanged.get_or_try_init(|| self.exchange_knowledge()).await.copied()
     }
 
     /// Renews the deposits of the other two parties, and takes what both know. Either may be about to lose its disks, and

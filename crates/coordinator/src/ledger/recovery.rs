@@ -119,7 +119,9 @@ impl Ledger {
             .await?)
     }
 
-    pub(super) async fn confirm(&self, hospital: u32, last: &StatedChange) -> Result<(), Failure> {
+    pub(super) async fn confirm(self: &Arc<Self>, hospital: u32, last: &StatedChange) -> Result<(), Failure> {
+        // Or it could await the hospital again, on the word of a party that the statement has yet to reach.
+        self.exchange_knowledge_once().await?;
         Ok(self.change_record(hospital, |record, now| record.confirm(last, now)).await??)
     }
 

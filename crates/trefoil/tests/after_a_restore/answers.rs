@@ -304,3 +304,17 @@ fn an_answer_that_gives_up_snapshots_does_not_pass_for_a_list_that_it_was_not_as
     it.follow("office", &[REFRESH]);
     assert_eq!(it.rows(), "5,1 6,1");
 }
+
+/// See journal/bugs/U8.
+#[test]
+#[should_panic(expected = "the patient is back")]
+fn known_issue_disk_images_undo_a_withdrawal_until_its_receipt_is_reported() {
+    let mut it = Hospital::start(VISITS);
+    crate::restores::offline(&mut it.site, &format!("mkdir images; cp -a {DISKS} images"));
+    it.withdraw("1", "out", "7");
+    crate::restores::offline(&mut it.site, &format!("rm -r {DISKS}; mv images/* ."));
+    let unreported = it.rows();
+    assert_eq!(it.advice("1"), [REFRESH]);
+    assert_eq!(it.try_query("").0, Some(3));
+    assert_ne!(unreported, "5,1 6,1 7,1", "the patient is back");
+}

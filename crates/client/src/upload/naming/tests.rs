@@ -344,7 +344,12 @@ fn a_list_of_0_4_0_has_its_schema_s_key_unless_rows_under_another_were_stored() 
         assert_eq!(only_possible_key("list", &log, &BTreeMap::new()), right);
         // The same, if a refresh has superseded the rows, and they were discarded then.
         let log = [logged("rows", key, 1, None), logged("list", Some(1), 5, None)];
-        let rows = Superseded { name: "rows".into(), snapshot: 2, is_lost: false, deleted_in: withdrawn };
+        let rows = trefoil_store::upload::Superseded {
+            name: "rows".into(),
+            snapshot: 2,
+            is_lost: false,
+            deleted_in: withdrawn,
+        };
         assert_eq!(only_possible_key("list", &log, &[("rows".into(), rows)].into()), right);
     }
 }

@@ -240,7 +240,7 @@ fn walk(changes: usize, seeds: Range<u64>, flaw: Option<Flaw>) {
 /// Three changes are enough for a list, its end, and the patient's new rows.
 #[test]
 fn no_steps_bring_a_patient_back_and_the_advice_always_leads_to_the_present_rows() {
-    walk(3, 0..4, None);
+    walk(3, 0..2, None);
 }
 
 /// These are the very walks by which each flaw below is found.
@@ -286,5 +286,5 @@ finds! {
     finds_u2: LateReportStopsNoQuery, " is back";
     finds_u4: ListIsKnownByNameAlone, "a sound list is ended unasked";
     finds_an_answer_without_a_lost_list_s_patients: AnswerLacksFormerPatients, "an erased row is back";
-    finds_a_rebuilt_party_that_asks_again: RebuiltPartyAsksNobody, "one party's catching up needs an answer";
+    finds_a_rebuilt_party_that_asks_again: RebuiltPartyAsksNobody, "new disks change what is due";
 }

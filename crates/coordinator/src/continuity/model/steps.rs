@@ -502,7 +502,7 @@ impl Disaster<'_> {
             state.parties[1].record.learn_from(peers(two.clone(), two).each_ref(), &now);
             assert!(
                 was_awaited || !state.is_awaited(),
-                "one party's catching up needs an answer: {self:?} {state:?}"
+                "new disks change what is due, since catching up needs an answer: {self:?} {state:?}"
             );
             state.parties.swap(0, 1);
         }
