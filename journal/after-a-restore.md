@@ -36,19 +36,38 @@ In 0.4.0 any refresh with `--opt-outs` was an answer, and the party worked out f
 
 **A wrong guess.** A party first sent its peers only the losses that were open. A peer that had not yet had the report then took the end of a list for that of a batch, and called it made good. Two tests on real nodes showed that, and the model now gives a report to one party first.
 
+## A loss is made good by facts that outlast the disks
+
+S5581, S6120, S6260, S6267, S6620 and B6121 had one cause. A party's record mixed what it was told with verdicts and counters, so it could not be handed on, and each kind of step needed a rule of its own.
+
+**The invariant.** A reported loss is made good only by answers in the log that have all that it had. One was given with that loss in its question. Or one has the hospital's state of a later time, and one of a later time has the patients of a lost list. Until then the loss stays open at an honest party, whichever disks are replaced.
+
+The record now has only losses and answers, which can be merged in any order. A party gets them back after a rebuild, and works out what is due as it did before.
+
+| how they come back | verdict |
+| --- | --- |
+| From either other party | A corrupt one could make up a withdrawal. Both honest parties would then ask for it, and the hospital would erase a sound batch. |
+| From both | One can hide anything. It is kept for a party that has lost its key, and for answers that are newer than a deposit. |
+| Signed by the hospital | It needs no deposit. But a fact must outlast the hospital's key and the parties' roots, and 0.4.0 has signed none. |
+| A party is not ready while the other two differ | After an interrupted report from a machine that is gone, no party would ever be ready. |
+| **From either, under the party's own seal** | Chosen. |
+
+**A wrong guess.** A party at first kept its own note of a statement against another party's word that the restore was open. One of seven seeds then lost the question at the party that the statement had missed. It now awaits the hospital again.
+
 ## The model
 
 `coordinator/src/continuity/model` runs the real record and the real advice on plain sets. It takes every history of three changes after a retained snapshot, and cuts each at every point.
 Either all three parties go back, and each lost receipt is on one of two machines or on none. Or two go back, and the later shares are lost, with a batch of another hospital.
-Then come reports, true, mistaken and interrupted statements, answers, answers that name nobody, withdrawals, and each operator's word and each party's signature on its own. Up to three surprises fall between them: a scheduled refresh, a new list under a lost one's name, new disks at all parties in turn, or a second restore.
+Then come reports, true, mistaken and interrupted statements, answers, answers that name nobody or give up snapshots, withdrawals, and each operator's word and each party's signature on its own. Up to three surprises fall between them: a scheduled refresh, a new list under a lost one's name, new disks at all parties in turn, without their keys or beside a liar, or a second restore.
 
 | when | what must hold |
 | --- | --- |
 | in every state, unless a mistaken statement or an empty answer was believed, and no receipt has contradicted it | No snapshot that can be read has a patient who has opted out, or an erased row. |
+| after a report, new disks, or an old deposit | The parties have the same open losses, and the hospital is asked just what it was. |
 | when the empty refresh goes in | No answer of the hospital has exited 0. |
 | from every state | If the hospital does what is printed, one refresh gives it the newest and the retained snapshot as they were. If it stays silent, the operators alone get an open network. |
 
-Each check plays the advice to its end, so a state costs about 150 microseconds even in a release build. The usual test therefore makes one random walk for each disaster, and 60 further seeds found nothing. With the later rule for lost lists, two of five seeds show [B6121](bugs/B6121-parties-differ-after-an-interrupted-statement.md).
+Each check plays the advice to its end, so a state costs about 150 microseconds even in a release build. The usual tests therefore make random walks from fixed seeds: two for each disaster after three changes, and 100 after two. `TREFOIL_SEED` gives others.
 An ignored test searches every order, for two changes (134,132 states), and for one change with a surprise (234,723). The search for three changes had not ended after twenty minutes on a loaded machine.
 The model was not run on the rules of 0.4.0 themselves. Instead it can be given each old rule back, and a test for each shows that it then finds that bug. Of schemas it has only a new key that the answers need, and no command of it is overtaken by another.
 
@@ -66,6 +85,6 @@ The model was not run on the rules of 0.4.0 themselves. Instead it can be given 
 
 - A person can state the wrong change. If no machine has a later receipt, nothing notices.
 - A lost withdrawal of a batch, or a lost list that has ended, is noticed only by its receipt. Without that, the newest snapshot is still right, but a retained one keeps those rows. No patient who is opted out now is among them.
-- If two parties are rebuilt before a machine first reports an old loss, the hospital is asked once more.
+- If two parties are rebuilt at once, and their deposits are older than an answer, the hospital is asked once more.
 - A hospital that confirms, and then never sends its lost batches again, cannot be left out. The operators then have `restore --up-to`.
 - A refresh waits while the network file moves a patient column. If a silent hospital's list holds that move up, the wait ends only when it answers, or the operators take the move back.

@@ -5,4 +5,5 @@
 - **Cause.** Only the profile that sent such a list can read its key, and 0.4.0 let a list have an older key than its schema's.
 - **Fix.** It did so only for the key of the hospital's stored rows. If the log shows no rows under another key at that time, the list has its schema's. Otherwise its key cannot be known, and the refusal advises to send the patients as a new list, and to withdraw the old one.
 - **Tests.** `a_list_of_0_4_0_has_its_schema_s_key_unless_rows_under_another_were_stored` and `a_refusal_that_no_option_overrides_advises_none`.
-- **Left.** A tester found that superseded batches count as stored for ever. So the refusal stays for a hospital that followed the new key by a refresh. That has no test.
+- **Superseded rows** counted as stored for ever, so the refusal stayed for a hospital that had followed the new key by a refresh (B6268). The parties now say which entry has discarded them.
+- **What stays.** If such rows were still stored, 0.4.0 took the list under either key, and only its own profile can tell which. To guess could put its patients back into answers. It ends once the list is sent again: `known_issue_a_list_that_0_4_0_sent_beside_rows_of_an_earlier_key_stops_other_profiles_uploads`.

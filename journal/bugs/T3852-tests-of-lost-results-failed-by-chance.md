@@ -13,7 +13,7 @@
 - **Cause.** After a start, a party compares its audit log with the others'. It read their records of the first fetch just before it wrote its own, and copied them.
   A reader joins a fetch to the latest entry of its query, which was then the copy. With that order forced, four tests failed.
 - **Fix.** These tests wait for the comparison before the first fetch. They demand the same, and pass in the forced order.
-- **Left.** An audit can so call a party's account restored though the party has lost nothing. It still shows the query as answered.
+- **Left.** An audit could so call a party's account restored though the party had lost nothing, which is [U20](U20-an-own-account-was-called-restored.md).
 
 **`a_result_that_nobody_has_seen_is_computed_again_by_the_plan_that_is_now_in_force`** found a copy for a second reason.
 

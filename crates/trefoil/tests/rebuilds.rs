@@ -162,3 +162,35 @@ fn a_revision_of_6f922d06_is_made_again_only_if_it_took_a_later_schema() {
     site.write("count.sql", "SELECT MAX(code) FROM codes");
     assert_eq!(numbers.map(|number| answer_in(&site, number)), ["0", "1"]);
 }
+
+/// See journal/bugs/W5550.
+#[test]
+fn a_stale_export_is_known_to_a_new_enrolment() {
+    let mut site = founded(None);
+    let send = |site: &Site, name: &str, person: u32| {
+        site.write("night.csv", &format!("person\n{person}\n"));
+        Ended::of(
+            &mut site.command(&format!("upload --profile 1 --work-dir work --batch {name} visits=night.csv")),
+        )
+    };
+    send(&site, "monday", 4).succeeds();
+    send(&site, "tuesday", 5).succeeds();
+    offline(&mut site, "rm -r 1 1.key store-0 catalog-0");
+    site.enrol("hospital", "1", [1; 3]);
+    eventually(|| are_all_ready(&site));
+    send(&site, "wednesday", 4).fails(2, &["just those of batch \"monday\""]);
+    send(&site, "wednesday", 6).succeeds();
+}
+
+/// See journal/bugs/U12.
+#[test]
+#[should_panic(expected = "both rows count")]
+fn known_issue_rows_that_share_a_key_of_0_4_0_both_count() {
+    let mut site = unpack("295a1301-keyed");
+    start_all(&mut site);
+    eventually(|| are_all_ready(&site));
+    site.write("again.csv", "person,hospital_id,id\np3,1,a\n");
+    site.expect("upload --profile 1 --work-dir work-1 --batch again visits=again.csv", 2, "PRIMARY");
+    let totals = site.ok("totals --profile 1 --json");
+    assert_ne!(crate::releases::json(&totals)[0]["rows"], 3, "both rows count");
+}

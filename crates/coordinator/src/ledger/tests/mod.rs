@@ -4,6 +4,7 @@ mod bounds;
 pub mod cluster;
 mod corrections;
 mod deletion;
+mod deposits;
 mod erasure;
 mod failed_splice;
 pub(super) mod histories;

@@ -258,7 +258,7 @@ async fn one_party_that_has_kept_its_store_gets_an_overtaken_upload_refused() {
 }
 
 /// Each of these parties in turn loses all that it has, and is rebuilt.
-async fn replace_disks(cluster: &Cluster, parties: &[usize]) {
+pub(super) async fn replace_disks(cluster: &Cluster, parties: &[usize]) {
     for &party in parties {
         cluster.kill_party(party);
         fs::remove_dir_all(cluster.path(party, "")).unwrap();
