@@ -277,6 +277,7 @@ fn a_reported_list_of_a_hospital_without_rows_stays_due_while_all_parties_replac
     it.act("1", "confirm --last-sent history");
     it.act("2", "confirm --nothing-sent");
     it.reopen_with("");
+    assert_eq!(it.rows(), "5,1 6,1 7,1");
     assert_eq!(it.advice("their-office"), [REFRESH]);
     for party in 0..3 {
         crate::restores::offline(&mut it.site, &format!("rm -r store-{party} catalog-{party}"));
