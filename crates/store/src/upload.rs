@@ -253,6 +253,9 @@ pub struct AtStake {
     /// For each table of [`AtStake::last_changes`], the padded rows that its last change has added.
     #[n(72)]
     pub last_rows: Option<BTreeMap<String, usize>>,
+    /// Whether a batch after the replaced one has corrections that an erasure reaches.
+    #[n(90)]
+    pub has_erased_corrections: Option<bool>,
 }
 
 /// What shows how a batch names patients.

@@ -106,6 +106,47 @@ fn a_refresh_with_under_half_of_a_table_needs_its_count_of_rows() {
     refresh(&network, "cut", 30).fails(2, &["visits has 30 rows", "\"load\""]);
 }
 
+/// See journal/bugs/B6540.
+#[test]
+fn padding_to_a_cap_neither_hides_a_short_refresh_nor_makes_a_whole_one_seem_short() {
+    let schema = include_str!("../../../workload/schema.sql");
+    let network = Network::with_schema(schema, &["--hospitals", "1"]);
+    // The others are outpatients' visits. Stays are capped, so each is padded with several rows.
+    let send = |options: &str, stays: usize, others: usize| {
+        let row = |id| {
+            format!(" {},1,{id},2020-01-01,1,{},5,A1,7,10", id % 997, if id < stays { "IP" } else { "AV" })
+        };
+        let encounters = "patient_id,hospital_id,encounter_id,admit_date,length_of_stay,enc_type,dx_group,dx_code,provider_id,charge"
+            .to_owned() + &String::from_iter((0..stays + others).map(row));
+        let files = [
+            ("", "encounters", &*encounters),
+            ("", "patients", "patient_id,hospital_id,birth_year,sex,race,zip3,death_date"),
+            ("", "medications", "patient_id,hospital_id,encounter_id,start_date,drug_id,days_supply"),
+        ];
+        upload(&network, 1, options, &files)
+    };
+    send("load", 1500, 8500).succeeds();
+    send("stays --refresh", 1500, 0).fails(2, &["encounters has 1500 rows"]);
+    send("stays --refresh --rows encounters=1500", 1500, 0).succeeds();
+    send("again --refresh", 1490, 0).succeeds();
+    std::fs::remove_file(network.path().join("profiles/hospital-1.notes/rows.json")).unwrap();
+    send("elsewhere --refresh", 1480, 0).fails(2, &["encounters=1480"]);
+}
+
+/// See journal/bugs/W6520.
+#[test]
+#[should_panic(expected = "the deleted visit is back")]
+fn known_issue_an_erased_deletion_does_not_reach_a_replacement() {
+    let network = Network::with_schema(SCHEMA, &["--hospitals", "1"]);
+    let replace = |options: &str, rows: &str| upload(&network, 1, options, &[("", "visits", &visits(rows))]);
+    replace("first", "1,1,7,5 2,1,8,5").succeeds();
+    upload(&network, 1, "cancelled", &[("--delete", "visits", "id 7")]).succeeds();
+    assert!(!replace("second --replaces first", "1,1,7,5 2,1,8,6").stderr.contains("correct that row again"));
+    withdraw(&network, "--name out --wait", "person 1").succeeds();
+    assert!(replace("third --replaces second", "2,1,7,5 2,1,8,6").stderr.contains("correct that row again"));
+    assert_eq!(rows(&network, "visits"), "2,1,8,6", "the deleted visit is back");
+}
+
 /// See journal/bugs/S5741.
 #[test]
 fn a_misspelled_list_vouches_for_no_later_try() {

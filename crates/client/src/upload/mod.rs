@@ -83,6 +83,8 @@ pub enum Progress {
     StandingLists(Option<usize>),
     /// One of the hospital's batches does not say which token key it was sent under.
     UnknownTokenKey,
+    /// Corrections have followed the replaced batch, and an erasure may take keys out of them.
+    ErasedCorrections,
     /// Shares are on their way.
     Sending {
         /// What the three parties have, from this try or from one that was interrupted.
@@ -238,12 +240,16 @@ async fn send(
         shared = hospital.with_retyped_tallies(shared, &input, &earlier).await?;
     }
     progress(Progress::StandingLists(earlier.standing_lists()));
+    shrinking::note_rows(saved, &shared);
     let shared = Arc::new(shared);
     let admitted = async {
         if namings.check(&input, &shared, &earlier, None).await? {
             progress(Progress::UnknownTokenKey);
         }
         check_new(&input, &shared, duplicates, &earlier)?;
+        if earlier.two_say(|it| it.has_erased_corrections == Some(true)) {
+            progress(Progress::ErasedCorrections);
+        }
         // Another batch may have come meanwhile. One that is in adds nothing, and blocked uploads may be waiting for it.
         let is_compared = duplicates == Duplicates::Refuse && !earlier.has(&name.name);
         let turn = if is_compared { Turn::take(&input.workspace.folder).await? } else { None };

@@ -132,7 +132,7 @@ pub async fn refresh(
             }
             match rows.earlier.has(name) {
                 true => Ok(()),
-                false => hospital.check_not_shrunk(&rows.input, &rows.shared).await,
+                false => hospital.check_not_shrunk(saved, &rows.input, &rows.shared).await,
             }
         };
         let checked = checked.await;
@@ -140,6 +140,7 @@ pub async fn refresh(
             parts().for_each(|part| part.shared.resume_token.spend());
         }
         checked?;
+        super::shrinking::note_rows(saved, &rows.shared);
         let count = |list: &Part| {
             matches::in_export((&rows.shared, &rows.input.schema), (&list.shared, &list.input.schema))
         };

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_store::upload::{AtStake, Failure, StoredBatch, TableMacs};
-use trefoil_store::{Batch, BatchKind, BatchName, Fate, History};
+use trefoil_store::{Batch, BatchKind, BatchName, Fate, History, Manifest};
 
 use super::Ledger;
 use super::intake::{PendingChange, Stage};
@@ -133,6 +133,15 @@ impl<'a> Earlier<'a> {
     }
 }
 
+/// The manifests of the live batches after `old` that an opt-out list reaches.
+fn erased_after(history: &History, old: &Batch) -> Vec<Manifest> {
+    let is_reached = |it: &Batch| {
+        matches!(it.kind, BatchKind::Rewritten { .. }) || history.lists_to_erase_from(it).next().is_some()
+    };
+    let (own, turn) = (history.live_batches_of(old.name.hospital), |it: &Batch| history.turn_of(it, 0));
+    own.filter(|it| turn(it) > turn(old) && is_reached(it)).map(|it| it.manifest.clone()).collect()
+}
+
 impl Ledger {
     /// The hospital's last try under each name, unless it was refused or its shares have stopped coming. The latest is first.
     fn offered_by(&self, hospital: u32) -> Vec<Arc<Batch>> {
@@ -172,7 +181,7 @@ impl Ledger {
         own: Option<String>,
     ) -> Result<AtStake, Failure> {
         let schemas = self.schemas_in_force();
-        let (mut at_stake, replaced, latest) = {
+        let (mut at_stake, replaced, erased, latest) = {
             let (offered, history) = (self.offered_by(hospital), self.log.history());
             let earlier = Earlier::new(&history, hospital, &offered);
             let last_list = earlier.lists().map(|it| earlier.turn(it)).max();
@@ -194,8 +203,16 @@ impl Ledger {
                 ..AtStake::default()
             };
             let replaced = replaced.filter(|(it, _)| history.is_live(&it.name));
-            (at_stake, replaced.map(|(it, _)| it.manifest.clone()), earlier.by_effect(own.as_ref()))
+            let erased = replaced.map_or_else(Vec::new, |(old, _)| erased_after(&history, old));
+            (at_stake, replaced.map(|(it, _)| it.manifest.clone()), erased, earlier.by_effect(own.as_ref()))
         };
+        for manifest in erased {
+            let tables = self.schema_of(&manifest).await?.version.schema.tables.len();
+            if manifest.sizes.table_rows.iter().skip(tables).any(|&rows| rows > 0) {
+                at_stake.has_erased_corrections = Some(true);
+                break;
+            }
+        }
         if let Some(manifest) = replaced {
             let recorded = self.schema_of(&manifest).await?;
             let with_lists = recorded.version.schema.with_lists();

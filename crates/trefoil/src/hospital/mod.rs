@@ -219,6 +219,10 @@ impl Sending {
                  if it has the same --token-key as they had, or the same tokens.",
             ),
             Progress::UnknownTokenKey => {}
+            Progress::ErasedCorrections => warn(
+                "Corrections have followed the batch that you replace, and the keys of withdrawn patients are erased \
+                 from them. If the new files have such a key, correct that row again.",
+            ),
             Progress::Reading { rows } => line.waiting(&format!("Reading and checking: {rows} rows")),
             Progress::Sharing { done, total } => line.advancing("Sorting and sharing", done, total),
             Progress::Sending { sent_bytes, total_bytes } => {

@@ -30,7 +30,7 @@ converse(([PROMPT], b"DELETE FROM codes\rWHERE n = 1\r"), ([GOES_ON], b"; ANALYZ
 converse(([PROMPT], b"SET snapshot = x;\r" + b"DELETE FROM codes;\r" * 100), ([b"RESET snapshot", PROMPT], b"\\q\r"))
 converse(
     ([PROMPT], b"BEGIN; DELETE FROM codes; SELECT SUM(cost) FROM visits;\r"),
-    ([b"Planning"], b"\x03"),
+    ([b"DELETE\r\n", b"Planning"], b"\x03"),
     ([b"cancelled", PROMPT], b"COMMIT;\r"),
     ([b"ROLLBACK", PROMPT], b"\\q\r"),
 )
