@@ -10,7 +10,7 @@ use trefoil_proxy::{Outcome, Script as Statements, Session, Text, WithViews};
 use crate::failure::{Blame, Exit, Failure};
 use crate::files::ProfileOption;
 use crate::output::{self, Format};
-use crate::query::{CANCELLED, Show, explain_failure, watch};
+use crate::query::{CANCELLED, Show, explain_failure, watch_until};
 
 const REST_CANCELLED: &str = "the statements that were left are cancelled";
 
@@ -139,7 +139,10 @@ pub async fn execute(
     let mut is_whole = true;
     let started = Instant::now();
     let execute = async |show: Show<'_>| session.confirm(statement, show).await;
-    match watch(CANCELLED, execute).await?.map_err(|error| failure_in(statement, error))? {
+    // The statement may be cancelled before it has begun, and that fails its transaction too.
+    let outcome =
+        watch_until(interrupts.0.recv(), CANCELLED, execute).await.inspect_err(|_| session.fail())?;
+    match outcome.map_err(|error| failure_in(statement, error))? {
         Outcome::Rows(answer) => {
             output::print(&answer.rows, format)?;
             answer.note.inspect(|note| eprintln!("{note}"));
