@@ -15,7 +15,7 @@ use std::ops::Range;
 use trefoil_gates::{Circuit, Shape, Wire};
 
 use crate::network::runs::{Pool, Run, Stretch};
-use crate::network::{Lanes, Packing, Tiler, Tiling, exchange};
+use crate::network::{BUNDLE_LANES, Lanes, Packing, Tiler, Tiling, exchange_where, is_out_of_order};
 use crate::sort::Rows;
 use crate::word;
 
@@ -187,9 +187,7 @@ impl Pass {
         let together = self.tiles_per_task(tiles.len(), width, tiling);
         let shape = Shape::new(tiles.len().div_ceil(together), together * self.read.len() * width);
         let loaded = pool.load(c, &stretches, shape);
-        let loaded = interleave(c, loaded, together);
-        let merged = self.layers(c, loaded, together * width);
-        let table = pool.add(deinterleave(c, merged, together));
+        let table = pool.add(self.task(c, loaded, together, width));
 
         for (tile, Tile { merge, origin, strip }) in tiles.iter().enumerate() {
             for (lines, places) in self.lines_of(&merges[*merge], *origin, &self.kept, strip) {
@@ -197,6 +195,26 @@ impl Pass {
                 merges[*merge].run.moved(places, table, line * width);
             }
         }
+    }
+
+    /// The program of a task with so many tiles `together`. Most of a wide payload follows the keys in bundles.
+    fn task(&self, c: &mut Circuit, mut rows: Lanes, together: usize, width: usize) -> Lanes {
+        let run = |c: &mut Circuit, rows: Lanes, row_bits: usize, swap: &mut Swap<'_>| {
+            let rows = interleave(c, rows, together, row_bits);
+            let merged = self.layers(c, rows, together * width * row_bits, swap);
+            deinterleave(c, merged, together, row_bits)
+        };
+        let (bundles, mut swaps) = (rows.split_off_bundles(c), Vec::new());
+        let mut merged = run(c, rows, 1, &mut |c, low, high| {
+            swaps.push(is_out_of_order(c, low, high));
+            swaps[swaps.len() - 1]
+        });
+        let mut swaps = swaps.into_iter();
+        let bundles = run(c, bundles, BUNDLE_LANES, &mut |c, _, _| {
+            c.spread(swaps.next().expect("both take the same layers"), BUNDLE_LANES)
+        });
+        merged.append_bundles(c, &bundles);
+        merged
     }
 
     /// Small merges share a task, as its columns. Otherwise years of small batches would each cost one. It is a power
@@ -243,9 +261,9 @@ impl Pass {
         tiles
     }
 
-    /// The program of a task, whose lines have `width` rows. Each layer drops the part of the
+    /// The layers of a task, whose lines have `width` rows. Each layer drops the part of the
     /// margins that no later one can reach.
-    fn layers(&self, c: &mut Circuit, mut rows: Lanes, width: usize) -> Lanes {
+    fn layers(&self, c: &mut Circuit, mut rows: Lanes, width: usize, swap: &mut Swap<'_>) -> Lanes {
         let scaled = |lines: &Range<isize>| lines.start * width as isize..lines.end * width as isize;
         let (mut held, kept) = (scaled(&self.read), scaled(&self.kept));
         let active = self.short.div_ceil(self.columns).next_power_of_two() * width;
@@ -253,29 +271,32 @@ impl Pass {
             let needed =
                 held.start.max(kept.start - stride as isize)..held.end.min(kept.end + stride as isize);
             rows = rows.window(c, needed.start - held.start..needed.end - held.start);
-            rows = layer(c, &rows, needed.start, stride, active.min(stride));
+            rows = layer(c, &rows, needed.start, stride, active.min(stride), swap);
             held = needed;
         }
         rows.window(c, kept.start - held.start..kept.end - held.start)
     }
 }
 
+/// Says in which rows two tables change places.
+type Swap<'a> = dyn FnMut(&mut Circuit, &Lanes, &Lanes) -> Wire + 'a;
+
 /// Turns `count` sequences that lie end to end in each chunk into the columns of a matrix. Each perfect shuffle moves
 /// one bit of the sequence's number from the top of a row's place to the bottom.
-fn interleave(c: &mut Circuit, rows: Lanes, count: usize) -> Lanes {
+fn interleave(c: &mut Circuit, rows: Lanes, count: usize, row_bits: usize) -> Lanes {
     let (half, end) = (rows.shape.len as isize / 2, rows.shape.len as isize);
     (0..count.ilog2()).fold(rows, |rows, _| {
         let (first, second) = (rows.window(c, 0..half), rows.window(c, half..end));
-        first.zip(c, &second, 1)
+        first.zip(c, &second, row_bits)
     })
 }
 
 /// The inverse of [`interleave`].
-fn deinterleave(c: &mut Circuit, rows: Lanes, count: usize) -> Lanes {
+fn deinterleave(c: &mut Circuit, rows: Lanes, count: usize, row_bits: usize) -> Lanes {
     let (shape, half) = (rows.shape, rows.shape.len / 2);
     (0..count.ilog2()).fold(rows, |rows, _| {
         rows.map(shape.len, |wire| {
-            let (even, odd) = c.unzip(wire, 1);
+            let (even, odd) = c.unzip(wire, row_bits);
             c.concat(shape.chunks, &[(even, half), (odd, half)])
         })
     })
@@ -283,7 +304,14 @@ fn deinterleave(c: &mut Circuit, rows: Lanes, count: usize) -> Lanes {
 
 /// In chunks whose first row has the place `first`, compares each odd block of `stride` places with
 /// the block after it. Only the first `active` places of a block take part.
-fn layer(c: &mut Circuit, rows: &Lanes, first: isize, stride: usize, active: usize) -> Lanes {
+fn layer(
+    c: &mut Circuit,
+    rows: &Lanes,
+    first: isize,
+    stride: usize,
+    active: usize,
+    swap: &mut Swap<'_>,
+) -> Lanes {
     let lead = (first - stride as isize).rem_euclid(2 * stride as isize) as usize;
     let comparators_before = |place: usize| place / (2 * stride) * active + active.min(place % (2 * stride));
     let start = comparators_before(lead) as isize;
@@ -301,7 +329,8 @@ fn layer(c: &mut Circuit, rows: &Lanes, first: isize, stride: usize, active: usi
     });
 
     let thinned_len = (aligned_len / 2) >> halvings;
-    let mut change = exchange(c, &low, &high).window(c, -start..thinned_len as isize - start);
+    let swap = swap(c, &low, &high);
+    let mut change = exchange_where(c, swap, &low, &high).window(c, -start..thinned_len as isize - start);
     for _ in 0..halvings {
         change = change.zip(c, &change.map(change.shape.len, |_| Wire::ZERO), active);
     }

@@ -1,8 +1,10 @@
-//! Cutting a stage of many rounds into several stages.
+//! Cutting a stage of many rounds, or of many steps, into several stages.
 //!
 //! A task that is lost starts again from its inputs, and holds its memory until it ends. One task of a sort can take
 //! most of the job's rounds, so such a stage is cut between two rounds. Each piece hands all that is still needed to
 //! the next, and the last has the outputs of the whole.
+//!
+//! A worker unpacks one stage at a time, so the steps of a stage also decide how much memory a plan takes there.
 
 use std::ops::Range;
 
@@ -24,6 +26,9 @@ const MAX_JOB_GATES: u64 = 1 << 39;
 /// A cut that hands over more, in all its tasks, would take more of the store than the whole job otherwise does.
 const MAX_HANDED_OVER_BITS: usize = 3 << 33;
 
+/// A stage of so many steps takes about 130 MB at a worker, while its tape is made.
+const MAX_STAGE_STEPS: usize = 400_000;
+
 /// A place between two rounds of a program.
 #[derive(Clone, Copy)]
 struct Boundary {
@@ -44,7 +49,22 @@ impl Graph {
         self.cut_at(MIN_PIECE_ROUNDS.max((u64::from(rounds) / pieces) as usize))
     }
 
+    /// The same computation, in which only a stage of one round has far more than [`MAX_STAGE_STEPS`].
+    pub(crate) fn with_large_stages_cut(self) -> Graph {
+        self.cut_after_steps(MAX_STAGE_STEPS)
+    }
+
+    fn cut_after_steps(self, most: usize) -> Graph {
+        self.cut(|program| program.steps().len() > most, |cutter| cutter.cuts_after_steps(most))
+    }
+
     fn cut_at(self, piece_rounds: usize) -> Graph {
+        let count = |program: &Program| program.rounds().div_ceil(piece_rounds);
+        self.cut(|program| count(program) > 1, |cutter| cutter.cuts(count(&cutter.stage.program)))
+    }
+
+    /// Cuts each stage whose program `is_cut`, before the steps that `cuts` names.
+    fn cut(self, is_cut: impl Fn(&Program) -> bool, cuts: impl Fn(&Cutter) -> Vec<usize>) -> Graph {
         let (mut stages, mut last_pieces) = (Vec::new(), Vec::new());
         for mut stage in self.stages {
             for origin in stage.inputs.iter_mut().flat_map(|input| &mut input.origins) {
@@ -52,9 +72,11 @@ impl Graph {
                     *stage = last_pieces[*stage];
                 }
             }
-            match stage.program.rounds().div_ceil(piece_rounds) {
-                ..=1 => stages.push(stage),
-                count => Cutter::new(&stage).append_pieces(count, &mut stages),
+            if is_cut(&stage.program) {
+                let cutter = Cutter::new(&stage);
+                cutter.append_pieces(cuts(&cutter), &mut stages);
+            } else {
+                stages.push(stage);
             }
             last_pieces.push(stages.len() - 1);
         }
@@ -107,9 +129,23 @@ impl<'a> Cutter<'a> {
         (1..count).filter_map(best_near).filter(is_small).map(|it| it.step).collect()
     }
 
-    fn append_pieces(&self, count: usize, stages: &mut Vec<Stage>) {
+    /// Each piece ends where least is alive in the second half of its `most` steps, or else with its first longer round.
+    fn cuts_after_steps(&self, most: usize) -> Vec<usize> {
+        let mut boundaries = self.boundaries();
+        boundaries.retain(|it| {
+            it.step < self.steps.len() && it.live_bits * self.stage.chunks <= MAX_HANDED_OVER_BITS
+        });
+        let next = |&start: &usize| {
+            let later = &boundaries[boundaries.partition_point(|it| it.step <= start + most / 2)..];
+            let best = later.iter().take_while(|it| it.step <= start + most).min_by_key(|it| it.live_bits);
+            best.or(later.first()).filter(|_| self.steps.len() - start > most).map(|it| it.step)
+        };
+        std::iter::successors(Some(0), next).skip(1).collect()
+    }
+
+    fn append_pieces(&self, cuts: Vec<usize>, stages: &mut Vec<Stage>) {
         let (mut start, mut handed_over) = (0, Vec::new());
-        for end in self.cuts(count) {
+        for end in cuts {
             let crosses =
                 |&slot: &Slot| self.lives[slot as usize].start < end && end <= self.lives[slot as usize].end;
             let live: Vec<Slot> = (0..self.lens.len() as Slot).filter(crosses).collect();
@@ -139,5 +175,34 @@ impl<'a> Cutter<'a> {
         let routes = if inputs.iter().any(Input::is_routed) { self.stage.routes.clone() } else { Vec::new() };
         let program = Program::new(own_steps, &self.lens, outputs.to_vec());
         Stage { chunks: self.stage.chunks, inputs, program, routes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_bits::Plane;
+
+    use crate::plain::evaluate;
+    use crate::{Circuit, Shape};
+
+    #[test]
+    fn a_stage_of_many_steps_is_cut_into_small_ones_with_the_same_result() {
+        let (mut c, shape) = (Circuit::new(), Shape::new(2, 100));
+        let mut wires = Vec::from_iter((0..20).map(|plane| c.stored(0, plane, shape)));
+        for _ in 0..30 {
+            wires = Vec::from_iter(
+                (0..20).map(|at| c.mux(wires[at], !wires[(at + 1) % 20], wires[(at + 7) % 20])),
+            );
+        }
+        let graph = c.finish(&[(shape, wires)]);
+        let read = |_, plane: usize, chunk: usize| {
+            Plane::from_fn(100, |row| (row * row / 3 + chunk) % (plane + 2) < 2)
+        };
+        // The second is less than one round.
+        for (most, largest) in [(300, 300 + 3 * 20), (10, 150)] {
+            let cut = graph.clone().cut_after_steps(most);
+            assert!(cut.stages.len() > 4 && cut.stages.iter().all(|it| it.program.steps().len() <= largest));
+            assert_eq!(evaluate(&cut, read), evaluate(&graph, read));
+        }
     }
 }

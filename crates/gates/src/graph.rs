@@ -69,6 +69,19 @@ impl Stage {
         own.into_iter().chain(route.into_iter().flat_map(move |route| self.routes[route].pieces(chunk)))
     }
 
+    /// The pieces of all inputs of one chunk.
+    pub fn count_pieces(&self, chunk: usize) -> usize {
+        let by_route = Vec::from_iter(self.routes.iter().map(|route| route.pieces(chunk).count()));
+        self.inputs.iter().map(|input| input.route.map_or(1, |route| by_route[route])).sum()
+    }
+
+    /// Roughly, the memory that it takes when it has been decoded, with its tape.
+    pub fn memory_bytes(&self) -> u64 {
+        let inputs = self.inputs.iter().map(|input| size_of::<Input>() + size_of_val(&input.origins[..]));
+        let routes = self.routes.iter().map(Route::memory_bytes);
+        (inputs.chain(routes).sum::<usize>() + self.program.memory_bytes()) as u64
+    }
+
     /// The whole size of the stored planes out of which one chunk's routed inputs are cut.
     pub fn stored_bits_cut(&self, chunk: usize) -> usize {
         let whole = |input: &Input| {
@@ -121,11 +134,7 @@ impl Graph {
 
     /// Roughly, the memory that it takes when it has been decoded.
     pub fn memory_bytes(&self) -> u64 {
-        let of_stage = |Stage { inputs, program, routes, .. }: &Stage| {
-            let inputs = inputs.iter().map(|input| size_of::<Input>() + size_of_val(&input.origins[..]));
-            inputs.chain(routes.iter().map(Route::memory_bytes)).sum::<usize>() + program.memory_bytes()
-        };
-        self.stages.iter().map(of_stage).sum::<usize>() as u64
+        self.stages.iter().map(Stage::memory_bytes).sum()
     }
 
     /// The pairs of tasks of which one reads from the other by way of a route. A scheduler has to list them all.

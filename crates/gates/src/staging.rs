@@ -83,7 +83,10 @@ impl Circuit {
             .zip(holders)
             .map(|((key, indices), holder)| Outputs { stage: numbers[&key], indices, holder })
             .collect();
-        Graph { stages, outputs }.with_long_stages_cut().with_thin_rounds_joined(self.costs)
+        Graph { stages, outputs }
+            .with_long_stages_cut()
+            .with_large_stages_cut()
+            .with_thin_rounds_joined(self.costs)
     }
 }
 

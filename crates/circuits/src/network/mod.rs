@@ -13,6 +13,12 @@ use crate::compare::less_shallow;
 use crate::sort::Rows;
 use crate::word;
 
+/// A *bundle* is one wire that has so many lanes' bits side by side in each row. It takes the same gates through a
+/// network, and a plan names it once.
+pub(crate) const BUNDLE_LANES: usize = 64;
+/// Making bundles takes a dozen passes over their bits, so a narrower payload has none.
+const LEAST_BUNDLED_LANES: usize = 8 * BUNDLE_LANES;
+
 /// A table on its way through a network. The first `key_bits` wires are the key.
 #[derive(Clone)]
 pub(crate) struct Lanes {
@@ -67,12 +73,41 @@ impl Lanes {
     pub fn xor(&self, c: &mut Circuit, other: &Lanes) -> Lanes {
         Lanes { wires: word::xor(c, &self.wires, &other.wires), ..*self }
     }
+
+    /// Takes the last lanes of a wide payload away, as bundles. Their table is [`BUNDLE_LANES`] times as long.
+    pub fn split_off_bundles(&mut self, c: &mut Circuit) -> Lanes {
+        let payload = self.wires.len() - self.key_bits;
+        let bundled = if payload < LEAST_BUNDLED_LANES { 0 } else { payload - payload % BUNDLE_LANES };
+        let wires = self.wires.split_off(self.wires.len() - bundled);
+        (0..BUNDLE_LANES.ilog2()).fold(Lanes { shape: self.shape, wires, key_bits: 0 }, |mut first, level| {
+            let second = Lanes { wires: first.wires.split_off(first.wires.len() / 2), ..first };
+            first.zip(c, &second, 1 << level)
+        })
+    }
+
+    /// The inverse of [`Lanes::split_off_bundles`].
+    pub fn append_bundles(&mut self, c: &mut Circuit, bundles: &Lanes) {
+        let lanes = (0..BUNDLE_LANES.ilog2()).rev().fold(bundles.clone(), |both, level| {
+            let (first, second) = both.unzip(c, 1 << level);
+            Lanes { wires: [first.wires, second.wires].concat(), ..first }
+        });
+        self.wires.extend(lanes.wires);
+    }
 }
 
 /// One layer of comparators: what to XOR into both `low` and `high`, so that each row of `low` has
 /// the lesser key. Equal keys stay where they are, which the stand-in rows of [`runs`] rely on.
 pub(crate) fn exchange(c: &mut Circuit, low: &Lanes, high: &Lanes) -> Lanes {
-    let swap = less_shallow(c, high.key(), low.key());
+    let swap = is_out_of_order(c, low, high);
+    exchange_where(c, swap, low, high)
+}
+
+pub(crate) fn is_out_of_order(c: &mut Circuit, low: &Lanes, high: &Lanes) -> Wire {
+    less_shallow(c, high.key(), low.key())
+}
+
+/// What to XOR into both, so that they change places in the rows of `swap`.
+pub(crate) fn exchange_where(c: &mut Circuit, swap: Wire, low: &Lanes, high: &Lanes) -> Lanes {
     let difference = low.xor(c, high);
     difference.map(low.shape.len, |wire| c.and(swap, wire))
 }

@@ -20,6 +20,14 @@ fn input(bench: &mut Bench, shape: Shape, key_bits: usize, values: &[u128]) -> R
     Rows { shape, key: payload.split_off(PAYLOAD_BITS), payload }
 }
 
+/// So many different XORs of several of the `bits`. They make a payload wide enough for bundles.
+fn parities(c: &mut Circuit, bits: &[Wire], count: usize) -> Vec<Wire> {
+    let chosen = |mask: usize| {
+        Vec::from_iter((0..PAYLOAD_BITS).filter(|bit| mask >> bit & 1 == 1).map(|bit| bits[bit]))
+    };
+    (1..=count).map(|number| c.xor_all(&chosen(2 * number + 1))).collect()
+}
+
 fn output(bench: Bench, rows: Rows) -> Vec<u128> {
     bench.run(&[(rows.shape, [rows.payload, rows.key].concat())]).remove(0)
 }
@@ -48,6 +56,7 @@ proptest! {
     fn any_runs_merge(
         runs in prop::collection::vec((shapes(), 0..4usize), 1..6),
         key_bits in 1..10usize,
+        checks in prop_oneof![7 => Just(0), 1 => 490..650usize],
         tiling in tilings(),
         seed: u64,
     ) {
@@ -58,10 +67,18 @@ proptest! {
             let len = shape.rows().saturating_sub(unused);
             values[..len].sort_unstable();
             all.extend(&values[..len]);
-            tables.push((input(&mut bench, shape, key_bits, &values), len));
+            let mut rows = input(&mut bench, shape, key_bits, &values);
+            rows.payload.extend(parities(&mut bench.circuit, &rows.payload, checks));
+            tables.push((rows, len));
         }
         let runs: Vec<_> = tables.iter().map(|(rows, len)| (rows, *len)).collect();
-        let merged = merge_tiled(&mut bench.circuit, &runs, Shape::new(all.len() / 32 + 1, 32), &|_, _| tiling);
+        let c = &mut bench.circuit;
+        let mut merged = merge_tiled(c, &runs, Shape::new(all.len() / 32 + 1, 32), &|_, _| tiling);
+        // A row whose wide payload has gone astray gets a number that no row has.
+        for (carried, own) in merged.payload.split_off(PAYLOAD_BITS).into_iter().zip(parities(c, &merged.payload, checks)) {
+            let differs = c.xor(carried, own);
+            merged.payload[PAYLOAD_BITS - 1] = c.or(merged.payload[PAYLOAD_BITS - 1], differs);
+        }
         let mut found = output(bench, merged);
         let filler = ((1 << key_bits) - 1) << PAYLOAD_BITS;
         prop_assert!(found.drain(all.len()..).all(|row| row == filler));
