@@ -155,6 +155,8 @@ pub struct Retention {
     pub checkpoints_mib: Option<u64>,
     /// The room in the store for one researcher's saved tables. By default it is 4 GiB.
     pub tables_mib: Option<u64>,
+    /// The most padded rows of one hospital, if they are bounded.
+    pub hospital_rows: Option<usize>,
 }
 
 impl Retention {
@@ -175,6 +177,7 @@ impl Default for Retention {
             result_days: 7,
             checkpoints_mib: None,
             tables_mib: None,
+            hospital_rows: None,
         }
     }
 }
@@ -193,7 +196,7 @@ pub struct WorkerConfig {
     pub fetch_port: u16,
     /// The processors that it can count on. Work is shared out in proportion.
     pub cores: usize,
-    /// For running tasks, their outputs, and the cache of stored planes.
+    /// For plans, tasks, their outputs, and the cache of stored planes. The process stays within a quarter more and 512 MiB.
     pub memory_mib: u64,
     /// What it can send to each other party, in Mbit/s. If it is told, urgent queries get the links first.
     #[serde(default)]

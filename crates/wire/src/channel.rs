@@ -13,7 +13,7 @@ use tokio::task::{AbortHandle, spawn_blocking};
 use tokio::time::timeout;
 
 use crate::activity::Activity;
-use crate::room::{Allowance, Room};
+use crate::room::{Allowance, Room, Taken};
 use crate::shaping::{self, Shaper};
 use crate::{Held, Peer, PublicKey, Role, WireError};
 
@@ -56,7 +56,7 @@ pub(crate) type Watchdog = Shared<BoxFuture<'static, ()>>;
 struct Frame {
     refusal: bool,
     bytes: Vec<u8>,
-    _room: OwnedSemaphorePermit,
+    _room: Taken,
 }
 
 impl Channel {
@@ -89,7 +89,8 @@ impl Channel {
         let allowance = accepted_with.unwrap_or(&own);
         let frames = FrameReader {
             stream: Box::pin(BufReader::new(read_half)),
-            room: Room::new(&allowance.incoming, max_frame_bytes(&peer.role)),
+            room: Room::new(&allowance.incoming, max_frame_bytes(&peer.role))
+                .within(allowance.incoming_of_all.clone()),
             activity: activity.clone(),
             signals: signals.clone(),
             has_accepted: accepted_with.is_some(),
@@ -225,7 +226,7 @@ impl Sender {
         _ = self.signals.try_send(PING);
     }
 
-    fn queue(&self, bytes: Vec<u8>, room: OwnedSemaphorePermit) -> Result<(), WireError> {
+    fn queue(&self, bytes: Vec<u8>, room: Taken) -> Result<(), WireError> {
         if self.is_silenced.get().is_some_and(|flag| *flag.borrow()) {
             self.close();
             return Err(WireError::Closed);

@@ -21,7 +21,9 @@ const MAX_HOSPITAL_CONNECTIONS: usize = 1024;
 const MAX_HOSPITAL_REQUEST_BYTES: usize = 12 * MAX_FRAME_BYTES;
 const MAX_OTHER_CLIENT_CONNECTIONS: usize = 64;
 /// The most bytes of one client's messages that arrive or wait, on all its connections together.
-const MAX_CLIENT_INCOMING_BYTES: usize = 128 << 20;
+const MAX_CLIENT_INCOMING_BYTES: usize = 32 << 20;
+/// The same for all clients together. Short messages do not count, and so never wait for others' long ones.
+const MAX_INCOMING_BYTES: usize = 32 * MAX_CLIENT_INCOMING_BYTES;
 /// How many stored results or pages are read for one client at once, and how many share objects of one hospital arrive.
 const READERS_TURNS: usize = 2;
 const HOSPITALS_TURNS: usize = 8;
@@ -102,14 +104,25 @@ fn source_of(address: IpAddr) -> IpAddr {
 }
 
 /// Counts the connections of each client, and of each other party's nodes.
-#[derive(Clone, Default)]
-pub(crate) struct Guests(Arc<Mutex<HashMap<Peer, Arc<Allowance>>>>);
+#[derive(Clone)]
+pub(crate) struct Guests {
+    allowances: Arc<Mutex<HashMap<Peer, Arc<Allowance>>>>,
+    incoming_of_clients: Arc<Semaphore>,
+}
+
+impl Default for Guests {
+    fn default() -> Self {
+        Self { allowances: Arc::default(), incoming_of_clients: Semaphore::new(MAX_INCOMING_BYTES).into() }
+    }
+}
 
 impl Guests {
     /// What a connection to a node of `own_party` must hold for as long as it lasts, or `None` if `peer` has too many.
     pub fn admit(&self, peer: &Peer, own_party: Party) -> Option<Arc<Allowance>> {
-        let client =
-            |turns| Allowance::new(MAX_CLIENT_INCOMING_BYTES, MAX_FRAME_BYTES, turns, MAX_CLIENT_CALLS);
+        let client = |turns| Allowance {
+            incoming_of_all: Some(self.incoming_of_clients.clone()),
+            ..Allowance::new(MAX_CLIENT_INCOMING_BYTES, MAX_FRAME_BYTES, turns, MAX_CLIENT_CALLS)
+        };
         let (most, new) = match peer.role {
             Role::Coordinator | Role::Worker if peer.party == own_party => {
                 return Some(Arc::new(Allowance::of_node()));
@@ -134,7 +147,7 @@ impl Guests {
                 (MAX_OTHER_CLIENT_CONNECTIONS, client(READERS_TURNS))
             }
         };
-        let mut guests = self.0.lock();
+        let mut guests = self.allowances.lock();
         let held = guests.entry(peer.clone()).or_insert_with(|| new.into());
         (Arc::strong_count(held) <= most).then(|| held.clone())
     }
@@ -167,6 +180,39 @@ mod tests {
         assert!(guests.admit(&hospital(2), 0).is_some());
         held.pop();
         assert!(guests.admit(&hospital(1), 0).is_some());
+    }
+
+    /// See journal/bugs/U19.
+    #[test]
+    fn all_clients_long_messages_together_are_bounded_and_hold_up_no_short_one() {
+        const LONG_BYTES: usize = 4 << 20;
+        let guests = Guests::default();
+        let room_of = |number| {
+            let allowance = guests.admit(&Peer { party: 0, role: Role::Hospital(number) }, 0).unwrap();
+            crate::room::Room::new(&allowance.incoming, LONG_BYTES).within(allowance.incoming_of_all.clone())
+        };
+        let flood = |room: crate::room::Room| std::iter::from_fn(move || room.try_take(LONG_BYTES).unwrap());
+        let mut held = Vec::from_iter((1..=100).map(room_of).flat_map(flood));
+        assert!((MAX_INCOMING_BYTES / 2..=MAX_INCOMING_BYTES).contains(&(held.len() * LONG_BYTES)));
+        let (room, mut context) = (room_of(101), std::task::Context::from_waker(std::task::Waker::noop()));
+        let mut long = std::pin::pin!(room.take(LONG_BYTES));
+        assert!(long.as_mut().poll(&mut context).is_pending() && room.try_take(1000).unwrap().is_some());
+        held.pop();
+        assert!(long.poll(&mut context).is_ready());
+    }
+
+    /// See journal/bugs/U19.
+    #[test]
+    #[should_panic(expected = "bytes of answers wait")]
+    fn known_issue_clients_unread_answers_have_no_common_bound() {
+        let guests = Guests::default();
+        let answer = |number: u32| {
+            let allowance =
+                guests.admit(&Peer { party: 0, role: Role::Researcher(format!("r{number}")) }, 0)?;
+            crate::room::Room::new(&allowance.outgoing, MAX_FRAME_BYTES).try_take(MAX_FRAME_BYTES).unwrap()
+        };
+        let bytes = (0..100).filter_map(answer).collect::<Vec<_>>().len() * MAX_FRAME_BYTES;
+        assert!(bytes <= 4 << 30, "{bytes} bytes of answers wait");
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::WireError;
@@ -15,6 +16,8 @@ const OWN_BYTES: usize = 64 << 10;
 /// What all the connections of one client, or of another party's nodes, have together. Any other has one for itself.
 pub(crate) struct Allowance {
     pub incoming: Arc<Semaphore>,
+    /// A client's incoming frames must also fit in this, which all clients share.
+    pub incoming_of_all: Option<Arc<Semaphore>>,
     pub outgoing: Arc<Semaphore>,
     /// For another party's messages, once they are decoded.
     pub decoded: Option<Arc<Semaphore>>,
@@ -32,7 +35,14 @@ impl Allowance {
     pub fn new(incoming_bytes: usize, outgoing_bytes: usize, turns: usize, max_calls: usize) -> Self {
         let [incoming, outgoing] = [incoming_bytes, outgoing_bytes]
             .map(|bytes| Arc::new(Semaphore::new(bytes + FRAME_OVERHEAD_BYTES)));
-        Self { incoming, outgoing, decoded: None, turns: Arc::new(Semaphore::new(turns)), max_calls }
+        Self {
+            incoming,
+            incoming_of_all: None,
+            outgoing,
+            decoded: None,
+            turns: Arc::new(Semaphore::new(turns)),
+            max_calls,
+        }
     }
 }
 
@@ -41,16 +51,33 @@ impl Allowance {
 pub(crate) struct Room {
     own: Arc<Semaphore>,
     shared: Arc<Semaphore>,
+    /// Whatever takes of `shared` takes as much of this.
+    of_all: Option<Arc<Semaphore>>,
     max_frame_bytes: usize,
+}
+
+/// The room of one frame, until this is dropped.
+pub(crate) struct Taken {
+    _first: OwnedSemaphorePermit,
+    _of_all: Option<OwnedSemaphorePermit>,
 }
 
 impl Room {
     pub fn new(shared: &Arc<Semaphore>, max_frame_bytes: usize) -> Self {
-        Self { own: Arc::new(Semaphore::new(OWN_BYTES)), shared: shared.clone(), max_frame_bytes }
+        Self {
+            own: Arc::new(Semaphore::new(OWN_BYTES)),
+            shared: shared.clone(),
+            of_all: None,
+            max_frame_bytes,
+        }
+    }
+
+    pub fn within(self, of_all: Option<Arc<Semaphore>>) -> Self {
+        Self { of_all, ..self }
     }
 
     /// Room for a frame of `len` bytes, if there is some now.
-    pub fn try_take(&self, len: usize) -> Result<Option<OwnedSemaphorePermit>, WireError> {
+    pub fn try_take(&self, len: usize) -> Result<Option<Taken>, WireError> {
         let most = self.max_frame_bytes;
         if len > most {
             return Err(WireError::Malformed(format!("{len} bytes, where {most} are the most")));
@@ -59,17 +86,29 @@ impl Room {
             return Err(WireError::Closed);
         }
         let take = |from: &Arc<Semaphore>| from.clone().try_acquire_many_owned(cost(len)).ok();
-        Ok(take(&self.own).or_else(|| take(&self.shared)))
+        let shared = || {
+            let _first = take(&self.shared)?;
+            Some(Taken {
+                _first,
+                _of_all: if let Some(of_all) = &self.of_all { Some(take(of_all)?) } else { None },
+            })
+        };
+        Ok(take(&self.own).map(|_first| Taken { _first, _of_all: None }).or_else(shared))
     }
 
     /// Waits for room for a frame of `len` bytes.
-    pub async fn take(&self, len: usize) -> Result<OwnedSemaphorePermit, WireError> {
+    pub async fn take(&self, len: usize) -> Result<Taken, WireError> {
         if let Some(room) = self.try_take(len)? {
             return Ok(room);
         }
-        let from = if cost(len) as usize <= OWN_BYTES { &self.own } else { &self.shared };
-        let room = from.clone().acquire_many_owned(cost(len)).await;
-        room.ok().filter(|_| !self.own.is_closed()).ok_or(WireError::Closed)
+        let is_short = cost(len) as usize <= OWN_BYTES;
+        let take = |from: &Arc<Semaphore>| from.clone().acquire_many_owned(cost(len));
+        let _first =
+            take(if is_short { &self.own } else { &self.shared }).await.or(Err(WireError::Closed))?;
+        let _of_all = OptionFuture::from(self.of_all.as_ref().filter(|_| !is_short).map(take))
+            .await
+            .and_then(Result::ok);
+        (!self.own.is_closed()).then_some(Taken { _first, _of_all }).ok_or(WireError::Closed)
     }
 
     /// Gives no more.

@@ -10,7 +10,6 @@ use trefoil_store::upload::Failure;
 use trefoil_store::{Batch, Digest};
 use trefoil_wire::PARTIES;
 
-use super::blocking;
 use super::intake::{PendingChange, Stage};
 use super::parties::Request;
 use super::uploads::Uploads;
@@ -97,21 +96,22 @@ impl Uploads {
 
     async fn check(self: Arc<Self>, order: CheckCommand, batch: Arc<Batch>) -> Result<BitShares, Failure> {
         let schema = self.ledger.schema_of_batch(&batch).await?.version.schema.clone();
-        let (hospital, sizes) = (batch.name.hospital, batch.manifest.sizes.clone());
-        let graph = blocking(move || {
-            trefoil_ingest::check_graph(&trefoil_ingest::batch_schema(&schema, &sizes), hospital, &sizes)
-        })
-        .await?;
-        let datasets = batch.manifest.datasets.clone();
-        let job = JobSpec {
-            label: order.label(),
-            account: order.pending,
-            graph,
-            datasets,
-            sink: Sink::Return,
-            class: Class::Background,
+        let plan = move || {
+            let (hospital, sizes) = (batch.name.hospital, &batch.manifest.sizes);
+            JobSpec {
+                label: order.label(),
+                account: order.pending,
+                graph: trefoil_ingest::check_graph(
+                    &trefoil_ingest::batch_schema(&schema, sizes),
+                    hospital,
+                    sizes,
+                ),
+                datasets: batch.manifest.datasets.clone(),
+                sink: Sink::Return,
+                class: Class::Background,
+            }
         };
-        Ok(BitShares::all_of(&self.ledger.parts.jobs.run(job).await?)?[0])
+        Ok(BitShares::all_of(&self.ledger.parts.jobs.run_in_turn(plan).await?)?[0])
     }
 
     async fn judge(

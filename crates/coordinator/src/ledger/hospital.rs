@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use trefoil_ingest::Padding;
 use trefoil_schema::{Schema, WITHDRAWN_PATIENTS};
 use trefoil_store::recovery::{LOSSES_PER_REPORT, Loss, Lost, StatedChange};
@@ -30,6 +30,7 @@ use super::refresh::check_outcome;
 use super::room::OBSTACLE_AFTER;
 use super::running::Readings;
 use super::sequence::{Rank, Reach, must_stay};
+use super::transfers::TransferRoom;
 use super::uploads::Uploads;
 use super::{Ledger, POLL, blocking};
 
@@ -62,6 +63,14 @@ struct Transfer {
     pending: Digest,
     wanted: HashSet<ObjectId>,
     begun: HashMap<ObjectId, (Vec<u8>, OwnedSemaphorePermit)>,
+    room: TransferRoom,
+}
+
+impl Transfer {
+    /// Takes no more parts, and gives its room back.
+    fn end(&mut self) {
+        (self.wanted, self.begun, self.room) = Default::default();
+    }
 }
 
 impl Drop for UploadSession {
@@ -87,7 +96,7 @@ impl UploadSession {
         }
     }
 
-    /// Drops the objects that a silent uploader has begun, whenever its hospital has no turn left. It sends them again.
+    /// Drops the objects that a silent uploader has begun, whenever others lack a turn or room. It sends them again.
     pub(super) async fn keep_giving_way(&self) -> Infallible {
         loop {
             tokio::time::sleep(POLL).await;
@@ -97,10 +106,12 @@ impl UploadSession {
             if let Some(pending) = sending.filter(|_| self.sender.last_heard().elapsed() < POLL) {
                 self.ledger.intake.touch(&pending);
             }
-            if self.sender.last_heard().elapsed() > stretched(MAX_SILENCE)
-                && self.sender.turn().now_or_never().is_none()
-            {
+            let is_silent = self.sender.last_heard().elapsed() > stretched(MAX_SILENCE);
+            if is_silent && self.sender.turn().now_or_never().is_none() {
                 self.transfer.lock().iter_mut().for_each(|transfer| transfer.begun.clear());
+            }
+            if is_silent && self.uploads.transfers.is_full_for(self.hospital) {
+                self.transfer.lock().iter_mut().filter(|it| !it.room.is_negligible()).for_each(Transfer::end);
             }
         }
     }
@@ -203,6 +214,7 @@ impl UploadSession {
     ) -> Result<Reply, Failure> {
         let (ledger, batch) = (&self.ledger, pending.batch().expect("only a withdrawal has no shares"));
         let (rank, schema) = self.rank_of(&pending, stamp).await?;
+        self.transfer.lock().iter_mut().filter(|it| !it.room.is_negligible()).for_each(Transfer::end);
         let is_settled = pending.is_settled_in(&ledger.log.history());
         if !is_settled && ledger.intake.look_up(&pending.digest()).is_none() {
             if !matches!(pending, PendingChange::Resend { .. }) {
@@ -215,7 +227,8 @@ impl UploadSession {
         }
         if !is_settled {
             let _claimed = ledger.claim(batch.folder()).await?;
-            ledger.intake.enter_at(pending.clone(), Stage::Arriving, rank)?;
+            self.uploads
+                .within_quota(&pending, || ledger.intake.enter_at(pending.clone(), Stage::Arriving, rank))?;
         }
         ledger.end_obstructed(&ledger.queue_of(self.hospital)).await?;
         ledger.intake.announce(self.connection, false);
@@ -223,9 +236,14 @@ impl UploadSession {
             let Some(missing) = self.lacking(pending.digest(), batch).await? else {
                 return self.uploads.check_writable(Duration::ZERO).map(|()| Reply::Noted);
             };
+            let Ok(room) = timeout(3 * POLL, self.uploads.transfers.room_for(self.hospital, &missing)).await
+            else {
+                ledger.intake.touch(&pending.digest());
+                return Ok(Reply::Noted);
+            };
             let wanted = missing.iter().copied().collect();
             *self.transfer.lock() =
-                Some(Transfer { pending: pending.digest(), wanted, begun: HashMap::new() });
+                Some(Transfer { pending: pending.digest(), wanted, begun: HashMap::new(), room });
             if !missing.is_empty() {
                 return Ok(Reply::Missing(missing));
             }
@@ -292,7 +310,10 @@ impl UploadSession {
 
     async fn put(&self, part: Part) -> Result<(), Failure> {
         let id = part.object;
-        let turn = if part.offset == 0 { Some(self.sender.turn().await) } else { None };
+        // A part for which there is no room must not wait, and is refused below.
+        let is_wanted = self.transfer.lock().as_ref().is_some_and(|it| it.wanted.contains(&id));
+        let has_room = is_wanted && part.bytes.len() <= id.size.object_bytes();
+        let turn = if part.offset == 0 && has_room { Some(self.sender.turn().await) } else { None };
         let Some((pending, bytes, _turn)) = self.assemble(part, turn)? else { return Ok(()) };
         let object = blocking(move || Object::verify(&id, bytes)).await?;
         let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
@@ -328,7 +349,9 @@ impl UploadSession {
         let (mut bytes, turn) = transfer
             .begun
             .remove(&part.object)
-            .or(turn.map(|turn| (Vec::new(), turn)))
+            .or(turn.map(|turn| {
+                (Vec::with_capacity(if part.last { 0 } else { part.object.size.object_bytes() }), turn)
+            }))
             .ok_or_else(unexpected)?;
         let fits =
             part.offset == bytes.len() && bytes.len() + part.bytes.len() <= part.object.size.object_bytes();

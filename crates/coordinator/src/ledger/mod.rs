@@ -53,6 +53,7 @@ mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
 mod token_keys;
+mod transfers;
 mod undoing;
 mod unique_keys;
 mod uploads;

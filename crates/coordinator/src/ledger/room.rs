@@ -1,5 +1,6 @@
 //! Telling hospitals that the store or the catalog is full or down, where they would otherwise wait for a merge that cannot end.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -8,9 +9,10 @@ use std::time::Duration;
 use tokio::time::Instant;
 use trefoil_ingest::Source;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Batch, Dataset};
+use trefoil_store::{Batch, BatchKind, Dataset};
 
 use super::POLL;
+use super::intake::{PendingChange, Stage};
 use super::uploads::Uploads;
 
 pub(super) const MIB: u64 = 1 << 20;
@@ -41,6 +43,43 @@ impl Uploads {
             )));
         }
         Ok(())
+    }
+
+    /// Lets `enter` list a batch, unless it is new and would take its hospital past the operator's quota of rows. An opt-out
+    /// list counts only by itself, so that no patient is kept for the sake of a quota.
+    pub(super) fn within_quota<T>(
+        &self,
+        pending: &PendingChange,
+        enter: impl FnOnce() -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let (Some(most), PendingChange::Add(batch)) = (self.ledger.parts.retention.hospital_rows, pending)
+        else {
+            return enter();
+        };
+        let (_counting, hospital) = (self.counting_rows.lock(), batch.name.hospital);
+        let mut queue = self.ledger.intake.changes_of(hospital).0;
+        queue.retain(|it| !matches!(it.stage, Stage::Failed(_)));
+        if queue.iter().any(|it| it.pending.batch() == Some(batch)) {
+            return enter();
+        }
+        let mut rows = BTreeMap::new();
+        if batch.kind != BatchKind::Patients {
+            let history = self.ledger.log.history();
+            let queued = queue.iter().filter_map(|it| Some(&**it.pending.batch()?));
+            let all =
+                history.live_batches_of(hospital).chain(queued).filter(|it| it.kind != BatchKind::Patients);
+            rows.extend(all.map(|it| (it.name.clone(), it.manifest.rows())));
+            pending.taken_out(&history).iter().for_each(|name| _ = rows.remove(name));
+        }
+        rows.insert(batch.name.clone(), batch.manifest.rows());
+        match rows.values().sum::<usize>() {
+            all if all <= most => enter(),
+            all => Err(Failure::Refused(format!(
+                "hospital {hospital} would have {all} padded rows, and party {} takes {most} from each. Refresh to drop \
+                 rows that have been updated or deleted, or ask its operator to raise `hospital_rows`",
+                self.ledger.party
+            ))),
+        }
     }
 
     /// Has the collector free what it can, even at the price of an empty entry.
@@ -102,7 +141,21 @@ pub(super) fn least_bytes(dataset: &Dataset) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::ledger::tests::cluster::Cluster;
+    use crate::ledger::tests::cluster::{Cluster, SCHEMA};
+
+    /// See journal/bugs/U19.
+    #[tokio::test]
+    async fn a_hospital_s_rows_stay_within_its_quota() {
+        let mut cluster = Cluster::stopped(SCHEMA, trefoil_wire::Policy::Open);
+        cluster.retention.hospital_rows = Some(600);
+        let (cluster, people) = (cluster.started(), |first| Vec::from_iter(first..first + 130));
+        cluster.upload(1, "first", &people(0)).await.unwrap();
+        let refusal =
+            cluster.upload(1, "second", &[people(200), people(400), people(600)].concat()).await.err();
+        assert!(matches!(&refusal, Some(Failure::Refused(why)) if why.contains("takes 600")), "{refusal:?}");
+        cluster.upload(2, "first", &[people(200), people(400)].concat()).await.unwrap();
+        cluster.upload(1, "third", &[999]).await.unwrap();
+    }
 
     #[tokio::test]
     async fn a_batch_is_put_off_if_the_disk_lacks_room_for_its_shares_or_for_its_merge() {

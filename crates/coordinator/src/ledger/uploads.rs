@@ -17,6 +17,7 @@ use super::merge::Commit;
 use super::parties::Request;
 use super::proposer::random_number;
 use super::running::Running;
+use super::transfers::Transfers;
 use super::{Ledger, POLL, Repair};
 
 pub(crate) struct Uploads {
@@ -26,6 +27,9 @@ pub(crate) struct Uploads {
     pub(super) commit: Arc<Commit>,
     pub(super) checks: Running<BitShares, CheckCommand>,
     pub(super) verdicts: Running<(), CheckCommand>,
+    pub(super) transfers: Transfers,
+    /// Held from counting a hospital's rows until its new batch is listed.
+    pub(super) counting_rows: parking_lot::Mutex<()>,
     /// Whether the store has just refused a write, while uploads wait.
     pub(super) refuses_writes: watch::Sender<bool>,
     /// When an auditor last asked after a merge anew.
@@ -39,8 +43,19 @@ impl Uploads {
         collector: Arc<Collector>,
         commit: Arc<Commit>,
     ) -> Self {
-        let (checks, verdicts, refuses_writes, remerge_asked) = Default::default();
-        Self { ledger, repair, collector, commit, checks, verdicts, refuses_writes, remerge_asked }
+        let (checks, verdicts, transfers, counting_rows, refuses_writes, remerge_asked) = Default::default();
+        Self {
+            ledger,
+            repair,
+            collector,
+            commit,
+            checks,
+            verdicts,
+            transfers,
+            counting_rows,
+            refuses_writes,
+            remerge_asked,
+        }
     }
 
     /// Has each wish that arrives checked at all three parties, many at once.
