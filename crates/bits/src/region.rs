@@ -9,20 +9,21 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::io;
 use std::ops::Range;
 use std::sync::OnceLock;
-use std::sync::atomic::Ordering::{Acquire, Relaxed, SeqCst};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use crate::Line;
 
 /// Shorter blocks are left to the other allocator.
 const LONG_BYTES: usize = 32 << 10;
-/// A block is whole units. The five spare lines keep planes from all beginning in one set of the cache.
-const UNIT_BYTES: usize = LONG_BYTES + 5 * size_of::<Line>();
+/// A block is whole units, so the shortest may waste a fifth. The spare line keeps planes from all beginning in one set of
+/// the cache.
+const UNIT_BYTES: usize = LONG_BYTES / 4 + size_of::<Line>();
 /// One word says which of so many units are taken.
 const WORD_UNITS: usize = 64;
 const WORD_BYTES: usize = WORD_UNITS * UNIT_BYTES;
 /// A search passes over so many words at once, if they are known to have no room.
-const GROUP_WORDS: usize = 64;
+const GROUP_WORDS: usize = 128;
 /// Memory goes back in whole huge pages. One that was split would be faulted in again 4 KiB at a time.
 const PAGE_BYTES: usize = 2 << 20;
 /// So many go back before it is asked whether that is enough.
@@ -40,6 +41,8 @@ struct Units {
     taken: Box<[AtomicU64]>,
     /// For each group, the most units that may yet be found there. It only steers the search.
     most_free: Box<[AtomicUsize]>,
+    /// For each page, whether a block has lain in it since it was last given back.
+    is_touched: Box<[AtomicBool]>,
     was_used: AtomicBool,
 }
 
@@ -68,7 +71,9 @@ impl<A> Region<A> {
             libc::madvise(start, len, libc::MADV_HUGEPAGE);
         }
         let most_free = taken.chunks(GROUP_WORDS).map(|_| usize::MAX.into()).collect();
-        let units = Units { start: start.expose_provenance(), taken, most_free, was_used: false.into() };
+        let is_touched = (0..len.div_ceil(PAGE_BYTES) + 1).map(|_| false.into()).collect();
+        let start = start.expose_provenance();
+        let units = Units { start, taken, most_free, is_touched, was_used: false.into() };
         self.units.set(units).map_err(|_| io::ErrorKind::AlreadyExists.into())
     }
 
@@ -82,11 +87,11 @@ impl<A> Region<A> {
         let Some(units) = self.units.get() else { return };
         let pages =
             units.start.div_ceil(PAGE_BYTES)..(units.start + units.taken.len() * WORD_BYTES) / PAGE_BYTES;
-        for (count, page) in pages.rev().enumerate() {
+        for (count, page) in pages.rev().filter(|&page| units.touch_of(page).load(Relaxed)).enumerate() {
             if count % BATCH_PAGES == 0 && is_enough() {
                 return;
             }
-            units.give_back(page * PAGE_BYTES);
+            units.give_back(page);
         }
     }
 
@@ -106,7 +111,7 @@ impl<A> Region<A> {
 }
 
 impl Units {
-    /// The address of the lowest free run of so many. One that fits in a word lies in one, and a longer one begins with one.
+    /// The address of the lowest free run of so many.
     fn take(&self, count: usize) -> Option<usize> {
         if !self.was_used.load(Relaxed) {
             self.was_used.store(true, Relaxed);
@@ -123,56 +128,80 @@ impl Units {
         };
         let mut groups =
             self.most_free.iter().enumerate().filter(|(_, most_free)| most_free.load(Relaxed) >= count);
-        groups.find_map(in_group).map(|first| self.start + first * UNIT_BYTES)
+        let address = self.start + groups.find_map(in_group)? * UNIT_BYTES;
+        for page in address / PAGE_BYTES..(address + count * UNIT_BYTES).div_ceil(PAGE_BYTES) {
+            if !self.touch_of(page).load(Relaxed) {
+                self.touch_of(page).store(true, Relaxed);
+            }
+        }
+        Some(address)
+    }
+
+    /// Pages are numbered by their addresses.
+    fn touch_of(&self, page: usize) -> &AtomicBool {
+        &self.is_touched[page - self.start / PAGE_BYTES]
     }
 
     /// The first of so many units that begin in the word with this number, if they are free.
     fn take_at(&self, number: usize, count: usize) -> Option<usize> {
-        let (first, wanted) = (number * WORD_UNITS, count.div_ceil(WORD_UNITS));
-        if count < WORD_UNITS {
-            let with_run =
-                |taken: u64| first_run(!taken, count).map(|first| taken | bits(first..first + count));
-            let before = self.taken[number].fetch_update(SeqCst, SeqCst, with_run).ok()?;
-            return Some(first + first_run(!before, count)?);
+        let is_free =
+            |(word, bits): (usize, u64)| self.taken.get(word).is_some_and(|it| it.load(SeqCst) & bits == 0);
+        loop {
+            let taken = self.taken[number].load(SeqCst);
+            let within = (count < WORD_UNITS).then(|| first_run(!taken, count)).flatten();
+            let at_the_end = WORD_UNITS - taken.leading_zeros() as usize;
+            let first = number * WORD_UNITS + within.or((at_the_end < WORD_UNITS).then_some(at_the_end))?;
+            if !words_of(first..first + count).all(is_free) {
+                // Another thread has come first, or the next word has no room for the rest.
+                within?;
+            } else if self.mark(first..first + count) {
+                return Some(first);
+            }
         }
-        self.taken[number..].get(..wanted)?.iter().all(|word| word.load(SeqCst) == 0).then_some(())?;
-        let words = self.take_words(number, wanted);
-        let is_enough = words.len() == wanted;
-        self.free(first + if is_enough { count } else { 0 }..words.end * WORD_UNITS);
-        is_enough.then_some(first)
     }
 
-    /// Takes whole words from number `first` on, while they are free.
-    fn take_words(&self, first: usize, most: usize) -> Range<usize> {
-        let take = |word: &&AtomicU64| word.compare_exchange(0, !0, Acquire, Relaxed).is_ok();
-        first..first + self.taken[first..].iter().take(most).take_while(take).count()
+    /// Takes all of these units, or none.
+    fn mark(&self, units: Range<usize>) -> bool {
+        let is_lost = |&(word, bits): &(usize, u64)| {
+            self.taken[word].fetch_update(SeqCst, SeqCst, |it| (it & bits == 0).then_some(it | bits)).is_err()
+        };
+        let lost = words_of(units.clone()).find(is_lost);
+        lost.inspect(|(word, _)| self.free(units.start..word * WORD_UNITS)).is_none()
     }
 
-    /// Gives back the page at `address`, unless a block lies in its words.
-    fn give_back(&self, address: usize) {
-        let [first, last] = [0, PAGE_BYTES - 1].map(|byte| (address + byte - self.start) / WORD_BYTES);
-        let words = self.take_words(first, last + 1 - first);
-        if words.contains(&last) {
-            // SAFETY: the page lies within words that this thread has taken.
+    /// Gives a page back, unless a block lies in it.
+    fn give_back(&self, page: usize) {
+        let (address, offset) = (page * PAGE_BYTES, page * PAGE_BYTES - self.start);
+        let units = offset / UNIT_BYTES..(offset + PAGE_BYTES).div_ceil(UNIT_BYTES);
+        if self.mark(units.clone()) {
+            // SAFETY: the page lies within units that this thread has taken.
             unsafe {
                 libc::madvise(std::ptr::with_exposed_provenance_mut(address), PAGE_BYTES, libc::MADV_DONTNEED)
             };
+            self.touch_of(page).store(false, Relaxed);
+            self.free(units);
         }
-        self.free(words.start * WORD_UNITS..words.end * WORD_UNITS);
     }
 
-    fn free(&self, mut units: Range<usize>) {
-        while !units.is_empty() {
-            let (word, first) = (units.start / WORD_UNITS, units.start % WORD_UNITS);
-            let count = units.len().min(WORD_UNITS - first);
-            self.taken[word].fetch_and(!bits(first..first + count), SeqCst);
+    fn free(&self, units: Range<usize>) {
+        for (word, bits) in words_of(units) {
+            self.taken[word].fetch_and(!bits, SeqCst);
             let most_free = &self.most_free[word / GROUP_WORDS];
             if most_free.load(SeqCst) < usize::MAX {
                 most_free.store(usize::MAX, SeqCst);
             }
-            units.start += count;
         }
     }
+}
+
+/// The number of each word that has some of these units, and their bits in it.
+fn words_of(mut units: Range<usize>) -> impl Iterator<Item = (usize, u64)> {
+    std::iter::from_fn(move || {
+        let (word, first) = (units.start / WORD_UNITS, units.start % WORD_UNITS);
+        let count = units.len().min(WORD_UNITS - first);
+        units.start += count;
+        (count > 0).then(|| (word, bits(first..first + count)))
+    })
 }
 
 /// A word with these bits set, of which there is at least one.
@@ -263,12 +292,12 @@ mod tests {
 
     #[test]
     fn planes_lie_side_by_side_and_a_gap_is_filled_first() {
-        let (region, plane) = (&region(2), layout(128 << 10));
+        let (region, plane) = (&region(8), layout(128 << 10));
         // SAFETY: no block is used, and one is freed.
         let take = || region.units_of(unsafe { region.alloc(plane) }, plane).map(|(_, units)| units.start);
-        assert!((0..32).all(|number| take() == Some(4 * number)) && take().is_none());
-        region.units.get().unwrap().free(20..24);
-        assert_eq!(take(), Some(20));
+        assert!((0..32).all(|number| take() == Some(16 * number)) && take().is_none());
+        region.units.get().unwrap().free(48..80);
+        assert_eq!([take(), take(), take()], [Some(48), Some(64), None]);
         assert!(region.was_used() && !region.was_used());
     }
 
@@ -278,14 +307,14 @@ mod tests {
         let (units, all) = (region.units.get().unwrap(), 3 * GROUP_WORDS * WORD_UNITS);
         let take = |count| units.take(count).map(|address| (address - units.start) / UNIT_BYTES);
         assert!((0..all).step_by(4).all(|first| take(4) == Some(first)) && take(1).is_none());
-        [all - 8..all, 4..8, 5056..5184].into_iter().for_each(|gap| units.free(gap));
-        assert_eq!([100, 30, 8, 4, 21].map(take), [Some(5056), None, Some(5156), Some(4), None]);
+        [all - 8..all, 4..8, 9060..9188].into_iter().for_each(|gap| units.free(gap));
+        assert_eq!([100, 30, 8, 4, 21].map(take), [Some(9060), None, Some(9160), Some(4), None]);
     }
 
     #[test]
     #[cfg(target_os = "linux")]
     fn only_as_much_goes_back_as_is_asked_for_and_from_the_top() {
-        let (region, bytes) = (&region(2 * BATCH_PAGES), 2 * BATCH_PAGES * WORD_BYTES);
+        let (region, bytes) = (&region(8 * BATCH_PAGES), 8 * BATCH_PAGES * WORD_BYTES);
         // SAFETY: the block is read within its layout, and is given back only while it is free.
         let marks = || unsafe {
             let block = region.alloc(layout(bytes));
@@ -302,7 +331,7 @@ mod tests {
     /// The region is often full, and is given back all the while.
     #[test]
     fn blocks_keep_their_contents_among_many_threads() {
-        let region = &region(24);
+        let region = &region(96);
         let churn = |thread: u8| {
             let mut held = [None; 5];
             for Line([slot, size, scale, way, ..]) in Prg::new(&[thread; 16]).lines(0, 300) {

@@ -9,7 +9,7 @@ use trefoil_gates::Graph;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Commitment, Dataset, Digest, Folder};
 
-use crate::summary::GraphSummary;
+use crate::summary::{GraphSummary, TaskSummary};
 
 /// Names a job by all that it computes. Parties that disagree on anything get different names, and nothing runs.
 pub type JobId = Digest;
@@ -39,11 +39,19 @@ impl JobSpec {
     }
 }
 
-/// A job as its coordinator gives it to the party's workers.
+/// A job as its coordinator gives it to the party's workers. The stages of its graph are [packed](crate::parcel) apart.
 #[derive(Serialize, Deserialize)]
 pub struct Plan {
     pub spec: JobSpec,
     pub summary: Arc<GraphSummary>,
+}
+
+impl Plan {
+    /// Roughly, the memory that it takes.
+    pub fn memory_bytes(&self) -> u64 {
+        let datasets = self.spec.datasets.iter().map(|it| size_of_val(it) + size_of_val(&it.chunks[..]));
+        self.summary.tasks.iter().map(TaskSummary::memory_bytes).chain(datasets).sum::<usize>() as u64
+    }
 }
 
 /// What is done with a job's outputs, once all that they depend on is verified.

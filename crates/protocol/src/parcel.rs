@@ -1,8 +1,14 @@
 //! A plan on its way from a coordinator to its workers, which may be hundreds.
+//!
+//! Unpacked, a plan can take gigabytes. So each stage is compressed by itself, and a worker unpacks only those that it runs.
+//! The stages lie end to end. Then come the rest of the plan with a list of them, and the place where that begins.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use trefoil_store::Scratch;
+use trefoil_gates::Stage;
+use trefoil_store::{Scratch, decode, encode};
 
 use crate::job::{JobId, Plan};
 
@@ -12,7 +18,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 const MAX_DIRECT_BYTES: usize = 32 << 20;
 const FILE: &str = "plan";
 
-/// A compressed [`Plan`], or where to find it.
+/// A [`PackedPlan`], or where to find it.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Parcel {
     Direct(Bytes),
@@ -20,9 +26,86 @@ pub enum Parcel {
     Stored([u8; 32]),
 }
 
-/// Makes what [`Parcel::of`] takes from an encoded plan.
-pub fn compress(encoded: &[u8]) -> Bytes {
-    zstd::bulk::compress(encoded, COMPRESSION_LEVEL).expect("any bytes can be compressed").into()
+/// A plan whose stages are still compressed.
+pub struct PackedPlan {
+    /// Its graph has no stages.
+    pub plan: Plan,
+    stages: Vec<PackedStage>,
+    bytes: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PackedStage {
+    place: Range<usize>,
+    encoded_bytes: usize,
+    unpacked_bytes: u64,
+    /// Each with the number of outputs in a row that are so long.
+    output_lens: Vec<(usize, usize)>,
+}
+
+/// The memory that a stage takes at a worker. Its tape is drafted and then copied, in lists that grow by doubling.
+pub fn unpacked_bytes(stage: &Stage) -> u64 {
+    3 * stage.memory_bytes()
+}
+
+/// Makes what [`Parcel::of`] takes from a plan without its stages, and those. Also returns its size before compression.
+pub fn pack(plan: &Plan, stages: Vec<Stage>) -> (Bytes, usize) {
+    let mut compressor = zstd::bulk::Compressor::new(COMPRESSION_LEVEL).expect("the level exists");
+    let (mut bytes, mut all_encoded_bytes) = (Vec::new(), 0);
+    let mut append = |encoded: &[u8]| {
+        let start = bytes.len();
+        bytes.extend(compressor.compress(encoded).expect("any bytes can be compressed"));
+        all_encoded_bytes += encoded.len();
+        start..bytes.len()
+    };
+    let pack = |stage: Stage| {
+        let (encoded, alike) = (encode(&stage), stage.program.output_lens().chunk_by(usize::eq));
+        PackedStage {
+            place: append(&encoded),
+            encoded_bytes: encoded.len(),
+            unpacked_bytes: unpacked_bytes(&stage),
+            output_lens: alike.map(|lens| (lens[0], lens.len())).collect(),
+        }
+    };
+    let stages = Vec::from_iter(stages.into_iter().map(pack));
+    let rest = append(&encode(&(plan, stages)));
+    bytes.extend((rest.start as u64).to_le_bytes());
+    (bytes.into_boxed_slice().into(), all_encoded_bytes)
+}
+
+impl PackedPlan {
+    /// Reads what [`pack`] has made.
+    pub fn new(bytes: Bytes) -> Option<Self> {
+        let (parts, start) = bytes.split_last_chunk()?;
+        let rest = parts.get(usize::try_from(u64::from_le_bytes(*start)).ok()?..)?;
+        let (plan, stages) = decode(&zstd::decode_all(rest).ok()?)?;
+        Some(Self { plan, stages, bytes })
+    }
+
+    /// Roughly, the memory that it takes.
+    pub fn memory_bytes(&self) -> u64 {
+        self.bytes.len() as u64 + self.plan.memory_bytes()
+    }
+
+    /// The stage with this number, unless it is damaged.
+    pub fn unpack(&self, stage: usize) -> Option<Stage> {
+        let PackedStage { place, encoded_bytes, .. } = &self.stages[stage];
+        decode(&zstd::bulk::decompress(self.bytes.get(place.clone())?, *encoded_bytes).ok()?)
+    }
+
+    /// What [`unpacked_bytes`] says of the stage with this number.
+    pub fn unpacked_bytes(&self, stage: usize) -> u64 {
+        self.stages[stage].unpacked_bytes
+    }
+
+    /// The length of each of a stage's outputs, in bits.
+    pub fn output_lens(&self, stage: usize) -> Vec<usize> {
+        self.stages[stage]
+            .output_lens
+            .iter()
+            .flat_map(|&(len, count)| std::iter::repeat_n(len, count))
+            .collect()
+    }
 }
 
 impl Parcel {
@@ -36,17 +119,15 @@ impl Parcel {
     }
 
     /// The plan, or why it cannot be had now.
-    pub async fn open(&self, scratch: &Scratch, job: JobId) -> Result<Plan, String> {
+    pub async fn open(&self, scratch: &Scratch, job: JobId) -> Result<PackedPlan, String> {
         let (bytes, hash) = match self {
             Self::Direct(bytes) => (bytes.clone(), None),
             Self::Stored(hash) => {
                 (scratch.get(&job.to_string(), FILE).await.map_err(|error| error.to_string())?, Some(*hash))
             }
         };
-        let unpack = move || {
-            let sound = hash.is_none_or(|hash| blake3::hash(&bytes) == hash).then_some(bytes)?;
-            trefoil_store::decode(&zstd::decode_all(&sound[..]).ok()?)
-        };
+        let unpack =
+            move || PackedPlan::new(hash.is_none_or(|hash| blake3::hash(&bytes) == hash).then_some(bytes)?);
         tokio::task::spawn_blocking(unpack).await.ok().flatten().ok_or_else(|| "the plan is damaged".into())
     }
 }
@@ -64,7 +145,7 @@ mod tests {
         let (mut c, shape) = (Circuit::new(), Shape::single(8));
         let wire = c.stored(0, 0, shape);
         let (label, graph) = (JobId::default(), c.finish(&[(shape, vec![wire])]));
-        let spec = JobSpec {
+        let mut spec = JobSpec {
             label,
             account: label,
             graph,
@@ -73,7 +154,8 @@ mod tests {
             class: Class::Background,
         };
         let (id, summary) = (spec.id(), GraphSummary::of(&spec.graph, &spec.class).into());
-        let compressed = compress(&trefoil_store::encode(&Plan { spec, summary }));
+        let stages = std::mem::take(&mut spec.graph.stages);
+        let (compressed, _) = pack(&Plan { spec, summary }, stages);
         let folder = tempfile::tempdir().unwrap();
         let scratch = Scratch::open(folder.path().to_str().unwrap()).unwrap();
 
@@ -81,9 +163,13 @@ mod tests {
         let many = Parcel::of(&compressed, MAX_DIRECT_BYTES, &scratch, id).await;
         assert!(matches!((&few, &many), (Parcel::Direct(_), Parcel::Stored(_))));
         for parcel in [&few, &many] {
-            assert_eq!(parcel.open(&scratch, id).await.unwrap().spec.id(), id);
+            let packed = parcel.open(&scratch, id).await.unwrap();
+            let (stage, lens, mut spec) =
+                (packed.unpack(0).unwrap(), packed.output_lens(0), packed.plan.spec);
+            spec.graph.stages.push(stage);
+            assert_eq!((spec.id(), lens), (id, vec![8]));
         }
-        scratch.put(&id.to_string(), FILE, vec![compress(b"another")]).await.unwrap();
+        scratch.put(&id.to_string(), FILE, vec![compressed.slice(1..)]).await.unwrap();
         assert!(many.open(&scratch, id).await.is_err());
     }
 }

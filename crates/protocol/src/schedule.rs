@@ -72,12 +72,19 @@ pub struct Capacity {
 }
 
 impl Capacity {
-    /// A task of this size runs, alone, even on a worker that was given less.
-    const ANY_WORKER_BYTES: u64 = 2 << 30;
+    const SPARE_BYTES: u64 = 256 << 20;
+    /// Only a task up to this size may need a worker's spare memory.
+    const MAX_SPARE_TASK_BYTES: u64 = 2 << 30;
+
+    /// What one task and the outputs that wait may take together, on a worker that offers so many `memory_bytes`. That is
+    /// still within the bound that the manual states for its process.
+    pub fn with_spare(memory_bytes: u64) -> u64 {
+        memory_bytes.saturating_add(memory_bytes / 2 + Self::SPARE_BYTES)
+    }
 
     /// The most memory that one task may need on this worker.
     pub fn max_task_bytes(self) -> u64 {
-        self.memory_bytes.max(Self::ANY_WORKER_BYTES)
+        self.memory_bytes.max(Self::with_spare(self.memory_bytes).min(Self::MAX_SPARE_TASK_BYTES))
     }
 }
 

@@ -88,7 +88,9 @@ impl TaskSummary {
 
 impl TaskCost {
     /// For a thread's stack, and the messages in flight.
-    const FIXED_BYTES: u64 = 1 << 20;
+    pub const FIXED_BYTES: u64 = 1 << 20;
+    /// What a worker takes for each piece of an input beside its bits, in both shares. That is the most, for a stored plane.
+    pub const PIECE_BYTES: u64 = 512;
 
     fn of(stage: &Stage, class: &Class) -> Self {
         let (program, cost) = (&stage.program, trefoil_mpc::cost(&stage.program));

@@ -7,6 +7,7 @@
 //!
 //! **The invariant.** A job that has begun waits only for room that running jobs hold. Every other rule applies before admission.
 
+use trefoil_protocol::schedule::Capacity;
 use trefoil_protocol::summary::{GraphSummary, TaskIndex};
 
 use crate::fleet::Fleet;
@@ -83,7 +84,14 @@ impl Profile {
     }
 
     pub fn leave_memory_to_tasks(&mut self, summary: &GraphSummary, fleet: &Fleet) {
-        self.useful_bytes = waves::best_outputs_bytes(summary, &self.waiting_bytes, fleet);
+        let best_bytes = waves::best_outputs_bytes(summary, &self.waiting_bytes, fleet);
+        // A worker runs a task of any size that it takes at all, so the outputs there must leave it room.
+        let task_bytes = summary.stages.iter().map(|stage| stage.cost.working_bytes).fold(0, u64::max);
+        let worker_bytes = fleet.smallest_worker_bytes();
+        let share =
+            Capacity::with_spare(worker_bytes).saturating_sub(task_bytes) as f64 / worker_bytes.max(1) as f64;
+        let room_bytes = if share < 1.0 { (share * fleet.long_jobs_bytes() as f64) as u64 } else { u64::MAX };
+        self.useful_bytes = best_bytes.min(room_bytes);
     }
 
     pub fn peak_bytes_from(&self, stage: usize) -> u64 {

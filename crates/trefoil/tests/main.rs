@@ -29,6 +29,7 @@ mod lists;
 mod log;
 mod long_queries;
 mod matches;
+mod memory;
 mod models;
 mod network_file;
 mod nights;

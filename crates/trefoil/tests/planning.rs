@@ -25,7 +25,7 @@ fn ticks(pid: u32) -> Option<u64> {
     stat.rsplit_once(')')?.1.split_whitespace().nth(11)?.parse().ok()
 }
 
-fn status_field(pid: u32, name: &str) -> Option<u64> {
+pub fn status_field(pid: u32, name: &str) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     status.lines().find_map(|line| line.strip_prefix(name))?.split_whitespace().next()?.parse().ok()
 }
@@ -46,7 +46,7 @@ fn mib_with_children(pid: u32) -> u64 {
     children(pid).into_iter().chain([pid]).filter_map(|pid| status_field(pid, "VmRSS:")).sum::<u64>() >> 10
 }
 
-fn nodes(network: &Network, role: &str) -> Vec<u32> {
+pub fn nodes(network: &Network, role: &str) -> Vec<u32> {
     let nodes: Vec<Value> =
         serde_json::from_str(&Ended::of(network.dev("ps").arg("--json")).succeeds()).unwrap();
     nodes

@@ -8,24 +8,28 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use tokio::sync::{OnceCell, mpsc, watch};
 use tokio_util::sync::CancellationToken;
+use trefoil_bits::Plane;
 use trefoil_gates::rows::RowOp;
 use trefoil_mpc::{AttemptId, Handshake, Link, Party, Shared};
 use trefoil_node::monitor::metrics::{EVENTS, count};
 use trefoil_protocol::job::{Class, JobId, Plan};
+use trefoil_protocol::parcel::PackedPlan;
 use trefoil_protocol::schedule::{Placement, Progress, Tier};
+use trefoil_protocol::summary::TaskCost;
 use trefoil_protocol::work::{
     Assignment, AttemptState, Fault, Lineage, PLACING_FLIGHTS, Settlement, WorkerEvent,
 };
 use trefoil_store::Digest;
 use trefoil_wire::mesh;
 
-use crate::cache::Claim;
 use crate::inputs::Inputs;
 use crate::link::MeshLink;
+use crate::memory::{Claim, Place};
 use crate::phases::{Phase, Phases};
+use crate::plans::{OpenJob, OpenPlan};
 use crate::settled::{Settled, SettledInputs};
 use crate::sharing::JobShare;
-use crate::{OpenJob, Unpacked, Worker, checkpoint, seeds};
+use crate::{Worker, checkpoint, seeds};
 
 /// A task of so little work need not wait for more urgent jobs.
 const CHEAP_TASK_WORK: u64 = 1 << 21;
@@ -73,6 +77,8 @@ pub struct Computed {
 pub struct Attempt {
     pub job: JobId,
     pub placement: Placement,
+    /// In the line for memory.
+    pub place: Place,
     state: watch::Sender<AttemptState>,
     computed: OnceLock<Computed>,
     /// Set once its outputs have been written to the store for a cut.
@@ -88,12 +94,13 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(job: JobId, placement: Placement) -> Self {
+    pub fn new(job: JobId, placement: Placement, place: Place) -> Self {
         let state = watch::Sender::new(AttemptState::Going(Progress::Placed));
         let (computed, link, cancelled, unreported_bytes, has_moved, may_be_guess) = Default::default();
         Self {
             job,
             placement,
+            place,
             state,
             computed,
             saved: OnceCell::new(),
@@ -203,9 +210,9 @@ pub fn spawn(worker: Arc<Worker>, attempt: Arc<Attempt>, plan: Arc<OpenJob>, ass
         move || {
             let run = || {
                 let share = &plan.share;
-                let unpacked = worker.runtime.block_on(plan.get(&worker.scratch))?;
-                Run { worker: &worker, attempt: &attempt, plan: &unpacked.plan, share, assignment }
-                    .run(unpacked)
+                let open @ OpenPlan { packed, .. } = worker.runtime.block_on(plan.get(&worker))?;
+                Run { worker: &worker, attempt: &attempt, plan: &packed.plan, packed, share, assignment }
+                    .run(open)
             };
             let outcome = catch_unwind(AssertUnwindSafe(run))
                 .unwrap_or_else(|_| Err(Fault::Worker("it panicked".into())));
@@ -227,6 +234,7 @@ pub struct Run<'a> {
     pub worker: &'a Arc<Worker>,
     pub attempt: &'a Arc<Attempt>,
     pub plan: &'a Plan,
+    pub packed: &'a PackedPlan,
     pub share: &'a Arc<JobShare>,
     pub assignment: Assignment,
 }
@@ -242,17 +250,20 @@ impl Drop for Hangup {
 }
 
 impl Run<'_> {
-    fn run(&self, unpacked: &Unpacked) -> Result<Settlement, Fault> {
-        let Self { worker, attempt, plan, share, assignment } = self;
+    fn run(&self, open: &OpenPlan) -> Result<Settlement, Fault> {
+        let Self { worker, attempt, plan, share, assignment, .. } = self;
         let index = attempt.placement.name.task;
         let (task, cost) = (plan.summary.task(index), plan.summary.stage_of(index).cost);
         let link = Hangup(self.connect(cost.working_bytes)?);
 
-        let (pending, lineages) = Inputs::request(self);
+        let _thread = worker.memory.claim(TaskCost::FIXED_BYTES);
+        let unpacked = open.stage(task.stage, |bytes| self.claim(bytes, 0))?;
+        let (stage, program) = (unpacked.stage(), &unpacked.stage().program);
+        let (pending, lineages) = Inputs::request(self, stage)?;
         let lineages = lineages.shared();
         let handshake = Handshake::exchange(link.0.party, link.0.clone())?;
         attempt.phases.end(Phase::Meeting);
-        let tape = unpacked.tape(task.stage);
+        let tape = unpacked.tape();
         let takes_turns = !self.is_negligible();
         if share.is_long() && (takes_turns || self.is_background()) {
             // Its inputs are large, and checking them is work too. But its job may rise before they have come.
@@ -260,12 +271,12 @@ impl Run<'_> {
         }
         let mut inputs = self.wait(pending)?;
         attempt.phases.end(Phase::Reading);
-        let _working = worker.stored.memory.claim(cost.working_bytes.saturating_sub(cost.output_bytes));
-        let claim = Arc::new(worker.stored.memory.claim(cost.output_bytes));
+        let output_bytes = cost.output_bytes + (2 * program.outputs().len() * Plane::OVERHEAD_BYTES) as u64;
+        let mut working = self.claim(tape.attempt_bytes().max(output_bytes), 0)?;
+        let claim = Arc::new(working.split_off(output_bytes));
         worker.reports.send(attempt, AttemptState::Going(Progress::Running));
         mesh::lower_priority(GATES_NICENESS);
 
-        let program = &plan.spec.graph.stages[task.stage].program;
         if program.row_ops().any(|op| matches!(op, RowOp::Permute(_))) {
             // Once the peers have this party's id, two of them may go through the proof of a move, stored or not, without it.
             attempt.note_challenge();
@@ -289,6 +300,7 @@ impl Run<'_> {
         let gates = || session.run(tape, task.chunk, |index| Ok::<_, Fault>(inputs.take(index)));
         let (outputs, proving) = worker.stopwatch.time(Duration::from_nanos(cost.work), gates)?;
         attempt.phases.end(Phase::Gates);
+        let read = inputs.into_ids();
         let has_readers = plan.summary.tasks[index].first_reader.is_some();
         if has_readers && attempt.placement.stays_in_memory() {
             attempt.computed.get_or_init(|| Computed {
@@ -303,8 +315,12 @@ impl Run<'_> {
         let verified = proving.finish()?;
         attempt.phases.end(Phase::Proofs);
         attempt.may_be_guess.store(false, Ordering::SeqCst);
-        let inputs = SettledInputs::new(&inputs.ids, self.wait(lineages)?)?;
+        let inputs = SettledInputs::new(&read, self.wait(lineages)?)?;
         let settled = Settled::new(self, verified, &inputs, flights + cost.proof_flights);
+        // The arena is gone, and what is stored or sent is first copied.
+        drop(working);
+        let is_copied = attempt.placement.checkpoint || plan.summary.is_final(index);
+        let _copy = worker.memory.claim(if is_copied { output_bytes } else { 0 });
         let settlement = settled.deliver(self, &outputs, salts)?;
         if attempt.placement.checkpoint {
             checkpoint::write(self, &settlement, if has_readers { &outputs } else { &[] })?;
@@ -324,6 +340,16 @@ impl Run<'_> {
         self.attempt.link.get_or_init(|| Arc::downgrade(&link));
         // A cancellation before this point found no link to close.
         self.wait(async { Ok(link) })
+    }
+
+    /// Waits until the worker has room for so many `bytes`, and for so many `later_bytes` beside them.
+    pub fn claim(&self, bytes: u64, later_bytes: u64) -> Result<Claim, Fault> {
+        let (memory, place) = (self.worker.memory.clone(), self.attempt.place);
+        match memory.claim_if_free(bytes, later_bytes) {
+            Some(claim) => Ok(claim),
+            None => self
+                .wait(self.spawn(async move { Ok(memory.claim_in_line(place, bytes, later_bytes).await) })),
+        }
     }
 
     /// Whether the task is in nobody's way.

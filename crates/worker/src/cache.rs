@@ -4,8 +4,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::try_join;
@@ -19,6 +17,7 @@ use trefoil_store::{Folder, ObjectId, Salt, Shares, StoreError};
 use trefoil_wire::{Endpoint, Service, rpc};
 
 use crate::headers::Headers;
+use crate::memory::Memory;
 
 /// An S3 server takes about as long for a small read as for a block of this size, and SeaweedFS moves that whole block.
 const BLOCK_BYTES: usize = 4 << 20;
@@ -27,58 +26,10 @@ const ENTRY_BYTES: u64 = 512;
 /// Each is held in memory whole.
 const CHECKS_AT_ONCE: usize = 2;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
-/// The twelfths of a worker's memory that the cache has to itself. Beside a folder that is about what running tasks have
-/// read. A read from S3 is slow, so there it should also hold the planes that most queries read.
-const OWN_TWELFTHS_WITH_FOLDER: u64 = 1;
-const OWN_TWELFTHS_WITH_S3: u64 = 3;
-/// The twelfths that neither gets: for plans, tapes and messages, and for the gaps between blocks.
-const SLACK_TWELFTHS: u64 = 1;
-/// The twelfths up to which it grows while attempts leave them free.
-const MAX_TWELFTHS: u64 = 5;
-
-/// How a worker's memory is divided between attempts and the cache.
-pub struct Memory {
-    bytes: u64,
-    own_twelfths: u64,
-    is_store_remote: bool,
-    /// An attempt's thread has a low priority, and so must not take the cache's lock.
-    claimed_bytes: Arc<AtomicU64>,
-}
-
-/// Memory that the cache has to leave free, until this is dropped.
-pub struct Claim {
-    bytes: u64,
-    claimed_bytes: Arc<AtomicU64>,
-}
-
-impl Memory {
-    pub fn new(bytes: u64, is_store_remote: bool) -> Self {
-        let own_twelfths = if is_store_remote { OWN_TWELFTHS_WITH_S3 } else { OWN_TWELFTHS_WITH_FOLDER };
-        Self { bytes, own_twelfths, is_store_remote, claimed_bytes: Arc::default() }
-    }
-
-    /// What the scheduler may give to attempts and their outputs.
-    pub fn for_attempts_bytes(&self) -> u64 {
-        self.bytes / 12 * (12 - SLACK_TWELFTHS - self.own_twelfths)
-    }
-
-    pub fn claim(&self, bytes: u64) -> Claim {
-        self.claimed_bytes.fetch_add(bytes, Relaxed);
-        Claim { bytes, claimed_bytes: self.claimed_bytes.clone() }
-    }
-
-    fn for_cache_bytes(&self) -> u64 {
-        let free_bytes =
-            (self.bytes / 12 * (12 - SLACK_TWELFTHS)).saturating_sub(self.claimed_bytes.load(Relaxed));
-        free_bytes.clamp(self.bytes / 12 * self.own_twelfths, self.bytes / 12 * MAX_TWELFTHS)
-    }
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        self.claimed_bytes.fetch_sub(self.bytes, Relaxed);
-    }
-}
+/// Of each kind of [`Keep`], so that no query waits behind a merge. A task may read thousands of objects, and each read that is
+/// under way has a thread, whose heap keeps megabytes. S3 needs more, since most of a read's time is latency.
+const READS_AT_ONCE_FROM_FOLDER: usize = 12;
+const READS_AT_ONCE_FROM_S3: usize = 64;
 
 /// Whether planes that had to be read from the store stay in the cache.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -95,17 +46,20 @@ pub struct StoredPlanes {
     cache: Mutex<Cache>,
     headers: Headers,
     checks: Semaphore,
-    pub memory: Memory,
+    reads: [Semaphore; 3],
+    memory: Arc<Memory>,
 }
 
 impl StoredPlanes {
-    pub fn open(store: &str, endpoint: &Endpoint, memory: Memory) -> Result<Self, StoreError> {
+    pub fn open(store: &str, endpoint: &Endpoint, memory: Arc<Memory>) -> Result<Self, StoreError> {
+        let reads = if memory.is_store_remote { READS_AT_ONCE_FROM_S3 } else { READS_AT_ONCE_FROM_FOLDER };
         Ok(Self {
             shares: Shares::open(store)?,
             coordinator: rpc::Client::coordinator(endpoint, endpoint.party(), Service::Repair),
             cache: Mutex::default(),
             headers: Headers::default(),
             checks: Semaphore::new(CHECKS_AT_ONCE),
+            reads: std::array::from_fn(|_| Semaphore::new(reads)),
             memory,
         })
     }
@@ -138,6 +92,7 @@ impl StoredPlanes {
         if !missing.is_empty() {
             let asked = self.with_neighbours(object, missing, keep);
             let read = || async {
+                let _turn = self.reads[keep as usize].acquire().await;
                 self.shares.read_by(&object, self.headers.get(&self.shares, object).await?, &asked).await
             };
             let read = Vec::from_iter(asked.iter().copied().zip(self.or_repair(object, read).await?));
@@ -196,7 +151,11 @@ impl StoredPlanes {
 
     /// The secret that the two holders of an object have in common.
     pub async fn salt(&self, object: ObjectId) -> Result<Salt, Fault> {
-        Ok(self.or_repair(object, || self.headers.get(&self.shares, object)).await?.salt())
+        let read = || async {
+            let _turn = self.reads[Keep::Always as usize].acquire().await;
+            self.headers.get(&self.shares, object).await
+        };
+        Ok(self.or_repair(object, read).await?.salt())
     }
 
     /// Reads from the store. A damaged object is first fetched again from the share's other holder.
@@ -292,7 +251,7 @@ mod tests {
         );
         let endpoint = keys.unwrap().worker(0, 1, 1, store.path()).unwrap().endpoint().unwrap();
         // The cache has room for one timeline, of two objects with three planes each.
-        let memory = Memory::new(12 * 5000 / MAX_TWELFTHS, true);
+        let memory = Memory::new(12_000, true);
         let stored = StoredPlanes::open(store.path().to_str().unwrap(), &endpoint, memory).unwrap();
         let planes = Vec::from_iter((0..3).map(|plane| Seed::derive(&[1; 32]).planes().plane(plane, 2000)));
         let written = Object::from_planes(0, &[2; 32], &planes);
@@ -336,20 +295,6 @@ mod tests {
             );
             let cached = (0..planes.len()).filter_map(|plane| stored.cache.lock().get((id, plane)));
             assert!(Vec::from_iter(cached) == planes[kept]);
-        }
-    }
-
-    #[test]
-    fn attempts_push_the_cache_out_of_all_but_its_own_part() {
-        for (is_store_remote, own_bytes) in [(false, 100), (true, 300)] {
-            let memory = Memory::new(1200, is_store_remote);
-            assert_eq!(memory.for_attempts_bytes(), 1100 - own_bytes);
-            let first = memory.claim(700);
-            assert_eq!(memory.for_cache_bytes(), 400);
-            let second = memory.claim(800);
-            assert_eq!(memory.for_cache_bytes(), own_bytes);
-            drop((first, second));
-            assert_eq!(memory.for_cache_bytes(), 500);
         }
     }
 }

@@ -183,11 +183,11 @@ pub(super) async fn save(worker: Arc<Worker>, job: JobId, name: AttemptName) {
 }
 
 pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Result<Fetched, Fault> {
-    let lens = run.plan.spec.graph.stages[run.plan.summary.tasks[name.task].stage].program.output_lens();
+    let lens = run.packed.output_lens(run.plan.summary.tasks[name.task].stage);
     let shares = Vec::from_iter(
         spans.iter().flat_map(|span| [0, 1].map(|side| Span { plane: 2 * span.plane + side, ..*span })),
     );
-    let (lens, mut written) = (lens.to_vec(), shares.clone());
+    let mut written = shares.clone();
     let choose = move |record: &Record| {
         let layout = layout(lens.into_iter(), &record.streams);
         written.retain(|span| !record.streams.contains_key(&span.plane));

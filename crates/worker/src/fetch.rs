@@ -352,7 +352,10 @@ mod tests {
             let workers = [WorkerId { run: 0, socket: holder.address }; 3];
             let placement =
                 Placement { name: NAME, workers, inputs: Vec::new(), checkpoint: false, cached: false };
-            holdings.lock().attempts.insert((holder.job, NAME), Attempt::new(holder.job, placement).into());
+            holdings
+                .lock()
+                .attempts
+                .insert((holder.job, NAME), Attempt::new(holder.job, placement, Default::default()).into());
             started.notify_waiters();
         };
         assert!(tokio::join!(find(&holdings, &started, holder, NAME), order).0.is_ok());

@@ -9,13 +9,14 @@ use trefoil_gates::{Origin, Piece, Stage, Task};
 use trefoil_mpc::{AttemptId, Shared};
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::AttemptName;
-use trefoil_protocol::summary::{GraphSummary, TaskIndex};
+use trefoil_protocol::summary::{GraphSummary, TaskCost, TaskIndex};
 use trefoil_protocol::work::{Fault, Lineage, Source};
 
 use crate::attempt::Run;
 use crate::cache::Keep;
 use crate::cuts::{Cut, Joiner};
 use crate::fetch::{Holder, Wanted};
+use crate::memory::Claim;
 use crate::{Worker, checkpoint, fetch};
 
 /// Some places of one plane of a chunk, or of one output of a task.
@@ -76,7 +77,13 @@ pub struct Inputs<'a> {
     /// In the order in which they will be taken.
     pieces: BTreeMap<Chunk, VecDeque<[Cut; 2]>>,
     joiner: Joiner,
+    _claim: Claim,
 }
+
+/// A read that is under way.
+pub trait Pending<T>: Future<Output = Result<T, Fault>> {}
+
+impl<T, F: Future<Output = Result<T, Fault>>> Pending<T> for F {}
 
 /// What one task's inputs are made of.
 #[derive(Clone, Copy)]
@@ -119,14 +126,14 @@ impl Parts<'_> {
 }
 
 impl<'a> Inputs<'a> {
-    /// Starts to read. Returns the inputs, and the word that they are settled, which comes later.
+    /// Waits for memory, and starts to read. Returns the inputs, and the word that they are settled, which comes later.
     pub fn request(
         run: &'a Run,
-    ) -> (impl Future<Output = Result<Self, Fault>>, impl Future<Output = Result<Vec<Lineage>, Fault>>) {
+        stage: &'a Stage,
+    ) -> Result<(impl Pending<Self>, impl Pending<Vec<Lineage>>), Fault> {
         let (plan, placement) = (run.plan, &run.attempt.placement);
         let task = plan.summary.task(placement.name.task);
-        let parts =
-            Parts { summary: &plan.summary, stage: &plan.spec.graph.stages[task.stage], chunk: task.chunk };
+        let parts = Parts { summary: &plan.summary, stage, chunk: task.chunk };
         let mut spans = parts.by_chunk();
 
         // What lies in one place is asked for together.
@@ -135,6 +142,11 @@ impl<'a> Inputs<'a> {
             let spans = spans.remove(&Chunk::Made(name.task)).expect("the coordinator checked the inputs");
             groups.entry(source).or_default().push((name, spans));
         }
+        // Inputs that wait for their task's own memory would only be in the way.
+        let later_bytes = plan.summary.stages[task.stage].cost.working_bytes;
+        let bytes = bytes_to_read(run, &spans, &groups);
+        let _claim = run.claim(bytes, later_bytes.saturating_sub(bytes))?;
+
         let (mut tasks, mut made, mut lineages) = (Vec::new(), Vec::new(), Vec::new());
         for (source, wanted) in groups {
             let (worker, job) = (run.worker.clone(), run.attempt.job);
@@ -154,10 +166,15 @@ impl<'a> Inputs<'a> {
             let flights = made.values().map(|fetched| fetched.flights).max().unwrap_or(0);
             let made = made.into_iter().map(|(task, fetched)| (Chunk::Made(task), fetched.spans));
             let pieces = made.chain(stored).map(|(chunk, pieces)| (chunk, pieces.into())).collect();
-            Ok(Self { ids, flights, parts, pieces, joiner: Joiner::default() })
+            Ok(Self { ids, flights, parts, pieces, joiner: Joiner::default(), _claim })
         };
         let lineages = try_join_all(lineages);
-        (inputs, async move { Ok(by_task(&of_lineages, lineages.await?).into_values().collect()) })
+        Ok((inputs, async move { Ok(by_task(&of_lineages, lineages.await?).into_values().collect()) }))
+    }
+
+    /// Gives their memory back.
+    pub fn into_ids(self) -> Vec<AttemptId> {
+        self.ids
     }
 
     /// Puts one input together. Each must be taken once, in order.
@@ -173,6 +190,31 @@ impl<'a> Inputs<'a> {
         let (first, second) = self.parts.of(input).map(piece).map(<(_, _)>::from).unzip();
         Shared::new([first, second].map(|cuts| self.joiner.join(cuts)))
     }
+}
+
+/// The most memory that these `stored` and `made` spans take before they are used. Stored planes are read whole.
+fn bytes_to_read(
+    run: &Run,
+    stored: &BTreeMap<Chunk, Vec<Span>>,
+    made: &BTreeMap<Source, Vec<Wanted>>,
+) -> u64 {
+    let with_pieces =
+        |spans: &[Span], bits: usize| bits as u64 / 4 + spans.len() as u64 * TaskCost::PIECE_BYTES;
+    let of_stored = stored.iter().map(|(chunk, spans)| {
+        let Chunk::Stored { dataset, .. } = *chunk else {
+            unreachable!("the coordinator checked the inputs")
+        };
+        with_pieces(spans, planes_of(spans).len() * run.plan.spec.datasets[dataset].size.rows)
+    });
+    let of_made = made.iter().flat_map(|(source, wanted)| {
+        // The attempt that made it here has claimed it, and a piece is then only a reference.
+        let is_copied = *source != Source::Worker(run.worker.fetch_address);
+        wanted.iter().map(move |(_, spans)| match is_copied {
+            true => with_pieces(spans, spans.iter().map(|span| span.len).sum()),
+            false => (spans.len() * size_of::<(Span, [Cut; 2])>()) as u64,
+        })
+    });
+    of_stored.chain(of_made).sum()
 }
 
 /// What was read in groups, for these `tasks` in turn.

@@ -9,9 +9,11 @@ mod headers;
 mod inputs;
 mod link;
 mod links;
+mod memory;
 mod outbox;
 mod pace;
 mod phases;
+mod plans;
 mod seeds;
 mod settled;
 mod sharing;
@@ -19,20 +21,18 @@ mod stripes;
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, OnceCell, mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinSet;
-use trefoil_mpc::Tape;
 use trefoil_node::monitor::{Condition, Monitor};
 use trefoil_node::traffic::{self, Traffic};
 use trefoil_node::{Config, NodeError, WorkerConfig, monitor};
-use trefoil_protocol::job::{Delivery, JobId, Plan};
+use trefoil_protocol::job::{Delivery, JobId};
 use trefoil_protocol::links::Neighbour;
-use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{AttemptName, Capacity, Priority, Progress};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
@@ -42,11 +42,13 @@ use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Endpoint, Sender, Service, WireError, stretched, vital};
 
 use self::attempt::{Attempt, Report, Reports};
-use self::cache::{Memory, StoredPlanes};
+use self::cache::StoredPlanes;
 use self::fetch::Siblings;
 use self::links::Links;
+use self::memory::Memory;
 use self::outbox::Outbox;
 use self::pace::{Host, Stopwatch};
+use self::plans::OpenJob;
 pub use self::seeds::check_seeds;
 use self::sharing::{JobShare, Resources};
 
@@ -66,6 +68,7 @@ struct Worker {
     mesh: Mesh,
     fetch_address: SocketAddr,
     capacity: Capacity,
+    memory: Arc<Memory>,
     stored: StoredPlanes,
     scratch: Scratch,
     siblings: Siblings,
@@ -101,36 +104,6 @@ struct Holdings {
     alarms: HashMap<JobId, String>,
 }
 
-/// A job that the worker has been told of. Its plan is unpacked by whoever needs it first.
-struct OpenJob {
-    job: JobId,
-    parcel: Parcel,
-    decoded: OnceCell<Unpacked>,
-    share: Arc<JobShare>,
-}
-
-impl OpenJob {
-    async fn get(&self, scratch: &Scratch) -> Result<&Unpacked, Fault> {
-        let unpack = async || {
-            let plan = self.parcel.open(scratch, self.job).await.map_err(Fault::Broken)?;
-            Ok(Unpacked { tapes: plan.spec.graph.stages.iter().map(|_| OnceLock::new()).collect(), plan })
-        };
-        self.decoded.get_or_try_init(unpack).await
-    }
-}
-
-/// A plan, and the tapes of those of its stages that have run here.
-struct Unpacked {
-    plan: Plan,
-    tapes: Vec<OnceLock<Tape>>,
-}
-
-impl Unpacked {
-    fn tape(&self, stage: usize) -> &Tape {
-        self.tapes[stage].get_or_init(|| Tape::new(&self.plan.spec.graph.stages[stage].program))
-    }
-}
-
 /// Runs a worker until it is drained.
 pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Result<(), NodeError> {
     let endpoint = config.endpoint()?;
@@ -152,7 +125,8 @@ pub async fn run(config: &Config, own: &WorkerConfig, monitor: &Monitor) -> Resu
             memory_bytes: memory.for_attempts_bytes(),
             link_mbit: own.link_mbit,
         },
-        stored: StoredPlanes::open(&config.store, &endpoint, memory)?,
+        stored: StoredPlanes::open(&config.store, &endpoint, memory.clone())?,
+        memory,
         siblings: Siblings::new(&endpoint),
         links: Links::new(endpoint.party(), trefoil_store::server_address(&config.store)),
         monitor: monitor.clone(),
@@ -225,8 +199,7 @@ impl Holdings {
     fn pack_stopped_jobs(&mut self, before: &[Priority]) {
         for stopped in before.iter().filter(|old| self.priorities.iter().all(|new| new.job != old.job)) {
             if let Some(open) = self.jobs.get_mut(&stopped.job) {
-                let (parcel, share) = (open.parcel.clone(), open.share.clone());
-                *open = Arc::new(OpenJob { job: stopped.job, parcel, decoded: OnceCell::new(), share });
+                *open = open.closed_again();
             }
         }
     }
@@ -263,7 +236,10 @@ impl Worker {
                     let has_jobs = self.holdings.lock().has_jobs.subscribe();
                     heartbeat.spawn(vital::task(beat(coordinator, has_jobs)));
                 }
-                ConnectionEvent::Message(command) => self.apply(command),
+                ConnectionEvent::Message(command) => {
+                    self.apply(command);
+                    self.memory.wake_waiting();
+                }
             }
         }
     }
@@ -372,17 +348,18 @@ impl Worker {
             Command::Heartbeat { links_are_busy } => self.links.set_busy(links_are_busy),
             Command::Job(job, parcel) => {
                 let share = Arc::new(JobShare::new(&self.resources));
-                let plan = Arc::new(OpenJob { job, parcel, decoded: OnceCell::new(), share });
+                let plan = OpenJob::new(job, parcel, share);
                 holdings.jobs.insert(job, plan.clone());
                 holdings.has_jobs.send_replace(true);
                 holdings.apply_priorities();
                 // It is decoded while the parties agree to start.
-                let scratch = self.scratch.clone();
-                tokio::spawn(async move { _ = plan.get(&scratch).await });
+                let worker = self.clone();
+                tokio::spawn(async move { _ = plan.get(&worker).await });
             }
             Command::Start(job, assignment) => {
                 let Some(plan) = holdings.jobs.get(&job).cloned() else { return };
-                let attempt = Arc::new(Attempt::new(job, assignment.placement.clone()));
+                let attempt =
+                    Arc::new(Attempt::new(job, assignment.placement.clone(), self.memory.line_up()));
                 holdings.attempts.insert((job, assignment.placement.name), attempt.clone());
                 drop(holdings);
                 self.started.notify_waiters();
@@ -431,6 +408,9 @@ impl Worker {
     /// Records an attempt's new state, and tells the coordinator.
     fn record(&self, attempt: &Attempt, state: AttemptState) {
         self.stored.give_way();
+        if !matches!(state, AttemptState::Going(_)) {
+            self.memory.leave_line(attempt.place);
+        }
         let mut holdings = self.holdings.lock();
         let key = (attempt.job, attempt.placement.name);
         let held = holdings.attempts.get(&key).is_some_and(|held| std::ptr::eq(&**held, attempt));

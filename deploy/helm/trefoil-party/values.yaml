@@ -23,10 +23,11 @@ coordinator:
   service:
     type: LoadBalancer
     annotations: {}
-  # Its planners may take 6 GiB together, and Kubernetes ends the whole container if any process passes the limit.
+  # The bound in docs/performance.md for the largest networks, and two researchers who fetch the largest results.
+  # Kubernetes ends the whole container if its processes together pass the limit.
   resources:
-    requests: {cpu: "2", memory: 12Gi}
-    limits: {memory: 12Gi}
+    requests: {cpu: "2", memory: 14Gi}
+    limits: {memory: 14Gi}
   nodeSelector: {}
   tolerations: []
 
@@ -38,10 +39,11 @@ worker:
   # As in --gate-port and --fetch-port.
   gatePort: 7401
   fetchPort: 7402
-  # Ask for --cores, and for a quarter more than --memory-mib. A limit on the processors would stall the heartbeat.
+  # Ask for --cores, and for 1.25 times --memory-mib plus 512 MiB. These are for --cores 16 --memory-mib 49152.
+  # A limit on the processors would stall the heartbeat.
   resources:
-    requests: {cpu: "16", memory: 60Gi}
-    limits: {memory: 60Gi}
+    requests: {cpu: "16", memory: 61952Mi}
+    limits: {memory: 61952Mi}
   nodeSelector: {}
   tolerations: []
 

@@ -117,6 +117,9 @@ impl fmt::Debug for Plane {
 
 /// Making planes. Every constructor drops the bits past `len`.
 impl Plane {
+    /// The most memory that a short plane takes beside its bits: itself, its count of references, and the rest of its last line.
+    pub const OVERHEAD_BYTES: usize = size_of::<Plane>() + 2 * size_of::<Line>();
+
     /// `len` copies of `bit`.
     pub fn filled(len: usize, bit: bool) -> Plane {
         dispatch!(Isa::best(), V => Plane::from_line_fn(len, #[inline(always)] |_| V::splat(all(bit)).line()))

@@ -27,8 +27,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
-use trefoil_gates::Outputs;
+use tokio::sync::{Semaphore, watch};
+use trefoil_gates::{Outputs, Stage};
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink};
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel;
@@ -36,7 +36,7 @@ use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{SchedulerCommand, StoreRoom, WorkerId};
 use trefoil_protocol::status::Status;
-use trefoil_protocol::summary::GraphSummary;
+use trefoil_protocol::summary::{GraphSummary, StageSummary, TaskCost};
 use trefoil_protocol::work::WorkerEvent;
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_store::{Folder, Scratch, StoreError};
@@ -57,6 +57,8 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_PAUSE: Duration = Duration::from_millis(500);
 const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
+/// Planning the check of a batch with wide rows takes a hundred megabytes.
+const PLANNED_AT_ONCE: usize = 4;
 /// The largest plan, and the largest result. Each travels as one message.
 const MAX_MESSAGE_BYTES: u64 = 2 * trefoil_plan::MAX_RESULT_BITS / 8;
 
@@ -69,12 +71,14 @@ pub(crate) struct Prepared {
     plan: Arc<Plan>,
     encoded_bytes: usize,
     result_bytes: u64,
+    /// Of its largest task, with that task's program.
+    task_bytes: u64,
     compressed: bytes::Bytes,
     origin: Option<saved_plans::Origin>,
 }
 
 impl Prepared {
-    pub fn new(spec: JobSpec) -> Self {
+    pub fn new(mut spec: JobSpec) -> Self {
         let id = spec.id();
         let is_merge = spec.sink.merge().is_some() && spec.class == Class::Background;
         let plan_bytes = spec.graph.memory_bytes();
@@ -92,33 +96,30 @@ impl Prepared {
         };
         let result_bytes =
             spec.graph.outputs.iter().filter(|_| matches!(spec.sink, Sink::Return)).map(returned).sum();
+        // The stages are nearly all of a plan's memory. Only workers run them, and unpack their own.
+        let stages = std::mem::take(&mut spec.graph.stages);
+        let task_bytes = |(stage, own): (&Stage, &StageSummary)| {
+            let pieces = stage.count_pieces(stage.chunks / 2) as u64;
+            own.cost.working_bytes + parcel::unpacked_bytes(stage) + pieces * TaskCost::PIECE_BYTES
+        };
+        let task_bytes = stages.iter().zip(&summary.stages).map(task_bytes).fold(0, u64::max);
         let plan = Arc::new(Plan { summary: summary.into(), spec });
-        let encoded = trefoil_store::encode(&plan);
-        let (encoded_bytes, compressed) = (encoded.len(), parcel::compress(&encoded));
+        let (compressed, encoded_bytes) = parcel::pack(&plan, stages);
         Self {
             id,
             planning_skew: Duration::ZERO,
             plan,
             encoded_bytes,
             result_bytes,
+            task_bytes,
             compressed,
             origin: None,
         }
     }
 
-    /// Drops the stages, which are nearly all of a plan's memory. Only workers run them, and unpack their own.
-    pub fn without_programs(mut self) -> Self {
-        if let Some(plan) = Arc::get_mut(&mut self.plan) {
-            plan.spec.graph.stages = Vec::new();
-        }
-        self
-    }
-
     /// Roughly, the memory that the coordinator needs for it, without its programs.
     pub fn plan_bytes(&self) -> u64 {
-        let tasks = self.plan.summary.tasks.iter();
-        let summary_bytes: usize = tasks.map(|task| task.memory_bytes()).sum();
-        (self.compressed.len() + summary_bytes) as u64
+        self.compressed.len() as u64 + self.plan.memory_bytes()
     }
 
     /// The same with its result, which is copied to be sent.
@@ -128,11 +129,11 @@ impl Prepared {
 
     /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
     pub fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
-        let Plan { spec, summary } = &*self.plan;
-        let task_bytes = summary.stages.iter().map(|stage| stage.cost.working_bytes).max().unwrap_or(0);
-        // Every worker unpacks the plan. A merge's may be larger than a researcher's, since no one chooses it.
-        let plan_bytes =
-            if spec.class == Class::Background { self.compressed.len() } else { self.encoded_bytes };
+        // A merge's plan may be larger than a researcher's, since no one chooses it.
+        let (plan_bytes, smaller_task) = match self.plan.spec.class {
+            Class::Background => (self.compressed.len(), "an operator must raise the workers' --memory-mib"),
+            Class::Query(_) => (self.encoded_bytes, "split the query, or give workers more memory"),
+        };
         let limits = [
             (
                 "the padded result",
@@ -141,7 +142,7 @@ impl Prepared {
                 "aggregate it further, or add a LIMIT",
             ),
             ("the plan", plan_bytes as u64, MAX_MESSAGE_BYTES, "split the query"),
-            ("one task", task_bytes, worker_bytes, "split the query, or give workers more memory"),
+            ("one task", self.task_bytes, worker_bytes, smaller_task),
         ];
         match limits.into_iter().find(|(_, bytes, most, _)| bytes > most) {
             Some((what, bytes, most, help)) => Err(JobError::TooLarge(format!(
@@ -168,12 +169,23 @@ impl Prepared {
     }
 }
 
+async fn prepare(planned: impl FnOnce() -> JobSpec + Send + 'static) -> Result<Prepared, JobError> {
+    let prepare = || {
+        let spec = planned();
+        trefoil_worker::check_seeds(&spec).map(|()| Prepared::new(spec))
+    };
+    let prepared = tokio::task::spawn_blocking(prepare).await;
+    let prepared = prepared.map_err(|error| JobError::Unavailable(error.to_string()))?;
+    prepared.map_err(|fault| JobError::TooLarge(fault.to_string()))
+}
+
 /// Runs jobs. Clones share one state.
 #[derive(Clone)]
 pub struct Jobs {
     job_table: Arc<Mutex<JobTable>>,
     scratch: Scratch,
     worker_check: Arc<WorkerCheck>,
+    planning: Arc<Semaphore>,
     /// Whether the workers have had time to bring what they did for the last coordinator.
     workers_are_back: watch::Sender<bool>,
     /// The jobs that had files in the store when it was last swept. `None` before the first time.
@@ -188,6 +200,7 @@ impl Jobs {
             job_table,
             scratch,
             worker_check: Arc::default(),
+            planning: Semaphore::new(PLANNED_AT_ONCE).into(),
             workers_are_back: watch::Sender::new(false),
             left_behind: Arc::default(),
         })
@@ -198,10 +211,22 @@ impl Jobs {
     /// A background job stays open for a minute after this has returned or been dropped. Running it again, even on
     /// a new coordinator, carries on from its finished tasks.
     pub async fn run(&self, spec: JobSpec) -> Result<Outcome, JobError> {
-        let prepare = || trefoil_worker::check_seeds(&spec).map(|()| Prepared::new(spec).without_programs());
-        let prepared = tokio::task::spawn_blocking(prepare).await;
-        let prepared = prepared.map_err(|error| JobError::Unavailable(error.to_string()))?;
-        let prepared = prepared.map_err(|fault| JobError::TooLarge(fault.to_string()))?;
+        self.run_prepared(prepare(|| spec).await?).await
+    }
+
+    /// The same for a job of which hundreds may be asked for at once. It is `planned` in its turn.
+    pub(crate) async fn run_in_turn(
+        &self,
+        planned: impl FnOnce() -> JobSpec + Send + 'static,
+    ) -> Result<Outcome, JobError> {
+        let (asked, turn) = (Instant::now(), self.planning.acquire().await);
+        // The other parties may have their jobs in another order.
+        let prepared = Prepared { planning_skew: asked.elapsed(), ..prepare(planned).await? };
+        drop(turn);
+        self.run_prepared(prepared).await
+    }
+
+    async fn run_prepared(&self, prepared: Prepared) -> Result<Outcome, JobError> {
         let mut view = self.open(&prepared).await?;
         let ended = view.wait_for(|view| view.ended.is_some()).await.ok().and_then(|view| view.ended.clone());
         ended.unwrap_or_else(|| Err(JobError::Unavailable("the coordinator is stopping".into())))

@@ -105,7 +105,7 @@ impl Work for Compile {
         });
         let job = Prepared::new(JobSpec { label, account, graph, datasets, sink, class });
         job.check_size(u64::MAX).map_err(Failure::from)?;
-        Ok(Compiled { job: job.without_programs(), layout, charged_bits, read, made })
+        Ok(Compiled { job, layout, charged_bits, read, made })
     }
 }
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use trefoil_protocol::job::{JobId, Plan};
-use trefoil_protocol::parcel::Parcel;
+use trefoil_protocol::job::JobId;
+use trefoil_protocol::parcel::{PackedPlan, Parcel};
 use trefoil_protocol::query::Ask;
 use trefoil_protocol::retention::RetentionRequest;
 use trefoil_protocol::schedule::{AttemptName, Report, SchedulerCommand};
@@ -159,9 +159,10 @@ impl Reader {
         match command {
             Command::Job(job, Parcel::Direct(plan)) => {
                 self.gate_bytes.entry(job).or_insert_with(|| {
-                    let Plan { spec, summary } = decode(&zstd::decode_all(&plan[..]).unwrap()).unwrap();
-                    let costs: Vec<_> =
-                        spec.graph.stages.iter().map(|it| trefoil_mpc::cost(&it.program)).collect();
+                    let packed = PackedPlan::new(plan).unwrap();
+                    let (summary, cost) =
+                        (&packed.plan.summary, |it| trefoil_mpc::cost(&packed.unpack(it).unwrap().program));
+                    let costs = Vec::from_iter((0..summary.stages.len()).map(cost));
                     let gates = |cost: trefoil_mpc::Cost| cost.bytes - cost.proof_bytes - HANDSHAKE_BYTES;
                     summary.tasks.iter().map(|task| gates(costs[task.stage])).collect()
                 });

@@ -13,6 +13,7 @@ mod space;
 use std::ops::Range;
 use std::sync::Arc;
 
+use trefoil_bits::Plane;
 use trefoil_gates::rows::RowOp;
 use trefoil_gates::{Linear, Pattern, Program};
 
@@ -56,6 +57,11 @@ impl Tape {
     /// Compiles `program`.
     pub fn new(program: &Program) -> Tape {
         layout::lay_out(lower::lower(program))
+    }
+
+    /// The most that one attempt at it takes, with the inputs that it has begun to use.
+    pub fn attempt_bytes(&self) -> u64 {
+        self.cost.peak_memory_bytes + (self.layout.planes * Plane::OVERHEAD_BYTES) as u64
     }
 }
 

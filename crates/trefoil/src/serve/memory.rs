@@ -16,9 +16,13 @@ pub static ALLOCATOR: Region<MiMalloc> = Region::new(MiMalloc);
 
 /// Free memory is kept for so long after the last work.
 const KEEP: Duration = Duration::from_secs(600);
-const LOOK_EVERY: Duration = Duration::from_millis(250);
-/// A worker that really uses more than its allowance must not fault all of it in again and again.
+/// Between two looks at the process's size, while it has work and while it has none.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+const IDLE_LOOK_EVERY: Duration = Duration::from_millis(250);
+/// A worker that really uses more than its allowance must not fault all of it in again and again. So it rests, unless it
+/// has grown beyond that by an eighth and so much.
 const REST_AFTER_GIVING_BACK: Duration = Duration::from_secs(2);
+const SPARE_MIB: u64 = 192;
 
 /// Sets a region aside for planes, and starts a thread that gives free memory back whenever the process holds more
 /// than `allowance_mib`. Where its size cannot be read, the allocator is left as it is.
@@ -27,27 +31,29 @@ pub fn keep_freed_within(allowance_mib: u64) -> std::io::Result<()> {
     if resident_mib(&mut system).is_none() {
         return Ok(());
     }
-    // With room for gaps.
-    ALLOCATOR.reserve((allowance_mib.min(system_mib(&mut system)) << 20) as usize / 2 * 3)?;
+    let allowance_mib = allowance_mib.min(system_mib(&mut system));
+    let most_mib = allowance_mib + allowance_mib / 8 + SPARE_MIB;
+    ALLOCATOR.reserve((most_mib << 20) as usize / 2 * 3)?;
     // mimalloc keeps its large areas for four times its delay.
     mimalloc::option_set(mi_option_purge_delay, KEEP.as_millis() as c_long / 4);
     let watch = move || {
-        let mut last_used = Instant::now();
+        let [mut last_used, mut last_given_back] = [Instant::now(); 2];
         loop {
-            let mut fits = || resident_mib(&mut system).is_some_and(|mib| mib <= allowance_mib);
-            let is_over = !fits();
             if ALLOCATOR.was_used() {
                 last_used = Instant::now();
-            } else if last_used.elapsed() > KEEP {
-                ALLOCATOR.give_back(|| false);
-                last_used = Instant::now();
             }
-            // Huge pages go first, since they are soonest had again.
-            if is_over {
+            let mib = resident_mib(&mut system).unwrap_or(0);
+            let has_rested = last_given_back.elapsed() > REST_AFTER_GIVING_BACK;
+            if mib > most_mib || has_rested {
+                let kept_mib = if last_used.elapsed() > KEEP { 0 } else { allowance_mib };
+                let mut fits = || resident_mib(&mut system).is_some_and(|mib| mib <= kept_mib);
+                // Huge pages go first, since they are soonest had again.
                 ALLOCATOR.give_back(&mut fits);
+                mimalloc::collect(!fits());
+                last_given_back = Instant::now();
             }
-            mimalloc::collect(is_over && !fits());
-            std::thread::sleep(if is_over { REST_AFTER_GIVING_BACK } else { LOOK_EVERY });
+            let has_work = last_used.elapsed() < REST_AFTER_GIVING_BACK;
+            std::thread::sleep(if has_work { LOOK_EVERY } else { IDLE_LOOK_EVERY });
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(|| trefoil_wire::vital::run(watch)).map(drop)

@@ -167,7 +167,7 @@ pub struct Worker {
     /// The processors that it can count on
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub cores: u16,
-    /// The memory that it may use
+    /// The memory that it works with. The process stays within a quarter more, plus 512 MiB
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(64..))]
     pub memory_mib: u64,
     /// What it can send to each other party, or 0 if that is unknown. If it is told, urgent queries get the links first

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use trefoil_bits::Plane;
 use trefoil_gates::Origin;
 use trefoil_mpc::{Handshake, Link, LinkError, Peer, Shared, Tape};
+use trefoil_protocol::parcel::PackedPlan;
 use trefoil_protocol::schedule::{Placement, WorkerId};
 use trefoil_store::{Digest, Shares, shares_of};
 use trefoil_wire::Party;
@@ -74,9 +75,9 @@ impl Rogue {
 impl ForgingLink {
     /// Takes part in a job of one task, on these shares of the table, for as long as the others do.
     pub async fn play(self: Arc<Self>, job: &Prepared, stored: Vec<Shared>) -> Option<Vec<Shared>> {
-        let (plan, context) = (job.plan.clone(), Digest::of("trefoil attempt", &(job.id, 0usize, 0usize)));
+        let stage = PackedPlan::new(job.compressed.clone()).unwrap().unpack(0).unwrap();
+        let context = Digest::of("trefoil attempt", &(job.id, 0usize, 0usize));
         let play = move || {
-            let stage = &plan.spec.graph.stages[0];
             let input = |index: usize| match stage.inputs[index].origins[0] {
                 Origin::Stored { plane, .. } => Ok::<_, trefoil_mpc::Error>(stored[plane].clone()),
                 Origin::Output { .. } => unreachable!("there is one task"),
