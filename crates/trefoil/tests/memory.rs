@@ -44,11 +44,12 @@ fn the_chart_s_limit_is_the_bound_of_the_worker_in_the_guide() {
 #[test]
 fn wide_rows_are_checked_and_merged_within_the_bounds() {
     const HOSPITALS: u32 = 8;
-    let ddl = "CREATE TABLE notes (person INT NOT NULL, body VARCHAR(600)); CREATE INDEX ON notes (person);";
+    let ddl = "CREATE TABLE notes (person INT NOT NULL, title VARCHAR(200), body VARCHAR(1000)); CREATE INDEX ON notes (person);";
     let network = start(ddl, HOSPITALS);
     all_at_once(HOSPITALS, |hospital| {
-        let rows = String::from_iter((0..40 * hospital).map(|person| format!("{person},note {hospital}\n")));
-        let file = network.write(&format!("{hospital}.csv"), &format!("person,body\n{rows}"));
+        let rows =
+            String::from_iter((0..40 * hospital).map(|person| format!("{person},a title,note {hospital}\n")));
+        let file = network.write(&format!("{hospital}.csv"), &format!("person,title,body\n{rows}"));
         let mut upload = network.client("upload", &format!("hospital-{hospital}"));
         Ended::of(upload.args(["--batch", "first", &format!("notes={}", file.display())])).succeeds();
     });
@@ -69,7 +70,7 @@ fn sorts_that_fit_only_one_by_one_all_end_and_a_larger_one_is_refused() {
         assert_eq!(ask(&network, &sql).succeeds(), format!("n\n{}\n", 100 * number));
     });
     let window = |number| format!("SELECT LAG(note) OVER (ORDER BY score % {number}, note) AS a FROM visits");
-    let union = Vec::from_iter((1000..1012).map(window)).join(" UNION ALL ");
+    let union = Vec::from_iter((1000..1004).map(window)).join(" UNION ALL ");
     ask(&network, &format!("SELECT COUNT(a) FROM ({union}) u"))
         .fails(2, &["one task takes", "split the query"]);
     let worker = peak_mib(&network, "worker");
