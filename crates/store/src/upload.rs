@@ -259,6 +259,9 @@ pub struct AtStake {
     /// The nonce of each batch of [`Request::TableMacs`], with its [`Request::MacSecret`].
     #[n(73)]
     pub mac_secrets: Option<Vec<(Digest, Digest)>>,
+    /// Whether a batch after the replaced one has corrections that an erasure reaches.
+    #[n(90)]
+    pub has_erased_corrections: Option<bool>,
 }
 
 /// What shows how a batch names patients.
