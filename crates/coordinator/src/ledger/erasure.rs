@@ -373,7 +373,8 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use trefoil_bits::Plane;
-    use trefoil_client::files::Action;
+    use trefoil_client::files::{Action, Export, Sources};
+    use trefoil_client::upload::{Duplicates, Workspace, await_erasure, upload};
 
     use super::*;
     use crate::ledger::tests::cluster::Cluster;
@@ -402,7 +403,7 @@ mod tests {
             assert_eq!(Rewrite::of(&ledger.log.history(), schemas, &names).is_some(), is_allowed);
         }
         *ledger.commit.erasures.failed_at.lock() = None;
-        trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+        await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
         let first = cluster.log(0).await.into_iter().find(|it| it.change.is_upkeep()).unwrap();
         let [fix] = &first.change.added[..] else { panic!("the job is no smaller") };
         assert_eq!(keys_in(&cluster, fix).await, 1, "only the other patient's key stays");
@@ -422,12 +423,65 @@ mod tests {
             let commit = cluster.ledger(0).commit.clone();
             crate::testing::eventually(async || commit.batches_to_count().is_empty()).await;
             assert!(commit.due_erasure().await.is_none());
-            trefoil_client::upload::await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
+            await_erasure(&cluster.hospitals[&1], "list").await.unwrap();
         };
         tokio::join!(deletion, withdrawal).0.unwrap();
         let added = cluster.log(0).await.into_iter().flat_map(|it| it.change.added.clone());
         let fix = added.rev().find(|it| it.name.name == "fix").unwrap();
         assert_eq!(keys_in(&cluster, &fix).await, 1, "only the other patient's key stays");
+    }
+
+    /// See journal/bugs/S6521.
+    #[tokio::test]
+    async fn a_key_goes_with_the_second_of_its_two_patients_although_the_first_one_s_batch_rests() {
+        for changes_schema in [false, true] {
+            let mut cluster = Cluster::stopped(DDL, trefoil_wire::Policy::Open).started();
+            let send = async |cluster: &Cluster, name: &str, action, rows: &str| {
+                let file = cluster.work_folder().with_file_name(format!("{name}.csv"));
+                std::fs::write(&file, rows).unwrap();
+                let export = Export {
+                    sources: Sources::Files(vec![(action, file)]),
+                    dialect: Default::default(),
+                    replaces: None,
+                };
+                let (profile, work) = (&cluster.hospitals[&1], Workspace::new(cluster.work_folder()));
+                upload(profile, name, export, Duplicates::Refuse, &work, drop).await.unwrap();
+            };
+            let erase =
+                async |cluster: &Cluster, list| await_erasure(&cluster.hospitals[&1], list).await.unwrap();
+            let update = |cluster: &Cluster| {
+                let name = BatchName { hospital: 1, name: "merged".into() };
+                cluster.ledger(0).log.history().batch(&name).unwrap().0.clone()
+            };
+            send(
+                &cluster,
+                "january",
+                Action::Insert("visits".into()),
+                "person,hospital_id,note\n1,1,7\n3,1,8\n4,1,9\n",
+            )
+            .await;
+            send(&cluster, "anybody", Action::Withdraw, "person\n4\n").await;
+            erase(&cluster, "anybody").await;
+            // Or January would not rest.
+            cluster.ledger(0).commit.erasures.lists.lock().clear();
+            send(&cluster, "first", Action::Withdraw, "person\n1\n").await;
+            send(
+                &cluster,
+                "merged",
+                Action::Update("visits".into()),
+                "person,hospital_id,note\n2,1,7\n3,1,8\n",
+            )
+            .await;
+            crate::testing::eventually(async || update(&cluster).kind != BatchKind::Rows).await;
+            if changes_schema {
+                change_network(&mut cluster, format!("{DDL} ALTER TABLE visits ADD x INT;"), false).await;
+            }
+            send(&cluster, "second", Action::Withdraw, "person\n2\n").await;
+            erase(&cluster, "second").await;
+            let mut update = update(&cluster);
+            update.manifest.datasets.remove(0);
+            assert_eq!(keys_in(&cluster, &update).await, 1, "only the third patient's key stays");
+        }
     }
 
     async fn keys_in(cluster: &Cluster, deletion: &Batch) -> usize {

@@ -1,7 +1,8 @@
 //! Which batches one entry rewrites, and what its job reads. Every party works that out from its own log.
 //!
 //! A deletion is known to be a patient's only by the earlier row that it names. So a hospital's batches lose a list from
-//! the newest to the oldest, and a job reads the keys of the batches that are older than its own.
+//! the newest to the oldest, and a job reads the keys of the batches that are older than its own. It reads the lists that
+//! those still have to lose too, so that no row passes for one that stays only because its batch rests.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,7 +71,7 @@ pub(super) struct Member {
     needs_earlier: bool,
 }
 
-/// What one entry rewrites. Batches that have the same lists to lose form a *set*, so no set has two hospitals.
+/// What one entry rewrites. Batches for which the same lists are read form a *set*, so no set has two hospitals.
 pub(super) struct Rewrite {
     pub schemas: Schemas,
     /// By name, once it is complete.
@@ -111,7 +112,7 @@ impl Rewrite {
         let (mut rewrite, wanted) =
             (Self::empty(schemas, RewriteSize::MOST_STEPS), BTreeSet::from_iter(names));
         for hospital in BTreeSet::from_iter(names.iter().map(|it| it.hospital)) {
-            rewrite.add_of(history, hospital, |batch, _| wanted.contains(&batch.name));
+            rewrite.add_of(history, hospital, |batch, _, _| wanted.contains(&batch.name));
         }
         rewrite.batches.sort_by(|one, other| one.batch.name.cmp(&other.batch.name));
         if names.is_empty() || !rewrite.batches.iter().map(|it| &it.batch.name).eq(names) {
@@ -147,7 +148,7 @@ impl Rewrite {
                 if rewrite.batches.len() > before {
                     break;
                 }
-                rewrite.add_of(history, hospital, |batch, needs_earlier| {
+                rewrite.add_of(history, hospital, |batch, lists, needs_earlier| {
                     let turn = history.turn_of(batch, 0);
                     // It does not rest if an older batch waits for it.
                     let is_due =
@@ -158,7 +159,7 @@ impl Rewrite {
                         && turn <= history.turn_of(first, 0)
                         && !spared.contains(&batch.name)
                         && !reads_spared()
-                        && next_lists(history, batch).iter().all(|it| !spared.contains(&it.name))
+                        && lists.iter().all(|it| !spared.contains(&it.name))
                         && load.admits(history, batch, needs_earlier)
                 });
             }
@@ -173,17 +174,31 @@ impl Rewrite {
     }
 
     /// Adds those of a hospital's batches that are `wanted`, and whose turn has come, for as long as the job can take them.
-    fn add_of(&mut self, history: &History, hospital: u32, mut wanted: impl FnMut(&Batch, bool) -> bool) {
+    fn add_of(
+        &mut self,
+        history: &History,
+        hospital: u32,
+        mut wanted: impl FnMut(&Batch, &[&Batch], bool) -> bool,
+    ) {
         // The lists that a later batch's deletions have yet to lose. None reaches past a refresh.
         let mut held = BTreeSet::new();
-        for batch in newest_first(history, hospital) {
+        let own = newest_first(history, hospital);
+        for (&batch, furthest_behind) in own.iter().zip(furthest_behind(history, &own)) {
             let (lists, refresh) = (next_lists(history, batch), history.superseded_in(&batch.name));
             let Some(needs_earlier) = self.needs_earlier(batch, lists[0]) else { return };
-            let is_taken =
-                self.lists.first().is_none_or(|(it, _)| it.manifest.schema == lists[0].manifest.schema)
-                    && lists.iter().all(|list| !held.contains(&(refresh, &list.name)))
-                    && wanted(batch, needs_earlier);
-            if is_taken && !self.add(history, batch, &lists, needs_earlier) {
+            let lost = furthest_behind.filter(|_| needs_earlier).map(|it| lists_ahead_of(history, batch, it));
+            let lost = lost.unwrap_or_default();
+            // Lists that the job cannot read too are first taken out of the earlier batches, which nothing holds back.
+            let is_taken = lost.len() <= BATCHES_PER_JOB
+                && lost
+                    .iter()
+                    .copied()
+                    .chain(self.lists.first().map(|(it, _)| it))
+                    .all(|it| it.manifest.schema == lists[0].manifest.schema)
+                && lists.iter().all(|list| !held.contains(&(refresh, &list.name)));
+            let read = [&lost[..], &lists].concat();
+            let is_taken = is_taken && wanted(batch, &read, needs_earlier);
+            if is_taken && !self.add(history, batch, &read, needs_earlier) {
                 return;
             }
             if needs_earlier {
@@ -315,6 +330,33 @@ fn newest_first(history: &History, hospital: u32) -> Vec<&Batch> {
     let mut own = Vec::from_iter(history.unerased_batches().filter(|it| it.name.hospital == hospital));
     own.sort_by_cached_key(|it| Reverse(history.turn_of(it, 0)));
     own
+}
+
+/// For each of these batches, which are the [newest first](newest_first), the one that [precedes] it and has the oldest list to lose.
+fn furthest_behind<'a>(history: &History, batches: &[&'a Batch]) -> Vec<Option<&'a Batch>> {
+    let mut by_refresh = BTreeMap::<_, (Option<usize>, &Batch)>::new();
+    let behind = |&batch: &&'a Batch| {
+        let (refresh, own) = (history.superseded_in(&batch.name), (first_list_of(history, batch), batch));
+        let earlier = by_refresh.get(&refresh).copied();
+        by_refresh.insert(refresh, earlier.filter(|it| it.0 <= own.0).unwrap_or(own));
+        earlier.map(|(_, batch)| batch)
+    };
+    let mut found = Vec::from_iter(batches.iter().rev().map(behind));
+    found.reverse();
+    found
+}
+
+/// The turn of the oldest list that a batch has to lose.
+fn first_list_of(history: &History, batch: &Batch) -> Option<usize> {
+    history.lists_to_erase_from(batch).next().map(|list| history.turn_of(list, 0))
+}
+
+/// The lists that a `batch` has lost already, and an `earlier` one has not. It stops at one more than a job reads.
+fn lists_ahead_of<'a>(history: &'a History, batch: &Batch, earlier: &Batch) -> Vec<&'a Batch> {
+    let (own, next) = (history.turn_of(batch, 0), first_list_of(history, batch));
+    let lost = history.lists_to_erase_from(earlier).take_while(|list| Some(history.turn_of(list, 0)) < next);
+    let applies = |list: &&Batch| history.stands(&list.name) || history.turn_of(list, 0) > own;
+    lost.filter(applies).take(BATCHES_PER_JOB + 1).collect()
 }
 
 /// The lists whose patients the next rewrite of this batch takes out. One job reads lists of one schema.
