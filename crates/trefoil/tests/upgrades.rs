@@ -285,9 +285,9 @@ fn a_switch_needs_all_three_and_stragglers_follow_it_until_finalizing_ends_the_w
 
     // Party 0's vote has taken a number, so the others may have to vote twice.
     eventually(|| {
-        (site.agree(&["finalize", new]), status(1)).1.contains(&format!("In force: {new}, storing format 5"))
+        (site.agree(&["finalize", new]), status(1)).1.contains(&format!("In force: {new}, storing format 6"))
     });
-    site.operate(1, &["activate", old]).fails(2, &["cannot read format 5"]);
+    site.operate(1, &["activate", old]).fails(2, &["cannot read format 6"]);
     assert!(site.all_run(new) && site.count() == 2);
 }
 
@@ -322,9 +322,9 @@ fn a_network_that_began_in_a_later_format_says_so_and_votes_for_no_release_that_
     network.write("visits.csv", "person,day,code\n1,2024-02-29,530\n");
     crate::records::run(&network, "hospital-1", "upload", &["--batch", "a", "visits=visits.csv"]).succeeds();
     let operate = |line: &str| crate::backup::operate(&network, 1, &format!("upgrade {line}"));
-    assert!(operate("status").succeeds().contains("Format 4 is stored"));
-    operate("activate 0.1.0-e30-s2 --offline votes").fails(2, &["cannot read format 4"]);
+    assert!(operate("status").succeeds().contains("Format 5 is stored"));
+    operate("activate 0.1.0-e30-s2 --offline votes").fails(2, &["cannot read format 5"]);
     assert!(
-        operate("activate 9.0.0-e99-s4 --offline votes").succeeds().contains("storing format 4 (step 1)")
+        operate("activate 9.0.0-e99-s5 --offline votes").succeeds().contains("storing format 5 (step 1)")
     );
 }

@@ -31,17 +31,17 @@ fn no_restore_undoes_a_finalized_release_while_one_party_remembers_it() {
     site.switch_to(new);
     site.agree(&["finalize", new]);
     let is_final = |party| {
-        site.operate(party, &["status"]).succeeds().contains(&format!("In force: {new}, storing format 5"))
+        site.operate(party, &["status"]).succeeds().contains(&format!("In force: {new}, storing format 6"))
     };
     eventually(|| (0..3).all(is_final));
-    operate(network, 0, "backup --to backup-0").fails(2, &["cannot read format 5"]);
+    operate(network, 0, "backup --to backup-0").fails(2, &["cannot read format 6"]);
 
     for parties in [&[0][..], &[0, 1]] {
         wipe(network, parties);
         parties.iter().for_each(|&party| _ = restore(network, party).succeeds());
         site.reopen(parties);
         assert!(site.all_run(new) && site.count() == 1);
-        site.operate(0, &["activate", old]).fails(2, &["cannot read format 5"]);
+        site.operate(0, &["activate", old]).fails(2, &["cannot read format 6"]);
     }
     site.back_up_with_new_program(0);
 }
