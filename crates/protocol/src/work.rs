@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use trefoil_mpc::AttemptId;
-use trefoil_store::{Digest, Folder, ObjectId};
+use trefoil_store::{Digest, Folder, ObjectId, Permit};
 
 use crate::job::{Delivery, JobId};
 use crate::links::{ImpairedLink, Neighbour};
@@ -50,6 +50,8 @@ pub enum Command {
     },
     /// The folders of the newest snapshot's timelines.
     Timelines(Vec<Folder>),
+    /// The jobs that run may write under this permit. Any other keeps the one that it has.
+    Permit(Permit, Vec<JobId>),
 }
 
 /// An attempt that the coordinator has checked against its party's plan.

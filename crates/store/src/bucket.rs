@@ -1,5 +1,6 @@
 //! A folder or an S3 bucket, and the few things that the two do differently.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -273,11 +274,15 @@ impl Bucket {
                 .collect());
         };
         let list = async {
-            let (mut entries, mut names) = (tokio::fs::read_dir(path).await?, Vec::new());
-            while let Some(entry) = entries.next_entry().await? {
-                names.extend(entry.file_name().into_string());
+            let mut names = BTreeSet::new();
+            // One reading may miss both names of a file that is renamed meanwhile, but none is renamed twice.
+            for _ in 0..2 {
+                let mut entries = tokio::fs::read_dir(&path).await?;
+                while let Some(entry) = entries.next_entry().await? {
+                    names.extend(entry.file_name().into_string());
+                }
             }
-            Ok(names)
+            Ok(Vec::from_iter(names))
         };
         unless_absent(list.await)
     }

@@ -22,6 +22,9 @@ pub enum StoreError {
     /// The object store answered, but not as one must.
     #[error("the object store {0}")]
     Inconsistent(&'static str),
+    /// Nothing was written, since the writer's [`Permit`](crate::Permit) is not in the store.
+    #[error("the permit to write shares has been revoked")]
+    Revoked,
     /// The catalog could not be reached or written.
     #[error("the catalog failed: {0}")]
     Catalog(String),
@@ -44,7 +47,7 @@ impl StoreError {
             Self::Objects(_) => "its store fails, and may be full",
             Self::Catalog(_) => "its catalog fails, and may be full",
             Self::Configuration(_) => "its store or its catalog cannot be used",
-            Self::Damaged(_) | Self::Inconsistent(_) | Self::Fenced | Self::WentBack => {
+            Self::Damaged(_) | Self::Inconsistent(_) | Self::Revoked | Self::Fenced | Self::WentBack => {
                 return self.to_string();
             }
         };

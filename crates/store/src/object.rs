@@ -13,11 +13,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use trefoil_bits::{Plane, Prg};
 
-use crate::{ChunkSize, Commitment, Digest, Folder, ObjectId};
+use crate::{ChunkSize, Commitment, Digest, Folder, Key, ObjectId};
 
 const MAGIC: &[u8; 8] = b"trefoil2";
 const HASH_BYTES: usize = 32;
@@ -90,7 +92,7 @@ impl Object {
         let mut bytes = fixed_header(share, size, FORM_START, salt);
         bytes.extend_from_slice(start);
         let object = Self { share, commitment: commit(&bytes), size, bytes: bytes.into() };
-        let header = Header { size, bytes: object.bytes.clone() };
+        let header = Header::new(size, object.bytes.clone());
         (header.implied_planes(&Vec::from_iter(0..size.planes))? == planes).then_some(object)
     }
 
@@ -110,7 +112,7 @@ impl Object {
     /// Its first `count` planes.
     pub fn planes(&self, count: usize) -> Vec<Plane> {
         let written = |index| Plane::from_bytes(self.size.rows, &self.bytes[self.size.plane_range(index)]);
-        let header = Header { size: self.size, bytes: self.bytes.clone() };
+        let header = Header::new(self.size, self.bytes.clone());
         let implied = header.implied_planes(&Vec::from_iter(0..count));
         implied.unwrap_or_else(|| (0..count).map_while(written).collect())
     }
@@ -141,9 +143,15 @@ impl Object {
 pub struct Header {
     size: ChunkSize,
     bytes: Bytes,
+    /// That of its file, if that was sealed when it was last seen. A repair changes it, and clones learn that together.
+    pub(crate) key: Arc<Mutex<Option<Key>>>,
 }
 
 impl Header {
+    fn new(size: ChunkSize, bytes: Bytes) -> Self {
+        Self { size, bytes, key: Arc::default() }
+    }
+
     /// Checks the header at the start of `prefix`.
     pub(crate) fn verify(id: &ObjectId, prefix: &Bytes) -> Option<Self> {
         let &ObjectId { share, commitment, size, .. } = id;
@@ -155,7 +163,7 @@ impl Header {
         };
         let header = prefix.get(..length)?;
         let sound = share < 3 && header.starts_with(&preamble(share, size)) && commit(header) == commitment;
-        sound.then(|| Self { size, bytes: prefix.slice(..length) })
+        sound.then(|| Self::new(size, prefix.slice(..length)))
     }
 
     /// The salt that the commitment covers.

@@ -8,7 +8,8 @@ use object_store::ObjectStoreExt;
 use object_store::path::Path;
 
 use crate::bucket::{Bucket, has_cause};
-use crate::{Digest, StoreError};
+use crate::sealed::{PREFIX_BYTES, key_of};
+use crate::{Digest, Permit, StoreError};
 
 pub(crate) const ROOT: &str = "scratch";
 const TOKEN: &str = "probe/token";
@@ -19,7 +20,7 @@ pub type StoreToken = Option<Digest>;
 /// Files that can be computed again, and so are written without waiting for the disk. After a power
 /// cut one may be missing or hold anything: the reader must check it.
 #[derive(Clone)]
-pub struct Scratch(Bucket);
+pub struct Scratch(pub(crate) Bucket);
 
 impl Scratch {
     /// Opens the scratch space of the store at `location`, as given to [`crate::Shares::open`].
@@ -44,20 +45,37 @@ impl Scratch {
         Some(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
-    /// Writes a file of a job, from its parts in order.
+    /// Writes a file of a job, from its parts in order. It may arrive after an erasure, so it must show no shares.
     pub async fn put(&self, job: &str, name: &str, parts: Vec<Bytes>) -> Result<(), StoreError> {
         self.0.objects.put(&path(job, name), parts.into_iter().collect()).await?;
         Ok(())
     }
 
+    /// The same for a file with shares. On S3 that can only be read whole.
+    pub async fn put_shares(
+        &self,
+        job: &str,
+        name: &str,
+        parts: Vec<Bytes>,
+        permit: Permit,
+    ) -> Result<(), StoreError> {
+        self.0.put_claimed(&path(job, name), parts, permit.name).await
+    }
+
     /// Reads a whole file.
     pub async fn get(&self, job: &str, name: &str) -> Result<Bytes, StoreError> {
-        Ok(self.0.objects.get(&path(job, name)).await?.bytes().await?)
+        let path = path(job, name);
+        Ok(self.0.unseal(&path, self.0.objects.get(&path).await?.bytes().await?).await?.0)
     }
 
     /// Reads a file, unless it is lost. A store that is out of order gives an error.
     pub async fn get_unless_lost(&self, job: &str, name: &str) -> Result<Option<Bytes>, StoreError> {
-        self.0.get_unless_lost(&path(job, name)).await
+        let path = path(job, name);
+        let Some(file) = self.0.get_unless_lost(&path).await? else { return Ok(None) };
+        match self.0.unseal(&path, file).await {
+            Err(error) if self.0.shows_damage(&error).await => Ok(None),
+            unsealed => Ok(Some(unsealed?.0)),
+        }
     }
 
     /// Reads parts of a file.
@@ -120,6 +138,14 @@ impl Scratch {
     /// Deletes one file, if it exists.
     pub async fn delete(&self, job: &str, name: &str) -> Result<(), StoreError> {
         self.0.delete(vec![path(job, name)]).await
+    }
+
+    /// The same for one that [`Scratch::put_shares`] has written.
+    pub async fn delete_shares(&self, job: &str, name: &str) -> Result<(), StoreError> {
+        let path = path(job, name);
+        // A key that is not found now goes with the job.
+        let start = self.0.objects.get_range(&path, 0..PREFIX_BYTES as u64).await.unwrap_or_default();
+        self.0.delete(key_of(&path, &start).into_iter().chain([path]).collect()).await
     }
 
     /// Deletes all of a job's files.

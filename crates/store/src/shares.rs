@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -10,7 +9,8 @@ use trefoil_bits::Plane;
 
 use crate::bucket::Bucket;
 use crate::object::Header;
-use crate::{Commitment, Dataset, Digest, Folder, Object, ObjectId, StoreError};
+use crate::sealed::{PREFIX_BYTES, SEALED_FORMAT};
+use crate::{Commitment, Dataset, Digest, Folder, Key, Object, ObjectId, Permit, StoreError};
 
 /// More folders than one merge ever takes in.
 const MAX_SINGLE_LISTINGS: usize = 200;
@@ -32,6 +32,23 @@ impl Shares {
     }
 
     /// Stores an object durably. Its name fixes its content, so writing it again can only repair it.
+    pub async fn put_under(
+        &self,
+        permit: Permit,
+        folder: Folder,
+        object: &Object,
+    ) -> Result<ObjectId, StoreError> {
+        if self.0.local_root.is_none() && permit.format < SEALED_FORMAT {
+            // The release before could not read a sealed one.
+            self.0.check_permit(permit.name).await?;
+            return self.put(folder, object).await;
+        }
+        let id = object.id_in(folder);
+        self.0.put_claimed(&path(&id), vec![object.bytes().clone()], permit.name).await?;
+        Ok(id)
+    }
+
+    /// The same where no node runs, as in a backup or a restore. No erasure could stop this write.
     pub async fn put(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
         let id = object.id_in(folder);
         self.0.objects.put(&path(&id), object.bytes().clone().into()).await?;
@@ -40,8 +57,9 @@ impl Shares {
 
     /// Reads and checks a whole object.
     pub async fn get(&self, id: &ObjectId) -> Result<Object, StoreError> {
-        let read = async { self.0.objects.get(&path(id)).await?.bytes().await };
-        let bytes = self.explain(id, 0, read.await).await?;
+        let path = path(id);
+        let read = async { self.0.unseal(&path, self.0.objects.get(&path).await?.bytes().await?).await };
+        let (bytes, _) = self.explain(id, 0, read.await).await?;
         check(*id, move |id| Object::verify(&id, bytes)).await
     }
 
@@ -62,22 +80,47 @@ impl Shares {
         if !header.has_body() {
             return check(*id, move |_| header.implied_planes(&wanted)).await;
         }
-        let bodies = self.bodies(id, planes).await?;
-        check(*id, move |_| wanted.iter().zip(bodies).map(|(&p, body)| header.plane(p, &body)).collect())
-            .await
+        let known = header.key.lock().clone();
+        let read = self.read_bodies(id, header.clone(), known.clone(), wanted.clone()).await;
+        if let Err(StoreError::Damaged(_)) = read {
+            // The object may have been written again since its header was read.
+            let key = self.header(id).await?.key.lock().clone();
+            if key != known {
+                header.key.lock().clone_from(&key);
+                return self.read_bodies(id, header, key, wanted).await;
+            }
+        }
+        read
     }
 
     /// Reads and checks an object's header.
     pub async fn header(&self, id: &ObjectId) -> Result<Header, StoreError> {
-        let prefix = self.0.objects.get_range(&path(id), 0..id.size.header_bytes() as u64).await;
-        let prefix = self.explain(id, 1, prefix).await?;
-        Header::verify(id, &prefix).ok_or_else(|| StoreError::damaged(id))
+        let (path, start) = (path(id), 0..(PREFIX_BYTES + id.size.header_bytes()) as u64);
+        let read = async { self.0.unseal(&path, self.0.objects.get_range(&path, start).await?).await };
+        let (start, key) = self.explain(id, 1, read.await).await?;
+        let header = Header::verify(id, &start).ok_or_else(|| StoreError::damaged(id))?;
+        *header.key.lock() = key;
+        Ok(header)
     }
 
-    async fn bodies(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Bytes>, StoreError> {
+    async fn read_bodies(
+        &self,
+        id: &ObjectId,
+        header: Header,
+        key: Option<Key>,
+        planes: Vec<usize>,
+    ) -> Result<Vec<Plane>, StoreError> {
+        let shift = if key.is_some() { PREFIX_BYTES } else { 0 };
         let ranges = planes.iter().map(|&plane| id.size.plane_range(plane));
-        let ranges: Vec<_> = ranges.map(|range| range.start as u64..range.end as u64).collect();
-        self.explain(id, id.size.object_bytes(), self.0.get_ranges(&path(id), &ranges).await).await
+        let ranges: Vec<_> = ranges.map(|it| (shift + it.start) as u64..(shift + it.end) as u64).collect();
+        let bodies = self.0.get_ranges(&path(id), &ranges).await;
+        let bodies = self.explain(id, shift + id.size.object_bytes(), bodies).await?;
+        let plane = move |id: ObjectId, plane, body| match &key {
+            Some(key) => header.plane(plane, &key.apply(id.size.plane_range(plane).start as u64, body)),
+            None => header.plane(plane, &body),
+        };
+        check(*id, move |id| planes.into_iter().zip(bodies).map(|(at, body)| plane(id, at, body)).collect())
+            .await
     }
 
     /// Tells a lost, truncated or unreadable object, which can be repaired, from a store that is out of order.
@@ -201,7 +244,7 @@ impl Shares {
         self.0.delete_names(&folder.to_string(), self.files_besides(folder, keep).await?).await
     }
 
-    /// Whether a folder has anything, whole or half written, of other objects than these.
+    /// Whether a folder has an object, whole or half written, or a key for one, besides these.
     pub async fn has_more_than(
         &self,
         folder: Folder,
@@ -230,7 +273,7 @@ impl Shares {
     ) -> Result<Vec<String>, StoreError> {
         let mut names = self.0.all_names_in(&folder.to_string()).await?;
         names.retain(|name| {
-            name.split('#').next().and_then(Digest::parse).is_some_and(|it| !objects.contains(&it))
+            name.split(['#', '.']).next().and_then(Digest::parse).is_some_and(|it| !objects.contains(&it))
         });
         Ok(names)
     }

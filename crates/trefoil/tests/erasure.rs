@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{RngExt, SeedableRng};
 use test_case::test_case;
-use trefoil_store::{ChunkSize, Seed};
+use trefoil_store::{ChunkSize, Key, Seed, decode};
 
 use crate::corrections::{rows, upload};
 use crate::support::{Ended, Network};
@@ -24,16 +24,43 @@ const BITS: usize = 40;
 
 type Planes = Vec<Vec<u8>>;
 
+fn files_below(path: &Path) -> Vec<Vec<u8>> {
+    let inner = std::fs::read_dir(path).into_iter().flatten().flatten();
+    inner.flat_map(|entry| files_below(&entry.path())).chain(std::fs::read(path)).collect()
+}
+
+/// From each place at which `magic` stands to the end of its file.
+fn after<'a>(files: &'a [Vec<u8>], magic: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+    files.iter().flat_map(move |file| memchr::memmem::find_iter(file, magic).map(|start| &file[start..]))
+}
+
+/// The sealed objects whose keys are in the same `files`.
+fn unsealed(files: &[Vec<u8>]) -> Vec<Vec<u8>> {
+    let keys =
+        after(files, b"trefoilk").filter_map(|it| Some((it.get(8..24)?, decode::<Key>(it.get(24..)?)?)));
+    let keys = BTreeMap::from_iter(keys);
+    let unseal = |file: &[u8]| {
+        let (key, contents) = (keys.get(file.get(8..24)?)?, &file[24..]);
+        let start =
+            |length: usize| key.apply(0, contents[..length.min(contents.len())].to_vec().into()).to_vec();
+        let header = Some(start(25)).filter(|it| it.len() == 25 && it.starts_with(b"trefoil2"))?;
+        Some(start(size_of_chunk(&header).object_bytes()))
+    };
+    after(files, b"trefoilK").filter_map(unseal).collect()
+}
+
+fn size_of_chunk(object: &[u8]) -> ChunkSize {
+    let number = |at: usize| u64::from_le_bytes(*object[at..].first_chunk().unwrap()) as usize;
+    ChunkSize { planes: number(9), rows: number(17) }
+}
+
 /// The objects in any file below `path`, by size and share. A volume of SeaweedFS has many, and deleted ones too.
 fn find_objects(path: &Path, found: &mut BTreeMap<(usize, usize), [BTreeSet<Planes>; 3]>) {
-    for entry in std::fs::read_dir(path).into_iter().flatten().flatten() {
-        find_objects(&entry.path(), found);
-    }
-    let bytes = std::fs::read(path).unwrap_or_default();
-    for object in memchr::memmem::find_iter(&bytes, b"trefoil2").map(|start| &bytes[start..]) {
-        let number = |at: usize| u64::from_le_bytes(*object[at..].first_chunk().unwrap()) as usize;
-        let (planes, rows) = (number(9), number(17));
-        let (length, end) = (rows.div_ceil(8), ChunkSize { planes, rows }.object_bytes());
+    let mut files = files_below(path);
+    files.extend(unsealed(&files));
+    for object in after(&files, b"trefoil2") {
+        let size @ ChunkSize { planes, rows } = size_of_chunk(object);
+        let (length, end) = (rows.div_ceil(8), size.object_bytes());
         let share = match object[25] {
             // One may be half written.
             0 if object.len() < end => continue,

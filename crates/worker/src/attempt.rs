@@ -16,12 +16,13 @@ use trefoil_protocol::schedule::{Placement, Progress, Tier};
 use trefoil_protocol::work::{
     Assignment, AttemptState, Fault, Lineage, PLACING_FLIGHTS, Settlement, WorkerEvent,
 };
-use trefoil_store::Digest;
+use trefoil_store::{Digest, Key};
 use trefoil_wire::mesh;
 
 use crate::cache::Claim;
 use crate::inputs::Inputs;
 use crate::link::MeshLink;
+use crate::permits::JobPermit;
 use crate::phases::{Phase, Phases};
 use crate::settled::{Settled, SettledInputs};
 use crate::sharing::JobShare;
@@ -73,6 +74,9 @@ pub struct Computed {
 pub struct Attempt {
     pub job: JobId,
     pub placement: Placement,
+    pub permit: JobPermit,
+    /// For its checkpoint on S3. All tries at writing that must be alike, since an earlier one may arrive last.
+    pub key: Key,
     state: watch::Sender<AttemptState>,
     computed: OnceLock<Computed>,
     /// Set once its outputs have been written to the store for a cut.
@@ -88,12 +92,14 @@ pub struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(job: JobId, placement: Placement) -> Self {
+    pub fn new(job: JobId, placement: Placement, permit: JobPermit) -> Self {
         let state = watch::Sender::new(AttemptState::Going(Progress::Placed));
         let (computed, link, cancelled, unreported_bytes, has_moved, may_be_guess) = Default::default();
         Self {
             job,
             placement,
+            permit,
+            key: Key::random(),
             state,
             computed,
             saved: OnceCell::new(),
@@ -142,7 +148,7 @@ impl Attempt {
     }
 
     /// Waits for a `turn`, and runs `write` unless that has been done or the attempt is dropped by then. A write that has
-    /// begun is seen to its end, since the store could finish it anyway, and an erasure must know when it has.
+    /// begun is seen to its end, since the store could finish it anyway, and its files are deleted only after that.
     pub async fn save_by(
         &self,
         turn: impl Future,

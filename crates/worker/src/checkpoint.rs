@@ -5,6 +5,8 @@
 //! They are against accidents alone: whoever can alter the outputs can alter the record too.
 //!
 //! A share that is a key stream is not among the outputs. The record names it.
+//!
+//! Both are written under the job's permit. On S3 only the record needs one, since it has the key to the outputs.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -21,7 +23,7 @@ use trefoil_mpc::Shared;
 use trefoil_protocol::job::JobId;
 use trefoil_protocol::schedule::{AttemptName, Placement};
 use trefoil_protocol::work::{AttemptState, Fault, Lineage, Settlement, WorkerEvent};
-use trefoil_store::{Scratch, StoreError};
+use trefoil_store::{Key, Scratch, StoreError};
 
 use crate::Worker;
 use crate::attempt::{Attempt, Run};
@@ -82,6 +84,8 @@ pub struct Record {
     checksums: Vec<u64>,
     /// The key and the number of each share that is a key stream. Output `i` has the shares `2 i` and `2 i + 1`.
     streams: BTreeMap<usize, ([u8; 16], u64)>,
+    /// If the outputs are encrypted.
+    key: Option<Key>,
 }
 
 /// Where the shares of outputs of these lengths lie, without the `streams`.
@@ -139,14 +143,22 @@ fn lay_out(
     let parts = layout(outputs.iter().map(Shared::len), &streams).write(&shares);
     let placement = Placement { checkpoint: true, cached: false, ..attempt.placement.clone() };
     let (job, name) = (attempt.job.to_string(), placement.name);
+    let (is_remote, permit) = (scratch.is_remote(), attempt.permit.clone());
+    let key = is_remote.then(|| attempt.key.clone());
+    let parts = key.iter().fold(parts, |parts, key| key.apply_to_all(parts));
     let checksums = parts.iter().map(|part| crc64_nvme(part)).collect();
-    let record = trefoil_store::encode(&Record { placement, settlement, checksums, streams });
+    let record = trefoil_store::encode(&Record { placement, settlement, checksums, streams, key });
     let record = vec![Bytes::copy_from_slice(blake3::hash(&record).as_bytes()), record.into()];
     async move {
-        if !parts.is_empty() {
-            scratch.put(&job, &file(name, ""), parts).await.map_err(Fault::store)?;
+        let [outputs_file, record_file] = ["", RECORD].map(|suffix| file(name, suffix));
+        match (parts.is_empty(), is_remote) {
+            (true, _) => {}
+            (false, true) => scratch.put(&job, &outputs_file, parts).await.map_err(Fault::store)?,
+            (false, false) => {
+                permit.clone().write(|it| scratch.put_shares(&job, &outputs_file, parts.clone(), it)).await?
+            }
         }
-        scratch.put(&job, &file(name, RECORD), record).await.map_err(Fault::store)
+        permit.write(|it| scratch.put_shares(&job, &record_file, record.clone(), it)).await
     }
 }
 
@@ -191,15 +203,17 @@ pub(super) async fn read(run: &Run<'_>, name: AttemptName, spans: &[Span]) -> Re
     let choose = move |record: &Record| {
         let layout = layout(lens.into_iter(), &record.streams);
         written.retain(|span| !record.streams.contains_key(&span.plane));
-        let (wanted, ranges): (Vec<_>, _) = layout.holding(&written).into_iter().unzip();
+        let wanted = layout.holding(&written);
+        let ranges = wanted.iter().map(|(_, range)| range.clone()).collect();
         ((layout, written, wanted), ranges)
     };
     let (worker, job) = (run.worker.clone(), run.attempt.job);
     let (record, (layout, written, wanted), parts) =
         run.spawn(async move { worker.checkpoints.get(job, name, choose).await }).await?;
 
-    let check = |(stripe, bytes): (usize, Bytes)| {
-        (record.checksums.get(stripe) == Some(&crc64_nvme(&bytes))).then_some((stripe, bytes))
+    let check = |((stripe, range), bytes): ((usize, Range<u64>), Bytes)| {
+        let is_sound = record.checksums.get(stripe) == Some(&crc64_nvme(&bytes));
+        is_sound.then(|| (stripe, record.key.iter().fold(bytes, |bytes, key| key.apply(range.start, bytes))))
     };
     let stripes = wanted.into_iter().zip(parts).map(check).collect::<Option<_>>();
     let stripes = stripes.ok_or_else(|| Fault::CheckpointLost(name, "the checkpoint is damaged".into()))?;
@@ -231,9 +245,14 @@ pub async fn recover(scratch: &Scratch, job: JobId) -> Result<Vec<Record>, Store
     Ok(found.iter().flatten().filter_map(|bytes| checked(bytes)).collect())
 }
 
+/// Whether a job's `file` belongs to a checkpoint, and is of no use without its record.
+pub fn needs_record(file: &str) -> bool {
+    file.starts_with(|it: char| it.is_ascii_digit()) && !file.ends_with(RECORD)
+}
+
 /// Deletes a checkpoint, if it exists.
 pub async fn delete(scratch: &Scratch, job: JobId, name: AttemptName) -> Result<(), StoreError> {
-    scratch.delete(&job.to_string(), &file(name, RECORD)).await?;
+    scratch.delete_shares(&job.to_string(), &file(name, RECORD)).await?;
     scratch.delete(&job.to_string(), &file(name, "")).await
 }
 

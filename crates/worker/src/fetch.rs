@@ -352,7 +352,8 @@ mod tests {
             let workers = [WorkerId { run: 0, socket: holder.address }; 3];
             let placement =
                 Placement { name: NAME, workers, inputs: Vec::new(), checkpoint: false, cached: false };
-            holdings.lock().attempts.insert((holder.job, NAME), Attempt::new(holder.job, placement).into());
+            let attempt = Attempt::new(holder.job, placement, holdings.lock().permits.of(holder.job));
+            holdings.lock().attempts.insert((holder.job, NAME), attempt.into());
             started.notify_waiters();
         };
         assert!(tokio::join!(find(&holdings, &started, holder, NAME), order).0.is_ok());

@@ -11,6 +11,7 @@ mod link;
 mod links;
 mod outbox;
 mod pace;
+mod permits;
 mod phases;
 mod seeds;
 mod settled;
@@ -47,6 +48,7 @@ use self::fetch::Siblings;
 use self::links::Links;
 use self::outbox::Outbox;
 use self::pace::{Host, Stopwatch};
+use self::permits::Permits;
 pub use self::seeds::check_seeds;
 use self::sharing::{JobShare, Resources};
 
@@ -96,6 +98,7 @@ struct Holdings {
     has_jobs: watch::Sender<bool>,
     /// A job's may come before its plan.
     priorities: Vec<Priority>,
+    permits: Permits,
     attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
     /// The failed proofs that no coordinator has stored yet.
     alarms: HashMap<JobId, String>,
@@ -233,6 +236,7 @@ impl Holdings {
 
     fn end(&mut self, which: impl Fn(&JobId) -> bool) {
         self.jobs.retain(|job, _| !which(job));
+        self.permits.end(&which);
         self.has_jobs.send_replace(!self.jobs.is_empty());
         self.attempts.extract_if(|(job, _), _| which(job)).for_each(|(_, attempt)| attempt.cancel());
     }
@@ -382,7 +386,8 @@ impl Worker {
             }
             Command::Start(job, assignment) => {
                 let Some(plan) = holdings.jobs.get(&job).cloned() else { return };
-                let attempt = Arc::new(Attempt::new(job, assignment.placement.clone()));
+                let attempt =
+                    Arc::new(Attempt::new(job, assignment.placement.clone(), holdings.permits.of(job)));
                 holdings.attempts.insert((job, assignment.placement.name), attempt.clone());
                 drop(holdings);
                 self.started.notify_waiters();
@@ -424,6 +429,7 @@ impl Worker {
                 });
             }
             Command::Timelines(newest) => self.stored.forget_replaced(&newest),
+            Command::Permit(permit, jobs) => holdings.permits.grant(permit, jobs),
             Command::End(job) => holdings.end(|other| *other == job),
         }
     }

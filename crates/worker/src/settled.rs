@@ -128,7 +128,7 @@ fn objects_of_move(
 }
 
 fn store(run: &Run, folder: Folder, object: Object) -> Result<Commitment, Fault> {
-    let worker = run.worker.clone();
-    let put = async move { worker.stored.shares().put(folder, &object).await.map_err(Fault::store) };
+    let (shares, permit) = (run.worker.stored.shares().clone(), run.attempt.permit.clone());
+    let put = async move { permit.write(|permit| shares.put_under(permit, folder, &object)).await };
     Ok(run.wait(run.spawn(put))?.commitment)
 }

@@ -185,6 +185,11 @@ impl Job {
         self.view.borrow().ended.is_none()
     }
 
+    /// Whether it may yet read its files. A finished query stays open for as long as its client does, but its result is in memory.
+    pub fn needs_files(&self) -> bool {
+        self.is_background() || self.is_running()
+    }
+
     /// Whether it waits for a store that is down. Otherwise it may get all that it needs from the workers' caches.
     pub fn needs_store(&self, now: Instant) -> bool {
         self.has_missed_store || now - self.last_progress > STARVING_AFTER && self.has_running_attempts()

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{oneshot, watch};
-use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Plan, Sink};
+use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Plan};
 use trefoil_protocol::links::{ImpairedLink, Impairment, Neighbour, Target};
 use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::query::MAX_OUTAGE;
@@ -17,7 +17,7 @@ use trefoil_protocol::schedule::{
 };
 use trefoil_protocol::status::{Pace, Status, WorkerStatus};
 use trefoil_protocol::work::{AttemptState, Command, Fault, Hello, WorkerEvent};
-use trefoil_store::{ObjectId, Scratch};
+use trefoil_store::{ObjectId, Permit, Scratch};
 use trefoil_wire::reconnecting::COORDINATOR_HEARTBEAT;
 use trefoil_wire::{Party, Sender, stretched};
 use trefoil_worker::checkpoint::Record;
@@ -30,7 +30,6 @@ use super::checks::{Chunk, Homes};
 use super::crashes::Crashes;
 use super::folders::JobFolders;
 use super::job::{Job, LINGER, View};
-use super::late_writes::LateWrites;
 use super::suspicion::{Signs, Suspicion, Verdict};
 
 const SCHEDULER_SILENCE: Duration = Duration::from_secs(1);
@@ -99,7 +98,7 @@ struct Orphan {
 pub struct JobTable {
     pub(super) accounts: Accounts,
     pub(super) folders: JobFolders,
-    pub(super) late_writes: LateWrites,
+    pub(super) permit: Permit,
     party: Party,
     scratch: Scratch,
     workers: HashMap<WorkerId, Session>,
@@ -138,7 +137,7 @@ impl JobTable {
         Self {
             accounts: Accounts::default(),
             folders: JobFolders::default(),
-            late_writes: LateWrites::default(),
+            permit: Permit::default(),
             party,
             scratch,
             workers,
@@ -200,7 +199,15 @@ impl JobTable {
             job.told = self.workers.keys().copied().collect();
             self.command_all(&Command::Job(id, job.parcel.clone()));
         }
-        Ok(self.jobs.entry(id).or_insert(job).view.subscribe())
+        let view = self.jobs.entry(id).or_insert(job).view.subscribe();
+        self.grant_permit();
+        Ok(view)
+    }
+
+    /// Tells the workers the permit, and which jobs have it. One that has ended is left with an earlier one.
+    pub(super) fn grant_permit(&self) {
+        let running = self.jobs.iter().filter(|(_, job)| job.is_running());
+        self.command_all(&Command::Permit(self.permit, running.map(|(&id, _)| id).collect()));
     }
 
     pub(super) fn close(&mut self, id: JobId, error: Option<JobError>) {
@@ -211,12 +218,6 @@ impl JobTable {
         }
         self.report(Report::Closed(id));
         self.command_all(&Command::End(id));
-        let has_written = job.has_scratch || !matches!(job.plan.spec.sink, Sink::Return);
-        for &worker in job.told.iter().filter(|_| has_written) {
-            if self.workers.get(&worker).is_none_or(|session| session.member.suspected) {
-                self.late_writes.note_missed_end(worker, id);
-            }
-        }
         if job.has_scratch {
             let scratch = self.scratch.clone();
             // What cannot be deleted now is swept later.
@@ -307,22 +308,18 @@ impl JobTable {
         self.workers.values().map(|session| session.member.capacity.max_task_bytes()).max()
     }
 
-    /// Whether the job of this name is open, and may yet read its files. A finished query stays open for as long as its
-    /// client does, but its result is in memory.
     pub fn needs_files(&self, name: &str) -> bool {
-        self.jobs.iter().any(|(id, job)| (job.is_background() || job.is_running()) && id.to_string() == name)
+        self.jobs.iter().any(|(id, job)| job.needs_files() && id.to_string() == name)
     }
 
-    fn is_running(&self, id: JobId) -> bool {
-        self.jobs.get(&id).is_some_and(Job::is_running)
+    pub fn plans_with_files(&self) -> Vec<(JobId, Arc<Plan>)> {
+        let jobs = self.jobs.iter().filter(|(_, job)| job.needs_files());
+        jobs.map(|(&id, job)| (id, job.plan.clone())).collect()
     }
 
-    pub fn saves_for_ended_job(&self) -> bool {
-        self.late_writes.saving().any(|id| !self.is_running(id))
-    }
-
+    /// Of those that are open, or that workers still have.
     pub fn job_names(&self) -> HashSet<String> {
-        self.jobs.keys().map(JobId::to_string).collect()
+        self.jobs.keys().chain(self.orphans.keys()).map(JobId::to_string).collect()
     }
 
     pub fn status(&self) -> Status {
@@ -661,8 +658,7 @@ impl JobTable {
         session.sender.post(&Command::Neighbours(self.neighbours.clone()));
         let offer = session.offer();
         self.workers.insert(member.id, session);
-        self.late_writes.note_gone(member.id);
-        self.end_missed_jobs(member.id);
+        self.grant_permit();
         self.reconcile(member.id, hello.attempts);
         // Last, since the scheduler takes all for lost that a member has not shown.
         self.report(Report::Member(offer));
@@ -706,14 +702,6 @@ impl JobTable {
             .for_each(|(job, attempts)| self.report(Report::Brought(Opened { job, attempts })));
     }
 
-    /// Stops the attempts of the jobs that have ended while this worker was silent.
-    fn end_missed_jobs(&mut self, worker: WorkerId) {
-        for id in self.late_writes.note_back(worker).into_iter().filter(|id| !self.jobs.contains_key(id)) {
-            self.orphans.remove(&id);
-            self.workers[&worker].sender.post(&Command::End(id));
-        }
-    }
-
     pub fn on_event(&mut self, worker: WorkerId, number: u64, event: WorkerEvent) {
         let Some(session) = self.workers.get_mut(&worker).filter(|session| session.number == number) else {
             return;
@@ -749,18 +737,12 @@ impl JobTable {
         if before.suspected || member.draining != before.draining {
             self.report(Report::Member(member));
         }
-        if before.suspected {
-            self.end_missed_jobs(worker);
-        }
         match event {
             WorkerEvent::Attempt { job: id, name, state, sent_bytes } => {
                 self.jobs.entry(id).and_modify(|job| job.sent_bytes += sent_bytes);
                 self.update(id, name, state);
             }
-            WorkerEvent::Saved(id, name, is_stored) => {
-                self.late_writes.note_saved(id, name, !self.is_running(id));
-                self.note_saved(id, name, is_stored);
-            }
+            WorkerEvent::Saved(id, name, is_stored) => self.note_saved(id, name, is_stored),
             WorkerEvent::Moving(id) => _ = self.jobs.entry(id).and_modify(|job| job.stagnation.note_move()),
             WorkerEvent::NoGuess(account) => self.accounts.refund(account),
             WorkerEvent::Alarm(id, why) => self.raise_alarm(id, why),
@@ -817,7 +799,6 @@ impl JobTable {
         if self.workers.get(&worker).is_some_and(|session| session.number == number) {
             tracing::warn!(worker = %worker.socket, "a worker is gone");
             self.report(Report::Gone(worker));
-            self.late_writes.note_gone(worker);
             if let Some(session) = self.workers.remove(&worker) {
                 self.command_all(&Command::Forget(session.fetch_address));
                 if !session.member.draining {

@@ -12,8 +12,8 @@ mod crashes;
 mod folders;
 mod job;
 pub(crate) mod job_table;
-mod late_writes;
 mod membership;
+mod permits;
 mod saved_plans;
 mod scratch_room;
 mod stagnation;
@@ -21,6 +21,7 @@ mod suspicion;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -50,9 +51,8 @@ use self::job_table::JobTable;
 use self::scratch_room::ScratchRoom;
 use crate::ownership::WorkerCheck;
 
-/// Scratch files are deleted once their job has not been open for one to two such periods.
-const SWEEP_PERIOD: Duration = MAX_OUTAGE;
-const LATE_SWEEP_PERIOD: Duration = Duration::from_millis(500);
+/// How often the files of jobs that are not open are looked at.
+const SWEEP_PERIOD: Duration = Duration::from_secs(15);
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_PAUSE: Duration = Duration::from_millis(500);
@@ -178,6 +178,8 @@ pub struct Jobs {
     workers_are_back: watch::Sender<bool>,
     /// The jobs that had files in the store when it was last swept. `None` before the first time.
     left_behind: Arc<Mutex<Option<Vec<String>>>>,
+    /// It is locked while the permit is renewed.
+    renewing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Jobs {
@@ -190,6 +192,7 @@ impl Jobs {
             worker_check: Arc::default(),
             workers_are_back: watch::Sender::new(false),
             left_behind: Arc::default(),
+            renewing: Arc::default(),
         })
     }
 
@@ -256,6 +259,11 @@ impl Jobs {
     /// Closes the jobs that have read the raw shares in `folder`, so that their checkpoints can go with those.
     pub(crate) fn end_readers_of(&self, folder: Folder) {
         self.job_table.lock().end_jobs(|spec| spec.datasets.iter().any(|it| it.folder == folder));
+    }
+
+    /// The plans of the jobs whose files an erasure spares.
+    pub(crate) fn plans_with_files(&self) -> Vec<(JobId, Arc<Plan>)> {
+        self.job_table.lock().plans_with_files()
     }
 
     /// Ends a job for all who watch it.
@@ -353,7 +361,7 @@ impl Jobs {
                 self.job_table.lock().tick();
             }
         };
-        tokio::join!(take_commands, watch, self.sweep_scratch(), self.sweep_late_writes());
+        tokio::join!(take_commands, watch, self.sweep_scratch());
     }
 
     /// Keeps track of the room for checkpoints, for ever. It is `limit_mib`, if the operator has set that.
@@ -388,46 +396,35 @@ impl Jobs {
         if is_needed { Ok(()) } else { self.scratch.delete_job(job).await }
     }
 
-    /// Whether a worker that has been silent may just now be writing the shares of a job that has ended.
-    pub(crate) fn has_late_writes(&self) -> bool {
-        self.job_table.lock().late_writes.jobs().next().is_some()
-    }
-
-    /// Whether a worker still writes a cut of a job that has ended. No query waits for such a write, but an erasure does.
-    pub(crate) fn saves_for_ended_job(&self) -> bool {
-        self.job_table.lock().saves_for_ended_job()
-    }
-
-    async fn sweep_late_writes(&self) {
-        loop {
-            tokio::time::sleep(LATE_SWEEP_PERIOD).await;
-            let jobs = Vec::from_iter(self.job_table.lock().late_writes.jobs());
-            for job in jobs {
-                // What cannot be deleted now is swept later.
-                _ = self.delete_unless_needed(&job.to_string()).await;
-            }
-        }
-    }
-
-    /// Deletes what the jobs of crashed coordinators left behind.
+    /// Deletes what the jobs of crashed coordinators left behind, and what has arrived after its job's end.
     async fn sweep_scratch(&self) {
-        let mut unclaimed = Vec::new();
+        let mut unclaimed_since = HashMap::new();
         loop {
             let found = self.scratch.jobs().await.ok();
             self.left_behind.lock().clone_from(&found);
-            let open = self.job_table.lock().job_names();
-            let (old, new): (Vec<_>, _) = found
-                .into_iter()
-                .flatten()
-                .filter(|job| !open.contains(job))
-                .partition(|job| unclaimed.contains(job));
-            for job in old {
-                if let Err(error) = self.delete_unless_needed(&job).await {
+            if let Some(mut found) = found {
+                let (known, now) = (self.job_table.lock().job_names(), tokio::time::Instant::now());
+                found.retain(|job| !known.contains(job));
+                let since = |job: String| unclaimed_since.remove_entry(&job).unwrap_or((job, now));
+                unclaimed_since = found.into_iter().map(since).collect();
+            }
+            for (job, since) in &unclaimed_since {
+                if let Err(error) = self.sweep_job(job, since.elapsed()).await {
                     tracing::warn!(job, %error, "cannot delete scratch files");
                 }
             }
-            unclaimed = new;
             tokio::time::sleep(SWEEP_PERIOD).await;
         }
+    }
+
+    /// A job that was cut off may come back for its files until the longest outage is over, if any are of use.
+    async fn sweep_job(&self, job: &str, unclaimed_for: Duration) -> Result<(), StoreError> {
+        let is_useless = async || {
+            Ok::<_, StoreError>(self.scratch.list(job).await?.iter().all(|it| checkpoint::needs_record(it)))
+        };
+        if unclaimed_for >= MAX_OUTAGE || unclaimed_for >= SWEEP_PERIOD && is_useless().await? {
+            self.delete_unless_needed(job).await?;
+        }
+        Ok(())
     }
 }

@@ -296,7 +296,7 @@ impl UploadSession {
         let Some((pending, bytes, _turn)) = self.assemble(part, turn)? else { return Ok(()) };
         let object = blocking(move || Object::verify(&id, bytes)).await?;
         let object = object.ok_or_else(|| Failure::Refused(format!("{id} does not match its commitment")))?;
-        let stored = self.ledger.parts.shares.put(id.folder, &object).await;
+        let stored = self.ledger.store_share(id.folder, &object).await;
         self.was_refused.store(stored.is_err(), Ordering::Relaxed);
         if let Err(error) = stored {
             tracing::warn!(%error, "cannot store an upload");
@@ -306,7 +306,9 @@ impl UploadSession {
             }
             return Err(store_refuses());
         }
-        self.uploads.repair.lost.lock().remove(&id);
+        if matches!(stored, Ok(true)) {
+            self.uploads.repair.lost.lock().remove(&id);
+        }
         Ok(())
     }
 

@@ -56,6 +56,7 @@ mod token_keys;
 mod undoing;
 mod unique_keys;
 mod uploads;
+mod writing;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

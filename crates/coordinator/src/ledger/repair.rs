@@ -214,7 +214,9 @@ impl Repair {
             }
             return Ok(self.is_needed(&id).then_some(Condition::Lost));
         };
-        self.ledger.parts.shares.put(id.folder, &object).await?;
+        if !self.ledger.store_share(id.folder, &object).await? {
+            return Ok(None);
+        }
         tracing::warn!(%id, holder, "repaired a missing or damaged object");
         count(&EVENTS.damaged_objects, "repaired");
         Ok(Some(Condition::Repaired))
@@ -487,7 +489,7 @@ impl Repair {
     }
 }
 
-fn has_object(set: &Dataset, id: &ObjectId) -> bool {
+pub(super) fn has_object(set: &Dataset, id: &ObjectId) -> bool {
     set.folder == id.folder && set.objects_of_share(id.share).any(|it| it == *id)
 }
 

@@ -92,8 +92,10 @@ impl Storage {
 
     /// Does the work that nobody asks for, until it is dropped.
     pub async fn run(self: &Arc<Self>) -> Infallible {
-        let erasing = self.collector.keep_erasing_deleted();
-        futures::future::join3(self.collector.erase_overdue(), erasing, self.catch_up_and_work()).await.2
+        let (erasing, permitted) = (self.collector.keep_erasing_deleted(), self.ledger.keep_permitted());
+        futures::future::join4(self.collector.erase_overdue(), erasing, permitted, self.catch_up_and_work())
+            .await
+            .3
     }
 
     async fn catch_up_and_work(self: &Arc<Self>) -> Infallible {

@@ -4,11 +4,18 @@
 //! until the second is answered, since it may only be slow. Either may take effect late, like a write of a coordinator that
 //! has been replaced, but only whole: each write has a checksum.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::path::Path;
+use object_store::{ObjectStore, PutOptions};
 use reqwest::Method;
+
+use crate::StoreError;
 
 /// For the head of an answer. Its body may take longer.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -19,6 +26,39 @@ const MIN_BYTES_PER_S: f64 = 65536.0;
 #[derive(Clone)]
 pub(crate) struct Garbled;
 
+/// Counts how often the library has sent a write, which is not hedged.
+#[derive(Clone, Default)]
+struct Sends(Arc<AtomicUsize>);
+
+/// Writes a small file of which no copy can arrive later: one that was sent once, and answered. So each further try has a
+/// `fresh` file, with a path of its own. Returns the one that counts.
+pub(crate) async fn put_once<T>(
+    objects: &dyn ObjectStore,
+    fresh: impl Fn() -> (T, Bytes),
+    path_of: impl Fn(&T) -> Path,
+) -> Result<T, StoreError> {
+    let put = || async {
+        for _ in 0..super::MAX_RETRIES {
+            let ((file, bytes), sends, mut options) = (fresh(), Sends::default(), PutOptions::default());
+            options.extensions.insert(sends.clone());
+            objects.put_opts(&path_of(&file), bytes.into(), options).await?;
+            if sends.0.load(Ordering::SeqCst) <= 1 {
+                return Ok(file);
+            }
+        }
+        Err(StoreError::Inconsistent("takes no new file at the first try"))
+    };
+    let hedge = async {
+        tokio::time::sleep(SILENCE).await;
+        put().await
+    };
+    tokio::select! {
+        biased;
+        written = put() => written,
+        Ok(file) = hedge => Ok(file),
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Hedging(pub(super) HttpClient);
 
@@ -27,6 +67,10 @@ impl HttpService for Hedging {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if request.extensions().get::<Garbled>().is_some() {
             *request.body_mut() = vec![0; request.body().content_length()].into();
+        }
+        if let Some(Sends(count)) = request.extensions().get() {
+            count.fetch_add(1, Ordering::SeqCst);
+            return self.0.execute(request).await;
         }
         let copy = request.clone();
         let hedge = async {
@@ -53,9 +97,6 @@ impl HttpService for Hedging {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-    use std::sync::atomic::{AtomicUsize, Ordering};
-
     use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
     use tokio::net::{TcpListener, TcpStream};
     use tokio::time::{sleep, timeout};

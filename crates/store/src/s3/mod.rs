@@ -14,7 +14,7 @@ use reqwest::Url;
 use trefoil_wire::stretched;
 
 pub(crate) use self::erasing::{Deletion, S3Bucket};
-pub(crate) use self::hedging::Garbled;
+pub(crate) use self::hedging::{Garbled, put_once};
 pub use self::seaweedfs::SeaweedFs;
 pub(crate) use self::transport::direct_client;
 use crate::StoreError;
@@ -22,6 +22,7 @@ use crate::error::causes;
 
 /// After this long without an answer from S3 the caller is told, and decides whether to go on.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_RETRIES: usize = 30;
 
 const ENDPOINT: &str = "AWS_ENDPOINT_URL_S3";
 const BUCKET_IN_HOST: &str = "AWS_VIRTUAL_HOSTED_STYLE_REQUEST";
@@ -67,7 +68,11 @@ pub(crate) fn open(url: &Url) -> Result<S3Bucket, StoreError> {
         .with_unsigned_payload(true)
         // Without a checksum, a server may take a write that was broken off for an empty one, over what its second try stored.
         .with_checksum_algorithm(Checksum::CRC64NVME)
-        .with_retry(RetryConfig { backoff, max_retries: 30, retry_timeout: stretched(RETRY_TIMEOUT) });
+        .with_retry(RetryConfig {
+            backoff,
+            max_retries: MAX_RETRIES,
+            retry_timeout: stretched(RETRY_TIMEOUT),
+        });
     let decoded = |text| percent_encoding::percent_decode_str(text).decode_utf8_lossy();
     let builder = match url.password() {
         Some(secret) => {

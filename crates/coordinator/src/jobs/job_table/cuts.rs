@@ -21,7 +21,6 @@ impl JobTable {
             return self.report(Report::Saved(id, name, is_stored));
         };
         (entry.is_saving, job.has_scratch) = (true, true);
-        self.late_writes.note_save(session.member.id, id, name);
         session.sender.post(&Command::Save(id, name));
     }
 

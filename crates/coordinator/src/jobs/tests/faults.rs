@@ -145,36 +145,30 @@ async fn a_saved_output_is_read_from_the_store_once_its_memory_is_freed_and_a_fa
     .await;
 }
 
-/// See journal/bugs/S6221.
+/// See journal/bugs/S5504. The worker stands for one that had read its order before it was paused.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_save_is_awaited_though_its_attempt_is_dropped_and_its_job_has_ended() {
-    Puppeteer::undisturbed(SHAPE, async |scheduler| {
-        let rig = &scheduler.rig;
-        let job = Prepared::new(rig.spec(&stirring(2), 0, Class::Query("ada".into())));
-        let (views, name, jobs) = (open_everywhere(rig, &job).await, name(0, 0), &rig.jobs[&0]);
-        let placement = Placement {
-            name,
-            workers: scheduler.workers,
-            inputs: Vec::new(),
-            checkpoint: false,
-            cached: false,
-        };
-        (0..PARTIES)
-            .for_each(|party| scheduler.order(party, SchedulerCommand::Place(job.id, placement.clone())));
-        eventually(async || views.iter().all(|view| view.borrow().tasks.0 > 0)).await;
-        {
-            // The worker's answer waits for this lock.
-            let mut table = jobs.job_table.lock();
-            table.apply(vec![SchedulerCommand::Save(job.id, name), SchedulerCommand::Drop(job.id, name)]);
-            assert!(!table.saves_for_ended_job());
-            table.close(job.id, None);
-            assert!(table.saves_for_ended_job());
-        }
-        eventually(async || !jobs.saves_for_ended_job()).await;
-        jobs.delete_idle_scratch().await.unwrap();
-        assert!(jobs.scratch.list(&job.id.to_string()).await.unwrap().is_empty());
-    })
-    .await;
+async fn after_a_takeover_a_worker_writes_only_for_a_job_that_is_opened_again() {
+    let mut scheduler = Puppeteer::new(SHAPE).await;
+    let job = Prepared::new(scheduler.rig.spec(&stirring(2), 0, Class::Query("ada".into())));
+    let (views, name, workers) = (open_everywhere(&scheduler.rig, &job).await, name(0, 0), scheduler.workers);
+    let placement = Placement { name, workers, inputs: Vec::new(), checkpoint: false, cached: false };
+    for jobs in scheduler.rig.jobs.values() {
+        jobs.job_table.lock().apply(vec![SchedulerCommand::Place(job.id, placement.clone())]);
+    }
+    eventually(async || views.iter().all(|view| view.borrow().tasks.0 > 0)).await;
+
+    scheduler.rig.start_coordinator(0);
+    let (jobs, store) = (&scheduler.rig.jobs[&0], scheduler.rig.party_dir(0).join("store"));
+    eventually(async || !jobs.worker_ids().is_empty()).await;
+    jobs.renew_permit(None, async { Ok(()) }).await.unwrap();
+    jobs.job_table.lock().command_all(&trefoil_protocol::work::Command::Save(job.id, name));
+    // Its claim has made the folder.
+    let folder = store.join(format!("scratch/{}", job.id));
+    eventually(async || fs::read_dir(&folder).is_ok_and(|files| files.count() == 0)).await;
+    assert!(checkpoint::recover(&jobs.scratch, job.id).await.unwrap().is_empty());
+
+    let _view = jobs.open(&job).await.unwrap();
+    eventually(async || checkpoint::recover(&jobs.scratch, job.id).await.unwrap().len() == 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

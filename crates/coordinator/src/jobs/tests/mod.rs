@@ -128,7 +128,9 @@ async fn scratch_that_a_start_finds_is_deleted_after_the_longest_outage() {
     let keys = trefoil_node::dev::DevNetwork::generate(ddl, 1, trefoil_wire::Policy::Open, 1).unwrap();
     let config = keys.coordinator(0, 0, folder.path()).unwrap();
     let jobs = Jobs::new(&config.endpoint().unwrap(), &config.store).unwrap();
-    jobs.scratch.put("cut-off", "checkpoint", vec!["shares".into()]).await.unwrap();
+    for (job, file) in [("cut-off", "0-0"), ("cut-off", "0-0.record"), ("came-late", "0-0")] {
+        jobs.scratch.put(job, file, vec!["bytes".into()]).await.unwrap();
+    }
     let left_after = async |pause| {
         tokio::time::sleep(pause).await;
         jobs.scratch.jobs().await.unwrap().len()
@@ -136,7 +138,9 @@ async fn scratch_that_a_start_finds_is_deleted_after_the_longest_outage() {
     let second = Duration::from_secs(1);
     tokio::select! {
         () = jobs.sweep_scratch() => unreachable!("it never ends"),
-        left = async { [left_after(MAX_OUTAGE - second).await, left_after(2 * second).await] } => assert_eq!(left, [1, 0]),
+        left = async {
+            [left_after(2 * SWEEP_PERIOD).await, left_after(MAX_OUTAGE - 2 * SWEEP_PERIOD - second).await, left_after(2 * second).await]
+        } => assert_eq!(left, [1, 1, 0]),
     }
 }
 
@@ -203,51 +207,4 @@ async fn an_erasure_takes_the_files_of_a_finished_query_whose_client_stays() {
     assert!(!outlasts_an_erasure().await);
     let outcomes = Vec::from_iter(views.iter().map(|view| view.borrow().ended.clone().unwrap().unwrap()));
     rig.assert_right(&graph, &outcomes);
-}
-
-/// See journal/bugs/S5504.
-#[tokio::test]
-async fn what_a_worker_writes_for_a_job_that_ended_in_its_absence_is_swept_at_its_return() {
-    write_late(false).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "does not sweep again")]
-async fn known_issue_a_new_coordinator_does_not_expect_a_paused_worker_s_writes() {
-    write_late(true).await;
-}
-
-async fn write_late(has_new_coordinator: bool) {
-    use trefoil_protocol::schedule::Capacity;
-    use trefoil_protocol::work::Hello;
-
-    let rig = Rig::new(SHAPE).await;
-    let config = rig.keys.coordinator(0, 0, &rig.party_dir(0)).unwrap();
-    let start = || Jobs::new(&config.endpoint().unwrap(), &config.store).unwrap();
-    let jobs = start();
-    jobs.workers_are_back.send_replace(true);
-    let id = WorkerId { run: 0, socket: ([127, 0, 0, 1], 1).into() };
-    let join = |jobs: &Jobs| {
-        let capacity = Capacity { cores: 1, memory_bytes: 1 << 30, link_mbit: None };
-        let (draining, store, held, attempts) = Default::default();
-        let hello = Hello { id, fetch_address: id.socket, capacity, draining, store, jobs: held, attempts };
-        jobs.job_table
-            .lock()
-            .welcome(hello, trefoil_wire::fuzzing::channel(trefoil_wire::Role::Worker, &[]).sender)
-    };
-    let (session, spec) = (join(&jobs), rig.spec(&stirring(1), 1, Class::Query("ada".into())));
-    let job = Prepared::new(JobSpec { sink: Sink::Store(rig.dataset.folder), ..spec });
-    let (_view, name) = (jobs.open(&job).await.unwrap(), job.id.to_string());
-    jobs.job_table.lock().part(id, session);
-    jobs.give_up(job.id, "it is over".into());
-    assert!(!jobs.has_late_writes());
-
-    let jobs = if has_new_coordinator { start() } else { jobs };
-    join(&jobs);
-    assert!(jobs.has_late_writes(), "the collector does not sweep again");
-    jobs.scratch.put(&name, "checkpoint", vec!["shares".into()]).await.unwrap();
-    tokio::select! {
-        () = jobs.sweep_late_writes() => unreachable!(),
-        () = eventually(async || jobs.scratch.list(&name).await.unwrap().is_empty()) => {}
-    }
 }

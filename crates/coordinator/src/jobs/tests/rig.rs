@@ -119,7 +119,8 @@ impl Rig {
         };
         let run = async move {
             let listen = endpoint.listen(trefoil_node::asynchronous(listener).unwrap(), serve);
-            tokio::join!(listen, jobs.attend(&endpoint), jobs.await_workers(&listed), schedule);
+            let permitted = jobs.keep_permitted(|| async { Ok(()) });
+            tokio::join!(listen, jobs.attend(&endpoint), jobs.await_workers(&listed), schedule, permitted);
         };
         self.coordinators.insert(party, Node::running(run));
     }

@@ -80,7 +80,8 @@ impl Collector {
         loop {
             self.ledger.custodian.has_deleted.notified().await;
             sleep(GATHERING).await;
-            while let Err(error) = self.erase_deleted().await {
+            // A writer that is paused would otherwise bring the rows back when it resumes.
+            while let Err(error) = self.ledger.renew_permit().await.and(self.erase_deleted().await) {
                 tracing::warn!(%error, "cannot have the store erase what was deleted");
                 sleep(RETRY_PAUSE).await;
             }

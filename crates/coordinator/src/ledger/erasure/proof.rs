@@ -8,7 +8,7 @@ use futures::TryFutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use trefoil_store::upload::Failure;
-use trefoil_store::{BatchKind, BatchName, Commitment, Digest, Entry, Folder, History};
+use trefoil_store::{BatchKind, BatchName, Commitment, Dataset, Digest, Entry, Folder, History};
 
 use super::PATIENCE;
 use crate::ledger::collect::Collector;
@@ -189,11 +189,38 @@ impl Span {
             || self.has_objects_in(ledger, &folders).await?)
     }
 
-    /// Whether any shares of batches have the patients. If none do, all else that may have them is erased first.
+    /// The same for timelines and saved tables.
+    async fn is_in_derived_shares(&self, ledger: &Ledger) -> Result<bool, Failure> {
+        let shares = &ledger.parts.shares;
+        let derived = [shares.timeline_folders().await?, shares.table_folders().await?].concat();
+        self.has_objects_in(ledger, &derived.into_iter().collect()).await
+    }
+
+    /// Closes any job that has read the patients. Its inputs are gone, but it could go on from its workers' memory.
+    fn end_readers(&self, ledger: &Ledger) {
+        let has_patients = |set: &Dataset| {
+            self.clean_objects(&ledger.log.history(), ledger.party, set.folder).is_some_and(|clean| {
+                set.objects_of_party(ledger.party).any(|(_, id)| !clean.contains(&id.commitment))
+            })
+        };
+        for (job, plan) in ledger.parts.jobs.plans_with_files() {
+            if plan.spec.datasets.iter().any(has_patients) {
+                ledger.parts.jobs.give_up(job, "the shares that it reads have been erased".into());
+            }
+        }
+    }
+
+    /// Whether any shares have the patients, or may yet come to. If none do, all else that may have them is erased first.
     async fn search_and_finish(self, collector: Arc<Collector>) -> Result<bool, Failure> {
         // One page that is cut short ends a whole listing.
         let search = || self.is_in_raw_shares(collector.clone());
-        if search().or_else(|_| search()).await? || collector.ledger.parts.jobs.saves_for_ended_job() {
+        if search().or_else(|_| search()).await? {
+            return Ok(true);
+        }
+        // Nothing wants the patients any more. So whatever is still being written of them has a claim that is found now.
+        self.end_readers(&collector.ledger);
+        collector.ledger.renew_permit().await.map_err(|error| not_erased(Failure::from(error)))?;
+        if search().or_else(|_| search()).await? || self.is_in_derived_shares(&collector.ledger).await? {
             return Ok(true);
         }
         collector.ledger.parts.term.confirm().await?;
@@ -263,9 +290,7 @@ impl Commit {
 
     /// Goes by fresh listings, and not by what this party remembers to have deleted. `None` while those are under way.
     async fn has_objects_of(&self, span: Span) -> Result<Option<bool>, Failure> {
-        let shares = &self.ledger.parts.shares;
-        let derived = [shares.timeline_folders().await?, shares.table_folders().await?].concat();
-        if span.has_objects_in(&self.ledger, &derived.into_iter().collect()).await? {
+        if span.is_in_derived_shares(&self.ledger).await? {
             return Ok(Some(true));
         }
         let name = Digest::of("trefoil search", &(span.hospital, span.listed, span.stage));

@@ -301,7 +301,10 @@ impl Story {
             return self.scene.objects_in(&format!("party-{party}/store"));
         };
         let files = bucket.list(Some(&"uploads".into())).chain(bucket.list(Some(&"timelines".into())));
-        self.runtime.block_on(files.map_ok(|file| file.location.to_string()).try_collect()).unwrap()
+        let names = files.map_ok(|file| file.location.to_string());
+        self.runtime
+            .block_on(names.try_filter(|name| std::future::ready(!name.contains(".key-"))).try_collect())
+            .unwrap()
     }
 
     /// All but the `spared` party lose their disks.
