@@ -21,7 +21,7 @@ The [scheduler's page](../crates/scheduler/README.md#long-jobs-srcjobcutsrs) has
 | at placement, as before, with the write moved behind the settling | Tasks are placed four stages early, and an output that waits long was placed minutes before anybody knew that a cut would need it. So the cuts must follow from the plan, which knows no time. |
 | by a command, `Save`, for an output that has settled | Chosen. It needs no forecast, readers never wait, and a failed write fails no attempt. It also takes in whatever a branch has made ahead of its turn. |
 
-That is sound because only settled outputs are written, as before, and because the last cut stays until all three parties have reported the next. Afterwards the placement says `checkpoint`, so recovery, deletion and the proof of an erasure are the old code. A write that has begun is seen to its end even if its job ends, and [an erasure waits for that](bugs/S6221-a-cut-landed-after-an-erasure.md).
+That is sound because only settled outputs are written, as before, and because the last cut stays until all three parties have reported the next. Afterwards the placement says `checkpoint`, so recovery, deletion and the proof of an erasure are the old code. A write that is still under way at an erasure is [made worthless](late-writes.md).
 Writes of cuts wait for the disk. Before, a loss of power could take a folder's newest checkpoints after the older ones had been deleted.
 
 **How long is "a minute of its own work"?**

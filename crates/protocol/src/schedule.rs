@@ -204,4 +204,6 @@ pub enum SchedulerCommand {
     Finish(JobId, Vec<AttemptName>),
     /// With each heartbeat, while some job waits for a party's store.
     StoreIsDown,
+    /// Some party has saved one of the job's outputs. The other two may have nothing to do until it has saved the rest.
+    CutGetsOn(JobId),
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::WorkerId;
+use trefoil_wire::PARTIES;
 
 use crate::Time;
 use crate::links::Node;
@@ -18,6 +19,10 @@ const MAX_LENGTH: Duration = Duration::from_secs(10);
 /// relapse, so that it comes to outlast the making of whatever the holder has.
 const FIRST_PROBATION: Duration = Duration::from_secs(30);
 
+/// Of one party's links. A corrupt one can name every pair of its workers, and the pairs of an honest one that come
+/// later are left to the probes.
+pub const MAX_DEAD_LINKS: usize = 1 << 14;
+
 struct Record {
     first: Time,
     last: Time,
@@ -28,21 +33,29 @@ struct Record {
 
 /// By the holder that they are about.
 #[derive(Default)]
-pub struct Complaints(BTreeMap<Node, Record>);
+pub struct Complaints {
+    records: BTreeMap<Node, Record>,
+    /// By party.
+    dead_links: [usize; PARTIES],
+}
 
 impl Complaints {
     /// Returns whether another link now counts as dead.
     pub fn note(&mut self, reader: WorkerId, holder: Node, patience: Duration, now: Time) -> bool {
         let new = || Record { first: now, last: now, probation: FIRST_PROBATION, readers: BTreeSet::new() };
-        let record = self.0.entry(holder).or_insert_with(new);
+        let record = self.records.entry(holder).or_insert_with(new);
         record.last = now;
-        now - record.first >= patience.clamp(MIN_LENGTH, MAX_LENGTH) && record.readers.insert(reader)
+        let is_dead = now - record.first >= patience.clamp(MIN_LENGTH, MAX_LENGTH)
+            && self.dead_links[holder.0] < MAX_DEAD_LINKS
+            && record.readers.insert(reader);
+        self.dead_links[holder.0] += usize::from(is_dead);
+        is_dead
     }
 
     /// Returns whether some link has ceased to count as dead.
     pub fn forgive(&mut self, now: Time) -> bool {
         let mut has_changed = false;
-        self.0.retain(|_, record| {
+        self.records.retain(|_, record| {
             if now - record.last <= record.probation {
                 return true;
             }
@@ -54,17 +67,19 @@ impl Complaints {
         has_changed
     }
 
-    /// Forgets the workers that have gone.
+    /// Forgets the workers that have gone, and counts the dead links again.
     pub fn retain(&mut self, is_member: impl Fn(&Node) -> bool) {
-        self.0.retain(|holder, record| {
+        self.records.retain(|holder, record| {
             record.readers.retain(|&reader| is_member(&(holder.0, reader)));
             is_member(holder)
         });
+        self.dead_links = [0; PARTIES];
+        self.records.iter().for_each(|(holder, record)| self.dead_links[holder.0] += record.readers.len());
     }
 
     /// Each from its reader to its holder.
     pub fn dead_links(&self) -> impl Iterator<Item = [Node; 2]> {
-        self.0
+        self.records
             .iter()
             .flat_map(|(&holder, it)| it.readers.iter().map(move |&reader| [(holder.0, reader), holder]))
     }

@@ -35,6 +35,7 @@ use trefoil_wire::{PARTIES, Party};
 use self::admission::Grant;
 use self::fleet::Fleet;
 pub use self::fleet::memory_for_outputs;
+pub use self::job::WRITE_PATIENCE;
 use self::job::{Job, Timesheet};
 use self::links::Links;
 use self::overload::{Crowd, DoublingBudget, Slowdown};
@@ -158,7 +159,9 @@ impl Scheduler {
             }
             Report::Failed(id, name) => _ = self.jobs.entry(id).and_modify(|job| job.fail(name)),
             Report::Saved(id, name, is_stored) => {
-                _ = self.jobs.entry(id).and_modify(|job| job.note_saved(party, name, is_stored, now))
+                if self.jobs.get_mut(&id).is_some_and(|job| job.note_saved(party, name, is_stored, now)) {
+                    self.commands.push(SchedulerCommand::CutGetsOn(id));
+                }
             }
             Report::Age(id, age) => _ = self.jobs.entry(id).and_modify(|job| job.timesheet.note_age(age)),
             Report::Starving(id, starves) => {

@@ -101,6 +101,11 @@ impl Links {
         Standing { presence, takes_tasks: member.is_some() && !self.left_out.contains(&node) }
     }
 
+    #[cfg(test)]
+    pub fn dead_links(&self) -> usize {
+        self.links(Impairment::Dead).count()
+    }
+
     /// Whether dead links leave no three workers, one of each party, that can reach each other.
     pub fn is_blocked(&self) -> bool {
         self.is_blocked

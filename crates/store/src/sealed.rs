@@ -130,7 +130,7 @@ mod tests {
         let sealed = Claim { number: 1, key: key.clone() }.seal(vec![plain.slice(..33), plain.slice(33..)]);
         let sealed = Bytes::from(sealed);
         assert_eq!(key_of(&"a/b".into(), &sealed).unwrap().as_ref(), format!("a/b.key-{:032}", 1));
-        assert_eq!(&blake3::hash(&sealed).to_hex()[..12], "GOLDEN");
+        assert_eq!(&blake3::hash(&sealed).to_hex()[..12], "00cc27eb5f2e");
         for (start, end) in [(0, 100_000), (0, 0), (1, 2), (63, 129), (16_383, 50_001), (99_999, 100_000)] {
             let stretch = sealed.slice(PREFIX_BYTES + start..PREFIX_BYTES + end);
             assert!(key.apply(start as u64, stretch) == plain[start..end]);

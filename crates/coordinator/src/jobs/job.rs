@@ -17,7 +17,7 @@ use trefoil_wire::stretched;
 
 use super::Prepared;
 use super::availability::{Availability, Patience};
-use super::stagnation::{Stagnation, Stake};
+use super::stagnation::{CutWait, Stagnation, Stake};
 
 /// The most attempts at one task. A cheat can pose as a crash, so each party counts for itself.
 const MAX_TRIES: u8 = 32;
@@ -79,6 +79,7 @@ pub struct Job {
     /// When any of its attempts last moved on.
     last_progress: Instant,
     pub stagnation: Stagnation,
+    pub cut_wait: CutWait,
     /// Whether an attempt has failed on the store since that was last known to answer.
     pub has_missed_store: bool,
     /// What the scheduler was last told.
@@ -114,6 +115,7 @@ impl Job {
             planning_skew: prepared.planning_skew,
             last_progress: Instant::now(),
             stagnation: Stagnation::default(),
+            cut_wait: CutWait::default(),
             has_missed_store: false,
             is_starving: false,
             is_detached: false,

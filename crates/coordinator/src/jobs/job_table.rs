@@ -375,9 +375,11 @@ impl JobTable {
         let time = (now - std::mem::replace(&mut self.last_review, now)).min(4 * REVIEW_PERIOD);
         let (mut reports, mut stagnant) = (Vec::new(), Vec::new());
         let is_idle = !self.jobs.values().any(|job| {
-            job.plan.spec.class != Class::SELF_TEST && (job.has_running_attempts() || job.is_saving())
+            job.plan.spec.class != Class::SELF_TEST
+                && (job.has_running_attempts() || job.is_saving() || job.cut_wait.lasts())
         });
         for (&id, job) in &mut self.jobs {
+            job.cut_wait.pass(time);
             job.has_missed_store &= self.lacks_store;
             let is_starving = self.lacks_store && job.needs_store(now);
             if std::mem::replace(&mut job.is_starving, is_starving) != is_starving {
@@ -477,6 +479,9 @@ impl JobTable {
                 SchedulerCommand::Place(id, placement) => self.place(id, placement),
                 SchedulerCommand::Drop(id, name) => self.drop_attempt(id, name),
                 SchedulerCommand::Save(id, name) => self.save(id, name),
+                SchedulerCommand::CutGetsOn(id) => {
+                    _ = self.jobs.entry(id).and_modify(|job| job.cut_wait.note_write())
+                }
                 SchedulerCommand::Evict(id, name) => self.evict(id, name),
                 SchedulerCommand::Finish(id, winners) => {
                     let Some(job) = self.jobs.get(&id) else { continue };

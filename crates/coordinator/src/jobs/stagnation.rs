@@ -9,8 +9,11 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use trefoil_protocol::query::MAX_OUTAGE;
+use trefoil_protocol::schedule::AttemptName;
 use trefoil_protocol::summary::TaskIndex;
 use trefoil_protocol::work::Fault;
+use trefoil_scheduler::WRITE_PATIENCE;
+use trefoil_wire::PARTIES;
 
 /// After this long `status` tells of it, and the hospitals that wait are told.
 const NOTICE: Duration = Duration::from_secs(30);
@@ -35,6 +38,38 @@ pub enum Stake {
     Minutes,
     /// And nobody waits at a terminal.
     DetachedMinutes,
+}
+
+/// For how long a job may be waiting for another party's writes of a cut, though nothing runs here.
+///
+/// Only the scheduler can tell of those. It is believed once for each party and output, so it cannot excuse itself for ever.
+#[derive(Default)]
+pub struct CutWait {
+    ordered: HashSet<AttemptName>,
+    writes: usize,
+    left: Duration,
+}
+
+impl CutWait {
+    pub fn note_order(&mut self, name: AttemptName) {
+        if self.ordered.insert(name) {
+            self.left = WRITE_PATIENCE;
+        }
+    }
+
+    pub fn note_write(&mut self) {
+        if self.writes < PARTIES * self.ordered.len() {
+            (self.writes, self.left) = (self.writes + 1, WRITE_PATIENCE);
+        }
+    }
+
+    pub fn pass(&mut self, time: Duration) {
+        self.left = self.left.saturating_sub(time);
+    }
+
+    pub fn lasts(&self) -> bool {
+        !self.left.is_zero()
+    }
 }
 
 #[derive(Default)]

@@ -45,7 +45,7 @@ const LAST_END: f64 = 0.95;
 /// A cut is taken at any time if it frees so many times the bytes that it writes.
 const FREED_PER_WRITTEN: u64 = 8;
 /// A cut is given up if none of its writes has ended for this long.
-const WRITE_PATIENCE: Duration = Duration::from_secs(30);
+pub const WRITE_PATIENCE: Duration = Duration::from_secs(30);
 /// The next is tried after so long for each that has been given up.
 const PAUSE: Duration = Duration::from_secs(5);
 const MAX_PAUSE: Duration = Duration::from_secs(60);
@@ -152,14 +152,19 @@ impl Job {
         is_worth_it && self.summary.tasks[task].first_reader.is_none()
     }
 
-    pub fn note_saved(&mut self, party: Party, name: AttemptName, is_stored: bool, now: Time) {
-        let Some(attempt) = self.attempts.get_mut(&name) else { return };
+    /// Returns whether a cut has got on. A party that says the same twice does not make the job wait any longer.
+    pub fn note_saved(&mut self, party: Party, name: AttemptName, is_stored: bool, now: Time) -> bool {
+        let Some(attempt) = self.attempts.get_mut(&name) else { return false };
+        let is_news = is_stored && !attempt.saving.is_stored[party];
         if is_stored {
             attempt.set_stored(party, true, true);
-            (self.cuts.last_write, self.cuts.is_store_failing) = (now, false);
         } else if attempt.awaits_write() {
             self.give_cut_up(now);
         }
+        if is_news {
+            (self.cuts.last_write, self.cuts.is_store_failing) = (now, false);
+        }
+        is_news
     }
 
     /// The job runs on without it.

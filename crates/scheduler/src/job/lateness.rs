@@ -69,6 +69,11 @@ impl StageState {
 }
 
 impl Job {
+    #[cfg(test)]
+    pub fn kept_timings(&self) -> usize {
+        self.stages.iter().map(|stage| stage.timings.len() + stage.done.len() + stage.late.len()).sum()
+    }
+
     /// Whether its tasks get the processors unevenly.
     fn runs_unevenly(&self) -> bool {
         self.is_long() || self.is_background()

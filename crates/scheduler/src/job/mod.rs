@@ -17,6 +17,7 @@ use trefoil_protocol::schedule::{AttemptName, Placement, Progress, WorkerId};
 use trefoil_protocol::summary::{GraphSummary, TaskCost, TaskIndex};
 use trefoil_wire::{PARTIES, Party};
 
+pub use self::cuts::WRITE_PATIENCE;
 use self::cuts::{Cuts, Saving, Writes};
 use self::deals::Deal;
 use self::demand::Demand;
@@ -99,6 +100,8 @@ struct Attempt {
     progress: [Option<Progress>; PARTIES],
     failed: bool,
     late: bool,
+    /// Whether its settling has been counted. A party can take its word back, by opening the job again.
+    is_counted: bool,
     /// It has read its inputs and they are settled, so it no longer matters what becomes of them.
     independent: bool,
     /// Since when it has had nothing to wait for.
@@ -119,6 +122,7 @@ impl Attempt {
             progress: [progress; PARTIES],
             failed: false,
             late: false,
+            is_counted: false,
             independent: false,
             ready_since: None,
             silent_since: None,
@@ -419,10 +423,10 @@ impl Job {
         if !had_inputs && attempt.has_reached(Progress::Running) {
             attempt.ready_since = attempt.ready_since.and(Some(Moment { real: now, ..self.clock }));
         }
-        if attempt.is_settled() && name.task < self.tasks.len() {
-            self.timesheet.note_settled(name.task, self.summary.stage_of(name.task).cost);
-        }
-        let task = self.summary.tasks.get(name.task).filter(|_| attempt.is_settled())?;
+        let task =
+            self.summary.tasks.get(name.task).filter(|_| attempt.is_settled() && !attempt.is_counted)?;
+        attempt.is_counted = true;
+        self.timesheet.note_settled(name.task, self.summary.stages[task.stage].cost);
         let began = attempt.ready_since;
         self.stages[task.stage].note_settled(name.task, began, attempt.placement.workers, now);
         Some(now - began?.real)

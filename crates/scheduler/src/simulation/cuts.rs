@@ -228,6 +228,7 @@ fn a_job_waits_for_a_slow_store_only_as_far_as_the_promise_needs() {
     let job = submit(&mut world, &summary);
     finish_safely(&mut world, job, &summary, |_| ());
     assert!(world.jobs[&job].took < Some(200 * SECOND));
+    assert_eq!(world.jobs[&job].writes_told, PARTIES * world.jobs[&job].saved.len());
 }
 
 #[test_case(100 * MIB, false, u64::MAX, 1; "it has no room")]
@@ -285,7 +286,8 @@ fn a_slow_worker_and_then_a_lost_one_do_not_hurry_a_merge() {
         world.start_worker(1);
     }
     world.finish(job);
-    assert!(world.jobs[&job].saved.len() <= 8 * 16, "{}", world.jobs[&job].saved.len());
+    let stages = Vec::from_iter(world.jobs[&job].saved.iter().map(|task| task / 16));
+    assert_eq!(stages, [22; 16], "it has one cut, as its length asks");
 }
 
 #[test_case(2)]
@@ -311,6 +313,37 @@ fn a_job_whose_cuts_cost_next_to_nothing_risks_a_second() {
             assert!(strain_at_risk(world, job, &summary) < 1.5 / MINUTE_S)
         });
     }
+}
+
+/// See journal/bugs/T6223. This merge has a cut every few stages.
+#[test_matrix([0, 1, 2, 3], 4)]
+fn every_merge_with_cuts_ends_whatever_fails(part: usize, parts: usize) {
+    for_each_seed(40, part, parts, |seed, outlines| {
+        type Faults = fn(&mut World, &mut StdRng);
+        let storms: [(_, Faults); 2] = [
+            (exchanges(24, 4, cost(200, 10, 2)), |world, random| vary_store(world, random, 4..40)),
+            (exchanges(24, 4, cost(200, 10, 2)), |world, random| {
+                vary_store(world, random, 4..40);
+                outputs::fall_silent(world, random);
+            }),
+        ];
+        for (merge, more) in storms {
+            let world = storm(seed, &[merge, outlines[1].clone()], more);
+            let (merges, saved) = world
+                .jobs
+                .values()
+                .filter(|job| job.summary.is_merge)
+                .fold((0, 0), |sums, job| (sums.0 + 1, sums.1 + usize::from(!job.saved.is_empty())));
+            assert_eq!(saved, merges, "a merge has had no cut");
+        }
+    });
+}
+
+/// Writes take long enough to meet faults, and now and then they fail.
+fn vary_store(world: &mut World, random: &mut StdRng, mib_per_s: std::ops::Range<u64>) {
+    world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
+    (world.store_bytes_per_s, world.saves_fail) =
+        (random.random_range(mib_per_s) * MIB, random.random_ratio(1, 12));
 }
 
 /// A sort of any shape, which takes about so long alone.

@@ -290,7 +290,9 @@ impl Network {
     /// Returns the number of the job that this has finished, if any.
     fn apply(&mut self, command: SchedulerCommand) -> Option<usize> {
         match command {
-            SchedulerCommand::Heartbeat { .. } | SchedulerCommand::StoreIsDown => {}
+            SchedulerCommand::Heartbeat { .. }
+            | SchedulerCommand::StoreIsDown
+            | SchedulerCommand::CutGetsOn(_) => {}
             SchedulerCommand::Prioritise(all) => {
                 self.ranks = all.iter().map(|it| (it.job, it.rank)).collect()
             }

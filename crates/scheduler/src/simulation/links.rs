@@ -37,7 +37,7 @@ fn a_job_uses_up_no_tries_while_two_parties_are_cut_apart() {
 
 #[test_matrix([0, 1, 2, 3, 4, 5, 6, 7], 8)]
 fn every_job_ends_whatever_fails_and_whichever_links_are_cut(part: usize, parts: usize) {
-    for_each_seed(200, part, parts, |seed, outlines| storm(seed, outlines, cut_or_heal));
+    for_each_seed(200, part, parts, |seed, outlines| drop(storm(seed, outlines, cut_or_heal)));
 }
 
 /// Links that are cut last stay cut.

@@ -7,6 +7,7 @@ mod fluid;
 mod hour;
 mod isolation;
 mod large;
+mod liars;
 mod links;
 mod liveness;
 mod machines;
@@ -292,7 +293,7 @@ fn a_merge_ends_though_faults_come_faster_than_its_cuts() {
 }
 
 #[test]
-fn every_merge_with_cuts_ends_whatever_fails() {
+fn every_merge_that_is_too_short_for_cuts_ends_whatever_fails() {
     for_each_seed(40, 0, 1, |seed, outlines| {
         let is_remote = |world: &mut World, _: &mut StdRng| {
             world.report_all(Report::Store(StoreRoom { is_remote: true, ..StoreRoom::default() }));
@@ -320,7 +321,7 @@ fn workers_keep_to_their_partners_after_a_stall() {
 
 #[test_matrix([0, 1, 2, 3, 4, 5, 6, 7], 8)]
 fn every_job_ends_whatever_fails(part: usize, parts: usize) {
-    for_each_seed(200, part, parts, |seed, outlines| storm(seed, outlines, |_, _| ()));
+    for_each_seed(200, part, parts, |seed, outlines| drop(storm(seed, outlines, |_, _| ())));
 }
 
 /// Runs one of so many `parts` of the seeds. `TREFOIL_SEEDS` gives another count, and `TREFOIL_FIRST_SEED` where to begin.
@@ -336,7 +337,7 @@ fn for_each_seed(usual_count: u64, part: usize, parts: usize, run: fn(u64, &[Arc
 }
 
 /// Submits jobs and injects faults at random, then repairs all and waits for the jobs. `more` follows each step.
-fn storm(seed: u64, outlines: &[Arc<GraphSummary>], more: fn(&mut World, &mut StdRng)) {
+fn storm(seed: u64, outlines: &[Arc<GraphSummary>], more: fn(&mut World, &mut StdRng)) -> World {
     let mut random = StdRng::seed_from_u64(seed);
     let mut world = World::new(std::array::from_fn(|_| random.random_range(1..5)));
     let mut jobs = Vec::new();
@@ -371,6 +372,7 @@ fn storm(seed: u64, outlines: &[Arc<GraphSummary>], more: fn(&mut World, &mut St
         world.finish(job);
         assert_few_tries(&world, job);
     }
+    world
 }
 
 fn assert_few_tries(world: &World, job: JobId) {

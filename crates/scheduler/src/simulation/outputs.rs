@@ -115,7 +115,7 @@ fn no_silence_costs_a_settled_output(part: usize, parts: usize) {
 }
 
 /// The faults that come last stay.
-fn fall_silent(world: &mut World, random: &mut StdRng) {
+pub(super) fn fall_silent(world: &mut World, random: &mut StdRng) {
     let party = random.random_range(0..PARTIES);
     let [one, other] = [(); 2].map(|()| (party, worker(world, party, random.random_range(0..1000))));
     match random.random_range(0..10) {

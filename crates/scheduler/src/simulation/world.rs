@@ -57,7 +57,7 @@ struct Real {
 }
 
 pub struct Submitted {
-    summary: Arc<GraphSummary>,
+    pub summary: Arc<GraphSummary>,
     class: Class,
     since: Duration,
     pub took: Option<Duration>,
@@ -65,6 +65,8 @@ pub struct Submitted {
     /// The task of each attempt that has settled, and of each that was to be saved.
     pub settled: Vec<usize>,
     pub saved: Vec<usize>,
+    /// How often the parties were told that a cut gets on.
+    pub writes_told: usize,
 }
 
 pub struct World {
@@ -289,6 +291,7 @@ impl World {
             placements: Vec::new(),
             settled: Vec::new(),
             saved: Vec::new(),
+            writes_told: 0,
         };
         self.jobs.insert(id, job);
         self.report_all(Report::Opened(self.opened(id, |_| true)));
@@ -403,6 +406,7 @@ impl World {
                 self.priorities = priorities.into_iter().map(|priority| (priority.job, priority)).collect();
             }
             SchedulerCommand::StoreIsDown => {}
+            SchedulerCommand::CutGetsOn(id) => self.jobs.get_mut(&id).unwrap().writes_told += 1,
             SchedulerCommand::Drop(id, name) => _ = self.attempts.remove(&(id, name)),
             SchedulerCommand::Place(id, placement) => {
                 let job = self.jobs.get_mut(&id).unwrap();

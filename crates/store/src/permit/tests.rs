@@ -52,8 +52,10 @@ impl Server {
             "PUT" => {
                 let fate = self.dice.as_mut().map_or(9, |dice| dice.random_range(0..10));
                 if fate <= 3 {
+                    // A client gives up if the server loses both copies of a request.
+                    let is_lost = fate == 0 && self.late.iter().all(|(earlier, _)| earlier != path);
                     self.late.push((path.into(), body));
-                    return (fate > 0).then_some((503, plain, Vec::new()));
+                    return (!is_lost).then_some((503, plain, Vec::new()));
                 }
                 self.files.insert(path.into(), body);
                 Some((200, plain, Vec::new()))

@@ -48,14 +48,16 @@ pub(crate) async fn put_once<T>(
         }
         Err(StoreError::Inconsistent("takes no new file at the first try"))
     };
-    let hedge = async {
-        tokio::time::sleep(SILENCE).await;
-        put().await
+    let hedge = |silences| {
+        Box::pin(async move {
+            tokio::time::sleep(SILENCE * silences).await;
+            put().await
+        })
     };
     tokio::select! {
         biased;
         written = put() => written,
-        Ok(file) = hedge => Ok(file),
+        Ok((file, _)) = futures::future::select_ok([1, 3, 7].map(hedge)) => Ok(file),
     }
 }
 

@@ -15,6 +15,7 @@ impl JobTable {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         let settled = job.attempts.get_mut(&name).filter(|it| matches!(it.state, AttemptState::Settled(_)));
         let Some(entry) = settled.filter(|entry| !entry.is_saving) else { return };
+        job.cut_wait.note_order(name);
         let is_stored = entry.placement.checkpoint;
         let Some(session) = self.workers.get(&entry.placement.workers[self.party]).filter(|_| !is_stored)
         else {

@@ -177,6 +177,34 @@ async fn a_scheduler_can_keep_a_job_queued_only_while_another_runs() {
     .await;
 }
 
+/// See journal/bugs/B6222.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_job_waits_for_another_party_s_slow_cut_but_the_scheduler_cannot_say_so_for_ever() {
+    Puppeteer::undisturbed(TWO_CHUNKS, async |cheat| {
+        let ((id, views), jobs, name) = (open(cheat).await, &cheat.rig.jobs[&1], name(0, 0));
+        let placement =
+            Placement { name, workers: cheat.workers, inputs: vec![], checkpoint: false, cached: false };
+        (0..PARTIES).for_each(|party| cheat.order(party, SchedulerCommand::Place(id, placement.clone())));
+        eventually(async || views.iter().all(|view| view.borrow().tasks.0 > 0)).await;
+        jobs.job_table.lock().apply(vec![SchedulerCommand::Save(id, name)]);
+        eventually(async || !jobs.job_table.lock().is_saving(id)).await;
+
+        let (mut job_table, began, mut seconds) = (jobs.job_table.lock(), std::time::Instant::now(), 1..);
+        job_table
+            .apply(vec![SchedulerCommand::Heartbeat { active: Some(vec![id]), sent_at: Duration::ZERO }]);
+        let mut is_blamed_after_a_write = || {
+            job_table.apply(vec![SchedulerCommand::CutGetsOn(id)]);
+            seconds
+                .by_ref()
+                .take(22)
+                .for_each(|second| job_table.review_jobs(began + Duration::from_secs(second)));
+            job_table.status().obstacles.iter().any(|why| why.contains("no turn"))
+        };
+        assert_eq!([(); 5].map(|()| is_blamed_after_a_write()), [false, false, false, false, true]);
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_test_query_that_runs_is_no_reason_to_wait() {
     Puppeteer::undisturbed(TWO_CHUNKS, async |cheat| {

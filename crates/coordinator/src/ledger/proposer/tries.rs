@@ -76,7 +76,9 @@ impl Commit {
                 Some(forgotten) if !forgotten.is_empty() => {
                     readmissions += 1;
                     let readmission = self.await_readmission(&order, &forgotten, &mut waited);
-                    if readmissions > READMISSIONS || !self.keeping_parts(&order, readmission).await {
+                    if readmissions > READMISSIONS
+                        || self.keeping_parts(&order, &hospitals, readmission).await != Ok(true)
+                    {
                         let of_forgotten = forgotten.keys().filter_map(|it| hospitals.get(it).copied());
                         return Ok(Ending::Forgotten(of_forgotten.collect()));
                     }
@@ -84,7 +86,12 @@ impl Commit {
                 }
                 Some(_) => match self.obstacle_to(&order, &failure).await {
                     Some(ending) => return Ok(ending),
-                    None if !self.can_run_jobs() => self.keeping_parts(&order, self.await_workers()).await,
+                    None if !self.can_run_jobs() => {
+                        if let Err(gone) = self.keeping_parts(&order, &hospitals, self.await_workers()).await
+                        {
+                            return Ok(Ending::Forgotten(gone));
+                        }
+                    }
                     None if tries + 1 == TRIES => return Err(failure),
                     None => tries += 1,
                 },
@@ -174,7 +181,9 @@ impl Commit {
         let (before, grace) = (*waited, stretched(PATIENCE));
         let (most, changes) =
             (age.saturating_sub(before).min(MAX_OUTAGE) + grace, self.ledger.intake.subscribe());
-        while *waited < most {
+        // A change that this party has forgotten too is not seen to be abandoned.
+        let deadline = Instant::now() + most + MAX_OUTAGE;
+        while *waited < most && Instant::now() < deadline {
             let (mut is_admitted, is_in_grace) = (true, *waited - before < grace);
             for digest in forgotten.keys() {
                 match changes.borrow().waiting.get(digest).map(|it| (&it.stage, it.is_advancing())) {
@@ -208,17 +217,28 @@ impl Commit {
         }
     }
 
-    /// Asks after the merge during a `wait`, since a party deletes the parts of one that nobody asks about.
-    async fn keeping_parts<T>(self: &Arc<Self>, order: &MergeCommand, wait: impl Future<Output = T>) -> T {
+    /// Asks after the merge during a `wait`, since a party deletes the parts of one that nobody asks about. The parts have
+    /// its uploads' rows, so that ends once one of those is abandoned. It then fails with their `hospitals`.
+    async fn keeping_parts<T>(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        hospitals: &BTreeMap<Digest, u32>,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, BTreeSet<u32>> {
         let asking = async {
             loop {
                 sleep(ASKING_PERIOD).await;
+                let gone = order.pending_changes.iter().filter(|it| self.ledger.intake.look_up(it).is_none());
+                let gone = BTreeSet::from_iter(gone.filter_map(|it| hospitals.get(it).copied()));
+                if !gone.is_empty() {
+                    return gone;
+                }
                 self.party_without_parts(order).await;
             }
         };
         tokio::select! {
-            ended = wait => ended,
-            never = asking => never,
+            ended = wait => Ok(ended),
+            gone = asking => Err(gone),
         }
     }
 

@@ -89,6 +89,30 @@ async fn a_merge_waits_for_the_upload_that_a_party_has_lost_with_its_catalog() {
     }
 }
 
+/// See journal/bugs/S6200.
+#[tokio::test]
+async fn a_merge_that_waits_for_a_party_s_workers_is_called_off_once_its_upload_is_abandoned() {
+    let cluster =
+        Cluster::start_with_timers(trefoil_node::Timers { abandon_s: 20, ..trefoil_node::Timers::DEFAULT });
+    let jobs = cluster.ledger(0).parts.jobs.clone();
+    let merging = || jobs.plans_with_files().into_iter().filter(|(_, plan)| plan.spec.sink.merge().is_some());
+    let ledger = cluster.ledger(1);
+    // Party 1 begins no job of the merge while it has its worker.
+    let waiting = async {
+        (until_waiting(&cluster, cluster.upload(1, "first", &[1])).await, ledger.custodian.lock().await)
+    };
+    let (upload, claims) = without_merges(&cluster, waiting).await;
+    tokio::select! {
+        _ = upload => panic!("it has not waited"),
+        () = eventually(async || merging().next().is_some()) => cluster.kill_node(1, "worker"),
+    }
+    eventually(async || !jobs.status().ready).await;
+    drop(claims);
+    // It would wait for a minute by itself.
+    merging().for_each(|(job, _)| jobs.give_up(job, "a party has no worker".into()));
+    cluster.await_call_off().await;
+}
+
 /// See journal/bugs/K1681.
 #[tokio::test]
 async fn a_rotten_part_is_repaired_and_one_that_both_holders_have_lost_gives_way_to_another_merge() {
