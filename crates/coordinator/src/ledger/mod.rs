@@ -57,6 +57,7 @@ mod transfers;
 mod undoing;
 mod unique_keys;
 mod uploads;
+mod writing;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
