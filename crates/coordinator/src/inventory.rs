@@ -83,9 +83,9 @@ impl Inventory {
         this
     }
 
-    /// Lists a part's files, and never its folders, for one that is gone and may still be had.
-    async fn lacks_a_file(&self, part: Part) -> Result<bool, StoreError> {
-        match part {
+    /// Lists a part's files, and never its folders, for one that is gone and may still be had. `None` if it is too large to tell.
+    async fn lacks_a_file(&self, part: Part) -> Result<Option<bool>, StoreError> {
+        let lacks = match part {
             Part::Mark => Ok(!self.owner.check_store().await?),
             Part::Records => self.term.mirrors().lack_a_file().await,
             // Its files are among the records'.
@@ -95,8 +95,9 @@ impl Inventory {
             Part::Audit => self.audit.lacks_a_file().await,
             Part::Vocabulary => Ok(self.queries.vocabularies.lacks_a_file()),
             Part::Results => self.queries.lacks_a_result().await,
-            Part::Shares => self.shares.lacks_a_file().await,
-        }
+            Part::Shares => return self.shares.lacks_a_file().await,
+        };
+        lacks.map(Some)
     }
 
     /// Writes or fetches what a part lacks. After `Ok`, whatever it still lacks is not to be had from any party.
@@ -139,7 +140,8 @@ impl Inventory {
     }
 
     /// Lists every part, and has the party rebuilt if a file is gone. A rebuild that is under way may have passed that file.
-    pub async fn take_stock(self: &Arc<Self>) -> Result<(), StoreError> {
+    /// Returns whether all files were listed.
+    pub async fn take_stock(self: &Arc<Self>) -> Result<bool, StoreError> {
         let asked = Instant::now();
         let list = |part: Part| async move {
             let (this, mut listed) = (self.clone(), self.listed[part as usize].clone().lock_owned().await);
@@ -147,17 +149,18 @@ impl Inventory {
             let listing = tokio::spawn(async move {
                 let began = Instant::now();
                 if *listed < Some(asked) {
-                    if this.lacks_a_file(part).await? {
+                    let Some(lacks_a_file) = this.lacks_a_file(part).await? else { return Ok(false) };
+                    if lacks_a_file {
                         tracing::warn!(?part, "a file is missing");
                         this.note_loss();
                     }
                     *listed = Some(began);
                 }
-                Ok(())
+                Ok(true)
             });
             listing.await.unwrap_or(Err(StoreError::Inconsistent("was not listed to the end")))
         };
-        join_all(PARTS.map(list)).await.into_iter().collect()
+        join_all(PARTS.map(list)).await.into_iter().try_fold(true, |all, listed| Ok(listed? && all))
     }
 
     /// Why the network might not outlast the loss of another party's disks.

@@ -411,12 +411,12 @@ impl Coordinator {
         let (test, listed) = tokio::join!(self.test(), listed);
         let mut status = self.status(Some(test));
         match listed {
-            Ok(Ok(())) => {}
+            Ok(Ok(true)) => {}
             Ok(Err(error)) => {
                 status.ready = false;
                 status.obstacles.push(format!("its store is not listed: {}", probes::withheld(error)));
             }
-            Err(_) => {
+            Ok(Ok(false)) | Err(_) => {
                 let why = "the store could not be listed in time, so only `trefoil scrub` can tell whether it has all its files";
                 status.obstacles.push(why.into());
             }

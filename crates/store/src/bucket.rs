@@ -17,6 +17,8 @@ use trefoil_wire::stretched;
 
 use crate::StoreError;
 
+/// Long listings that run side by side. With more, a small server answers so late that each request is sent twice.
+pub(crate) const STRETCHES: usize = 8;
 const READS_AT_ONCE: usize = 16;
 /// S3 takes no more than 5 GB in one request, and the index of a backup has the whole log.
 const MAX_REQUEST_BYTES: usize = 1 << 30;
@@ -70,6 +72,33 @@ impl Bucket {
     /// The names of the folders directly inside `folder`. Some may be empty, also on S3.
     pub(crate) async fn folders_in(&self, folder: &str) -> Result<Vec<Path>, StoreError> {
         Ok(self.objects.list_with_delimiter(Some(&folder.into())).await?.common_prefixes)
+    }
+
+    /// The same for many whose names begin with a hexadecimal digit. On S3, what one page does not have is listed by those
+    /// digits, side by side.
+    pub(crate) async fn many_folders_in(&self, folder: &str) -> Result<Vec<Path>, StoreError> {
+        let Some(s3) = &self.s3 else { return self.folders_in(folder).await };
+        let page = |prefix: String, page_token| async move {
+            let options =
+                PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
+            s3.objects.list_paginated(Some(&prefix), options).await
+        };
+        let first = page(format!("{folder}/"), None).await?;
+        if first.page_token.is_none() {
+            return Ok(first.result.common_prefixes);
+        }
+        let list = |digit: u8| async move {
+            let (mut found, mut page_token) = (Vec::new(), None);
+            loop {
+                let next = page(format!("{folder}/{digit:x}"), page_token).await?;
+                found.extend(next.result.common_prefixes);
+                page_token = next.page_token;
+                if page_token.is_none() {
+                    return Ok::<_, StoreError>(found);
+                }
+            }
+        };
+        futures::stream::iter(0..16).map(list).buffer_unordered(STRETCHES).try_concat().await
     }
 
     /// The files with the name `file` in the folders of `root`, even unreadable ones, and perhaps other files. If only the

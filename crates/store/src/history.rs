@@ -163,6 +163,12 @@ pub struct History {
     turns: BTreeMap<BatchName, usize>,
     /// The lists of patients that are neither withdrawn nor discarded, by hospital and turn.
     patient_lists: BTreeMap<(u32, usize), BatchName>,
+    /// By hospital, the highest turn of any list of patients that it has had.
+    last_lists: BTreeMap<u32, usize>,
+    /// Where each batch that came with a refresh was first listed.
+    refreshes: BTreeMap<BatchName, Place>,
+    /// The numbers of the entries that [erase](Change::erases).
+    erasing: Vec<u64>,
     /// The lists of patients that apply to later batches too, until they are withdrawn.
     standing: BTreeSet<BatchName>,
     /// For each entry that rematches, the first snapshot of any hospital that had a list of patients then.
@@ -312,8 +318,7 @@ impl History {
 
     /// The refresh with which this batch was added.
     pub fn refresh_of(&self, name: &BatchName) -> Option<&Refresh> {
-        let added = &self.snapshot(self.batch(name)?.1.added.number)?.change.added;
-        added.iter().find(|batch| batch.name == *name)?.refresh.as_ref()
+        self.batch_at(*self.refreshes.get(name)?).refresh.as_ref()
     }
 
     /// The last entry that has added or withdrawn a batch of this hospital, or the default. A new sharing is no change.
@@ -335,7 +340,13 @@ impl History {
 
     /// A batch whose withdrawal has erased the snapshot with this number.
     pub fn withdrawn_from(&self, number: u64) -> Option<&BatchName> {
-        self.after(number).find_map(|entry| self.withdrawn_by(&entry.snapshot.change, number))
+        self.erasing_after(number).find_map(|snapshot| self.withdrawn_by(&snapshot.change, number))
+    }
+
+    /// The entries after number `number` that [erase](Change::erases), oldest first.
+    pub fn erasing_after(&self, number: u64) -> impl DoubleEndedIterator<Item = &Snapshot> {
+        let later = &self.erasing[self.erasing.partition_point(|&erasing| erasing <= number)..];
+        later.iter().map(|&number| &*self.entries[number as usize - 1].1.snapshot)
     }
 
     /// A list of patients is withdrawn only once no batch has them, so no snapshot needs it any more.
@@ -354,7 +365,7 @@ impl History {
     /// The first entry that has withdrawn a batch of the snapshot with this number, or patients who may be in it. From
     /// then on no query begins on that snapshot, and what it [reads](Snapshot::readable) is erased.
     pub fn erasure_of(&self, number: u64) -> Option<&Snapshot> {
-        self.after(number).map(|entry| &*entry.snapshot).find(|Snapshot { change, parent, .. }| {
+        self.erasing_after(number).find(|Snapshot { change, parent, .. }| {
             let may_reach = |it: &Batch| {
                 it.kind == BatchKind::Patients
                     && !self.was_added_by(&it.name, number)
@@ -386,6 +397,11 @@ impl History {
     /// Whether this is a list of patients that applies to its hospital's later batches too, up to any refresh that ends it.
     pub fn stands(&self, list: &BatchName) -> bool {
         self.standing.contains(list)
+    }
+
+    /// Whether the batch has its turn before some list of patients that its hospital has had.
+    pub fn precedes_a_list(&self, batch: &Batch) -> bool {
+        self.last_lists.get(&batch.name.hospital).is_some_and(|&last| self.turn_of(batch, 0) < last)
     }
 
     /// The lists of patients that apply to whatever this hospital sends next.
@@ -516,6 +532,7 @@ impl History {
         let (position, snapshot) = (entry.snapshot.position(), entry.snapshot.clone());
         self.entries.push((position, entry));
         self.format = self.format.max(snapshot.change.format);
+        self.erasing.extend(snapshot.change.erases().then_some(position.number));
         let refreshes = self.refreshes_in(&snapshot.change);
         let superseded =
             Vec::from_iter(refreshes.flat_map(|(hospital, it)| self.superseded_by(hospital, it)).cloned());
@@ -527,7 +544,11 @@ impl History {
             self.first_snapshots.entry(hospital).or_insert(position.number);
             let is_new = !self.batches.contains_key(&batch.name);
             self.last_changes.extend(is_new.then_some((hospital, position)));
+            if is_new && batch.refresh.is_some() {
+                self.refreshes.insert(batch.name.clone(), (position.number, index));
+            }
             if is_new && batch.kind == BatchKind::Patients {
+                self.last_lists.entry(hospital).and_modify(|last| *last = turn.max(*last)).or_insert(turn);
                 self.patient_lists.insert((hospital, turn), batch.name.clone());
                 self.standing.extend(snapshot.change.makes_stand(batch).then(|| batch.name.clone()));
             }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::{Dataset, Folder, History, Manifest, SchemaId};
+use crate::{Batch, Dataset, Folder, History, Manifest, SchemaId};
 
 /// How closely the files of a store are looked at.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +20,20 @@ impl History {
         self.needed_manifests(kept).flat_map(|manifest| &manifest.datasets)
     }
 
+    /// Those that are of no raw batch.
+    pub fn needed_timelines(&self, kept: impl IntoIterator<Item = u64>) -> impl Iterator<Item = &Dataset> {
+        self.needed_snapshots(kept).flat_map(|manifest| &manifest.datasets)
+    }
+
+    /// The stored batches that have any shares, beginning with those that were shared last.
+    pub fn latest_sharings(&self) -> impl Iterator<Item = &Batch> {
+        let entries = (1..=self.head().number).rev().filter_map(|number| self.snapshot(number));
+        let added = entries.flat_map(|snapshot| snapshot.change.added.iter().rev());
+        added.filter(|batch| {
+            batch.manifest.datasets.iter().any(|it| !it.chunks.is_empty()) && self.is_current(batch.folder())
+        })
+    }
+
     /// The schemas of all entries. A party keeps their records for good.
     pub fn schemas(&self) -> BTreeSet<SchemaId> {
         self.after(0).map(|entry| entry.snapshot.manifest.schema).collect()
@@ -31,11 +45,14 @@ impl History {
     }
 
     fn needed_manifests(&self, kept: impl IntoIterator<Item = u64>) -> impl Iterator<Item = &Manifest> {
+        self.needed_snapshots(kept).chain(self.stored_batches().map(|batch| &batch.manifest))
+    }
+
+    fn needed_snapshots(&self, kept: impl IntoIterator<Item = u64>) -> impl Iterator<Item = &Manifest> {
         let newest = self.snapshot(self.head().number).map(|snapshot| &*snapshot.manifest);
         let kept =
             kept.into_iter().filter_map(|number| Some(self.snapshot(self.form_of(number)?)?.readable()));
-        let raw = self.stored_batches().map(|batch| &batch.manifest);
-        newest.into_iter().chain(kept).chain(raw)
+        newest.into_iter().chain(kept)
     }
 
     /// Whether some entry names objects in `folder`.

@@ -3,19 +3,18 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use trefoil_bits::Plane;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, STRETCHES};
 use crate::object::Header;
 use crate::{Commitment, Dataset, Digest, Folder, Object, ObjectId, StoreError};
 
-/// More folders than one merge ever takes in.
+/// A store with no more folders is listed by single ones.
 const MAX_SINGLE_LISTINGS: usize = 200;
-/// Long listings that run side by side. With more, a small server answers so late that each request is sent twice.
-const STRETCHES: usize = 8;
 /// About as many batches as one page of a listing has the objects of.
 const FOLDERS_PER_PAGE: usize = 100;
 /// Of listings and small reads, whose time is all latency.
@@ -114,7 +113,7 @@ impl Shares {
 
     /// The folders of batches. There is one for each, so no call should wait for this listing.
     pub async fn raw_folders(&self) -> Result<Vec<Folder>, StoreError> {
-        self.folders_in(Folder::UPLOADS).await
+        Ok(parse_folders(self.0.many_folders_in(Folder::UPLOADS).await?))
     }
 
     /// The folders of batches and of timelines.
@@ -123,7 +122,7 @@ impl Shares {
     }
 
     async fn folders_in(&self, root: &str) -> Result<Vec<Folder>, StoreError> {
-        Ok(self.0.folders_in(root).await?.iter().filter_map(|path| Folder::parse(path.as_ref())).collect())
+        Ok(parse_folders(self.0.folders_in(root).await?))
     }
 
     /// Those of `folders` that exist.
@@ -141,44 +140,43 @@ impl Shares {
         Ok(files.iter().filter_map(|file| Digest::parse(file.filename()?)).collect())
     }
 
-    /// The names of the objects in these folders, and perhaps in others. Years of uploads are listed in several stretches at once.
-    pub async fn list_all(
-        &self,
-        mut folders: BTreeSet<Folder>,
-    ) -> Result<BTreeSet<(Folder, Commitment)>, StoreError> {
+    /// The names of the objects in these folders. Its time does not depend on what else the store has.
+    pub async fn list_each(&self, folders: BTreeSet<Folder>) -> Result<Listed, StoreError> {
+        let list = |folder: Folder| async move { self.0.files_in(&folder.to_string()).await }.boxed();
+        objects_in(folders.into_iter().map(list).collect()).await
+    }
+
+    /// The same and perhaps others, for folders that are most of the store. That is listed in several stretches at once.
+    pub async fn list_all(&self, mut folders: BTreeSet<Folder>) -> Result<Listed, StoreError> {
         let is_sweep = folders.len() > MAX_SINGLE_LISTINGS;
         let name = |folder: Folder| folder.to_string()[Folder::UPLOADS.len() + 1..].to_owned();
         let mut raw = Vec::from_iter(folders.extract_if(.., |it| is_sweep && it.is_raw()).map(name));
         raw.sort();
-        let mut listings = Vec::new();
-        for stretch in raw.chunks(raw.len().div_ceil(STRETCHES).max(FOLDERS_PER_PAGE)) {
-            listings.push(self.0.files_in_each(Folder::UPLOADS, stretch).boxed());
-        }
-        for folder in folders {
-            listings.push(async move { self.0.files_in(&folder.to_string()).await }.boxed());
-        }
-        let parse = |file: &Path| {
-            let (folder, name) = file.as_ref().rsplit_once('/')?;
-            Some((Folder::parse(folder)?, Digest::parse(name)?))
-        };
-        let (mut found, mut listings) =
-            (BTreeSet::new(), futures::stream::iter(listings).buffer_unordered(REQUESTS_AT_ONCE));
-        while let Some(files) = listings.try_next().await? {
-            found.extend(files.iter().filter_map(parse));
-        }
+        let stretches = raw.chunks(raw.len().div_ceil(STRETCHES).max(FOLDERS_PER_PAGE));
+        let stretches = stretches.map(|names| self.0.files_in_each(Folder::UPLOADS, names).boxed());
+        let (mut found, others) =
+            futures::try_join!(objects_in(stretches.collect()), self.list_each(folders))?;
+        found.extend(others);
         Ok(found)
     }
 
     /// The objects of `party` in `datasets` that have no file. The files are not read.
     pub async fn missing(&self, party: usize, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
-        let wanted = || datasets.iter().flat_map(|dataset| dataset.objects_of_party(party)).map(|(_, id)| id);
-        let present = self.list_all(wanted().map(|id| id.folder).collect()).await?;
-        Ok(wanted().filter(|id| !present.contains(&(id.folder, id.commitment))).collect())
+        Ok(unlisted(party, datasets, &self.list_each(folders_of(datasets)).await?))
+    }
+
+    /// The same for datasets that are [most of the store](Shares::list_all).
+    pub async fn missing_of_all(
+        &self,
+        party: usize,
+        datasets: &[Dataset],
+    ) -> Result<Vec<ObjectId>, StoreError> {
+        Ok(unlisted(party, datasets, &self.list_all(folders_of(datasets)).await?))
     }
 
     /// Those of `objects` that have no file with their header. Their planes are not read.
     pub async fn without_header(&self, objects: Vec<ObjectId>) -> Result<Vec<ObjectId>, StoreError> {
-        let present = &self.list_all(objects.iter().map(|id| id.folder).collect()).await?;
+        let present = &self.list_each(objects.iter().map(|id| id.folder).collect()).await?;
         let if_lacking = |id: ObjectId| async move {
             if !present.contains(&(id.folder, id.commitment)) {
                 return Ok(Some(id));
@@ -234,6 +232,37 @@ impl Shares {
         });
         Ok(names)
     }
+}
+
+/// Objects that have a file.
+type Listed = BTreeSet<(Folder, Commitment)>;
+
+async fn objects_in(
+    listings: Vec<BoxFuture<'_, Result<Vec<Path>, StoreError>>>,
+) -> Result<Listed, StoreError> {
+    let parse = |file: &Path| {
+        let (folder, name) = file.as_ref().rsplit_once('/')?;
+        Some((Folder::parse(folder)?, Digest::parse(name)?))
+    };
+    let (mut found, mut listings) =
+        (Listed::new(), futures::stream::iter(listings).buffer_unordered(REQUESTS_AT_ONCE));
+    while let Some(files) = listings.try_next().await? {
+        found.extend(files.iter().filter_map(parse));
+    }
+    Ok(found)
+}
+
+fn parse_folders(paths: Vec<Path>) -> Vec<Folder> {
+    paths.iter().filter_map(|path| Folder::parse(path.as_ref())).collect()
+}
+
+fn folders_of(datasets: &[Dataset]) -> BTreeSet<Folder> {
+    datasets.iter().filter(|dataset| !dataset.chunks.is_empty()).map(|dataset| dataset.folder).collect()
+}
+
+fn unlisted(party: usize, datasets: &[Dataset], listed: &Listed) -> Vec<ObjectId> {
+    let wanted = datasets.iter().flat_map(|dataset| dataset.objects_of_party(party)).map(|(_, id)| id);
+    wanted.filter(|id| !listed.contains(&(id.folder, id.commitment))).collect()
 }
 
 fn path(id: &ObjectId) -> Path {

@@ -115,6 +115,11 @@ async fn the_objects_of_many_batches_are_found_among_those_of_others() {
             assert!(found.is_subset(&stored));
             assert!(stored.iter().all(|it| found.contains(it) || !wanted.contains(&it.0)), "some are missed");
         }
+        let listed = BTreeSet::from_iter(shares.raw_folders().await.unwrap());
+        assert!(
+            listed.len() > 1000 && listed == stored.iter().map(|it| it.0).collect(),
+            "a census has missed some"
+        );
         let some = shares.existing(folders[5..7].iter().copied().collect()).await.unwrap();
         assert_eq!(some, [folders[5]].into());
 

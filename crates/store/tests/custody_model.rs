@@ -56,6 +56,7 @@ enum Step {
     Sign,
     Commit { has_batch: bool },
     HearFromPeers,
+    TakeCensus,
     GiveReceipt,
     Judge,
     Delete,
@@ -127,6 +128,7 @@ impl Model for Deletion {
             (Step::Commit { has_batch: true }, may_grow && world.signed.contains(&(world.head + 1))),
             (Step::Commit { has_batch: false }, may_grow),
             (Step::HearFromPeers, true),
+            (Step::TakeCensus, true),
             (Step::GiveReceipt, is_unlocked && world.is_listed && world.has_shares),
             (Step::Judge, !world.is_deleting),
             (Step::Delete, world.is_deleting),
@@ -153,6 +155,7 @@ impl Model for Deletion {
                 (world.head, world.is_listed) = (next, world.is_listed || has_batch)
             }
             Step::HearFromPeers => world.stored = world.head,
+            Step::TakeCensus => world.custody.note_reached(0),
             Step::GiveReceipt => world.is_acknowledged = true,
             Step::Judge => self.judge(&mut world),
             Step::Delete => (world.has_shares, world.is_deleting) = (false, false),
@@ -169,6 +172,7 @@ impl Model for Deletion {
             }),
             Property::always("one more entry frees what nobody wants", |model: &Self, world: &World| {
                 let mut world = World { is_in_intake: false, ..world.clone() };
+                world.custody.note_reached(0);
                 model.judge(&mut world);
                 (world.head, world.stored) = (world.head + 1, world.head + 1);
                 model.judge(&mut world);
@@ -269,6 +273,7 @@ mod rewriting {
 
         /// A merge that is under way puts this off only for a while, so it may come at any moment.
         fn sweep(&self, world: &mut World) {
+            world.custody.note_reached(0);
             let listed_in = world.rewritten_in.filter(|&number| number <= world.own_head);
             let is_over = listed_in.is_some_and(|number| number <= world.stored || number < world.own_head);
             world.has_old &= !(is_over || self.left_out == Some(Rule::Entry) && !world.signed.is_empty());

@@ -2,9 +2,10 @@
 //!
 //!     age DIR NIGHTS QUERIES
 //!
-//! The network's coordinators are stopped, and it has had one night and no query. Each further night has copies of that
-//! night's batches, with real objects. The timelines stay as they are, and so lack those rows.
+//! The network's coordinators are stopped, and it has had a night and no query. Each further night has copies of each
+//! hospital's last batch, with real objects. The timelines stay as they are, and so lack those rows.
 
+use std::collections::BTreeMap;
 use std::error::Error;
 use std::time::SystemTime;
 
@@ -40,8 +41,9 @@ async fn main() -> Result<()> {
         stores.push(store);
         keys.push(own.signing_key);
     }
-    let (real, originals) =
-        (log.len(), Vec::from_iter(log.iter().flat_map(|it| it.snapshot.change.added.clone())));
+    let added = log.iter().flat_map(|it| it.snapshot.change.added.clone());
+    let last_batches = BTreeMap::from_iter(added.map(|batch| (batch.name.hospital, batch)));
+    let (real, originals) = (log.len(), Vec::from_iter(last_batches.into_values()));
     for night in 1..nights {
         log.push(next_night(&log[log.len() - 1].snapshot, &originals, night, &keys));
     }
@@ -61,7 +63,7 @@ fn next_night(parent: &Snapshot, originals: &[Batch], night: u64, keys: &[Privat
     let mut snapshot = Snapshot { parent: parent.position(), ..parent.clone() };
     snapshot.change.added = originals.to_vec();
     for batch in &mut snapshot.change.added {
-        (batch.name.name, batch.nonce) = (format!("copy-{night}"), Digest::of("a night", &night));
+        batch.name.name = format!("copy-{night}");
         let folder = batch.folder();
         batch.manifest.datasets.iter_mut().for_each(|dataset| dataset.folder = folder);
     }

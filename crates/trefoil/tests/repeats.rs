@@ -240,6 +240,15 @@ fn a_refused_try_s_token_is_spent_even_after_a_change_of_schema() {
 
 /// Two parties lose hospital 1's list, and hospital 2 withdraws a batch of this table.
 fn withdraw_beside_a_lost_list(table: &str, lines: &str, is_shared: bool) -> (Network, Ended) {
+    withdraw_beside_a_list_lost_after(table, lines, is_shared, |_| ())
+}
+
+fn withdraw_beside_a_list_lost_after(
+    table: &str,
+    lines: &str,
+    is_shared: bool,
+    first: fn(&Network),
+) -> (Network, Ended) {
     let network = Network::with_schema(SCHEMA, TWO);
     upload(&network, 1, "a", &[("", "visits", &visits("1,1,10,1 2,1,11,1 3,1,12,1"))]).succeeds();
     upload(&network, 2, "wrong", &[("", table, lines)]).succeeds();
@@ -252,7 +261,9 @@ fn withdraw_beside_a_lost_list(table: &str, lines: &str, is_shared: bool) -> (Ne
     let folders = || Vec::from_iter(uploads.read_dir().unwrap().map(|it| it.unwrap().file_name()));
     let before = folders();
     withdraw(&network, "--name second", "person 2").succeeds();
-    for lost in folders().iter().filter(|it| !before.contains(it)) {
+    let list = Vec::from_iter(folders().into_iter().filter(|it| !before.contains(it)));
+    first(&network);
+    for lost in list {
         lose_at_two_parties(&network, &[&format!("uploads/{}", lost.display())]);
     }
     assert_eq!(Ended::of(&mut network.client("batches", "hospital-1")).code, Some(3));
@@ -280,6 +291,14 @@ fn a_lost_list_holds_up_no_withdrawal_by_a_hospital_with_most_rows() {
     let (network, ended) = withdraw_beside_a_lost_list("visits", &visits(&many), false);
     ended.succeeds();
     assert_eq!(rows(&network, "visits"), "3,1,12,1");
+}
+
+#[test]
+fn a_lost_list_holds_up_no_withdrawal_from_a_shared_table_once_its_patients_are_erased() {
+    let erase = |network: &Network| _ = withdraw(network, "--name second --wait", "person 2").succeeds();
+    let (network, ended) = withdraw_beside_a_list_lost_after("notes", "person,id 1,1 2,2 4,3", true, erase);
+    ended.succeeds();
+    assert_eq!([rows(&network, "visits"), rows(&network, "notes")], ["3,1,12,1", "4,3"]);
 }
 
 #[test]

@@ -9,22 +9,21 @@ use std::sync::atomic::AtomicBool;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, MutexGuard, Notify};
-use tokio::time::{Instant, sleep};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::time::Instant;
 use trefoil_store::catalog::Term;
 use trefoil_store::custody::Custody;
 use trefoil_store::upload::Failure;
-use trefoil_store::{Commitment, Dataset, Folder, Merge, Mirrored, Position, Shares, StoreError, Versioned};
+use trefoil_store::{Commitment, Dataset, Folder, Merge, Mirrored, Position, StoreError, Versioned};
 
+use super::Ledger;
 use super::collect::Collector;
 use super::merge::{Commit, MergeCommand};
-use super::{Ledger, POLL};
 
 const KEY: &str = "signed/folders";
 const CUT_KEY: &str = "cut/log";
 /// Each is a whole timeline, and stays until its number is taken.
 const MAX_SIGNED_DRAFTS: usize = 2;
-/// An honest proposer has one merge under way. A late word from its predecessor must not end that one.
+/// An honest proposer has one merge under way, and likewise one revision. A late word from its predecessor must not end it.
 const MAX_OPEN_DRAFTS: usize = 2;
 /// Each run of a merge's job can leave shares of its own. An honest proposer gives up after half as many failures.
 const MAX_RUNS_OF_A_JOB: usize = 8;
@@ -65,7 +64,7 @@ impl Cut {
     }
 }
 
-/// The merges that this run has begun on one snapshot.
+/// The merges that this run has begun on one snapshot, and the revisions beside them.
 #[derive(Default)]
 struct Drafts {
     parent: Position,
@@ -91,8 +90,7 @@ struct OpenDraft {
 }
 
 pub(super) struct Custodian {
-    rules: Arc<Mutex<Custody<Folder>>>,
-    _opening: AbortOnDropHandle<()>,
+    rules: Mutex<Custody<Folder>>,
     record: Mirrored<Signed>,
     /// The last that an operator has made.
     cut: Mirrored<Versioned<Cut>>,
@@ -106,36 +104,15 @@ pub(super) struct Custodian {
 }
 
 impl Custodian {
-    /// The rules stay locked until the store has shown how far earlier runs have come. That takes a listing of all
-    /// folders, for which queries need not wait.
-    pub(super) async fn open(term: Arc<Term>, store: &str, shares: Shares) -> Result<Self, StoreError> {
+    /// The first census of the store completes the rules. Until then they release only what this run has begun or has a
+    /// record of, so no upload or merge waits for that listing.
+    pub(super) async fn open(term: Arc<Term>, store: &str) -> Result<Self, StoreError> {
         let cut = Mirrored::<Versioned<Cut>>::open(term.clone(), store, CUT_KEY).await?;
         let record = Mirrored::<Signed>::open(term, store, KEY).await?;
         let Signed { number, folders } = record.get("").unwrap_or_default();
-        let rules = Custody::recover(folders.into_iter().map(|folder| (folder, number)).collect());
-        let rules = Arc::new(Mutex::new(rules));
-        let mut locked = rules.clone().lock_owned().await;
-        let opening = tokio::spawn(async move {
-            let present = loop {
-                match shares.folders().await {
-                    Ok(present) => break present,
-                    Err(error) => tracing::warn!(%error, "cannot list the store"),
-                }
-                sleep(POLL).await;
-            };
-            present.iter().filter_map(|it| it.made_for()).for_each(|number| locked.note_reached(number));
-        });
+        let rules = Custody::recover(folders.into_iter().map(|folder| (folder, number)).collect()).into();
         let (drafts, unclaimed, lacks_room, has_deleted) = Default::default();
-        Ok(Self {
-            rules,
-            _opening: AbortOnDropHandle::new(opening),
-            record,
-            cut,
-            drafts,
-            unclaimed,
-            lacks_room,
-            has_deleted,
-        })
+        Ok(Self { rules, record, cut, drafts, unclaimed, lacks_room, has_deleted })
     }
 
     /// Nothing is deleted by anybody else while this is held.
@@ -207,13 +184,25 @@ impl Custodian {
 impl Ledger {
     /// Takes the lock for an upload or a merge that is about to write to `folder`. This party must have caught up.
     pub(super) async fn claim(&self, folder: Folder) -> Result<MutexGuard<'_, Custody<Folder>>, StoreError> {
+        self.claim_all(&[folder]).await
+    }
+
+    /// The same for many, as a rewrite has. They are listed side by side.
+    pub(super) async fn claim_all(
+        &self,
+        folders: &[Folder],
+    ) -> Result<MutexGuard<'_, Custody<Folder>>, StoreError> {
         let mut rules = self.custodian.lock().await;
-        self.custodian.unclaimed.lock().remove(&folder);
-        if rules.is_unknown(folder) {
-            if self.parts.shares.list(folder).await?.is_empty() {
-                rules.note_begun(folder);
-            } else {
-                rules.note_found(folder, self.next_number());
+        for folder in folders {
+            self.custodian.unclaimed.lock().remove(folder);
+        }
+        let unknown = BTreeSet::from_iter(folders.iter().copied().filter(|&folder| rules.is_unknown(folder)));
+        let objects = self.parts.shares.list_each(unknown.clone()).await?;
+        let filled = BTreeSet::from_iter(objects.into_iter().map(|(folder, _)| folder));
+        for folder in unknown {
+            match filled.contains(&folder) {
+                true => rules.note_found(folder, self.next_number()),
+                false => rules.note_begun(folder),
             }
         }
         Ok(rules)
@@ -242,12 +231,11 @@ impl Ledger {
         Ok(())
     }
 
-    /// The folder of the merge for the next number that has a part with such a dataset.
+    /// The folder of the merge for the next number, or of the revision, that has a part with such a dataset.
     pub(super) fn merge_with_part(&self, is_wanted: impl Fn(&Dataset) -> bool) -> Option<Folder> {
-        let (head, drafts) = (self.head(), self.custodian.drafts.lock());
-        let found =
-            drafts.open.iter().find(|draft| drafts.parent == head && draft.parts.iter().any(&is_wanted));
-        found.map(|draft| draft.order.folder())
+        let (history, drafts) = (self.log.history(), self.custodian.drafts.lock());
+        let mut with_part = drafts.open.iter().filter(|draft| draft.parts.iter().any(&is_wanted));
+        with_part.find(|draft| draft.order.is_open_in(&history)).map(|draft| draft.order.folder())
     }
 
     /// The place of the last entry, which may be a revision.
@@ -266,8 +254,11 @@ impl Commit {
     pub(super) async fn open_draft(&self, order: &MergeCommand) -> Result<(), Failure> {
         let displaced = {
             let mut drafts = self.ledger.custodian.drafts.lock();
-            if drafts.parent != order.parent {
-                *drafts = Drafts { parent: order.parent, ..Drafts::default() };
+            if order.revises().is_none() && drafts.parent != order.parent {
+                let Drafts { parent, open, runs } = &mut *drafts;
+                *parent = order.parent;
+                open.retain(|draft| draft.order.revises().is_some());
+                runs.retain(|(folder, _), _| open.iter().any(|draft| draft.order.folder() == *folder));
             }
             let known = drafts.open.extract_if(.., |draft| draft.order.folder() == order.folder()).last();
             let (parts, is_spoiled) = known.map(|draft| (draft.parts, draft.is_spoiled)).unwrap_or_default();
@@ -276,7 +267,9 @@ impl Commit {
                 parts,
                 is_spoiled,
             });
-            Vec::from_iter(drafts.open.iter().rev().skip(MAX_OPEN_DRAFTS).map(|draft| draft.order.clone()))
+            let orders = drafts.open.iter().rev().map(|draft| &draft.order);
+            let alike = orders.filter(|other| other.revises().is_some() == order.revises().is_some());
+            Vec::from_iter(alike.skip(MAX_OPEN_DRAFTS).cloned())
         };
         for order in displaced {
             self.abandon(&order).await?;

@@ -26,6 +26,7 @@ use super::merge::{Commit, Draft, MergeCommand, Step, Stepped};
 use super::pacing::LONGEST_GATHERING;
 use super::progress::Part;
 use super::proposer::random_number;
+use super::revision::{Revised, rests_on};
 use super::running::Readings;
 use super::{Ledger, POLL, blocking};
 use crate::audit::DAY_S;
@@ -44,10 +45,12 @@ const RETRY_PAUSE: Duration = Duration::from_secs(10);
 pub(crate) enum Erasure {
     /// These batches get new shares, without the patients of the lists that they have yet to lose.
     Batches(Vec<BatchName>),
-    /// The kept snapshot with this number is made again, from the raw batches.
+    /// The kept snapshot with this number is made again, from the raw batches. That makes no entry yet.
     Snapshot(u64),
     /// These superseded batches are discarded.
     Superseded(Vec<BatchName>),
+    /// A snapshot that was made again gets its entry.
+    Revised(Revised),
 }
 
 /// What the proposer knows of erasures that somebody waits for. Whoever asks is the memory, and asks again.
@@ -126,8 +129,13 @@ impl Commit {
     }
 
     async fn due_erasure(self: &Arc<Self>) -> Option<Erasure> {
-        let (snapshots, mut due) = (self.erasures.snapshots.lock().clone(), Vec::new());
-        for number in snapshots {
+        let (snapshots, revising) = (self.erasures.snapshots.lock().clone(), self.revising.origin());
+        let mut due = Vec::from_iter(self.revising.ended(&self.ledger.log.history()).map(Erasure::Revised));
+        // What would end the revision is put off, unless a hospital waits for it.
+        let is_put_off = |history: &History, name: &BatchName| {
+            revising.is_some_and(|it| rests_on(history, it, name)) && !self.is_waited_for(name.hospital, 0)
+        };
+        for number in snapshots.into_iter().filter(|_| revising.is_none()) {
             if self.lacks_revision(number).await {
                 let lists = self.ledger.lists_before_revision(number);
                 lists.iter().for_each(|list| self.hasten(list));
@@ -139,13 +147,18 @@ impl Commit {
         let mut discarded = self.discardable_everywhere().await;
         if !discarded.is_empty() {
             let counted = self.batches_to_count();
-            discarded.retain(|name| !counted.contains(name));
+            discarded.retain(|name| !counted.contains(name) && !is_put_off(&self.ledger.log.history(), name));
         }
         if !self.due_batches(&self.ledger.log.history()).is_empty() {
             let mut spared = self.repair.batches_lost_anywhere().await;
             spared.extend(discarded.iter().cloned());
             spared.extend(self.batches_to_count());
             spared.extend(self.batches_behind_uploads());
+            {
+                let history = self.ledger.log.history();
+                let unerased = history.unerased_batches().map(|batch| &batch.name);
+                spared.extend(unerased.filter(|name| is_put_off(&history, name)).cloned());
+            }
             match Schemas::read(&self.ledger, &self.ledger.newest_known().manifest).await {
                 Ok(schemas) => due.extend(self.next_rewrite(schemas, &spared).map(Erasure::Batches)),
                 Err(failure) => tracing::warn!(%failure, "cannot read the schemas of the batches to rewrite"),

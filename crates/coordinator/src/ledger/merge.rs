@@ -19,7 +19,7 @@ use trefoil_store::commit::PROPOSER;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
     Batch, Change, ChunkSize, Commitment, Dataset, Digest, Folder, Manifest, Position, RecordedSchema,
-    Revision, SchemaId, Snapshot, encode,
+    SchemaId, Snapshot, encode,
 };
 use trefoil_wire::{Signature, stretched};
 
@@ -33,8 +33,9 @@ use super::parties::CALL_TIMEOUT;
 use super::progress::{EndedJob, JobEnd, Part};
 use super::refresh::has_whole_refreshes;
 use super::remerge::Remerges;
+use super::revision::Revising;
 use super::running::Running;
-use super::sources::Job;
+use super::sources::{Job, Sources};
 use super::{Ledger, Pinned, RETRY_PAUSE, Repair, blocking};
 
 pub(super) const STANDING_LISTS_FORMAT: u32 = Change::STANDING_LISTS_FORMAT;
@@ -128,6 +129,8 @@ pub(crate) enum Step<Whole = ()> {
     Job(JobEnd),
     /// All jobs had ended, and the snapshot can be signed.
     Whole(Whole),
+    /// All jobs of a revision had ended. Another merge gives it its entry.
+    Revised,
 }
 
 /// A merge that has ended here: a snapshot that lacks only its time.
@@ -170,6 +173,7 @@ pub(crate) struct Commit {
     pub(super) pacing: parking_lot::Mutex<Pacing>,
     pub(super) remerges: Remerges,
     pub(super) erasures: Erasures,
+    pub(super) revising: Revising,
     /// The number for which this party last began to merge anew, and when.
     pub(super) last_remerge: parking_lot::Mutex<Option<(u64, tokio::time::Instant)>>,
     /// The snapshot after which an auditor has last asked this party for a merge anew.
@@ -195,6 +199,7 @@ impl Commit {
             pacing,
             remerges,
             erasures,
+            revising: Revising::default(),
             last_remerge,
             auditor_asked_after,
         }
@@ -210,21 +215,18 @@ impl Commit {
         Ok(step.map(|step| match step {
             Step::Job(end) => Step::Job(end),
             Step::Whole(_) => Step::Whole(()),
+            Step::Revised => Step::Revised,
         }))
     }
 
     async fn merge(self: Arc<Self>, order: MergeCommand, round: u64) -> Stepped {
         // A party that is being rebuilt would not sign, however well the merge went.
         while self.repair.await_restored().await.is_err() {}
+        if let Some(origin) = order.revises() {
+            return self.revise(&order, origin).await;
+        }
         let parent = self.ledger.for_own_work(self.ledger.pin(order.parent.number).await?);
         let (change, changes_no_row) = self.change_for(&order, &parent)?;
-        if let Some(Erasure::Snapshot(number)) = order.erasure
-            && !self.is_revision_due(number).await
-        {
-            return Err(Failure::Unavailable(
-                "a merge was proposed for a snapshot that needs no revision".into(),
-            ));
-        }
         if !change.discarded.is_empty() {
             self.check_discardable(&change.discarded).await?;
         }
@@ -238,45 +240,43 @@ impl Commit {
         if order.anew && order.pending_changes.is_empty() {
             self.ration_remerges(order.parent.number + 1).await?;
         }
-        let (schema, revised) = match &order.erasure {
-            None => (self.schema_for(&order, &parent).await?, None),
-            Some(Erasure::Superseded(_)) => unreachable!("that entry changes no row"),
+        let schema = match &order.erasure {
+            None => self.schema_for(&order, &parent).await?,
+            Some(Erasure::Superseded(_) | Erasure::Snapshot(_)) => unreachable!("those have returned"),
             Some(Erasure::Batches(_)) => return self.rewrite_batches(&order, &parent.manifest).await,
-            Some(Erasure::Snapshot(number)) => {
-                (self.ledger.schema_of_revision(*number).await?, Some(*number))
+            Some(Erasure::Revised(revised)) => {
+                return self.enter_revision(&order, revised, &parent.manifest).await;
             }
         };
-        let change = match revised {
-            None => self.ledger.marked(change, &parent.manifest, &schema).await?,
-            Some(_) => change,
-        };
+        let change = self.ledger.marked(change, &parent.manifest, &schema).await?;
         let mut parts = self.take_up(&order, &change).await?;
         if let Some(last) = parts.pop_if(|part| part.is_last) {
             let written = last.written_datasets().cloned().collect();
-            let (change, manifest) = match revised {
-                None => (change, last.manifest),
-                Some(of) => {
-                    let revision = Some(Revision { of, manifest: last.manifest });
-                    (Change { revision, ..change }, parent.manifest.clone())
-                }
-            };
-            let snapshot = Snapshot { parent: order.parent, time_s: 0, change, manifest: manifest.into() };
-            let changes_no_row = revised.is_some();
+            let snapshot =
+                Snapshot { parent: order.parent, time_s: 0, change, manifest: last.manifest.into() };
             return Ok(Step::Whole(Arc::new(Draft { snapshot, schema, written, changes_no_row })));
         }
-        // A later job goes on only from a part that this party has made, and a revision adds no keys.
-        if parts.is_empty() && revised.is_none() {
+        // A later job goes on only from a part that this party has made.
+        if parts.is_empty() {
             self.verify_keys((&order, round), &parent.manifest, &change, &schema).await?;
         }
-        let sources = match revised {
-            None => self.ledger.sources(&parent.manifest, &change, &schema, order.anew).await?,
-            Some(number) => self.ledger.sources_of_revision(number, &schema).await?,
-        };
+        let sources = self.ledger.sources(&parent.manifest, &change, &schema, order.anew).await?;
+        self.make_next_part(&order, &change, (sources, parts), schema).await
+    }
+
+    /// Runs the job that follows those that have made `parts`, and seals what it has stored.
+    pub(super) async fn make_next_part(
+        &self,
+        order: &MergeCommand,
+        change: &Change,
+        (sources, parts): (Sources, Vec<Part>),
+        schema: Arc<RecordedSchema>,
+    ) -> Stepped {
         let target = schema.clone();
         let (job, leaves_batches) = blocking(move || sources.job_after(parts, &target)).await?;
-        let (part, own) = self.make(&order, job, schema).await?;
+        let (part, own) = self.make(order, job, schema).await?;
         let part = Part { is_last: !leaves_batches && part.unfinished.is_empty(), ..part };
-        Ok(Step::Job(self.ledger.record_part(&order, &change, part, own).await?))
+        Ok(Step::Job(self.ledger.record_part(order, change, part, own).await?))
     }
 
     /// Returns the parts that `order` goes on from, once this party holds all of them. It lends them from then on.
@@ -335,9 +335,7 @@ impl Commit {
         order: &MergeCommand,
         datasets: &[Dataset],
     ) -> Result<(), Failure> {
-        for folder in order.folders() {
-            drop(self.ledger.claim(folder).await?);
-        }
+        drop(self.ledger.claim_all(&order.folders()).await?);
         if !self.repair.restore(datasets).await? || self.repair.has_still_lost(datasets).await {
             return Err(lost_sources());
         }
@@ -352,7 +350,9 @@ impl Commit {
         sink: Sink,
     ) -> Result<OwnCommitments, Failure> {
         self.ledger.custodian.count_run(order)?;
-        let (label, account) = (order.label(), self.account_for(order.parent));
+        // The proposer can choose among a revision's parents, and must not get new guesses at a proof with each.
+        let of_revision = order.revises().map(|origin| Digest::of("trefoil revision", &origin));
+        let (label, account) = (order.label(), of_revision.unwrap_or_else(|| self.account_for(order.parent)));
         let job = JobSpec { label, account, graph, datasets, sink, class: Class::Background };
         self.run_unless_lost(job).await.map(commitments_in)
     }

@@ -41,6 +41,7 @@ mod rematch;
 mod remerge;
 mod repair;
 pub mod resolve;
+mod revision;
 mod room;
 mod running;
 mod schemas;

@@ -53,8 +53,8 @@ pub(crate) enum Request {
     HasLost(MergeCommand),
     /// The record of the job that came after so many `earlier` ones, in the merge with this first label.
     JobRecord { merge: Digest, earlier: usize },
-    /// From the proposer: which merge was under way?
-    KeptOrder,
+    /// From the proposer: which merge and which revision were under way?
+    KeptOrders,
     /// From the proposer: that merge will never be signed.
     Abandon(MergeCommand),
     /// From the proposer: there is a new entry to fetch.
@@ -219,7 +219,7 @@ impl Storage {
                     self.ledger.custodian.note_asked_about(&order);
                     reply(Ok(self.commit.has_lost_draft(&order)))
                 }
-                Request::KeptOrder => reply(self.ledger.kept_order().await),
+                Request::KeptOrders => reply(self.ledger.kept_orders().await),
                 Request::Abandon(order) => reply(self.commit.abandon(&order).await),
                 Request::Discardable => reply(self.commit.discardable().await),
                 Request::WantedSchema => reply(self.ledger.wanted_schema().await),

@@ -134,7 +134,7 @@ impl Ledger {
     }
 
     /// Fetches the log, if it ends before `number`. That needs both other parties, and one may be changing coordinators.
-    async fn learn_up_to(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
+    pub(super) async fn learn_up_to(self: &Arc<Self>, number: u64) -> Result<(), Failure> {
         let deadline = Instant::now() + stretched(START_TIMEOUT);
         while self.log.history().head().number < number {
             match self.level_with_peers().await {

@@ -21,6 +21,8 @@ use super::parties::Request;
 
 /// The latest order of the merge under way. All three parties keep it, so that any later proposer can carry it on.
 pub(super) const ORDER_KEY: &str = "merge/order";
+/// Likewise of the revision that runs beside it.
+const REVISION_KEY: &str = "merge/revision";
 const PREFIX: &str = "merge/parts/";
 
 /// What one job of a merge has stored.
@@ -76,6 +78,11 @@ impl MergeCommand {
             seals: ends.each_ref().map(|end| end.seal),
         };
         Some(Self { after: Some(after), ..self.clone() })
+    }
+
+    /// The catalog's cell in which it is kept.
+    fn key(&self) -> &'static str {
+        if self.revises().is_some() { REVISION_KEY } else { ORDER_KEY }
     }
 
     pub(super) fn ended_jobs(&self) -> usize {
@@ -216,34 +223,42 @@ impl Ledger {
     }
 
     pub(super) async fn keep_order(&self, order: &MergeCommand) -> Result<(), StoreError> {
-        self.parts.term.write(&[(ORDER_KEY, Some(&encode(order)))]).await
+        self.parts.term.write(&[(order.key(), Some(&encode(order)))]).await
     }
 
-    /// The last order that this party has kept, unless its number is taken.
-    pub(super) async fn kept_order(&self) -> Result<Option<MergeCommand>, Failure> {
-        let Some(stored) = self.parts.term.catalog().get(ORDER_KEY).await? else { return Ok(None) };
-        // An earlier release's order has other fields, and could be misread.
-        let order = decode::<MergeCommand>(&stored).filter(|order| encode(order) == stored);
-        Ok(order.filter(|order| order.parent == self.head()))
+    /// The last orders that this party has kept, of a merge and of a revision, if the log still allows them.
+    pub(super) async fn kept_orders(&self) -> Result<Vec<MergeCommand>, Failure> {
+        let mut orders = Vec::new();
+        for key in [ORDER_KEY, REVISION_KEY] {
+            let Some(stored) = self.parts.term.catalog().get(key).await? else { continue };
+            // An earlier release's order has other fields, and could be misread.
+            let order = decode::<MergeCommand>(&stored).filter(|it| encode(it) == stored && it.key() == key);
+            orders.extend(order.filter(|order| order.is_open_in(&self.log.history())));
+        }
+        Ok(orders)
     }
 
     /// So that no later proposer carries this merge on.
     pub(super) async fn forget_order(&self, order: &MergeCommand) -> Result<(), Failure> {
-        if self.kept_order().await?.is_some_and(|kept| kept.first_label() == order.first_label()) {
-            self.parts.term.write(&[(ORDER_KEY, None)]).await?;
+        if self.kept_orders().await?.iter().any(|kept| kept.first_label() == order.first_label()) {
+            self.parts.term.write(&[(order.key(), None)]).await?;
         }
         Ok(())
     }
 
-    /// For a proposer that starts: the latest order that any party has kept. One party's word will do, since
-    /// it gains no more by it than a proposer has. Each party checks every order for itself.
-    pub(super) async fn interrupted_order(self: &Arc<Self>) -> Option<MergeCommand> {
+    /// For a proposer that starts: the latest orders that any party has kept, with a revision's last. One party's word will
+    /// do, since it gains no more by it than a proposer has. Each party checks every order for itself.
+    pub(super) async fn interrupted_orders(self: &Arc<Self>) -> Vec<MergeCommand> {
         let [next, last] = self.peers();
         let asking =
-            [last, next, self.party].map(|it| self.ask::<Option<MergeCommand>>(it, &Request::KeptOrder));
-        let orders = join_all(asking).await.into_iter().flatten().flatten();
-        orders
-            .filter(|order| order.parent == self.head())
-            .max_by_key(|order| (order.ordered_s, order.ended_jobs()))
+            [last, next, self.party].map(|it| self.ask::<Vec<MergeCommand>>(it, &Request::KeptOrders));
+        let mut orders = Vec::from_iter(
+            join_all(asking).await.into_iter().flatten().flat_map(|it| it.into_iter().take(2)),
+        );
+        orders.retain(|order| order.is_open_in(&self.log.history()));
+        orders.sort_by_key(|order| (order.ordered_s, order.ended_jobs()));
+        BTreeMap::from_iter(orders.into_iter().map(|order| (order.revises().is_some(), order)))
+            .into_values()
+            .collect()
     }
 }

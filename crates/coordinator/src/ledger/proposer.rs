@@ -17,8 +17,10 @@ use trefoil_store::upload::{Failure, Reply, Wait};
 use trefoil_store::{Change, Digest, Position, SchemaId, encode};
 use trefoil_wire::{PARTIES, random_bytes, stretched};
 
-use self::tries::{Ending, TRIES};
+pub(super) use self::tries::Ending;
+use self::tries::TRIES;
 use self::window::is_list;
+use super::erasure::Erasure;
 use super::intake::{PendingChange, PendingChanges, Stage, Waiting};
 use super::merge::{Commit, MergeCommand};
 use super::pacing::{LONGEST_GATHERING, Ready};
@@ -53,7 +55,7 @@ type Admitted = (Instant, Digest, PendingChange);
 impl Commit {
     /// Makes one snapshot after another, for as long as hospitals or the network file ask for any.
     pub(super) async fn propose_snapshots(self: &Arc<Self>) -> Infallible {
-        let (mut interrupted, mut schema_failed_at) = (self.ledger.interrupted_order().await, None);
+        let (mut interrupted, mut schema_failed_at) = (self.ledger.interrupted_orders().await, None);
         let (mut spoiled, mut head_since) = (0, (self.ledger.next_number(), Instant::now()));
         let mut called_off = CalledOff::new();
         loop {
@@ -66,24 +68,28 @@ impl Commit {
                 called_off.clear();
             }
             let format = self.ledger.parts.finalized_format.now();
-            let order = match interrupted.take() {
+            let order = match interrupted.pop() {
                 Some(order) => order,
                 None => match self.next_order(schema_failed_at, head_since.1, &called_off).await {
                     Some(order) => order,
                     None => continue,
                 },
             };
+            if order.revises().is_some() {
+                self.revising.begin(order);
+                continue;
+            }
             let (began, is_empty) = (Instant::now(), order.is_empty(&self.ledger.newest_known().manifest));
             self.pacing.lock().note_begun(order.pending_changes.clone());
-            let ending = self.see_through(order.clone(), is_empty, format).await;
+            let ending = self.see_through(&mut order.clone(), is_empty, format).await;
             self.pacing.lock().note_ended(Instant::now());
             match ending {
-                Ok(Ending::Committed) if is_empty => {
+                Ok(Ending::Done) if is_empty => {
                     self.ledger.empty_entries.note_made(seconds(self.ledger.parts.timers.grace_s));
                     tracing::info!(snapshot = order.parent.number + 1, "made an empty entry, to free shares");
                     tokio::spawn(self.clone().tell_followers());
                 }
-                Ok(Ending::Committed) => {
+                Ok(Ending::Done) => {
                     spoiled = 0;
                     order.erasure.as_ref().inspect(|_| self.erasures.note_success());
                     self.announce(&order, began);
@@ -105,8 +111,11 @@ impl Commit {
                 Ok(Ending::Spoiled(failure)) | Err(failure) => {
                     spoiled = 0;
                     self.remerges.note_ending(&order, Err(failure.clone()));
-                    if order.erasure.is_some() {
+                    if let Some(erasure) = &order.erasure {
                         self.erasures.note_failure();
+                        if matches!(erasure, Erasure::Revised(_)) {
+                            self.revising.give_up();
+                        }
                     } else if order.pending_changes.is_empty() && !order.anew {
                         schema_failed_at = Some(Instant::now());
                         self.ledger.parts.schemas.note_failure(Some(failure.clone()));
@@ -450,7 +459,7 @@ impl Commit {
         self.call_off(order).await;
     }
 
-    async fn call_off(self: &Arc<Self>, order: MergeCommand) {
+    pub(super) async fn call_off(self: &Arc<Self>, order: MergeCommand) {
         self.ledger.empty_entries.allow_at_once();
         let request = Request::Abandon(order);
         join_all((0..PARTIES).map(|party| self.ledger.ask::<()>(party, &request))).await;
@@ -624,7 +633,7 @@ mod tests {
         let order = MergeCommand { parent, schema, anew: true, ..Default::default() };
         for (stored, is_own) in [(encode(&order), true), (encode(&(&order, 7_u8)), false)] {
             ledger.parts.term.write(&[(ORDER_KEY, Some(&stored))]).await.unwrap();
-            assert_eq!(ledger.kept_order().await.unwrap().is_some(), is_own);
+            assert_eq!(ledger.kept_orders().await.unwrap().len(), usize::from(is_own));
         }
     }
 }

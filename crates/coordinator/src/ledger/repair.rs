@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{MutexGuard, Notify, Semaphore, watch};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use trefoil_node::monitor::metrics::{EVENTS, count};
+use trefoil_protocol::status::SelfTest;
 use trefoil_store::upload::Failure;
 use trefoil_store::{Dataset, Digest, Folder, Object, ObjectId, StoreError, holders_of, shares_of};
-use trefoil_wire::{PARTIES, Party};
+use trefoil_wire::{PARTIES, Party, stretched};
 
 use super::parties::Request;
 use super::running::Running;
@@ -24,6 +25,12 @@ use crate::jobs::Chunk;
 
 /// Each is held in memory whole.
 pub(super) const OBJECTS_AT_ONCE: usize = 4;
+/// A start looks for so many before the party signs.
+pub(super) const LATEST_BATCHES: usize = 100;
+/// If a store with fewer is slow to list, something is wrong with it that may soon be over.
+const LARGE_STORE_BATCHES: usize = 5000;
+/// A slow listing rests for so many times as long as it has taken.
+const REST_FACTOR: u32 = 20;
 const PART_BYTES: usize = 64 << 20;
 /// Somebody waits for an inspection, so it fails if it gets through no object for this long.
 const INSPECTION_STALL: Duration = Duration::from_secs(60);
@@ -82,8 +89,10 @@ pub(crate) struct Repair {
     pub(super) given_up: parking_lot::Mutex<BTreeSet<ObjectId>>,
     /// Tells when a slow reading of all shares begins.
     pub(crate) scrub_began: Notify,
-    /// Whether the objects that the log lists have been looked for, and fetched if missing.
+    /// Whether the store is known to be neither empty nor old, or has been filled again.
     restored: watch::Sender<bool>,
+    /// Until when `status` starts no listing of the whole store. It is locked during one.
+    rests_until: tokio::sync::Mutex<Option<Instant>>,
     repairing: Repairing,
     /// Bounds the memory of objects on their way to a peer.
     pub(super) lending: Semaphore,
@@ -104,6 +113,7 @@ impl Repair {
             scrub_began: Notify::new(),
             lost,
             restored,
+            rests_until: Default::default(),
             repairing,
             lending: Semaphore::new(OBJECTS_AT_ONCE),
             lent,
@@ -126,17 +136,40 @@ impl Repair {
         self.await_restored().await?;
         // An old disk may not know of every lease.
         self.ledger.records().await_caught_up().await?;
-        self.restore_what_is_left(&self.needed_datasets()).await
+        let missing = self.list_whole(&self.needed_datasets(), self.rests_until.lock().await).await?;
+        self.fetch_what_is_left(missing).await
     }
 
-    /// Lists the store afresh, for an object that it must hold, and that its other holder may still have.
-    pub(crate) async fn lacks_a_file(&self) -> Result<bool, StoreError> {
-        let missing = self.ledger.missing(&self.held_datasets()).await?;
+    /// Lists the store afresh, for an object that it must hold, and that its other holder may still have. `None` if its
+    /// timelines and latest batches are there, and the listing of the others rests.
+    pub(crate) async fn lacks_a_file(&self) -> Result<Option<bool>, StoreError> {
         // A merge may have replaced some during the listing.
-        Ok(missing.iter().any(|id| {
+        let is_lacking = |id: &ObjectId| {
             let is_lost = self.lost.lock().contains(id);
             !is_lost && self.must_hold(id)
-        }))
+        };
+        let turn = self.rests_until.lock().await;
+        if turn.is_some_and(|until| Instant::now() < until) {
+            drop(turn);
+            let (timelines, latest) = self.latest_datasets();
+            let missing = self.ledger.missing(&[timelines, latest].concat()).await?;
+            return Ok(missing.iter().any(is_lacking).then_some(true));
+        }
+        Ok(Some(self.list_whole(&self.held_datasets(), turn).await?.iter().any(is_lacking)))
+    }
+
+    /// The objects that have no file. If that takes longer than `status` waits, and the store is large, the listing rests.
+    async fn list_whole(
+        &self,
+        datasets: &[Dataset],
+        mut rests_until: MutexGuard<'_, Option<Instant>>,
+    ) -> Result<Vec<ObjectId>, StoreError> {
+        let began = Instant::now();
+        let missing = self.ledger.parts.shares.missing_of_all(self.ledger.party, datasets).await?;
+        let is_large = self.ledger.log.history().stored_batches().nth(LARGE_STORE_BATCHES).is_some();
+        let is_slow = is_large && began.elapsed() > stretched(SelfTest::TIMEOUT);
+        *rests_until = is_slow.then(|| Instant::now() + began.elapsed() * REST_FACTOR);
+        Ok(missing)
     }
 
     /// Makes sure that this party has a sound copy of an object that a worker could not read.
@@ -312,8 +345,12 @@ impl Repair {
 
     /// The same, but passes over those that the parties have deleted.
     pub(super) async fn restore_what_is_left(self: &Arc<Self>, datasets: &[Dataset]) -> Result<(), Failure> {
-        let missing = futures::stream::iter(self.ledger.missing(datasets).await?).map(Ok);
-        missing
+        self.fetch_what_is_left(self.ledger.missing(datasets).await?).await
+    }
+
+    async fn fetch_what_is_left(self: &Arc<Self>, missing: Vec<ObjectId>) -> Result<(), Failure> {
+        futures::stream::iter(missing)
+            .map(Ok)
             .try_for_each_concurrent(OBJECTS_AT_ONCE, |id| self.examine_unless_deleted(id).map_ok(drop))
             .await
     }
@@ -379,7 +416,7 @@ impl Repair {
     /// After a start, fetches what is missing. From then on reads everything now and again, and at
     /// once when damage has been found, which seldom comes alone.
     pub(super) async fn restore_and_scrub(self: &Arc<Self>) -> Infallible {
-        while let Err(failure) = self.restore(&self.needed_datasets()).await {
+        while let Err(failure) = self.restore_if_old().await {
             tracing::warn!(%failure, "cannot yet fetch the objects that this party lacks");
             sleep(POLL).await;
         }
@@ -396,6 +433,21 @@ impl Repair {
                 failed = self.scrub(failed).await;
             }
         }
+    }
+
+    /// A store that is empty or old lacks the latest batches, so only such a one is listed whole before the party signs. The
+    /// latest are fetched last, so that the same holds after an interruption. The inventory sees to any other loss.
+    async fn restore_if_old(self: &Arc<Self>) -> Result<(), Failure> {
+        let (timelines, latest) = self.latest_datasets();
+        self.restore(&timelines).await?;
+        if !self.ledger.missing(&latest).await?.is_empty() {
+            let folders = BTreeSet::from_iter(latest.iter().map(|dataset| dataset.folder));
+            let missing = self.list_whole(&self.needed_datasets(), self.rests_until.lock().await).await?;
+            let (latest, earlier) = missing.into_iter().partition(|id| folders.contains(&id.folder));
+            self.fetch_what_is_left(earlier).await?;
+            self.fetch_what_is_left(latest).await?;
+        }
+        Ok(())
     }
 
     async fn scrub_all(self: &Arc<Self>) -> Vec<(ObjectId, Chunk)> {
@@ -451,7 +503,14 @@ impl Repair {
         self.ledger.log.history().needed_datasets(kept).cloned().collect()
     }
 
-    /// Those, and the snapshots on which a ticket's result may have to be computed again.
+    /// The timelines among those, and the datasets of the latest batches.
+    fn latest_datasets(&self) -> (Vec<Dataset>, Vec<Dataset>) {
+        let (kept, history) = (self.ledger.retained_numbers(), self.ledger.log.history());
+        let latest = history.latest_sharings().take(LATEST_BATCHES).flat_map(|it| &it.manifest.datasets);
+        (history.needed_timelines(kept).cloned().collect(), latest.cloned().collect())
+    }
+
+    /// The needed ones, and the snapshots on which a ticket's result may have to be computed again.
     fn held_datasets(&self) -> Vec<Dataset> {
         let (mut datasets, mut ticketed) = (self.needed_datasets(), self.ledger.ticketed_timelines());
         ticketed.retain(|timeline| !datasets.contains(timeline));

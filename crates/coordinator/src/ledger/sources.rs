@@ -286,8 +286,9 @@ impl<'a> Reader<'a> {
 
 /// The earlier raw batches that a merge reads for one hospital's change.
 struct Reads {
-    /// All batches of these hospitals.
-    whole: BTreeSet<u32>,
+    /// All batches of these hospitals, or of all, but for the `spent` lists.
+    whole: Option<BTreeSet<u32>>,
+    spent: BTreeSet<BatchName>,
     own_lists: bool,
 }
 
@@ -314,26 +315,26 @@ impl Ledger {
         }
         let mut sources = &lost.batches - withdrawn;
         sources.retain(|name| self.log.history().is_live(name));
-        if let Ok(Some(Reads { whole, own_lists })) = self.reads(pending, withdrawn, lost.timelines).await {
+        if let Ok(Reads { whole, spent, own_lists }) = self.reads(pending, withdrawn, lost.timelines).await {
             let history = self.log.history();
             let is_own_list =
                 |name: &BatchName| history.standing_lists(pending.name().hospital).any(|it| it == name);
-            sources.retain(|name| whole.contains(&name.hospital) || own_lists && is_own_list(name));
+            let is_merged_again =
+                |name: &BatchName| whole.as_ref().is_none_or(|it| it.contains(&name.hospital));
+            sources.retain(|name| {
+                is_merged_again(name) && !spent.contains(name) || own_lists && is_own_list(name)
+            });
         }
         sources
     }
 
-    /// `None` if it reads all.
     async fn reads(
         self: &Arc<Self>,
         pending: &PendingChange,
         withdrawn: &BTreeSet<BatchName>,
         are_timelines_lost: bool,
-    ) -> Result<Option<Reads>, Failure> {
+    ) -> Result<Reads, Failure> {
         let withdraws = !pending.taken_out(&self.log.history()).is_empty();
-        if withdraws && are_timelines_lost {
-            return Ok(None);
-        }
         let parent = self.newest_known().manifest;
         let (target, mut added) = (self.targets_after(&parent).await?.unchanged, Vec::new());
         if let PendingChange::Add(batch) = pending {
@@ -341,12 +342,16 @@ impl Ledger {
             added.push(Reader::new(self, &target).read(batch.manifest.clone(), Some(stamp)).await?);
         }
         let withdrawn = withdrawn.iter().filter(|_| withdraws).cloned().collect();
-        Ok(self.merged_again(&parent, &withdrawn, &added, &target).await?.map(|mut whole| {
-            whole.extend(
-                added.iter().filter(|it| it.has_keys_without_owners(&target)).filter_map(Input::hospital),
-            );
-            Reads { whole, own_lists: added.iter().any(Input::has_rows) }
-        }))
+        let mut whole = match withdraws && are_timelines_lost {
+            true => None,
+            false => self.merged_again(&parent, &withdrawn, &added, &target).await?,
+        };
+        let keyed = added.iter().filter(|it| it.has_keys_without_owners(&target)).filter_map(Input::hospital);
+        whole.iter_mut().for_each(|whole| whole.extend(keyed.clone()));
+        // The check of keys reads all of the sender's own batches.
+        let mut spent = self.spent_lists(&parent, &target);
+        spent.retain(|list| list.hospital != pending.name().hospital);
+        Ok(Reads { whole, spent, own_lists: added.iter().any(Input::has_rows) })
     }
 
     /// The hospitals whose rows all leave the `parent`'s timelines, and whose batches are merged in again. `None` if all
@@ -404,8 +409,7 @@ impl Ledger {
             false => self.merged_again(parent, &taken_out, &added, target).await?,
         };
         let leaves = |hospital| hospitals.as_ref().is_none_or(|it| it.contains(&hospital));
-        let (mut again, mut last) =
-            (reader.live(change, |it| leaves(it.name.hospital)).await?, Job::default());
+        let (again, mut last) = (reader.live(change, |it| leaves(it.name.hospital)).await?, Job::default());
         let staying = reader.live(change, |it| !again.is_empty() && !leaves(it.name.hospital)).await?;
         let do_rows_stay = match again.is_empty() {
             true => hospitals.is_some() && parent.rows() > 0,
@@ -421,17 +425,33 @@ impl Ledger {
         } else {
             last.old = Some(reader.read(Manifest::empty(target), None).await?);
         }
-        // The old timelines have lost those patients already, so these lists are for the new rows alone.
+        // Stored rows have lost the patients of spent lists already, so those are read only for new rows.
+        let spent = if again.is_empty() { BTreeSet::new() } else { self.spent_lists(parent, target) };
         let standing: BTreeSet<_> = {
             let history = self.log.history();
             let senders = added.iter().filter(|it| it.has_rows()).filter_map(Input::hospital);
-            senders.filter(|&it| !leaves(it)).flat_map(|it| history.standing_lists(it)).cloned().collect()
+            senders.flat_map(|it| history.standing_lists(it)).cloned().collect()
         };
-        again.extend(reader.live(change, |it| standing.contains(&it.name)).await?);
-        last.batches =
-            again.into_iter().filter_map(|(batch, stays)| stays.then_some(batch)).chain(added).collect();
-
+        let is_read = |Batch { name, .. }: &Batch| {
+            leaves(name.hospital) && !spent.contains(name) || standing.contains(name)
+        };
+        let read = reader.live(change, is_read).await?.into_iter();
+        last.batches = read.filter_map(|(batch, stays)| stays.then_some(batch)).chain(added).collect();
         Ok(Sources::of(last))
+    }
+
+    /// The opt-out lists whose patients no stored batch has any more. Their hospitals could withdraw them, and no row would
+    /// come back. Under another schema, or an earlier format, they may name rows that they have missed.
+    fn spent_lists(&self, parent: &Manifest, target: &RecordedSchema) -> BTreeSet<BatchName> {
+        if parent.schema != target.id || target.format() < Change::STANDING_LISTS_FORMAT {
+            return BTreeSet::new();
+        }
+        let history = self.log.history();
+        let mut spent = BTreeSet::from_iter(history.hospitals().flat_map(|it| history.standing_lists(it)));
+        for list in history.unerased_batches().flat_map(|batch| history.lists_to_erase_from(batch)) {
+            spent.remove(&list.name);
+        }
+        spent.into_iter().cloned().collect()
     }
 
     /// What the snapshot with this number is made from again: its batches, and the lists of patients. Those of later

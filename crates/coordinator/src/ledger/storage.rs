@@ -44,7 +44,7 @@ impl Storage {
         let intake =
             Intake::open(term.clone(), store, seconds(timers.abandon_s), parts.clock.clone()).await?;
         let starts = super::starts::Starts::open(term.clone()).await?;
-        let custodian = Custodian::open(term, store, parts.shares.clone()).await?;
+        let custodian = Custodian::open(term, store).await?;
         let storage = Arc::new_cyclic(|storage| {
             let (pins, empty_entries, caught_up, conflict) = Default::default();
             let (parties, log) = (
@@ -101,6 +101,9 @@ impl Storage {
             () = self.ledger.catch_up() => {}
             never = self.collector.keep_erasing() => match never {},
         }
+        if let Err(failure) = self.commit.reopen_revision().await {
+            tracing::warn!(%failure, "cannot tell whether a revision was under way");
+        }
         tokio::select! {
             never = self.collector.keep_level_and_collect() => never,
             never = self.keep_stopping_neglected() => never,
@@ -111,7 +114,8 @@ impl Storage {
             never = self.ledger.keep_schemas() => never,
             never = self.uploads.admit_pending_changes(), if self.ledger.party == PROPOSER => never,
             never = self.commit.count_new_lists(), if self.ledger.party == PROPOSER => never,
-            never = self.commit.propose_snapshots(), if self.ledger.party == PROPOSER => never,
+            never = Box::pin(self.commit.propose_snapshots()), if self.ledger.party == PROPOSER => never,
+            never = Box::pin(self.commit.run_revisions()), if self.ledger.party == PROPOSER => never,
         }
     }
 

@@ -112,6 +112,29 @@ mod tests {
         (Scratch::open(&location).unwrap(), requests)
     }
 
+    /// One page of a whole listing costs as much as a thousand single ones. See journal/bugs/X4661.
+    #[tokio::test]
+    async fn a_job_s_batches_are_looked_for_without_a_listing_of_the_others() {
+        let wide = Arc::new(AtomicUsize::new(0));
+        let count = wide.clone();
+        let rule = move |_, request: &str| {
+            count.fetch_add(
+                usize::from(request.contains("uploads%2F&") || request.contains("uploads%2F ")),
+                Ordering::SeqCst,
+            );
+            (Duration::ZERO, NO_FILES)
+        };
+        let shares = crate::Shares::open(&server(Arc::new(rule)).await.0).unwrap();
+        let batch = |number: u32| {
+            let folder = crate::Folder::Upload(crate::Digest::of("a batch", &number));
+            crate::Dataset { folder, chunks: vec![Default::default()], ..crate::Dataset::empty() }
+        };
+        let batches = Vec::from_iter((0..300).map(batch));
+        assert_eq!((shares.missing(0, &batches).await.unwrap().len(), wide.load(Ordering::SeqCst)), (600, 0));
+        assert_eq!(shares.missing_of_all(0, &batches).await.unwrap().len(), 600);
+        assert!(wide.load(Ordering::SeqCst) > 0);
+    }
+
     #[tokio::test]
     async fn a_record_is_written_though_the_store_loses_the_deletion_of_its_old_file() {
         let rule = |_, request: &str| match &request[..3] {

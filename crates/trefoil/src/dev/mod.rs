@@ -157,7 +157,7 @@ fn command(folder: &Folder, settings: &Settings, node: &Member) -> Result<std::p
 /// The error has a line for each obstacle that a party names.
 async fn check_ready(endpoint: &Endpoint, settings: &Settings) -> Result<(), String> {
     for servers in settings.servers() {
-        let listing = async { Shares::open(&servers.store())?.folders().await };
+        let listing = async { Shares::open(&servers.store())?.timeline_folders().await };
         if !matches!(tokio::time::timeout(STATUS_TIMEOUT, listing).await, Ok(Ok(_))) {
             return Err(String::new());
         }

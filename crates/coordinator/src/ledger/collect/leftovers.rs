@@ -52,6 +52,11 @@ impl Collector {
         }
         let (began, head) = (Instant::now(), self.ledger.head().number);
         let folders = Arc::new(BTreeSet::from_iter(self.ledger.parts.shares.raw_folders().await?));
+        if last.is_none() {
+            let timelines = self.ledger.parts.shares.timeline_folders().await?;
+            let reached = folders.iter().chain(&timelines).filter_map(|folder| folder.made_for()).max();
+            self.ledger.custodian.lock().await.note_reached(reached.unwrap_or(0));
+        }
         self.note_census(&folders, head);
         let sweeps = (folders.len() / FOLDERS_PER_SWEEP) as u32;
         *self.leftovers.due.lock() = Some(began + seconds(self.ledger.parts.timers.sweep_s) * sweeps);

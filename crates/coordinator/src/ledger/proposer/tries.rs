@@ -28,8 +28,9 @@ const WORTH_WAITING: Duration = Duration::from_secs(2);
 const ASKING_PERIOD: Duration = Duration::from_secs(10);
 
 /// How the tries at one order have ended, if not in failure.
-pub(super) enum Ending {
-    Committed,
+pub(in crate::ledger) enum Ending {
+    /// It is committed. A revision has only ended its jobs.
+    Done,
     /// Something else has to come first.
     Postponed,
     /// Changes of these hospitals were abandoned or forgotten, and have not come back in time.
@@ -43,15 +44,15 @@ type Forgotten = BTreeMap<Digest, usize>;
 
 impl Commit {
     /// Tries an order until it is committed, or is worth no further try. It was made when `format` was the last one finalized.
-    pub(super) async fn see_through(
+    pub(in crate::ledger) async fn see_through(
         self: &Arc<Self>,
-        mut order: MergeCommand,
+        order: &mut MergeCommand,
         is_empty: bool,
         format: u32,
     ) -> Result<Ending, Failure> {
         if is_empty {
-            let commit = || async { self.commit(&mut order.clone()).await };
-            return self.ledger.persevere("an empty entry", commit).await.map(|()| Ending::Committed);
+            let commit = || async { self.commit(&mut MergeCommand::clone(order)).await };
+            return self.ledger.persevere("an empty entry", commit).await.map(|()| Ending::Done);
         }
         let (mut tries, mut readmissions, mut waited) = (0, 0, Duration::ZERO);
         // What is abandoned meanwhile leaves the intake.
@@ -59,32 +60,33 @@ impl Commit {
         loop {
             hospitals.extend(self.ledger.intake.hospitals());
             let ended_jobs = order.ended_jobs();
-            let failure = match self.commit(&mut order).await {
+            let failure = match self.commit(order).await {
                 Err(failure @ Failure::Unavailable(_)) => failure,
-                ending => return ending.map(|()| Ending::Committed),
+                ending => return ending.map(|()| Ending::Done),
             };
             tracing::warn!(%failure, "a step of a merge has failed");
             if order.ended_jobs() > ended_jobs {
                 (tries, readmissions) = (0, 0);
             }
-            if self.await_one_format(format).await || self.remerges.is_wanted() && !order.anew {
+            let is_in_the_way = self.remerges.is_wanted() && !order.anew && order.revises().is_none();
+            if self.await_one_format(format).await || is_in_the_way {
                 return Ok(Ending::Postponed);
             }
-            match self.readmit_forgotten(&order).await {
+            match self.readmit_forgotten(order).await {
                 // The failure may be no more than that party's absence.
                 None => {}
                 Some(forgotten) if !forgotten.is_empty() => {
                     readmissions += 1;
-                    let readmission = self.await_readmission(&order, &forgotten, &mut waited);
-                    if readmissions > READMISSIONS || !self.keeping_parts(&order, readmission).await {
+                    let readmission = self.await_readmission(order, &forgotten, &mut waited);
+                    if readmissions > READMISSIONS || !self.keeping_parts(order, readmission).await {
                         let of_forgotten = forgotten.keys().filter_map(|it| hospitals.get(it).copied());
                         return Ok(Ending::Forgotten(of_forgotten.collect()));
                     }
                     continue;
                 }
-                Some(_) => match self.obstacle_to(&order, &failure).await {
+                Some(_) => match self.obstacle_to(order, &failure).await {
                     Some(ending) => return Ok(ending),
-                    None if !self.can_run_jobs() => self.keeping_parts(&order, self.await_workers()).await,
+                    None if !self.can_run_jobs() => self.keeping_parts(order, self.await_workers()).await,
                     None if tries + 1 == TRIES => return Err(failure),
                     None => tries += 1,
                 },
@@ -95,7 +97,7 @@ impl Commit {
 
     /// One try at the merge and at both phases of the commit. It leaves `order` at the last step that was begun.
     async fn commit(self: &Arc<Self>, order: &mut MergeCommand) -> Result<(), Failure> {
-        if self.ledger.head() != order.parent {
+        if !order.is_open_in(&self.ledger.log.history()) {
             // An earlier try, or an earlier coordinator, got further than it knew.
             return Ok(());
         }
@@ -104,6 +106,7 @@ impl Commit {
             self.ledger.keep_order(order).await?;
             let next = match self.ledger.poll_all(&Request::Merge { order: order.clone(), round }).await? {
                 [Step::Whole(()), Step::Whole(()), Step::Whole(())] => break,
+                [Step::Revised, Step::Revised, Step::Revised] if order.revises().is_some() => return Ok(()),
                 [Step::Job(first), Step::Job(second), Step::Job(third)] => {
                     order.followed_up(&[first, second, third])
                 }
@@ -209,7 +212,11 @@ impl Commit {
     }
 
     /// Asks after the merge during a `wait`, since a party deletes the parts of one that nobody asks about.
-    async fn keeping_parts<T>(self: &Arc<Self>, order: &MergeCommand, wait: impl Future<Output = T>) -> T {
+    pub(in crate::ledger) async fn keeping_parts<T>(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        wait: impl Future<Output = T>,
+    ) -> T {
         let asking = async {
             loop {
                 sleep(ASKING_PERIOD).await;
@@ -234,7 +241,7 @@ impl Commit {
         if !self.blocked(&Vec::from_iter(pending_changes.map(|(pending, _)| pending))).await.is_empty() {
             return Some(Ending::Postponed);
         }
-        if self.ledger.empty_entries.is_wanted(order.parent.number + 1) {
+        if order.revises().is_none() && self.ledger.empty_entries.is_wanted(order.parent.number + 1) {
             return Some(Ending::Spoiled(failure.clone()));
         }
         let party = self.party_without_parts(order).await?;

@@ -61,6 +61,15 @@ pub async fn delay_deletion(ledger: &Ledger) {
     }
 }
 
+/// Likewise of those that take no step of a revision after its first job.
+pub static HELD_REVISIONS: parking_lot::Mutex<Vec<PublicKey>> = parking_lot::Mutex::new(Vec::new());
+
+pub async fn hold_revision(ledger: &Ledger, order: &MergeCommand) {
+    while order.after.is_some() && HELD_REVISIONS.lock().contains(&ledger.parts.signing_key.public()) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
 /// Likewise of those that are slow to read a result, in order to sign for it.
 pub static SLOW_TO_READ: parking_lot::Mutex<Vec<PublicKey>> = parking_lot::Mutex::new(Vec::new());
 
@@ -350,7 +359,8 @@ impl Cluster {
                 Some(order.followed_up(&[first, second, third]).unwrap())
             }
             steps => {
-                assert_eq!(steps, [(); PARTIES].map(Step::Whole));
+                let last = if order.revises().is_some() { Step::Revised } else { Step::Whole(()) };
+                assert_eq!(steps, [(); PARTIES].map(|()| last.clone()));
                 None
             }
         })

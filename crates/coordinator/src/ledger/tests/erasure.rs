@@ -279,29 +279,3 @@ async fn known_issue_an_object_of_an_interrupted_rewrite_stays_with_its_batch() 
     }
     assert!(!stray.exists(), "it stays");
 }
-
-/// See journal/bugs/X4784. A party that cannot claim the revision's folder stands for a revision that takes minutes.
-#[tokio::test]
-#[should_panic(expected = "the upload has waited")]
-async fn known_issue_an_upload_waits_for_a_revision_that_a_query_has_asked_for() {
-    let cluster = Cluster::start();
-    let ada = cluster.keys.profile(trefoil_wire::Role::Researcher("ada".into())).unwrap();
-    cluster.upload(1, "first", &[1, 2, 3]).await.unwrap();
-    trefoil_client::retention::RetentionClient::new(&ada).unwrap().keep(1, 30).await.unwrap();
-    withdraw_patient(&cluster, "early", 1).await;
-    await_erasure(&cluster.hospitals[&1], "early").await.unwrap();
-    cluster.upload(2, "second", &[4]).await.unwrap();
-
-    let (hold, [proposer, slow]) =
-        (super::log::hold_the_proposer(&cluster).await, [0, 1].map(|it| cluster.ledger(it)));
-    let next = proposer.next_number();
-    let query = async {
-        super::log::passed(&cluster, "night").await;
-        let _claims = slow.custodian.lock().await;
-        proposer.commit.want_revision(1);
-        eventually(async || slow.commit.merges.any(|(folder, _)| folder.made_for() == Some(next))).await;
-        drop(hold);
-    };
-    let (night, ()) = tokio::join!(cluster.upload(2, "night", &[5]), query);
-    assert_eq!(night.unwrap().receipt.fate.added.number, next, "the upload has waited");
-}

@@ -112,6 +112,52 @@ async fn a_batch_is_withdrawn_from_among_more_than_a_thousand() {
     cluster.assert_holds(&people).await;
 }
 
+/// More batches than a start looks for. Returns the folders of the first and of the last.
+async fn with_old_batches() -> (Arc<Cluster>, [Folder; 2]) {
+    let cluster = loaded(crate::ledger::repair::LATEST_BATCHES as u64 + 1).await;
+    let added = Vec::from_iter(cluster.log(0).await.into_iter().flat_map(|it| it.change.added));
+    (0..PARTIES).for_each(|party| cluster.kill_party(party));
+    (cluster, [added[0].folder(), added[added.len() - 1].folder()])
+}
+
+/// A folder that cannot be listed stands for the listing of some years. See journal/bugs/X4661.
+#[tokio::test(flavor = "multi_thread")]
+async fn after_a_start_no_upload_waits_for_a_listing_of_the_old_batches() {
+    let (cluster, [oldest, _]) = with_old_batches().await;
+    let paths = [0, 1, 2].map(|party| cluster.path(party, &format!("store/{oldest}")));
+    for path in &paths {
+        fs::rename(path, path.parent().unwrap().with_file_name("aside")).unwrap();
+        std::os::unix::fs::symlink(path, path).unwrap();
+    }
+    assert!(cluster.shares(0).raw_folders().await.is_err() && cluster.shares(0).list(oldest).await.is_err());
+    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    cluster.await_ready();
+    tokio::time::timeout(LONG, cluster.upload(1, "night", &[7])).await.expect("it waits").unwrap();
+    let endpoint = Endpoint::client(&cluster.hospitals[&1]).unwrap();
+    assert!(!Status::ask(&endpoint, 1, LONG).await.unwrap().ready, "it cannot know that it has all files");
+
+    // The other two get theirs back, and party 1 finds that it has lost it.
+    paths.iter().for_each(|path| fs::remove_file(path).unwrap());
+    for path in [&paths[0], &paths[2]] {
+        fs::rename(path.parent().unwrap().with_file_name("aside"), path).unwrap();
+    }
+    cluster.await_settled(|_| true).await;
+    eventually(async || cluster.shares(1).list(oldest).await.unwrap().len() == 4).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_party_that_lacks_a_late_batch_has_all_the_old_ones_before_it_signs() {
+    let (cluster, folders) = with_old_batches().await;
+    let before = cluster.shares(1).list_each(folders.into()).await.unwrap();
+    for folder in folders {
+        cluster.shares(1).retain(folder, &[].into()).await.unwrap();
+    }
+    (0..PARTIES).for_each(|party| cluster.start_party(party));
+    cluster.await_ready();
+    while cluster.ledger(1).repair.await_restored().await.is_err() {}
+    assert_eq!(cluster.shares(1).list_each(folders.into()).await.unwrap(), before);
+}
+
 /// See journal/bugs/X4820.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_first_load_of_many_large_batches_is_sorted_at_once() {

@@ -18,6 +18,7 @@ mod preconditions;
 mod progress;
 mod refreshes;
 mod results;
+mod revisions;
 mod schemas;
 pub(super) mod sequence;
 mod starts;

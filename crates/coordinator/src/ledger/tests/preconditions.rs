@@ -10,7 +10,7 @@ use trefoil_store::Position;
 
 use super::*;
 use crate::ledger::check::CheckCommand;
-use crate::ledger::custody::{Custodian, Cut};
+use crate::ledger::custody::Cut;
 use crate::ledger::progress::EndedJob;
 use crate::ledger::resolve;
 use crate::records::tests::{claim_on, show};
@@ -125,9 +125,13 @@ async fn a_signature_is_remembered_in_this_run_and_the_next() {
 
     for (present, last) in [(vec![], 5), (vec![Folder::Timelines { snapshot: 8, nonce: 0 }], 8)] {
         present.iter().for_each(|folder| fs::create_dir_all(store.join(folder.to_string())).unwrap());
-        let next = Custodian::open(ledger.parts.term.clone(), store.to_str().unwrap(), cluster.shares(1));
-        let next = next.await.unwrap();
-        let mut rules = next.lock().await;
+        // A start that can reach nobody sweeps nothing.
+        (0..PARTIES).for_each(|party| cluster.kill_party(party));
+        cluster.start_node(1, "coordinator");
+        cluster.await_first_coordinators_of(&[1]);
+        let next = cluster.ledger(1);
+        next.collector.census().await.unwrap();
+        let mut rules = next.custodian.lock().await;
         assert!(rules.signed().eq([signed, also_signed]));
         rules.note_found(found, 2);
         assert!(!rules.is_released(signed, 4) && !rules.is_released(found, last - 1));

@@ -57,6 +57,48 @@ async fn a_merge_goes_on_although_each_party_in_turn_loses_all_between_two_jobs(
     assert_eq!(cluster.first_column(0, &visits).await, [1, 3]);
 }
 
+/// A timeline of this length has a stored order, which a second job builds. See journal/bugs/T6201.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_fault_between_a_large_timeline_and_its_structures_takes_the_merge_back() {
+    let ddl = format!("{} CREATE INDEX ON visits (hospital_id);", super::cluster::SCHEMA);
+    let cluster = Cluster::stopped(&ddl, trefoil_wire::Policy::Open).started();
+    let mut people = Vec::from_iter((0..1 << 18).map(|row| row % 1000));
+    cluster.upload_tables(1, "history", [&people, &[]]).await.unwrap();
+    people.sort();
+    let ada = cluster.keys.profile(trefoil_wire::Role::Researcher("ada".into())).unwrap();
+    for (party, lost) in [(0, Some("")), (1, None), (2, Some("catalog"))] {
+        let (parent, schema) = (cluster.ledger(0).head(), cluster.first_schema);
+        let mut order = MergeCommand { parent, schema, anew: true, ordered_s: now_s(), ..Default::default() };
+        let timeline = loop {
+            order =
+                cluster.step(&order, 0).await.unwrap().expect("no job has left the structures to another");
+            let parts = cluster.ledger(0).parts_before(&order, &Default::default()).await.unwrap().unwrap();
+            if let Some(part) = parts.last().filter(|part| !part.unfinished.is_empty()) {
+                break part.manifest.datasets[0].clone();
+            }
+        };
+        for party in 0..PARTIES {
+            cluster.ledger(party).keep_order(&order).await.unwrap();
+        }
+        (0..PARTIES).for_each(|party| cluster.kill_party(party));
+        match lost {
+            Some(lost) => fs::remove_dir_all(cluster.path(party, lost)).unwrap(),
+            None => rot(&cluster, party, order.folder()),
+        }
+        (0..PARTIES).for_each(|party| cluster.start_party(party));
+        cluster.await_ready();
+
+        let visits = next_visits(&cluster, &order).await;
+        assert_eq!(visits, timeline, "the timeline was made again after the fault at party {party}");
+        assert!(cluster.first_column(0, &visits).await == people);
+        let manifest = cluster.newest(0).await.manifest;
+        assert!(manifest.sizes.structures.iter().all(|it| !manifest.datasets[it.dataset].chunks.is_empty()));
+        let sql = "SELECT COUNT(*) FROM visits GROUP BY hospital_id";
+        let answer = trefoil_client::query::run(&ada, sql, None, drop).await.unwrap();
+        assert_eq!(answer.rows.rows, [[trefoil_schema::Datum::Integer(1 << 18)]]);
+    }
+}
+
 #[tokio::test]
 async fn a_merge_waits_for_the_upload_that_a_party_has_lost_with_its_catalog() {
     for (party, lost) in [(0, "catalog"), (1, "catalog"), (0, ""), (2, "")] {
@@ -160,6 +202,18 @@ async fn a_party_that_has_lost_all_believes_only_its_own_seal() {
     let parts = ledger.parts_before(&last, &change).await.unwrap().unwrap();
     assert!(parts.iter().flat_map(|part| part.written_datasets()).all(|it| it.folder == last.folder()));
     assert_eq!(parts.len(), last.ended_jobs());
+}
+
+#[tokio::test]
+async fn each_party_goes_on_only_from_the_two_shares_that_it_has_made() {
+    let (cluster, first) = with_a_deletion().await;
+    let last = cluster.merge(&first).await.unwrap();
+    for (party, share) in (0..PARTIES).flat_map(|party| (0..PARTIES).map(move |share| (party, share))) {
+        let mut order = last.clone();
+        order.after.as_mut().unwrap().commitments[0][0][share].0[0] ^= 1;
+        let parts = cluster.ledger(party).parts_before(&order, &Default::default()).await.unwrap();
+        assert_eq!(parts.is_none(), holders_of(share).contains(&party), "party {party}, share {share}");
+    }
 }
 
 #[tokio::test]
