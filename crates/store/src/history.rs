@@ -189,8 +189,23 @@ pub struct History {
     uploads: BTreeMap<Folder, (Place, Option<u64>)>,
     /// The folders that have such an end, in the order of the entries that ended them.
     ended: Vec<(u64, Folder)>,
-    /// See [`History::unerased_batches`].
-    unerased: BTreeSet<BatchName>,
+    /// See [`History::unerased`]. Each has its own place, and the place and the turn of its first list.
+    unerased: BTreeMap<BatchName, (Place, Place, usize)>,
+}
+
+/// A stored batch that has [lists to erase](History::lists_to_erase_from). While their rewrites rest, all batches may be such.
+#[derive(Clone, Copy)]
+pub struct Unerased<'a> {
+    /// The batch, with its present shares.
+    pub batch: &'a Batch,
+    /// The number of the entry that lists those.
+    pub listed_in: u64,
+    /// The first of the lists.
+    pub list: &'a Batch,
+    /// The number of the entry that lists its present shares.
+    pub list_listed_in: u64,
+    /// Its [turn](History::turn_of).
+    pub list_turn: usize,
 }
 
 /// The number of an entry, and an index into the batches that it adds.
@@ -429,12 +444,29 @@ impl History {
 
     /// The stored batches that have [lists to erase](History::lists_to_erase_from), by hospital and name.
     pub fn unerased_batches(&self) -> impl Iterator<Item = &Batch> {
-        self.unerased.iter().filter_map(|name| Some(self.batch(name)?.0))
+        self.unerased().map(|unerased| unerased.batch)
+    }
+
+    /// The same, each with its first list. That takes no search for any of them.
+    pub fn unerased(&self) -> impl Iterator<Item = Unerased<'_>> {
+        self.unerased.values().map(|&(own, list, list_turn)| Unerased {
+            batch: self.batch_at(own),
+            listed_in: own.0,
+            list: self.batch_at(list),
+            list_listed_in: list.0,
+            list_turn,
+        })
+    }
+
+    /// Those of one hospital.
+    pub fn unerased_batches_of(&self, hospital: u32) -> impl Iterator<Item = &Batch> {
+        let later = self.unerased.range(BatchName { hospital, name: String::new() }..);
+        later.take_while(move |(name, _)| name.hospital == hospital).map(|(_, (own, ..))| self.batch_at(*own))
     }
 
     /// Whether some raw batch may still have the patients of this list.
     pub fn is_being_erased(&self, list: &BatchName) -> bool {
-        let own = self.unerased_batches().filter(|batch| batch.name.hospital == list.hospital);
+        let own = self.unerased_batches_of(list.hospital);
         self.batch(list).is_some_and(|(batch, _)| batch.kind == BatchKind::Patients)
             && own.flat_map(|batch| self.lists_to_erase_from(batch)).any(|it| it.name == *list)
     }
@@ -524,7 +556,26 @@ impl History {
         &self.snapshot(number).expect("a batch is indexed with its entry").change.added[index]
     }
 
-    pub(crate) fn push(&mut self, mut entry: Entry) {
+    pub(crate) fn push(&mut self, entry: Entry) {
+        let snapshot = entry.snapshot.clone();
+        self.load(entry);
+        let change = &snapshot.change;
+        let lists_or_refreshes = change.added.iter().filter(|it| {
+            it.kind == BatchKind::Patients || it.kind == BatchKind::Rows && it.refresh.is_some()
+        });
+        let names = lists_or_refreshes.map(|it| &it.name).chain(&change.withdrawn).chain(&change.discarded);
+        let mut hospitals = BTreeSet::from_iter(names.map(|name| name.hospital));
+        hospitals.extend(self.hospitals().filter(|_| change.rematches));
+        self.update_unerased(hospitals, &change.added);
+    }
+
+    /// Must follow a run of [`History::load`]. It looks at each batch once, and not again for each of its hospital's lists.
+    pub(crate) fn finish_loading(&mut self) {
+        self.update_unerased(self.last_lists.keys().copied().collect(), &[]);
+    }
+
+    /// Adds an entry of a log that is being read.
+    pub(crate) fn load(&mut self, mut entry: Entry) {
         assert_eq!(entry.snapshot.parent, self.head(), "an entry follows the head");
         if let Some((_, parent)) = self.entries.last() {
             Snapshot::inherit(&mut entry.snapshot, &parent.snapshot);
@@ -565,7 +616,9 @@ impl History {
         }
         self.revisions.extend(snapshot.change.revision.as_ref().map(|it| (it.of, position.number)));
         for name in snapshot.change.withdrawn.iter().chain(&snapshot.change.discarded) {
-            self.patient_lists.retain(|_, list| list != name);
+            // A list that has replaced this one has its turn by now.
+            let place = (name.hospital, self.turns.get(name).copied().unwrap_or(usize::MAX));
+            self.patient_lists.extract_if(place..=place, |_, list| list == name).for_each(drop);
             self.standing.remove(name);
             self.to_discard.remove(name);
             self.end_sharing(name, position.number);
@@ -575,23 +628,18 @@ impl History {
             self.last_changes.insert(name.hospital, position);
             self.batches.entry(name.clone()).and_modify(|(fate, _)| fate.withdrawn = Some(position));
         }
-        self.update_unerased(&snapshot.change);
     }
 
-    /// Looks again at each batch whose lists to erase the newest entry, which has this `change`, may have changed.
-    fn update_unerased(&mut self, change: &Change) {
-        let lists_or_refreshes = change.added.iter().filter(|it| {
-            it.kind == BatchKind::Patients || it.kind == BatchKind::Rows && it.refresh.is_some()
-        });
-        let names = lists_or_refreshes.map(|it| &it.name).chain(&change.withdrawn).chain(&change.discarded);
-        let mut hospitals = BTreeSet::from_iter(names.map(|name| name.hospital));
-        hospitals.extend(self.hospitals().filter(|_| change.rematches));
+    /// Looks again at all batches of these `hospitals`, and at the `added` ones.
+    fn update_unerased(&mut self, hospitals: BTreeSet<u32>, added: &[Batch]) {
         let mut unerased = std::mem::take(&mut self.unerased);
         let whole = hospitals.into_iter().flat_map(|hospital| self.batches_of(hospital)).map(|(it, _)| it);
-        for batch in whole.chain(&change.added) {
-            match self.is_stored(&batch.name) && self.lists_to_erase_from(batch).next().is_some() {
-                true => unerased.insert(batch.name.clone()),
-                false => unerased.remove(&batch.name),
+        let place_of = |batch: &Batch| self.batches[&batch.name].1;
+        for batch in whole.chain(added) {
+            match self.lists_to_erase_from(batch).next().filter(|_| self.is_stored(&batch.name)) {
+                Some(list) => unerased
+                    .insert(batch.name.clone(), (place_of(batch), place_of(list), self.turn_of(list, 0))),
+                None => unerased.remove(&batch.name),
             };
         }
         self.unerased = unerased;
@@ -655,6 +703,18 @@ mod tests {
                 let stored = || history.stored_batches();
                 let unerased = stored().filter(|it| history.lists_to_erase_from(it).next().is_some());
                 assert!(history.unerased_batches().eq(unerased), "seed {seed}");
+                for Unerased { batch, listed_in, list, list_listed_in, list_turn } in history.unerased() {
+                    assert_eq!(history.lists_to_erase_from(batch).next(), Some(list), "seed {seed}");
+                    let numbers = [batch, list].map(|it| history.last_change_of(&it.name));
+                    assert_eq!((numbers, history.turn_of(list, 0)), ([listed_in, list_listed_in], list_turn));
+                }
+                let own = history.unerased_batches().filter(|it| it.name.hospital == 2);
+                assert!(history.unerased_batches_of(2).eq(own), "seed {seed}");
+                let lists = history.stored_batches().filter(|it| it.kind == BatchKind::Patients);
+                assert_eq!(
+                    BTreeSet::from_iter(history.patient_lists.values()),
+                    lists.map(|it| &it.name).collect()
+                );
                 let superseded = stored().filter(|it| !history.is_live(&it.name));
                 assert!(history.superseded_batches().map(|(it, _)| it).eq(superseded), "seed {seed}");
                 let current = history.uploads.keys().copied().filter(|&it| history.is_current(it));
@@ -662,6 +722,10 @@ mod tests {
                 let ended = history.uploads.keys().copied().filter(|&it| !history.is_current(it));
                 assert!(ended.eq(BTreeSet::from_iter(history.ended_after(0))), "seed {seed}");
             }
+            let mut loaded = History::default();
+            history.after(0).for_each(|entry| loaded.load(entry.clone()));
+            loaded.finish_loading();
+            assert_eq!(loaded.unerased, history.unerased, "seed {seed}");
         }
     }
 

@@ -43,7 +43,7 @@ pub use audit_tail::AuditTail;
 pub use dataset::{ChunkSize, Commitment, Dataset, Digest, Folder, ObjectId, holders_of, shares_of};
 pub use error::StoreError;
 pub use files::Files;
-pub use history::{BadSignature, Entry, Fate, History};
+pub use history::{BadSignature, Entry, Fate, History, Unerased};
 pub use inspection::inspect_catalog;
 pub use location::{check_catalog, check_store};
 pub use log::{Excerpt, Log, LogError, LogParts};

@@ -68,8 +68,9 @@ impl StoredLog<'_> {
         }
         strays.extend(self.vouched_in_catalog().await?);
         while let Some(entry) = strays.successor_of(history.head()) {
-            history.push(entry.clone());
+            history.load(entry.clone());
         }
+        history.finish_loading();
         strays.retain(|position| !history.contains(position));
         let known = strays.positions().map(|stray| stray.number).fold(history.head().number, u64::max);
         strays.extend(damaged.into_iter().filter(|&number| number > known).map(unreadable));
@@ -197,7 +198,7 @@ fn take_in(history: &mut History, strays: &mut Strays, entries: Vec<Entry>, keys
     let after_retirement =
         entries.iter().filter(|it| retirements().any(|last| last == it.snapshot.parent.number));
     if is_chained && after_retirement.chain(entries.last()).all(|it| it.check_signatures(keys).is_ok()) {
-        entries.into_iter().for_each(|entry| history.push(entry));
+        entries.into_iter().for_each(|entry| history.load(entry));
     } else {
         let unknown = entries.into_iter().filter(|entry| !history.contains(entry.snapshot.position()));
         unknown.for_each(|entry| strays.add(entry, keys));

@@ -18,7 +18,8 @@ use tokio::time::{Instant, sleep};
 use trefoil_protocol::job::Sink;
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, RecordedSchema, Snapshot,
+    Batch, BatchKind, BatchName, Change, Dataset, Digest, Folder, History, Manifest, RecordedSchema,
+    Snapshot, Unerased,
 };
 
 use self::rewrite::{BATCHES_PER_REWRITE, Member, Rewrite, Schemas};
@@ -179,17 +180,16 @@ impl Commit {
     /// The batches that have lists to lose, and do not rest.
     fn due_batches<'a>(&self, history: &'a History) -> BTreeSet<&'a BatchName> {
         let (now_s, restored_s) = (self.ledger.clock_s(), self.ledger.continuity().last_restore_s());
-        let is_due = |batch: &&Batch| {
-            let Some(list) = history.lists_to_erase_from(batch).next() else { return false };
+        let is_due = |&Unerased { batch, listed_in, list, list_listed_in, list_turn }: &Unerased| {
             // One rewrite may take only some of the lists that are due. The others follow at once.
             let has_rested = batch.kind == BatchKind::Rows
-                || history.last_change_of(&list.name) < history.last_change_of(&batch.name)
-                || now_s.saturating_sub(listed_s(history, batch)) >= REWRITE_PERIOD_S;
+                || list_listed_in < listed_in
+                || now_s.saturating_sub(time_of(history, listed_in)) >= REWRITE_PERIOD_S;
             // A restore may have undone a rewrite that a hospital has waited for, and no receipt would show that.
-            let was_restored = listed_s(history, batch) <= restored_s;
-            has_rested || was_restored || self.is_waited_for(list.name.hospital, history.turn_of(list, 0))
+            let was_restored = time_of(history, listed_in) <= restored_s;
+            has_rested || was_restored || self.is_waited_for(list.name.hospital, list_turn)
         };
-        history.unerased_batches().filter(is_due).map(|batch| &batch.name).collect()
+        history.unerased().filter(is_due).map(|unerased| &unerased.batch.name).collect()
     }
 
     /// A list passes the uploads that wait for the window, and one of those may delete a row of its patients. That key
@@ -201,13 +201,13 @@ impl Commit {
         let mut hospitals = BTreeSet::from_iter(self.ledger.intake.hospitals().into_values());
         hospitals.retain(|&it| self.has_waiting_upload(it));
         let (now_s, history) = (self.ledger.clock_s(), self.ledger.log.history());
-        let may_wait = |batch: &&Batch| {
-            let Some(list) = history.lists_to_erase_from(batch).next() else { return false };
+        let may_wait = |&Unerased { batch, listed_in, list_listed_in, .. }: &Unerased| {
             let rest_s = if batch.kind == BatchKind::Rows { 0 } else { REWRITE_PERIOD_S };
-            now_s < listed_s(&history, list).max(listed_s(&history, batch) + rest_s) + DAY_S
+            hospitals.contains(&batch.name.hospital)
+                && now_s
+                    < time_of(&history, list_listed_in).max(time_of(&history, listed_in) + rest_s) + DAY_S
         };
-        let own = history.unerased_batches().filter(|batch| hospitals.contains(&batch.name.hospital));
-        own.filter(may_wait).map(|batch| batch.name.clone()).collect()
+        history.unerased().filter(may_wait).map(|unerased| unerased.batch.name.clone()).collect()
     }
 
     /// As many of the batches that are due as one entry rewrites, without the `spared` ones. Hospitals that wait go first.
@@ -325,9 +325,9 @@ fn part_for(batches: &[Batch]) -> Part {
     }
 }
 
-/// The time of the entry that lists the batch's present shares.
-fn listed_s(history: &History, batch: &Batch) -> u64 {
-    history.snapshot(history.last_change_of(&batch.name)).map_or(0, |it| it.time_s)
+/// The time of the entry with this number.
+fn time_of(history: &History, number: u64) -> u64 {
+    history.snapshot(number).map_or(0, |snapshot| snapshot.time_s)
 }
 
 /// The batch as it is rewritten into `folder`. Its receipts stay as they are.
@@ -344,12 +344,10 @@ impl Ledger {
     /// the proposer could just never begin.
     pub(crate) fn overdue_erasure(&self) -> Option<String> {
         let (history, due_s) = (self.log.history(), self.clock_s().saturating_sub(REWRITE_PERIOD_S + DAY_S));
-        history.unerased_batches().find_map(|batch| {
-            let list = history.lists_to_erase_from(batch).next()?;
-            (listed_s(&history, batch).max(listed_s(&history, list)) < due_s).then(|| {
-                format!("the patients of {} are overdue to be erased from {}", list.name, batch.name)
-            })
-        })
+        let is_overdue =
+            |it: &Unerased| time_of(&history, it.listed_in).max(time_of(&history, it.list_listed_in)) < due_s;
+        let Unerased { batch, list, .. } = history.unerased().find(is_overdue)?;
+        Some(format!("the patients of {} are overdue to be erased from {}", list.name, batch.name))
     }
 
     /// Whether an earlier release has made this revision under a later schema than its origin's, and so perhaps with other

@@ -14,7 +14,7 @@ use trefoil_ingest::{
 };
 use trefoil_store::upload::Failure;
 use trefoil_store::{
-    Batch, BatchKind, BatchName, Change, Dataset, History, Manifest, RecordedSchema, SchemaId,
+    Batch, BatchKind, BatchName, Change, Dataset, History, Manifest, RecordedSchema, SchemaId, Unerased,
 };
 
 use super::Ledger;
@@ -447,11 +447,18 @@ impl Ledger {
             return BTreeSet::new();
         }
         let history = self.log.history();
-        let mut spent = BTreeSet::from_iter(history.hospitals().flat_map(|it| history.standing_lists(it)));
-        for list in history.unerased_batches().flat_map(|batch| history.lists_to_erase_from(batch)) {
-            spent.remove(&list.name);
+        // Batches lose the lists in their turn.
+        let mut first_turns = BTreeMap::new();
+        for Unerased { batch, list_turn, .. } in history.unerased() {
+            let first = first_turns.entry(batch.name.hospital).or_insert(list_turn);
+            *first = list_turn.min(*first);
         }
-        spent.into_iter().cloned().collect()
+        let lists =
+            history.hospitals().flat_map(|it| history.standing_lists(it)).filter_map(|it| history.batch(it));
+        let is_spent = |list: &&Batch| {
+            first_turns.get(&list.name.hospital).is_none_or(|&first| history.turn_of(list, 0) < first)
+        };
+        lists.map(|(list, _)| list).filter(is_spent).map(|list| list.name.clone()).collect()
     }
 
     /// What the snapshot with this number is made from again: its batches, and the lists of patients. Those of later

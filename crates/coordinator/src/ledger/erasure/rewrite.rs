@@ -312,7 +312,7 @@ fn precedes(history: &History, batch: &Batch, later: &Batch) -> bool {
 
 /// A hospital's batches that have lists to lose.
 fn newest_first(history: &History, hospital: u32) -> Vec<&Batch> {
-    let mut own = Vec::from_iter(history.unerased_batches().filter(|it| it.name.hospital == hospital));
+    let mut own = Vec::from_iter(history.unerased_batches_of(hospital));
     own.sort_by_cached_key(|it| Reverse(history.turn_of(it, 0)));
     own
 }
