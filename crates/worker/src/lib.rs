@@ -12,6 +12,7 @@ mod links;
 mod memory;
 mod outbox;
 mod pace;
+mod permits;
 mod phases;
 mod plans;
 mod seeds;
@@ -48,6 +49,7 @@ use self::links::Links;
 use self::memory::Memory;
 use self::outbox::Outbox;
 use self::pace::{Host, Stopwatch};
+use self::permits::Permits;
 use self::plans::OpenJob;
 pub use self::seeds::check_seeds;
 use self::sharing::{JobShare, Resources};
@@ -99,6 +101,7 @@ struct Holdings {
     has_jobs: watch::Sender<bool>,
     /// A job's may come before its plan.
     priorities: Vec<Priority>,
+    permits: Permits,
     attempts: HashMap<(JobId, AttemptName), Arc<Attempt>>,
     /// The failed proofs that no coordinator has stored yet.
     alarms: HashMap<JobId, String>,
@@ -206,6 +209,7 @@ impl Holdings {
 
     fn end(&mut self, which: impl Fn(&JobId) -> bool) {
         self.jobs.retain(|job, _| !which(job));
+        self.permits.end(&which);
         self.has_jobs.send_replace(!self.jobs.is_empty());
         self.attempts.extract_if(|(job, _), _| which(job)).for_each(|(_, attempt)| attempt.cancel());
     }
@@ -358,8 +362,12 @@ impl Worker {
             }
             Command::Start(job, assignment) => {
                 let Some(plan) = holdings.jobs.get(&job).cloned() else { return };
-                let attempt =
-                    Arc::new(Attempt::new(job, assignment.placement.clone(), self.memory.line_up()));
+                let attempt = Arc::new(Attempt::new(
+                    job,
+                    assignment.placement.clone(),
+                    self.memory.line_up(),
+                    holdings.permits.of(job),
+                ));
                 holdings.attempts.insert((job, assignment.placement.name), attempt.clone());
                 drop(holdings);
                 self.started.notify_waiters();
@@ -401,6 +409,7 @@ impl Worker {
                 });
             }
             Command::Timelines(newest) => self.stored.forget_replaced(&newest),
+            Command::Permit(permit, jobs) => holdings.permits.grant(permit, jobs),
             Command::End(job) => holdings.end(|other| *other == job),
         }
     }

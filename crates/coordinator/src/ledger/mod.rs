@@ -42,6 +42,7 @@ mod rematch;
 mod remerge;
 mod repair;
 pub mod resolve;
+mod revision;
 mod room;
 mod running;
 mod schemas;
@@ -58,6 +59,7 @@ mod transfers;
 mod undoing;
 mod unique_keys;
 mod uploads;
+mod writing;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

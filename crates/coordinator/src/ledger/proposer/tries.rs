@@ -28,8 +28,9 @@ const WORTH_WAITING: Duration = Duration::from_secs(2);
 const ASKING_PERIOD: Duration = Duration::from_secs(10);
 
 /// How the tries at one order have ended, if not in failure.
-pub(super) enum Ending {
-    Committed,
+pub(in crate::ledger) enum Ending {
+    /// It is committed. A revision has only ended its jobs.
+    Done,
     /// Something else has to come first.
     Postponed,
     /// Changes of these hospitals were abandoned or forgotten, and have not come back in time.
@@ -43,15 +44,15 @@ type Forgotten = BTreeMap<Digest, usize>;
 
 impl Commit {
     /// Tries an order until it is committed, or is worth no further try. It was made when `format` was the last one finalized.
-    pub(super) async fn see_through(
+    pub(in crate::ledger) async fn see_through(
         self: &Arc<Self>,
-        mut order: MergeCommand,
+        order: &mut MergeCommand,
         is_empty: bool,
         format: u32,
     ) -> Result<Ending, Failure> {
         if is_empty {
-            let commit = || async { self.commit(&mut order.clone()).await };
-            return self.ledger.persevere("an empty entry", commit).await.map(|()| Ending::Committed);
+            let commit = || async { self.commit(&mut MergeCommand::clone(order)).await };
+            return self.ledger.persevere("an empty entry", commit).await.map(|()| Ending::Done);
         }
         let (mut tries, mut readmissions, mut waited) = (0, 0, Duration::ZERO);
         // What is abandoned meanwhile leaves the intake.
@@ -59,32 +60,39 @@ impl Commit {
         loop {
             hospitals.extend(self.ledger.intake.hospitals());
             let ended_jobs = order.ended_jobs();
-            let failure = match self.commit(&mut order).await {
+            let failure = match self.commit(order).await {
                 Err(failure @ Failure::Unavailable(_)) => failure,
-                ending => return ending.map(|()| Ending::Committed),
+                ending => return ending.map(|()| Ending::Done),
             };
             tracing::warn!(%failure, "a step of a merge has failed");
             if order.ended_jobs() > ended_jobs {
                 (tries, readmissions) = (0, 0);
             }
-            if self.await_one_format(format).await || self.remerges.is_wanted() && !order.anew {
+            let is_in_the_way = self.remerges.is_wanted() && !order.anew && order.revises().is_none();
+            if self.await_one_format(format).await || is_in_the_way {
                 return Ok(Ending::Postponed);
             }
-            match self.readmit_forgotten(&order).await {
+            match self.readmit_forgotten(order).await {
                 // The failure may be no more than that party's absence.
                 None => {}
                 Some(forgotten) if !forgotten.is_empty() => {
                     readmissions += 1;
-                    let readmission = self.await_readmission(&order, &forgotten, &mut waited);
-                    if readmissions > READMISSIONS || !self.keeping_parts(&order, readmission).await {
+                    let readmission = self.await_readmission(order, &forgotten, &mut waited);
+                    if readmissions > READMISSIONS
+                        || self.keeping_parts(order, &hospitals, readmission).await != Ok(true)
+                    {
                         let of_forgotten = forgotten.keys().filter_map(|it| hospitals.get(it).copied());
                         return Ok(Ending::Forgotten(of_forgotten.collect()));
                     }
                     continue;
                 }
-                Some(_) => match self.obstacle_to(&order, &failure).await {
+                Some(_) => match self.obstacle_to(order, &failure).await {
                     Some(ending) => return Ok(ending),
-                    None if !self.can_run_jobs() => self.keeping_parts(&order, self.await_workers()).await,
+                    None if !self.can_run_jobs() => {
+                        if let Err(gone) = self.keeping_parts(order, &hospitals, self.await_workers()).await {
+                            return Ok(Ending::Forgotten(gone));
+                        }
+                    }
                     None if tries + 1 == TRIES => return Err(failure),
                     None => tries += 1,
                 },
@@ -95,7 +103,7 @@ impl Commit {
 
     /// One try at the merge and at both phases of the commit. It leaves `order` at the last step that was begun.
     async fn commit(self: &Arc<Self>, order: &mut MergeCommand) -> Result<(), Failure> {
-        if self.ledger.head() != order.parent {
+        if !order.is_open_in(&self.ledger.log.history()) {
             // An earlier try, or an earlier coordinator, got further than it knew.
             return Ok(());
         }
@@ -104,6 +112,7 @@ impl Commit {
             self.ledger.keep_order(order).await?;
             let next = match self.ledger.poll_all(&Request::Merge { order: order.clone(), round }).await? {
                 [Step::Whole(()), Step::Whole(()), Step::Whole(())] => break,
+                [Step::Revised, Step::Revised, Step::Revised] if order.revises().is_some() => return Ok(()),
                 [Step::Job(first), Step::Job(second), Step::Job(third)] => {
                     order.followed_up(&[first, second, third])
                 }
@@ -174,7 +183,9 @@ impl Commit {
         let (before, grace) = (*waited, stretched(PATIENCE));
         let (most, changes) =
             (age.saturating_sub(before).min(MAX_OUTAGE) + grace, self.ledger.intake.subscribe());
-        while *waited < most {
+        // A change that this party has forgotten too is not seen to be abandoned.
+        let deadline = Instant::now() + most + MAX_OUTAGE;
+        while *waited < most && Instant::now() < deadline {
             let (mut is_admitted, is_in_grace) = (true, *waited - before < grace);
             for digest in forgotten.keys() {
                 match changes.borrow().waiting.get(digest).map(|it| (&it.stage, it.is_advancing())) {
@@ -208,17 +219,28 @@ impl Commit {
         }
     }
 
-    /// Asks after the merge during a `wait`, since a party deletes the parts of one that nobody asks about.
-    async fn keeping_parts<T>(self: &Arc<Self>, order: &MergeCommand, wait: impl Future<Output = T>) -> T {
+    /// Asks after the merge during a `wait`, since a party deletes the parts of one that nobody asks about. The parts have
+    /// its uploads' rows, so that ends once one of those is abandoned. It then fails with their `hospitals`.
+    pub(in crate::ledger) async fn keeping_parts<T>(
+        self: &Arc<Self>,
+        order: &MergeCommand,
+        hospitals: &BTreeMap<Digest, u32>,
+        wait: impl Future<Output = T>,
+    ) -> Result<T, BTreeSet<u32>> {
         let asking = async {
             loop {
                 sleep(ASKING_PERIOD).await;
+                let gone = order.pending_changes.iter().filter(|it| self.ledger.intake.look_up(it).is_none());
+                let gone = BTreeSet::from_iter(gone.filter_map(|it| hospitals.get(it).copied()));
+                if !gone.is_empty() {
+                    return gone;
+                }
                 self.party_without_parts(order).await;
             }
         };
         tokio::select! {
-            ended = wait => ended,
-            never = asking => never,
+            ended = wait => Ok(ended),
+            gone = asking => Err(gone),
         }
     }
 
@@ -234,7 +256,7 @@ impl Commit {
         if !self.blocked(&Vec::from_iter(pending_changes.map(|(pending, _)| pending))).await.is_empty() {
             return Some(Ending::Postponed);
         }
-        if self.ledger.empty_entries.is_wanted(order.parent.number + 1) {
+        if order.revises().is_none() && self.ledger.empty_entries.is_wanted(order.parent.number + 1) {
             return Some(Ending::Spoiled(failure.clone()));
         }
         let party = self.party_without_parts(order).await?;
