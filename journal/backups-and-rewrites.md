@@ -22,7 +22,7 @@ The command asks the other coordinators itself, so no coordinator remembers anot
 
 This is L2103. Backup A has two shares of the first sharing, B two of the second, and C two of the third. A second rewrite within a week takes a `--wait`, or a query on a retained snapshot of an earlier schema.
 
-**No choice of what a backup copies can mend it.** A rewrite draws fresh shares, so A's are independent of all later ones. They are of use only with the third share of the first sharing, or with something from which that follows.
+**No choice of what a backup copies can mend it,** as long as a rewrite draws fresh shares. A's are then independent of all later ones. They are of use only with the third share of the first sharing, or with something from which that follows.
 `--wait` promises that no store has any such thing once it has exited 0, and B reads only its party's store, afterwards. The same holds for B and C. So either that promise gives way, or the rewrite waits for a second backup.
 
 | attempt, on paper | why it fails |
@@ -32,6 +32,10 @@ This is L2103. Backup A has two shares of the first sharing, B two of the second
 | Keep the old shares of all rows but the patient's | Which rows those are is secret, so every row must change. |
 | Let a rewrite wait while exactly one backup has the batch | It is sound, but `--wait` then lasts until another operator's next backup, and for ever if that never comes. An erasure would depend on the weakest backup schedule. |
 | The same, for an hour at most | It covers only backups that are taken together, and makes `--wait` fail its limit of two minutes without progress. |
+
+**Shares that are not fresh could mend it, on paper.** Two of a batch's three shares are seeds. A rewrite could replace each seed by its hash, and have the parties move the result into the third share. An older backup then gives every later seed, and a store gives no earlier one, so an erasure would hold.
+Of the two parties that hold the third share, one has backed up after some other party, which supplies the seed that it lacks. So any three backups would give the batch back.
+That takes a new kind of task, in which two parties send a masked share and the third compares them. It also takes a stored format, and a restore that derives objects and may have to go back to the second backup's snapshot. It has not been built or reviewed, and it would help only in the hours before a fourth backup.
 
 So the word stays honest instead: the third run exits 3, and a fourth makes the batch safe.
 

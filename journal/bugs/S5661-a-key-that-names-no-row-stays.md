@@ -2,7 +2,7 @@
 
 **Found by** a model, while it fixed [S5300](S5300-keys-of-an-erased-patient-stayed.md).
 
-**How it shows.** A hospital deletes a patient's row by its key, and withdraws the batch that had the row. Or it sends the deletion after the patient was erased. The key then stays in the shares until the hospital refreshes, or withdraws the deletion.
+**How it shows.** A hospital deletes a patient's row by its key, and withdraws the batch that had the row. Or it sends the deletion after the patient was erased, which includes sending a lost or replaced one again. The key then stays in the shares until the hospital refreshes, or withdraws the deletion.
 
 **No erasure can take just that key.** Take two histories. In both, a batch B with other rows is live, a deletion of the key K follows, and the patient P opts out. In the first, K was the key of a row of P that is no longer stored. In the second, K is that of another patient's row, which B has left out by mistake.
 The parties hold the same in both, since withdrawn and erased rows leave no trace, so they do the same. In the second, the hospital then replaces B by a file that has the row, and the deletion must apply to it. So K stays in the first too.
