@@ -85,6 +85,5 @@ So a count now carries the load of every number whose NULLs its condition reject
 ## What stays
 
 - A condition is counted as a whole, and below the grouping over all groups, so a term that takes many patients' values hides one beside it. That is the subtraction of two large cells.
-- For a column that can be neither NULL nor zero, inner joins are left to the older counts. Those pass over the patients whom the other table lacks altogether, and whom no query can choose.
-- Flags and identifiers are no values. A count of patients over an outer join can differ by one with a condition, which tells that one such patient exists.
+- Flags, and required columns at inner joins, were left out at first. [Branches and matches](branches-and-matches.md) has added them.
 - `next_visit_after_seizure` now sorts, to find the visits that no other has as its next.

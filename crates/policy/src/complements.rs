@@ -36,6 +36,10 @@ impl Guard<'_> {
                         .map(|it| self.unless_nobody(it)),
                 );
             }
+            for brought in self.brought_into(of, &self.branches_of(across.input())) {
+                let count = self.count(across, patient, Scalar::all([of.filter.clone(), brought]));
+                counts.push(self.unless_nobody(count));
+            }
             // Enough patients' share on each side. If a patient can have several rows, `percentiles` counts the sides too.
             if let PercentileDisc { fraction, .. } | PercentileCont { fraction } = of.function {
                 let share = fraction.numerator.min(fraction.denominator - fraction.numerator);
@@ -175,7 +179,9 @@ impl Guard<'_> {
         groups.chosen_by.extend(supports.iter().filter(|_| !self.disclosure.suppresses));
         for (id, cell) in cells {
             if !self.known.flags.contains(id) {
-                groups.columns.entry(*id).or_default().extend(self.lost_below(&rows, cell));
+                let read = cell.scalars().into_iter().flat_map(Scalar::columns).chain(keys.iter().copied());
+                let lost = &self.lost_below(&rows, cell) | &self.lost_matches(&rows, read.collect());
+                groups.columns.entry(*id).or_default().extend(lost);
             }
         }
         supports.extend((!counts.is_empty()).then(|| Support::exactly(node.materialize(outside, self.ids))));
@@ -188,7 +194,7 @@ impl Guard<'_> {
     }
 
     /// The patients whom some `rows` would have with no condition, and their column.
-    fn everybody(&mut self, rows: &Rel) -> (Rel, ColumnId) {
+    pub(crate) fn everybody(&mut self, rows: &Rel) -> (Rel, ColumnId) {
         let inputs = rows.inputs();
         match rows {
             Rel::Scan { table, .. } => {
@@ -244,7 +250,7 @@ pub(crate) fn patients_of(rows: &Supports) -> Vec<ColumnId> {
 }
 
 /// Whether anything can leave a patient out of some `rows`.
-fn has_conditions(rows: &Rel) -> bool {
+pub(crate) fn has_conditions(rows: &Rel) -> bool {
     let mut has_any = false;
     rows.walk(&mut |node| {
         has_any |= match node {

@@ -68,7 +68,11 @@ impl Guard<'_> {
             _ => {}
         }
         let mut conditions = Vec::from_iter(values.into_iter().flat_map(|it| self.conditions_in(it, taken)));
-        for of in totals.into_iter().filter(|of| !of.is_scale()) {
+        // A total without one branch of a union is the policy's own.
+        for of in totals
+            .into_iter()
+            .filter(|of| !of.is_scale() && of.filter.columns().is_disjoint(&self.known.branches))
+        {
             // `COUNT(x)` has `x IS NOT NULL` in its filter. Many NULLs must not hide a few whom the other terms drop.
             let mut others = Vec::new();
             for term in of.filter.conjuncts() {
@@ -175,7 +179,7 @@ impl Guard<'_> {
 
 /// Some `rows`, without those in which an outer join has made up NULLs for the columns that are `read`.
 /// They have nothing to lose, and would pass for many patients beside a few who have.
-fn without_unmatched(rows: Rel, read: &ColumnSet) -> Rel {
+pub(crate) fn without_unmatched(rows: Rel, read: &ColumnSet) -> Rel {
     rows.rewrite(&mut |node| match node {
         Rel::Join { kind: kind @ (JoinKind::Left | JoinKind::Full), left, right, on } => {
             match (kind, [&left, &right].map(|side| !side.columns().is_disjoint(read))) {

@@ -76,7 +76,7 @@ impl Guard<'_> {
 
     /// The rows that a condition of `node` drops. Of a join, those of each side whose patient the other side has,
     /// and those that lose any of their pairs.
-    fn dropped_by(&mut self, node: &Rel) -> Vec<Rel> {
+    pub(crate) fn dropped_by(&mut self, node: &Rel) -> Vec<Rel> {
         let (kind, left, right, on) = match node {
             Rel::Filter { input, predicate } => return vec![self.failing(input, predicate)],
             Rel::Join { kind: kind @ (JoinKind::Inner | JoinKind::Semi), left, right, on } => {

@@ -85,6 +85,8 @@ pub(crate) struct Known<'a> {
     pub flags: ColumnSet,
     /// The flags of each column's terms.
     pub terms: BTreeMap<ColumnId, Vec<Scalar>>,
+    /// The flags that say which branch of a union a row comes from.
+    pub branches: ColumnSet,
     /// For a support that is one of the query's own counts of patients, that count.
     pub counts: BTreeMap<ColumnId, ColumnId>,
     /// For a group's own count of patients, the upper bounds of the supports that do not bear on whether it is large.
@@ -157,7 +159,9 @@ impl Guard<'_> {
         self.known.scales.follow(&node);
         let stand_ins = self.follow_constants(&mut node);
         if self.is_self_service() && inputs.iter().any(|it| it.is_personal) {
+            self.share_branches_among_ties(&mut node);
             self.follow_terms(&mut node);
+            self.follow_branches(&mut node);
             self.follow_lists(&node, &inputs);
         }
         // Any other step can help to pick the count that spells one patient's value.

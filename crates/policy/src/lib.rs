@@ -7,13 +7,14 @@
 //!
 //! Each row and each value has *supports*: counts of the patients behind it (`support`). One pass adds them (`guard`), by the
 //! four rules. They are counted where rows are summed up (`across`, `counting`), among the rows that contribute (`constants`),
-//! and in self-service among the others too (`complements`, `filters`, `conditions`, `lost_values`, `scales`,
-//! `percentiles`, `lists`, `subtotals`).
+//! and in self-service among the others too (`complements`, `filters`, `conditions`, `lost_values`, `matches`, `branches`,
+//! `scales`, `percentiles`, `lists`, `subtotals`).
 //! They follow the values through `joins` and `unions`.
 //! A small one masks a value (`answer`), and never takes a large row away (`deciding`, `lookups`, `regrouped`).
 
 mod across;
 mod answer;
+mod branches;
 mod causes;
 mod complements;
 mod conditions;
@@ -30,6 +31,7 @@ mod lineage;
 mod lists;
 mod lookups;
 mod lost_values;
+mod matches;
 mod models;
 mod percentiles;
 mod regrouped;

@@ -130,6 +130,9 @@ impl Guard<'_> {
             for lacks in
                 BTreeSet::from_iter(own.iter().map(|&it| (it == Load::Row, self.lacks(it, &not_null))))
             {
+                if later.counts_rows {
+                    counted.extend(self.repeated_by(node, side, &lacks.1));
+                }
                 counted.extend(self.lost_in_join(node, side, lacks, later));
             }
             self.follow_loads(input, own, &tested, counted);
@@ -257,11 +260,7 @@ impl Guard<'_> {
         // Whether a row needs a match, and whether it is there once for each.
         let (needs_match, is_repeated) = match (kind, side) {
             // `filters` counts the rows that their conditions drop, and `complements` the patients of both tables.
-            (JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, _)
-                if lacks == Scalar::FALSE && !are_numbers =>
-            {
-                (false, false)
-            }
+            (JoinKind::Inner | JoinKind::Semi | JoinKind::Anti, _) if is_row => (false, false),
             (JoinKind::Inner, _) | (JoinKind::Left | JoinKind::Single | JoinKind::Group(_), 1) => {
                 (true, true)
             }
@@ -310,7 +309,7 @@ fn tested_by(flows: &Flows) -> ColumnSet {
 }
 
 /// The columns of which `node` makes any of these `columns`.
-fn makers_of(columns: &ColumnSet, node: &Rel) -> ColumnSet {
+pub(crate) fn makers_of(columns: &ColumnSet, node: &Rel) -> ColumnSet {
     match node {
         Rel::Project { columns: made, .. } => made
             .iter()

@@ -80,10 +80,12 @@ impl Guard<'_> {
 
     /// Adds a flag for each term of the columns that `node` makes. Those that nothing reads are pruned in the end.
     pub(crate) fn follow_terms(&mut self, node: &mut Rel) {
+        let branches = &self.branches_of(node.inputs().pop().expect("it has an input"));
+        let in_total = |guard: &Self, total: &Aggregate| guard.terms_in_total(total, branches);
         match node {
             Rel::Project { columns, .. } => self.flag_terms(columns, Self::terms, |_| false),
             Rel::Aggregate { keys, aggregates, .. } => {
-                self.flag_terms(aggregates, Self::terms_in_total, picks_a_row);
+                self.flag_terms(aggregates, in_total, picks_a_row);
                 let of_keys = self.known.terms.iter_mut().filter(|(id, _)| keys.contains(id));
                 for term in of_keys.flat_map(|(_, terms)| terms) {
                     let flag = self.ids.fresh(Type::Boolean);
@@ -91,11 +93,11 @@ impl Guard<'_> {
                 }
             }
             Rel::Join { kind: JoinKind::Group(aggregates), .. } => {
-                self.flag_terms(aggregates, Self::terms_in_total, picks_a_row)
+                self.flag_terms(aggregates, in_total, picks_a_row)
             }
             Rel::Window { functions, .. } => self.flag_terms(
                 functions,
-                Self::terms_in_window,
+                |guard, function| guard.terms_in_window(function, branches),
                 |function| matches!(function, WindowFunction::Aggregate(of, _) if picks_a_row(of)),
             ),
             Rel::UnionAll { columns, .. } => {
@@ -122,9 +124,10 @@ impl Guard<'_> {
 
     /// For each term of a `total`, whether any row has it. If the total [picks a row](picks_a_row), the others must not lend
     /// it their terms. It then gives the same total of the rows without that term.
-    fn terms_in_total(&self, total: &Aggregate) -> Vec<Aggregate> {
+    fn terms_in_total(&self, total: &Aggregate, branches: &ColumnSet) -> Vec<Aggregate> {
         let (Aggregate { argument, filter, .. }, mut terms) = (total, Vec::new());
         terms.extend(self.terms(argument).into_iter().filter(|_| total.function != AggregateFunction::Count));
+        terms.extend(self.brought_into(total, branches));
         if !picks_a_row(total) {
             return terms.into_iter().map(|term| any_of(Scalar::all([filter.clone(), term]))).collect();
         }
@@ -136,10 +139,10 @@ impl Guard<'_> {
     }
 
     /// The same for a window's `function`. One with a default chooses between two values, so each of them is a term too.
-    fn terms_in_window(&self, function: &WindowFunction) -> Vec<WindowFunction> {
+    fn terms_in_window(&self, function: &WindowFunction, branches: &ColumnSet) -> Vec<WindowFunction> {
         if let WindowFunction::Aggregate(total, frame) = function {
             return self
-                .terms_in_total(total)
+                .terms_in_total(total, branches)
                 .into_iter()
                 .map(|it| WindowFunction::Aggregate(it, *frame))
                 .collect();
@@ -153,7 +156,9 @@ impl Guard<'_> {
         };
         let of_value = |(place, value): (usize, &&Scalar)| {
             let terms = self.terms(value).into_iter().chain(is_choice.then(|| self.is_own(value)));
-            terms.map(move |term| at(place, term))
+            let taken = Aggregate::new(AggregateFunction::Max, (*value).clone());
+            let brought = if place == 0 { self.brought_into(&taken, branches) } else { Vec::new() };
+            terms.chain(brought).map(move |term| at(place, term))
         };
         values.iter().enumerate().flat_map(of_value).collect()
     }

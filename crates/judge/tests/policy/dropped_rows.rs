@@ -511,8 +511,7 @@ fn known_issue_two_large_cells_of_one_group_differ_by_one_patient() {
 
 /// See journal/bugs/S5720. Only one patient has a visit on the 15th.
 #[test]
-#[should_panic(expected = "one patient's charge is told")]
-fn known_issue_a_branch_of_a_union_brings_in_one_patient_s_value() {
+fn no_branch_of_a_union_brings_in_one_patient_s_value() {
     let all = "SELECT hospital_id, charge FROM encounters";
     let rare = format!("{all} WHERE EXTRACT(DAY FROM admit_date) = 15");
     let is_shown = |rows: &str| {

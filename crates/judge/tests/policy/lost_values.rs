@@ -12,7 +12,7 @@ use super::*;
 
 /// Of 100 patients, 70 have a visit on the 1st, and so have 15 who are not in `patients`. Their charges are NULL for 15,
 /// and zero for 15. Some come again on the 15th, and others on the 16th.
-fn visits(on_the_15th: usize) -> Network {
+pub(super) fn visits(on_the_15th: usize) -> Network {
     let visit = |who: usize, day: usize| {
         let charge = match who {
             40..55 => String::new(),
@@ -34,11 +34,11 @@ fn visits(on_the_15th: usize) -> Network {
     })
 }
 
-const VISITS: &str =
+pub(super) const VISITS: &str =
     "SELECT patient_id AS who, charge AS x, EXTRACT(DAY FROM admit_date)::integer AS day FROM encounters";
 
 /// Each makes rows `(who, x, day)` of the rows `{r}`. `{if}` is a condition on them, and `{if:n}` also reads `n`, which is 15.
-const STEPS: &[&str] = &[
+pub(super) const STEPS: &[&str] = &[
     "SELECT * FROM {r} WHERE {if}",
     "SELECT who, CASE WHEN {if} THEN x END AS x, day FROM {r}",
     "SELECT who, CASE WHEN {if} THEN x ELSE 0 END AS x, day FROM {r}",
@@ -67,7 +67,7 @@ const STEPS: &[&str] = &[
 ];
 
 /// Each drops the visits of the 15th. Most also drop rows of many patients which add nothing, or which are not there.
-const CONDITIONS: &[&str] = &[
+pub(super) const CONDITIONS: &[&str] = &[
     "COALESCE(day, 0) <> ?",
     "day <> ?",
     "(day <> ? AND x IS NOT NULL)",
@@ -76,7 +76,7 @@ const CONDITIONS: &[&str] = &[
 ];
 
 /// The cell, and what a patient adds to it.
-const CELLS: &[(&str, &str)] = &[
+pub(super) const CELLS: &[(&str, &str)] = &[
     ("SUM(x)", "SUM(x)"),
     ("SUM(COALESCE(x, 0))", "SUM(x)"),
     ("AVG(x)", "SUM(x)"),
@@ -85,18 +85,18 @@ const CELLS: &[(&str, &str)] = &[
     ("SUM(CASE WHEN {if} THEN x ELSE 0 END)", "SUM(CASE WHEN {if} THEN x ELSE 0 END)"),
 ];
 
-fn with(text: &str, condition: &str) -> String {
+pub(super) fn with(text: &str, condition: &str) -> String {
     let others = ["zip3", "days_supply"].map(|name| (format!("{{if:{name}}}"), name));
     let places = others.into_iter().chain([("{if}".to_owned(), "15")]);
     places.fold(text.to_owned(), |text, (place, day)| text.replace(&place, &condition.replace('?', day)))
 }
 
-fn above(step: &str, rows: &str) -> String {
+pub(super) fn above(step: &str, rows: &str) -> String {
     step.replace("{r}", &format!("({rows}) AS r")).replace("{visits}", VISITS)
 }
 
 /// Whether the cell is shown, or else how it fails the rule.
-fn judge(
+pub(super) fn judge(
     network: &mut Network,
     rows: &str,
     (cell, own): (&str, &str),
@@ -123,7 +123,7 @@ fn judge(
     }
 }
 
-fn assert_none(wrong: &[String]) {
+pub(super) fn assert_none(wrong: &[String]) {
     assert!(wrong.is_empty(), "{} are wrong:\n{}", wrong.len(), wrong.join("\n"));
 }
 

@@ -14,6 +14,7 @@ mod guards;
 mod large_rows;
 mod late_counts;
 mod lost_values;
+mod matches;
 mod mixed_rows;
 mod oracle;
 mod outer_joins;

@@ -11,13 +11,15 @@ fn a_filter_that_picks_few_hides_no_large_cell_in_self_service() {
     let rare = "(SELECT * FROM encounters WHERE dx_group = 99)";
     Network::new(Disclosure::self_service(11)).shows(&[
         (
-            &format!("SELECT sex, COUNT(*), SUM(charge) FROM patients FULL JOIN {rare} AS e USING (patient_id) GROUP BY 1 ORDER BY 1"),
-            "F 29 ?; M 40 ?",
+            &format!("SELECT sex, COUNT(DISTINCT patient_id), SUM(charge) FROM patients FULL JOIN {rare} AS e USING (patient_id) GROUP BY 1 ORDER BY 1"),
+            "F 29 ?; M 11 ?",
         ),
+        // These rows, less the patients, would be the victim's visits.
+        (&format!("SELECT sex, COUNT(*) FROM patients FULL JOIN {rare} AS e USING (patient_id) GROUP BY 1 ORDER BY 1"), "F ?; M ?"),
         (&format!("SELECT sex, a.n, b.n FROM {BY_SEX} AS a FULL JOIN {OWN_BY_SEX} AS b USING (sex) ORDER BY 1"), "F 29 ?; M 11 ?"),
         (&format!("SELECT sex, a.n, b.n FROM {BY_SEX} AS a LEFT JOIN {OWN_BY_SEX} AS b USING (sex) ORDER BY 1"), "F 29 ?; M 11 ?"),
         (&format!("{BY_SEX} UNION ALL {OWN_BY_SEX} ORDER BY 1"), "F 29; M 11"),
-        (&format!("SELECT sex, COUNT(*) FROM (SELECT * FROM patients UNION ALL {OWN}) AS t GROUP BY 1 ORDER BY 1"), "F 29; M 12"),
+        (&format!("SELECT sex, COUNT(*) FROM (SELECT * FROM patients UNION ALL {OWN}) AS t GROUP BY 1 ORDER BY 1"), "F 29; M ?"),
         // These leave those few out.
         (&format!("SELECT COUNT(*) FROM patients FULL JOIN {OWN} AS v USING (patient_id) WHERE v.sex IS NULL"), "?"),
         (&format!("SELECT COUNT(*) FROM (SELECT patient_id FROM patients EXCEPT SELECT patient_id FROM {OWN} AS v) AS t"), "?"),

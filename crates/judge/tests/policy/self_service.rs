@@ -267,7 +267,7 @@ fn no_condition_leaves_out_a_few_unchecked() {
         "medications WHERE patient_id NOT IN (SELECT patient_id FROM patients GROUP BY 1 HAVING BOOL_OR(WHO))".to_owned(),
         "(SELECT patient_id FROM medications EXCEPT SELECT patient_id FROM patients GROUP BY 1 HAVING BOOL_OR(WHO)) AS t".to_owned(),
         format!("patients p {joined} WHERE sex <> 'U' AND NOT (WHO AND drug_id = 21)"),
-        "(SELECT 1 FROM patients WHERE sex = 'F' AND NOT WHO UNION ALL SELECT 1 FROM patients WHERE sex = 'M' AND NOT WHO) AS t".to_owned(),
+        "(SELECT 1 FROM patients WHERE sex = 'F' AND NOT WHO UNION ALL SELECT 1 FROM patients WHERE (sex = 'M' OR birth_year = 1950) AND NOT WHO) AS t".to_owned(),
     ];
     let (mut network, mut shown) = (network(), Vec::new());
     for rows in ways {

@@ -140,7 +140,8 @@ impl AllowList<'_> {
             Rel::Window { .. } => {
                 return Err(needs_steward(
                     "a window over the rows of many patients",
-                    "partition it by the patient",
+                    "partition it by the patient. MODE, ARG_MIN and ARG_MAX of many patients are such windows too; \
+                     for a mode, group by the value and order by the count",
                 ));
             }
             Rel::Aggregate { input, keys, .. } if self.identifiers.isolate(keys, input, self.schema) => {}

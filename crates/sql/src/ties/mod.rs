@@ -118,7 +118,8 @@ fn is_public(rel: &Rel) -> bool {
     !matches!(rel, Rel::Scan { .. } | Rel::Shared { .. }) && rel.inputs().into_iter().all(is_public)
 }
 
-fn depends_on_ties(function: &WindowFunction) -> bool {
+/// Whether the value of a window's `function` can depend on the order of rows that tie.
+pub fn depends_on_ties(function: &WindowFunction) -> bool {
     match function {
         WindowFunction::Rank | WindowFunction::DenseRank => false,
         WindowFunction::Adjustment(Adjustment::Propensity { .. }) => false,
