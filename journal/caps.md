@@ -71,4 +71,4 @@ The earlier uploader cannot repeat a batch that this one has padded further, nor
 
 - A cap lowers the default `join_rows` of a join of stays, as a partition does. Such a join can now pass its bound where it did not, and must then be asked with a larger one.
 - A new cap gains little on a running network until the hospitals refresh, since their earlier batches count in full.
-- Bounds that only size a counter or a sort have no overflow flag.
+- Bounds that only size a counter or a sort have no overflow flag. The judge checks them ([U16](bugs/U16-no-test-checked-the-bounds-on-rows.md)).

@@ -1,6 +1,6 @@
-# T6240 (open). No test of a plan checks the places of the rows that a compaction drops
+# T6240. No test of a plan checked the places of the rows that a compaction drops
 
-- **Found by** a model that read [the new moves](../costliest-plans.md), which have caused it.
-- **How it shows.** All places are opened to the last pair, but only those of the kept rows are checked. Repeated places among the dropped rows would show that pair how many are kept. The plain evaluator used to check all places in every test of every plan.
-- **No leak is known.** `places_at_front` and `places_by_ranks` give a permutation for any flags, and the unit tests of `circuits` check that.
-- **A fix** is to have the plain evaluator check at each `Reveal` that the numbers are distinct.
+- **Found by** a model that read [the new moves](../costliest-plans.md), which had caused it.
+- **How it showed.** All places are opened to the last pair, but only those of the kept rows were checked. Repeated places among the dropped rows would show that pair how many are kept. No leak was known.
+- **Fix.** The plain evaluator checks that all opened places are distinct, across the chunks of a move (`assert_distinct_places` in `gates/src/rows/lists.rs`). So every test of every plan does.
+- **Test.** `places_that_repeat_among_the_dropped_rows_are_noticed`, in that file.

@@ -1,8 +1,10 @@
 //! The gates on plain bits, for fast differential tests.
 
+use std::collections::BTreeMap;
+
 use trefoil_bits::Plane;
 
-use crate::rows::Seed;
+use crate::rows::{RowOp, Seed};
 use crate::{Circuit, Graph, Origin, Piece, Program, Shape, Slot, Step, Wire};
 
 /// Computes in the clear.
@@ -13,6 +15,8 @@ pub struct Plain {
     /// All that the parties would have learnt so far.
     pub opened: Vec<Plane>,
     round: Vec<Plane>,
+    /// For each step of the present stage that lists opened places, those that its earlier chunks have had.
+    taken: BTreeMap<usize, Vec<bool>>,
 }
 
 impl Plain {
@@ -21,7 +25,13 @@ impl Plain {
         let (mut slots, lives) = (vec![None; program.slots()], program.lives());
         for (at, step) in program.steps().iter().enumerate() {
             let reads = step.reads();
-            let results = self.step(step, chunk, &Vec::from_iter(read(&slots, &reads)), &input);
+            let operands = Vec::from_iter(read(&slots, &reads));
+            if let Step::Rows(step) = step
+                && let RowOp::ByPair { rule, .. } = *step.op
+            {
+                rule.assert_distinct_places(chunk, &operands, self.taken.entry(at).or_default());
+            }
+            let results = self.step(step, chunk, &operands, &input);
             step.writes().iter().zip(results).for_each(|(&slot, plane)| slots[slot as usize] = Some(plane));
             for slot in reads.into_iter().filter(|&slot| lives[slot as usize].end == at) {
                 slots[slot as usize] = None;

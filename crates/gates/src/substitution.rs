@@ -132,7 +132,7 @@ impl Circuit {
     }
 
     /// The nodes that `wires` depend on, and their own, from the oldest.
-    fn nodes_under(&self, wires: &[Wire]) -> Vec<usize> {
+    pub(crate) fn nodes_under(&self, wires: &[Wire]) -> Vec<usize> {
         budget::spend(self.size());
         let mut is_needed = vec![false; self.size()];
         wires.iter().for_each(|wire| is_needed[wire.node()] = true);

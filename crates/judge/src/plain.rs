@@ -80,8 +80,17 @@ impl Plain {
         // Nor in sets.
         let sets = [Sets::Never, Sets::Working, Sets::Stored, Sets::Never, Sets::Cheapest][rows % 5];
         let (prefers_pairs, avoids_weights) = (rows % 7 < 5, rows % 11 < 6);
-        let options =
-            Options { sort, prefers_projections, prefers_pairs, avoids_weights, sets, ..Default::default() };
+        // The checks' gates can sway the planner, so some data sets keep the very plans that the parties would make.
+        let checks_claims = rows % 13 < 9;
+        let options = Options {
+            sort,
+            prefers_projections,
+            prefers_pairs,
+            avoids_weights,
+            sets,
+            checks_claims,
+            ..Default::default()
+        };
         Ok(Plain { schema: schema.clone(), timeline, options })
     }
 
@@ -165,7 +174,15 @@ impl Plain {
             }
             Dataset::OfSnapshot(number) => self.timeline.plane(number, plane, chunk),
         };
-        let planes = trefoil_gates::plain::evaluate(&query.graph, stored).swap_remove(0);
+        let mut outputs = trefoil_gates::plain::evaluate(&query.graph, stored);
+        let planes = outputs.remove(0);
+        let is_set = |plane: &Plane| *plane != Plane::zeros(plane.len());
+        let broken = query.claims.iter().zip(&outputs).find(|(_, checks)| checks.iter().any(is_set));
+        if let Some((claim, _)) =
+            broken.filter(|_| to_store.is_none() && query.result.decode(&planes).is_ok())
+        {
+            panic!("the plan rests on what is false, which is {claim}: {sql}");
+        }
         tables.extend(query.tables.made.clone().map(|(_, id, layout)| (id, (layout, planes.clone()))));
         Ok((query, planes))
     }

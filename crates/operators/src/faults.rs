@@ -13,6 +13,18 @@ use crate::Table;
 const FALSE_BOUND: &str =
     "a stored bound on this snapshot's rows is false, so the answer could lack some; tell the operators";
 
+/// In one row, whether a `flag` is set in more than so many `rows`.
+fn are_more_than(c: &mut Circuit, shape: Shape, flag: Wire, rows: u64) -> Wire {
+    let count = count_rows(c, shape, &[flag]);
+    !less_than_constant(c, &count, u128::from(rows) + 1)
+}
+
+/// [Claims](Circuit::claim) that a `flag` is set in at most so many `rows`.
+pub fn claim_at_most(c: &mut Circuit, shape: Shape, flag: Wire, rows: usize) {
+    let check = |c: &mut Circuit| (rows < shape.rows()).then(|| are_more_than(c, shape, flag, rows as u64));
+    c.claim("a bound on a table's rows", &[flag], check);
+}
+
 /// The errors that a query can end in, each with the rows that raise it.
 #[derive(Clone, Debug, Default)]
 pub struct Faults {
@@ -32,8 +44,7 @@ impl Faults {
 
     /// Fails the query with `message` if `table` has more than so many `rows`.
     pub fn raise_if_longer(&mut self, c: &mut Circuit, table: &Table, rows: u64, message: &str) {
-        let count = count_rows(c, table.shape, &[table.valid]);
-        self.raise(Shape::single(1), !less_than_constant(c, &count, u128::from(rows) + 1), message);
+        self.raise(Shape::single(1), are_more_than(c, table.shape, table.valid, rows), message);
     }
 
     /// Fails the query if a structure's plane `has_overflowed` is set. It is the same in all rows.
@@ -114,5 +125,27 @@ impl Faults {
             flags.push((message.clone(), word::any(c, &raised)));
         }
         flags
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_gates::plain::Bench;
+
+    use super::*;
+
+    /// See journal/bugs/U16.
+    #[test]
+    fn a_false_bound_on_rows_is_noticed() {
+        for (bound, is_false) in [(9, true), (10, false)] {
+            let (mut bench, shape) = (Bench::default(), Shape::new(2, 64));
+            let [valid, unused] = [10, 99].map(|rows| bench.bit(shape, |row| row < rows));
+            bench.circuit.keep_claims();
+            [valid, unused]
+                .into_iter()
+                .for_each(|flag| claim_at_most(&mut bench.circuit, shape, flag, bound));
+            let [claim] = &bench.circuit.claims_under(&[valid])[..] else { panic!("one wire is used") };
+            assert_eq!(bench.run(&[(claim.shape, vec![claim.is_broken])]), [[u128::from(is_false)]]);
+        }
     }
 }

@@ -26,7 +26,7 @@ pub use aggregate::{
     gates_to_count_keys_in_index, weighted_percentiles,
 };
 pub use expression::{Steps, error_of_constant, membership_test, restrictions, share_tables};
-pub use faults::Faults;
+pub use faults::{Faults, claim_at_most};
 pub use group_lookup::GroupLookup;
 pub use moves::Copies;
 pub use number::{Number, Sum};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_gates::{Graph, Shape, Wire};
+use trefoil_gates::{Claim, Graph, Shape, Wire};
 use trefoil_operators::{CellChecks, Finished, OnSmall, Page, Room, Tariff, finish};
 use trefoil_policy::{Guarded, SparseKeys};
 use trefoil_schema::{Schema, Sizes};
@@ -74,6 +74,9 @@ impl Drafter<'_> {
         let Drafter { schema, sizes, options, query, fields, ids, numbers_keys, fit, making } = self;
         let mut lowering = Lowering::new(schema, sizes, options, ids);
         lowering.numbers_keys = numbers_keys;
+        if options.checks_claims {
+            lowering.circuit.keep_claims();
+        }
         let Chosen { mut lowering, ending, wires, effects, mut steps, root } = Search::new(lowering)
             .cheapest(query, |search| match (fit, making) {
                 (Some(fit), _) => fit.rows(search, query, fields),
@@ -91,7 +94,12 @@ impl Drafter<'_> {
             Ending::Model(rows) => (rows.finish(&mut lowering, wires)?, None),
         };
         steps.extend(lowering.steps.go_on_with(Default::default()));
-        let graph = lowering.circuit.finish(&[(shape, wires)]);
+        let mut claims = BTreeMap::<_, Vec<Wire>>::new();
+        for Claim { what, shape, is_broken } in lowering.circuit.claims_under(&wires) {
+            claims.entry((what, shape)).or_default().push(is_broken);
+        }
+        let checks = claims.iter().map(|((_, shape), wires)| (*shape, wires.clone()));
+        let graph = lowering.circuit.finish(&Vec::from_iter([(shape, wires)].into_iter().chain(checks)));
         check_inputs(&graph, schema, sizes, options)?;
         let query = Query {
             operators: lowering.steps.in_graph(&steps, &graph, &sorted_rows, sizes.table_rows.iter().sum()),
@@ -102,6 +110,7 @@ impl Drafter<'_> {
             lists_pairs: effects.lists_pairs,
             physical_plans: if options.prints_plans { root.printed_scans(schema) } else { Vec::new() },
             parts: if options.prints_plans { root.printed() } else { Vec::new() },
+            claims: claims.into_keys().map(|(what, _)| what).collect(),
         };
         Ok((query, made))
     }

@@ -58,7 +58,7 @@ impl PairRule {
 
     /// The plane, at a holder of the share whose seed of the job is `seed`.
     pub fn apply(self, seed: Option<&Seed>, chunk: usize, controls: &[&Plane]) -> Result<Plane, Unlisted> {
-        let numbers = || advance(&Plane::zeros(PLACE_BITS * controls[0].len()), controls, 1);
+        let numbers = || spelled_by(controls);
         match self {
             PairRule::Seed { name } => {
                 let hash = blake3::keyed_hash(seed.expect("a job that stores a move has seeds"), &name);
@@ -71,6 +71,24 @@ impl PairRule {
             PairRule::Places(listing) => listing.list_of_places(chunk, places(controls[0])),
         }
     }
+
+    /// Panics unless each place that this rule is given is that of a row, and has not been `taken` by another. The pair
+    /// checks only those that are kept, but the others would show it how many those are.
+    pub(crate) fn assert_distinct_places(self, chunk: usize, controls: &[&Plane], taken: &mut Vec<bool>) {
+        let PairRule::Slots(Listing { from, to, .. }) = self else { return };
+        if chunk.is_multiple_of(from.chunks) {
+            *taken = vec![false; from.rows().max(to.rows())];
+        }
+        for &place in places(&spelled_by(controls)) {
+            let is_free = taken.get_mut(place as usize).is_some_and(|it| !std::mem::replace(it, true));
+            assert!(is_free, "the opened places are no permutation");
+        }
+    }
+}
+
+/// The list of the numbers that have these `bits`.
+fn spelled_by(bits: &[&Plane]) -> Plane {
+    advance(&Plane::zeros(PLACE_BITS * bits[0].len()), bits, 1)
 }
 
 impl Listing {
@@ -176,4 +194,23 @@ fn unpacked(plane: &Plane, start: usize, width: usize, count: usize) -> impl Ite
         let word = u64::from_le_bytes(*bytes[byte..].first_chunk().expect("it ends within the plane"));
         (word >> (at - 8 * byte) & mask) as u32
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::Shape;
+    use crate::plain::Bench;
+    use crate::rows::{Across, MoveLayout, StoredMove};
+
+    /// See journal/bugs/T6240.
+    #[test]
+    #[should_panic(expected = "no permutation")]
+    fn places_that_repeat_among_the_dropped_rows_are_noticed() {
+        let (mut bench, from, to) = (Bench::default(), Shape::new(2, 64), Shape::single(64));
+        let places = bench.number(from, 7, &Vec::from_iter((0..128).map(|row| row.min(126))));
+        let layout = MoveLayout { across: Some(Across::new(from, to)), ..MoveLayout::in_chunks(from) };
+        let moved =
+            StoredMove::make(&mut bench.circuit, layout, 0, &places).forward(&mut bench.circuit, &places);
+        bench.run(&[(to, moved)]);
+    }
 }

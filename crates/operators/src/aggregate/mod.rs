@@ -67,6 +67,7 @@ pub fn aggregate_listed_groups(
     let measures: Vec<Measure> =
         aggregates.iter().map(|(_, aggregate)| Measure::new(c, faults, table, aggregate)).collect();
     let (shape, valid) = (table.shape, table.valid);
+    crate::claim_at_most(c, shape, valid, max_rows);
     let rows = Rows { keys: &key_values, shape, valid, max_rows, key_starts, counted_keys: &counted_keys };
     let (present, values) = rows.aggregate(c, faults, &measures)?;
     let ids = keys

@@ -4,6 +4,7 @@
 //! It gives `None` if the reach cannot do the operation.
 
 use num_bigint::BigInt;
+use trefoil_circuits::compare::less_than_constant;
 use trefoil_circuits::word::{self, bits_for};
 use trefoil_gates::{Circuit, Wire};
 use trefoil_sql::Type;
@@ -30,7 +31,13 @@ pub fn aggregate(
             Fold::Max => reach(c, Op::Max, &bits)?,
             Fold::Sum => {
                 let more = bits_for(max_rows as u128) - usize::from(bits.len() == 1 && max_rows > 0);
-                reach(c, Op::Sum, &word::resize(&bits, bits.len() + more))?
+                let sum = reach(c, Op::Sum, &word::resize(&bits, bits.len() + more))?;
+                c.claim("a bound on the rows that a scan adds up", &sum, |c| {
+                    let rows = c.shape(valid)?.rows();
+                    let count = reach(c, Op::Sum, &word::resize(&[valid], bits_for(rows as u128)))?;
+                    Some(!less_than_constant(c, &count, max_rows as u128 + 1))
+                });
+                sum
             }
         });
     }

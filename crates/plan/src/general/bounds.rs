@@ -3,7 +3,7 @@
 use trefoil_circuits::sort::would_shuffle;
 use trefoil_gates::Shape;
 use trefoil_gates::rows::Shuffles;
-use trefoil_operators::Table;
+use trefoil_operators::{Table, claim_at_most};
 use trefoil_schema::{Extent, Sizes};
 use trefoil_sql::Rel;
 
@@ -64,12 +64,9 @@ impl General<'_> {
                     max_rows(node, self.schema, self.sizes).min(self.sizes.table_rows.iter().sum());
             }
         });
-        Side {
-            rows: max_rows(rel, self.schema, self.sizes).clamp(1, self.bounds.of(&table)),
-            stored_rows,
-            table,
-            rel: Some(rel),
-        }
+        let rows = max_rows(rel, self.schema, self.sizes).clamp(1, self.bounds.of(&table));
+        claim_at_most(self.c, table.shape, table.valid, rows);
+        Side { rows, stored_rows, table, rel: Some(rel) }
     }
 
     /// The result of `rel`, in no more rows than it can have.
@@ -114,6 +111,7 @@ impl General<'_> {
     /// Compacts a table with at most `rows` valid rows, if that makes it much smaller.
     pub(super) fn tighten(&mut self, table: Table, rows: usize) -> Table {
         let (table, to) = (self.on_keys(table), self.shape_for(rows));
+        claim_at_most(self.c, table.shape, table.valid, rows);
         if self.is_worth_compacting(table.shape, to) { table.compact(self.c, to) } else { table }
     }
 

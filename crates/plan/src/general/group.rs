@@ -29,6 +29,7 @@ impl General<'_> {
         keys: &[ColumnId],
         aggregates: &[(ColumnId, Aggregate)],
     ) -> Table {
+        trefoil_operators::claim_at_most(self.c, input.table.shape, input.table.valid, input.rows);
         let aggregates = &self.without_ordered_distincts(&mut input, keys, aggregates);
         let order = self.orders.arrange(&input.table, keys);
         if !self.is_cheaper_by_its_sort(&input.table, &order, aggregates.len())

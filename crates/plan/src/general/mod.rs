@@ -26,7 +26,7 @@ mod window;
 mod witnesses;
 
 use trefoil_gates::{Circuit, Wire};
-use trefoil_operators::{Faults, Grouping, Number, Page, Table, Value, first_rows};
+use trefoil_operators::{Faults, Grouping, Number, Page, Table, Value, claim_at_most, first_rows};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_sql::{
     Aggregate, AggregateFunction, ColumnId, ColumnIds, ColumnSet, Frame, Rel, Type, WindowFunction,
@@ -187,7 +187,9 @@ impl General<'_> {
     }
 
     fn bounded_by_keys<'r>(&mut self, side: Side<'r>) -> Side<'r> {
-        Side { rows: self.most_keys(&side.table).map_or(side.rows, |keys| keys.min(side.rows)), ..side }
+        let rows = self.most_keys(&side.table).map_or(side.rows, |keys| keys.min(side.rows));
+        claim_at_most(self.c, side.table.shape, side.table.valid, rows);
+        Side { rows, ..side }
     }
 
     /// GROUP BY, on a table with at most `max_rows` valid rows that is no part of the query's tree.

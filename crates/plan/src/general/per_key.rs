@@ -10,6 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use trefoil_circuits::add::add;
+use trefoil_circuits::word;
 use trefoil_gates::{Circuit, Cost, Image, Shape, Tally, Waist, Wire};
 use trefoil_operators::segments::HeadSum;
 use trefoil_operators::{Faults, Table, Value};
@@ -347,6 +348,12 @@ impl Trip {
         for (sum, bits) in sums {
             let own =
                 HeadSum::between(c, way.shape, has_row, onward.split_off(..bits).expect("they have moved"));
+            c.claim("the padding has no terms of a key's sum", &own, |c| {
+                let moved = way.of_first_rows(c, &sum.bits[..bits]);
+                let differences = word::xor(c, &moved[..bits], &own);
+                let differs = word::any(c, &differences);
+                Some(c.and(has_row, differs))
+            });
             all.extend(images(
                 sum.bits.iter().copied().zip(own).filter(|(bit, _)| bit.as_constant().is_none()),
             ));

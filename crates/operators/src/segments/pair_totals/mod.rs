@@ -59,6 +59,9 @@ pub struct PairTotals {
 impl Pairs {
     /// Each of the `totals` is the sum over all pairs of some products of two factors. `None` if they have too many groups.
     pub fn totals(&self, c: &mut Circuit, totals: &[Vec<[Factor; 2]>]) -> Option<PairTotals> {
+        for (factor, side) in totals.iter().flatten().flat_map(|factors| factors.iter().zip(&self.sides)) {
+            crate::claim_at_most(c, self.segments.shape, factor.present, side.max_rows);
+        }
         let totals = Vec::from_iter(totals.iter().map(|products| without_signs(products)));
         let products =
             |outer: usize| totals.iter().flatten().map(move |(it, _)| [&it[outer], &it[1 - outer]]);
