@@ -5,4 +5,4 @@
   That is 15% more. A query on a stored order sent 0.4% less from party 1. Queries on a set or a projection were exact.
 - **Cause.** `Cost::bytes` in `mpc/src/tape/mod.rs` counts party 0, since the three passes of a shuffle together cost all parties the same. The passes of a stored move do not.
 - **Harm.** The figure is too low for one party. What each party sends still follows from public sizes alone.
-- **Fix.** Only the words: `explain` now says "about". The promise is therefore weaker than it was. The outside check demands that the figure is exact for party 0.
+- **Fix.** At first only the word "about". [U30](U30-explain-gave-only-party-0-s-bytes.md) counts each party.

@@ -113,10 +113,11 @@ def check(judge: Any) -> None:
     judge.signs["spliced nights with updates and deletions"] = len(
         nights & {it["side"]["receipt"]["fate"]["added"]["number"] for it in judge.done("upload") if it.get("corrects")})
     for call in (it for it in judge.answers if "plan" in it):
-        snapshot, explained = call["side"]["snapshot"], re.search(r"(?s)Snapshot (\d+) has.*Each party sends (?:about )?(\d+) bytes", call["plan"])
+        snapshot, explained = call["side"]["snapshot"], re.search(r"(?s)Snapshot (\d+) has.*Each party sends (?:up to )?(\d+) bytes, \S+ a row(?:: (\d+), (\d+) and (\d+))?", call["plan"])
         judge.require(19, explained or not call["plan"], call, "the plan names no snapshot, or no bytes")
         if explained and int(explained[1]) == snapshot:
-            judge.require(19, call["side"]["bytes_sent"][0] == int(explained[2]), call, f"it sent {call['side']['bytes_sent']}, for {explained[2]} by `explain`")
+            planned = [int(own or explained[2]) for own in explained.groups()[2:]]
+            judge.require(19, call["side"]["bytes_sent"] == planned, call, f"it sent {call['side']['bytes_sent']}, for {planned} by `explain`")
             is_read = bool(re.search(STRUCTURES[call["structure"]][1], call["plan"], re.DOTALL))
             judge.signs[f"answers from {call['structure']}"] += is_read
             judge.signs[f"answers from {call['structure']}, just after a splice"] += is_read and snapshot in nights

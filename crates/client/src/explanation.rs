@@ -15,7 +15,7 @@ use trefoil_sandbox::permit::Permit;
 use trefoil_sandbox::planning::{plan, plan_with};
 use trefoil_sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
-use trefoil_wire::Links;
+use trefoil_wire::{Links, PARTIES};
 
 use crate::query::storing;
 
@@ -30,9 +30,11 @@ pub struct Explanation {
     pub stages: usize,
     /// How many tasks they have together.
     pub tasks: usize,
-    /// Exactly what party 0 sends, proofs included. The other two send more or less in shuffles and stored moves.
-    /// To store a table takes up to a bit more for each of its bits.
+    /// The most that any party sends.
     pub bytes_sent: u64,
+    /// Exactly what each party sends, proofs included. They differ where two of them move rows.
+    /// To store a table takes up to a bit more for each of its bits.
+    pub bytes_by_party: [u64; PARTIES],
     /// Flights between parties on the longest dependent path.
     pub rounds: u32,
     /// Roughly, the processor time at each party.
@@ -110,16 +112,20 @@ impl Explanation {
     /// Of a query that was compiled for these sizes.
     pub fn of(Plan { graph, operators, charged_bits, tables, .. }: Plan, sizes: &Sizes) -> Explanation {
         let summary = GraphSummary::of(&graph, &Class::Query(String::new()));
-        let bytes: Vec<u64> =
-            graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes).collect();
+        let bytes = Vec::from_iter(
+            graph.stages.iter().map(|stage| trefoil_mpc::cost(&stage.program).bytes_by_party()),
+        );
         let needed = || (0..summary.tasks.len()).filter(|&task| summary.is_needed(task));
+        let bytes_by_party =
+            std::array::from_fn(|party| needed().map(|task| bytes[summary.tasks[task].stage][party]).sum());
         Explanation {
             operators,
             output_bits: charged_bits,
             stored_rows: sizes.table_rows.iter().sum(),
             stages: summary.stages.len(),
             tasks: needed().count(),
-            bytes_sent: needed().map(|task| bytes[summary.tasks[task].stage]).sum(),
+            bytes_sent: most(bytes_by_party),
+            bytes_by_party,
             rounds: flights(&summary, &graph),
             core_seconds: summary.work() as f64 / 1e9,
             stored_first: Vec::new(),
@@ -129,11 +135,14 @@ impl Explanation {
 
     /// This job and a `later` one, which begins when it has ended.
     fn then(self, later: Explanation) -> Explanation {
+        let bytes_by_party =
+            std::array::from_fn(|party| self.bytes_by_party[party] + later.bytes_by_party[party]);
         Explanation {
             operators: [later.operators, self.operators].concat(),
             stages: self.stages + later.stages,
             tasks: self.tasks + later.tasks,
-            bytes_sent: self.bytes_sent + later.bytes_sent,
+            bytes_sent: most(bytes_by_party),
+            bytes_by_party,
             rounds: self.rounds + later.rounds,
             core_seconds: self.core_seconds + later.core_seconds,
             output_bits: self.output_bits + later.output_bits,
@@ -146,6 +155,10 @@ impl Explanation {
         let sending = bandwidth_mbit.map_or(0.0, |mbit| self.bytes_sent as f64 * 8e-6 / mbit);
         f64::from(self.rounds) * delay_ms / 1e3 + sending.max(self.core_seconds / cores.max(1) as f64)
     }
+}
+
+fn most(bytes: [u64; PARTIES]) -> u64 {
+    bytes.into_iter().fold(0, u64::max)
 }
 
 /// The longest path, if each task is placed before its inputs are ready, as it is when there is room.

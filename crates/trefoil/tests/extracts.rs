@@ -249,12 +249,15 @@ fn lost_shares_are_made_again_and_explain_and_the_statistics_count_that() {
             .unwrap()
     };
     let usual = explained();
-    assert!(usual["stored_first"] == Value::Array(Vec::new()) && usual["bytes_sent"] == sent(), "{usual}");
+    assert!(
+        usual["stored_first"] == Value::Array(Vec::new()) && usual["bytes_by_party"][0] == sent(),
+        "{usual}"
+    );
 
     network.upload(1, "second", "0,1,2022-01-01,a,1\n").succeeds();
     restart(&network, || std::fs::remove_dir_all(network.path().join("party-1/store/tables")).unwrap());
     let first = explained();
-    let [planned, alone] = [&first, &usual].map(|plan| plan["bytes_sent"].as_u64().unwrap());
+    let [planned, alone] = [&first, &usual].map(|plan| plan["bytes_by_party"][0].as_u64().unwrap());
     assert!(first["stored_first"][0] == "ill" && planned > 2 * alone, "{first}");
     assert!((planned..planned + planned / 20).contains(&sent()));
     assert_eq!(explained(), usual);

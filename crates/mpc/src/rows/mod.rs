@@ -70,13 +70,13 @@ pub(crate) fn alone(
     })
 }
 
-/// What party 0 spends on `op` for so many `planes`, beside the flight of a move. `lens` are those of the controls, and then of the planes.
-pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
+/// What a `party` spends on `op` for so many `planes`, beside the flight of a move. `lens` are those of the controls, and then of the planes.
+pub(crate) fn cost(party: Party, op: &RowOp, lens: &[usize], planes: usize) -> Cost {
     let (from, to) = (lens[lens.len() - 1], op.result_len(lens));
     let (bytes, rows) = ((planes * to.div_ceil(8)) as u64, from.max(to) as u64);
     match op {
         RowOp::Permute(pass) => {
-            let is_mover = permute::side_of(Party::Zero, pass.share).is_some();
+            let is_mover = permute::side_of(party, pass.share).is_some();
             Cost {
                 bytes: if is_mover { bytes } else { 0 },
                 proof_bytes: if is_mover { proof::MOVER_BYTES } else { proof::witness_bytes(from) },
@@ -87,7 +87,7 @@ pub(crate) fn cost(op: &RowOp, lens: &[usize], planes: usize) -> Cost {
         }
         RowOp::Open => Cost { bytes: bytes + blake3::OUT_LEN as u64, rounds: 1, ..Cost::default() },
         &RowOp::Reveal { share } => {
-            let is_holder = permute::side_of(Party::Zero, share).is_some();
+            let is_holder = permute::side_of(party, share).is_some();
             Cost {
                 bytes: if is_holder { bytes } else { 2 * blake3::OUT_LEN as u64 },
                 rounds: 1,

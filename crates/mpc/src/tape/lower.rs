@@ -333,7 +333,9 @@ impl Lowering {
         }
         let draft = &mut self.draft;
         let lens: Vec<usize> = controls.iter().chain(&planes).map(|&value| draft.life(value).len).collect();
-        let cost = crate::rows::cost(op, &lens, planes.len());
+        let costs = crate::Party::ALL.map(|party| crate::rows::cost(party, op, &lens, planes.len()));
+        let (cost, sent) = (costs[0], costs.map(|cost| (cost.bytes + cost.proof_bytes) as i64));
+        draft.cost.more_bytes.iter_mut().zip(sent).for_each(|(more, own)| *more += own - sent[0]);
         draft.cost.bytes += cost.bytes;
         draft.cost.proof_bytes += cost.proof_bytes;
         draft.cost.rounds += cost.rounds;

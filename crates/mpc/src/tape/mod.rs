@@ -35,6 +35,8 @@ pub struct Cost {
     /// Exactly the bytes handed to the link: the handshake, the gates and the proofs. The parties differ in the
     /// passes of a shuffle, though not in all three together; this counts party 0.
     pub bytes: u64,
+    /// What each party sends beyond that. It may be less.
+    pub(crate) more_bytes: [i64; 3],
     /// The part of `bytes` that is proofs.
     pub proof_bytes: u64,
     /// The flights up to the last gate, with those in which gates wait for proofs. The handshake is one more.
@@ -45,6 +47,13 @@ pub struct Cost {
     pub proofs: u32,
     /// The arena at its fullest, with the messages that can be waiting and what proofs and moves work in.
     pub peak_memory_bytes: u64,
+}
+
+impl Cost {
+    /// Exactly the bytes that each party sends.
+    pub fn bytes_by_party(&self) -> [u64; 3] {
+        self.more_bytes.map(|more| self.bytes.saturating_add_signed(more))
+    }
 }
 
 /// The cost of one attempt at `program`.

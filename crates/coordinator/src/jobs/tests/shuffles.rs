@@ -28,12 +28,15 @@ fn sorting(times: usize) -> Graph {
     c.finish(&[(TABLE, wires)])
 }
 
-/// The bytes that each party sends. The plan has party 0's, and the party that is not shown a move's places sends fewer.
+/// The bytes that each party sends. The party that is not shown a move's places sends fewer. See journal/bugs/U30.
 async fn sent_as_planned(rig: &Rig, graph: &Graph) -> Vec<u64> {
-    let planned: u64 =
-        graph.tasks().map(|task| trefoil_mpc::cost(&graph.stages[task.stage].program).bytes).sum();
+    let of_tasks = Vec::from_iter(
+        graph.tasks().map(|task| trefoil_mpc::cost(&graph.stages[task.stage].program).bytes_by_party()),
+    );
+    let planned =
+        Vec::from_iter((0..PARTIES).map(|party| of_tasks.iter().map(|bytes| bytes[party]).sum::<u64>()));
     let sent = Vec::from_iter(run(rig, graph, 0).await.iter().map(|outcome| outcome.traffic.bytes_sent));
-    assert!(sent[0] == planned && sent.iter().filter(|&&bytes| bytes == planned).count() == 2, "{sent:?}");
+    assert!(sent == planned && sent.iter().filter(|&&bytes| bytes == planned[0]).count() == 2, "{sent:?}");
     sent
 }
 
