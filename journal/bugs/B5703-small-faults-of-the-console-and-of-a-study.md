@@ -1,19 +1,16 @@
-# B5703 (open). Small faults of the console, and of a whole study
+# B5703 (open in part). Small faults of the console, and of a whole study
 
-**Found by** models that used the console, and ran the study of `docs/studies.md`. None gives a wrong number, and no fix has been tried.
+**Found by** models that used the console, and ran the study of `docs/studies.md`. None gives a wrong number.
 
-In the console:
+Fixed:
 
-- An earlier run keeps only its steps, and not its strata.
-- With too little room for a cohort, the message blames the policy first. So does the error of an extract with too many rows, in any client.
-- Strata by age, sex and year are refused with advice that the form cannot follow. A code outside its column's range is called masked.
-- A CSV does not say that rows were left out.
-- No browser test cancels a long query.
+- An earlier run kept only its steps. Its strata now stand beside the new ones too (`console::an_earlier_run_keeps_its_strata`).
+- Too many strata were refused with advice that the form could not follow, and a code outside its column's range was called masked. That code is now refused (`a_code_outside_its_column_s_range_is_refused`).
+- A CSV did not say that rows may be left out. Its file's name now does.
+- In self-service, the refusal of `MODE` spoke only of windows. `MAKE_INTERVAL(days := 1)` was refused (`padding_and_intervals.slt`).
 
-Elsewhere:
+Open, with no test:
 
-- `trefoil query` and `fetch` give a `FIT` no tests or intervals. The shell ignores a `FIT` at the end of its input, and `COPY` cannot hold one.
-- In self-service, `MODE` is refused as a window. `MAKE_INTERVAL(days := 1)` is refused.
-- The proxy's catalog leaves extracts out.
-
-**Test.** `known_issue_an_earlier_run_keeps_no_strata` shows the first. The others have none.
+- With too little room for a cohort or an extract, the message blames the policy first. One secret flag stands for both causes, so that the error tells nothing of a few patients, and only the order could change.
+- `trefoil query` and `fetch` give a `FIT` no tests or intervals. More columns would break programs that read those of 0.4.0, and `trefoil fit` has them. `COPY` cannot hold a `FIT`.
+- The proxy's catalog leaves extracts out, which no query can name as a table.

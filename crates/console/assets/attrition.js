@@ -63,6 +63,8 @@ function linedUp(steps, now) {
   return [...same.map((it) => it || rest.shift()), ...rest];
 }
 
+const titleOf = ({ snapshot }, age, now) => [["Now", "Before"][age] ?? `${age} runs ago`, snapshot !== now.snapshot && `, on snapshot ${snapshot}`];
+
 /** Some `runs` side by side, the newest first. An earlier run's step is named only where it was another. */
 export function runsCard([now, ...earlier]) {
   const runs = [now, ...earlier.map((run) => ({ ...run, steps: linedUp(run.steps, now.steps) }))];
@@ -70,22 +72,40 @@ export function runsCard([now, ...earlier]) {
     const { label, patients } = steps[at] ?? {};
     return h("td.number", {}, label && [patients === null ? "masked" : count(patients), label !== now.steps[at]?.label && h("small", {}, label)]);
   };
-  const title = ({ snapshot }, age) => [["Now", "Before"][age] ?? `${age} runs ago`, snapshot !== now.snapshot && `, on snapshot ${snapshot}`];
   const row = (_, at) => [h("td.text", {}, now.steps[at]?.label), runs.map((run) => cell(run, at))];
   const rows = Array.from({ length: Math.max(...runs.map((run) => run.steps.length)) }, row);
-  const head = [h("th", {}, "Step"), runs.map((run, age) => h("th.number", {}, title(run, age)))];
+  const head = [h("th", {}, "Step"), runs.map((run, age) => h("th.number", {}, titleOf(run, age, now)))];
   return runs.length > 1 && card("Beside earlier runs", null, h("div.scroll.runs", {}, table(head, rows)));
 }
 
+/** The counts of each stratum in those of the `runs` that are by the same columns as the newest. */
+function strataCard(runs) {
+  const alike = runs.filter((run) => run.strata && run.strata.by === runs[0].strata?.by);
+  const labels = [...new Set(alike.flatMap((run) => [...run.strata.counts.keys()]))];
+  const cell = (patients) => h("td.number", {}, patients == null ? "masked or none" : count(patients));
+  const rows = labels.map((label) => [h("td.text", {}, label), alike.map((run) => cell(run.strata.counts.get(label)))]);
+  const head = [h("th", {}, runs[0].strata?.by), alike.map((run) => h("th.number", {}, titleOf(run.strata, runs.indexOf(run), runs[0].strata)))];
+  return alike.length > 1 && card("Strata beside earlier runs", null, h("div.scroll.runs", {}, table(head, rows)));
+}
+
+/** A band's label begins with its number only so that the rows sort. */
+const labelled = (rows, definitions) => rows.map((row) => row.map((value, at) => (value && definitions[at]?.cuts?.length > 0 ? value.replace(/^\d: /, "") : value)));
+
+/** What a run keeps of the answer of its strata. */
+export const strataIn = ({ columns, rows, stats }, definitions) => ({
+  snapshot: stats.snapshot,
+  by: columns.slice(0, -1).map((column) => column.name).join(", "),
+  counts: new Map(labelled(rows, definitions).map((row) => [row.slice(0, -1).map((value) => value ?? "NULL").join(", "), countIn(row)])),
+});
+
 /** `strata` is the answer or the problem of their query, if it has ended. */
 export function cohortCards(answer, labels, minCell, definitions, strata, runs = []) {
-  // A band's label begins with its number only so that the rows sort.
-  const label = (value, at) => (value && definitions[at]?.cuts?.length > 0 ? value.replace(/^\d: /, "") : value);
-  const rows = strata?.rows?.map((row) => row.map(label));
+  const rows = strata?.rows && labelled(strata.rows, definitions);
   const addUp = rows && strata.stats.snapshot === answer.stats.snapshot;
   return [
     attritionCard("Attrition", stepsIn(answer, labels), minCell, addUp ? rows : []),
     runs.length > 0 && runsCard(runs),
+    runs.length > 0 && strataCard(runs),
     rows && !addUp && h("p.notice", {}, "New data came between the steps and the strata. Run again to have both on one snapshot."),
     rows ? chartCard("Strata", { ...strata, rows }) : strata && card("Strata", null, problemBox(strata)),
     tableCard(answer),

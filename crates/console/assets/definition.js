@@ -1,7 +1,7 @@
 // The tab of a cohort's definition, the builder's or ATLAS's: it is run for its attrition, or saved under a name.
 
 import * as api from "./api.js";
-import { cohortCards, stepsIn } from "./attrition.js";
+import { cohortCards, stepsIn, strataIn } from "./attrition.js";
 import { button, card, h, iconButton, problemBox, show } from "./dom.js";
 import { createForm } from "./form.js";
 import { createRunner } from "./runner.js";
@@ -48,7 +48,7 @@ export function definitionTab(app, tab, { draw, advice, ...options }) {
     if (!answer.rows) throw answer;
     const { snapshot } = answer.stats;
     const earlier = runs.filter((run) => run.sql !== sql || run.snapshot !== snapshot);
-    runs = [{ sql, snapshot, steps: stepsIn(answer, steps) }, ...earlier].slice(0, KEPT_RUNS);
+    runs = [{ sql, snapshot, steps: stepsIn(answer, steps), strata: groups?.rows && strataIn(groups, definition.strata) }, ...earlier].slice(0, KEPT_RUNS);
     display(cohortCards(answer, steps, app.network.minCell, definition.strata ?? [], groups, runs));
   }
   const queriesOf = (order) => [order.sql, order.strata].filter(Boolean).map((sql) => ({ sql }));

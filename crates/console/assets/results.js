@@ -20,9 +20,11 @@ export function tableCard(answer, title = "Answer") {
     ...(answer.suppression ? [answer.suppression] : []),
   ];
   const footer = h("div.footer", {}, facts.join(" · "));
+  // No line of a CSV can say so without being taken for a row.
+  const name = `answer-snapshot-${stats.snapshot}${answer.suppression ? "-without-small-cells" : ""}`;
   const save = (format) => () =>
     api.file(`answers/${number}/${format}`).then(
-      (blob) => download(`answer-snapshot-${stats.snapshot}.${format}`, blob),
+      (blob) => download(`${name}.${format}`, blob),
       (problem) => show(footer, problemBox(problem)),
     );
   const exports = ["CSV", "JSON", "Parquet"].map((name) => button(name, save(name.toLowerCase())));

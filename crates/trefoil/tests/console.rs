@@ -192,8 +192,7 @@ fn an_earlier_run_s_count_stands_beside_its_own_step() {
 
 /// See journal/bugs/B5703.
 #[test]
-#[should_panic(expected = "the earlier strata are gone")]
-fn known_issue_an_earlier_run_keeps_no_strata() {
+fn an_earlier_run_keeps_its_strata() {
     in_a_small_console("strata");
 }
 

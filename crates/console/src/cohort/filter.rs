@@ -66,6 +66,11 @@ impl Filter {
     fn condition(&self, column: &Column, schema: &Schema) -> Result<String> {
         let name = format!("t.{}", quoted(&column.name));
         let literals = || self.values.iter().map(|value| literal(column, value)).collect::<Result<Vec<_>>>();
+        // A bound may lie outside the domain. A code that does is a slip, and its empty cohort would pass for a masked one.
+        let mut codes = self.values.iter().filter_map(|value| column.ty.ordinal(&column.ty.parse(value)?));
+        if matches!(self.test, Test::Is | Test::IsNot) && codes.any(|code| !column.domain.has_ordinal(code)) {
+            return Err(format!("{} {}", column.name, column.rule()));
+        }
         Ok(match (self.test, &self.values[..]) {
             (Test::IsMissing, _) => format!("{name} IS NULL"),
             (Test::IsKnown, _) => format!("{name} IS NOT NULL"),

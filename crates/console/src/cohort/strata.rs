@@ -43,7 +43,8 @@ pub fn columns(strata: &[Stratum], entries: &[&Events], schema: &Schema) -> Resu
         let mut name = expression.name.clone();
         all_groups = all_groups.saturating_mul(expression.groups);
         if all_groups > MAX_GROUPS {
-            return Err(format!("with {name} there could be over {MAX_GROUPS} strata; cut it into bands"));
+            let advice = "leave a stratum out, or cut a number into fewer bands";
+            return Err(format!("with {name} there could be over {MAX_GROUPS} strata; {advice}"));
         }
         let is_taken = |name: &str| name == "patients" || columns.iter().any(|it| it.name == quoted(name));
         while is_taken(&name) {

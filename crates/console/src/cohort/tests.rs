@@ -13,7 +13,7 @@ fn random_queries(schema: &Schema, seeds: std::ops::Range<u64>) -> impl Iterator
     let both =
         |seed| [Builder::new(schema, seed).cohort(), Builder::new(schema, seed).cohort_with_alternatives()];
     let queries = seeds.flat_map(both).filter_map(move |cohort| match query(schema, cohort) {
-        Err(why) if why.contains("cut it into bands") => None,
+        Err(why) if why.contains("leave a stratum out") => None,
         made => Some(made.unwrap()),
     });
     queries.flat_map(|query| [query.sql].into_iter().chain(query.strata))
@@ -138,4 +138,17 @@ fn a_table_or_a_column_may_be_named_by_a_reserved_word() {
         let plan = trefoil_plan::compile(&schema, &Sizes::new(&schema, vec![100]), &sql, &Options::default());
         plan.map(drop).unwrap_or_else(|error| panic!("{error}\n{sql}"));
     }
+}
+
+/// See journal/bugs/B5703.
+#[test]
+fn a_code_outside_its_column_s_range_is_refused() {
+    let schema = Schema::parse(SCHEMA, 18).unwrap();
+    let refusal = |test: &str| {
+        let filters = [serde_json::json!({"column": "dx_group", "test": test, "values": ["30000"]})];
+        let cohort = serde_json::json!({"entry": {"table": "encounters", "filters": filters}, "rules": [], "strata": []});
+        query(&schema, cohort).err()
+    };
+    assert!(refusal("is").is_some_and(|why| why.starts_with("dx_group must be between")));
+    assert_eq!(refusal("at_most"), None);
 }

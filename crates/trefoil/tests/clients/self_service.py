@@ -52,7 +52,7 @@ with console(sys.argv[1]) as page:
     tab.get_by_label("To day").fill("365")
     budget(tab)
     later = int(run(tab)[-1][-1])
-    now, before = rows_of(tab.locator(".runs"))[1][1:]
+    now, before = rows_of(tab.locator(".runs").first)[1][1:]
     assert later > treated and now == f"{later:,}" and before.startswith(f"{treated:,}") and "0 to 30" in before, (now, before)
     shoot(page, "refined", height=1500)
 
