@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use trefoil_protocol::query::Refusal;
 use trefoil_protocol::status::Status;
 use trefoil_protocol::tables::may_read_stored;
 use trefoil_sandbox as sandbox;
@@ -80,10 +81,14 @@ impl Forecast {
         let limit = bandwidth_mbit.map_or(String::new(), |mbit| format!(" at {mbit} Mbit/s"));
         let budget = bits_left
             .map_or(String::new(), |left| format!(", and {left} are left of the budget for 24 hours"));
+        let (up_to, each) = match plan.bytes_by_party {
+            bytes if bytes == [*bytes_sent; PARTIES] => ("", String::new()),
+            [first, second, third] => ("up to ", format!(": {first}, {second} and {third}")),
+        };
         format!(
             "{text}\nSnapshot {snapshot} has {stored_rows} rows, padding included.\n\
              The query is {tasks} tasks in {stages} stages, and takes {rounds} rounds.\n\
-             Each party sends about {bytes_sent} bytes, {:.1} a row.\n\
+             Each party sends {up_to}{bytes_sent} bytes, {:.1} a row{each}.\n\
              The result takes {output_bits} bits{budget}.\n\
              Expect about {seconds:.1} s, with {cores} cores a party and {delay_ms} ms each way{limit}.",
             per_row(*bytes_sent)
@@ -139,7 +144,7 @@ async fn forecast(
     let work = Explain { schema, sizes, sql, permit, links, stored };
     let explanation = match (sandbox::run(&work).await, &work.schema.vocabulary) {
         // A vocabulary can take gigabytes, so it is fetched only for a query that reads it.
-        (Err(refusal), Some(vocabulary)) if sandbox::planning::lacks_vocabulary(&refusal) => {
+        (Err(Refusal::NoVocabulary(_)), Some(vocabulary)) => {
             let schema = work.schema.with_vocabulary_at(repaired(profile, vocabulary.id).await?).into();
             sandbox::run(&Explain { schema, ..work }).await?
         }

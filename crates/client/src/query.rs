@@ -120,7 +120,9 @@ impl From<Refusal> for QueryError {
             Refusal::Sql { message, span, help } => QueryError::Sql { message, span, help },
             Refusal::Failed(failure) => QueryError::Failed(failure),
             Refusal::TableMissing(place) => QueryError::TableMissing(place),
-            Refusal::SnapshotGone(_) | Refusal::Switched => Failure::Unavailable(refusal.to_string()).into(),
+            Refusal::SnapshotGone(_) | Refusal::Switched | Refusal::NoVocabulary(_) => {
+                Failure::Unavailable(refusal.to_string()).into()
+            }
         }
     }
 }

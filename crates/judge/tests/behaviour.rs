@@ -123,16 +123,33 @@ fn known_issue_a_quotient_of_a_constant_column_waits_for_a_row() {
 }
 
 /// See journal/bugs/B5360.
-#[test]
-#[should_panic(expected = "a frame that reaches '1 year' in this order is not supported")]
-fn known_issue_a_frame_of_a_year_is_refused() {
+#[test_case::test_matrix([0, 1, 2], 3)]
+fn a_frame_of_months_follows_the_calendar(part: usize, parts: usize) {
     let mut database = Database::new().unwrap();
-    for sql in ["CREATE TABLE t (d DATE)", "INSERT INTO t VALUES (DATE '2020-02-01'), (DATE '2021-02-01')"] {
-        database.run(sql).unwrap();
+    let days =
+        ["01-28", "01-29", "01-30", "01-31", "02-01", "02-28", "03-01", "03-28", "03-29", "03-31", "04-30"];
+    let days = [2020, 2021].into_iter().flat_map(|year| days.map(|day| format!("DATE '{year}-{day}'")));
+    let days = days.chain(["DATE '2020-02-29'", "DATE '2020-02-29'", "NULL", "NULL"].map(String::from));
+    let rows = Vec::from_iter(days.zip(1..).map(|(day, n)| format!("({n}, {day})"))).join(", ");
+    for sql in ["CREATE TABLE t (n INT, d DATE)".to_owned(), format!("INSERT INTO t VALUES {rows}")] {
+        database.run(&sql).unwrap();
     }
-    let within = |span| format!("SELECT COUNT(*) OVER (ORDER BY d RANGE INTERVAL '{span}' PRECEDING) FROM t");
-    database.judged(&within("365 days")).unwrap();
-    database.judged(&within("1 year")).unwrap();
+    for (value, frame) in [
+        ("AVG(n)", "d RANGE INTERVAL '1 year' PRECEDING"),
+        ("FIRST_VALUE(d)", "d RANGE INTERVAL '1 year' PRECEDING"),
+        ("COUNT(*)", "d RANGE INTERVAL '1 month' PRECEDING"),
+        ("COUNT(*)", "d DESC RANGE INTERVAL '1 month 2 days' PRECEDING"),
+        ("COUNT(*)", "d NULLS FIRST RANGE BETWEEN INTERVAL '11 months' FOLLOWING AND UNBOUNDED FOLLOWING"),
+        ("COUNT(*)", "d RANGE BETWEEN INTERVAL '1 year' PRECEDING AND INTERVAL '1 year' FOLLOWING"),
+        ("COUNT(*)", "d::timestamp DESC RANGE BETWEEN CURRENT ROW AND INTERVAL '2 months' FOLLOWING"),
+    ]
+    .into_iter()
+    .skip(part)
+    .step_by(parts)
+    {
+        let sql = format!("SELECT n, {value} OVER (ORDER BY {frame}) FROM t");
+        database.judged(&sql).unwrap_or_else(|error| panic!("{sql}: {error}"));
+    }
 }
 
 #[test]

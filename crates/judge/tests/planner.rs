@@ -386,6 +386,16 @@ fn a_false_where_spares_the_constants_of_a_union_all_of_unlike_types() {
     assert_all_right(&mut with_one_zero(), sql);
 }
 
+/// See journal/bugs/B3781.
+#[test]
+#[should_panic(expected = "division by zero")]
+fn known_issue_a_union_of_varchar_and_text_spares_no_constant() {
+    let sql =
+        "WITH a AS (SELECT (1 / 0)::TEXT AS v FROM patients UNION ALL SELECT 'x'::VARCHAR FROM patients)
+        SELECT COUNT(v) FROM a WHERE 1 = 0";
+    assert_all_right(&mut with_one_zero(), sql);
+}
+
 #[test]
 fn an_unread_constant_is_spared_below_a_plain_operand_of_a_union_all() {
     let sql =

@@ -213,6 +213,9 @@ pub enum Refusal {
     /// What was confirmed is the plan of another engine. The query can be asked anew at once.
     #[error("the parties have switched to another release since the query began")]
     Switched,
+    /// A planner cannot read the vocabulary, for this reason. Its caller fetches that, and never passes this on.
+    #[error("the query must wait: {0}")]
+    NoVocabulary(String),
 }
 
 #[cfg(test)]

@@ -256,6 +256,9 @@ pub struct Identity {
     /// Whether the researcher who asks has ever had a lease on this very snapshot.
     #[n(2)]
     pub was_leased: bool,
+    /// Whether patients or batches have left it, so that it is never read under this number again.
+    #[n(3)]
+    pub is_erased: Option<bool>,
 }
 
 /// A lease for saved tables, as its researcher is told of it.

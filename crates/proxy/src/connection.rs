@@ -10,6 +10,7 @@ use std::sync::Arc;
 use pgwire::api::results::FieldFormat;
 use postgres_types::Type;
 use trefoil_client::query::Progress;
+use trefoil_sandbox::planning::Cause;
 use trefoil_schema::Datum;
 
 use crate::answer::Answer;
@@ -129,7 +130,11 @@ impl Connection {
             other => return other.map(Ok),
         };
         match self.describe(&prepared.with(|_, parameter| Ok(parameter.sample()))?).await {
-            Err(again) if again.message == error.message && !error.message.contains("not supported") => {
+            Err(again)
+                if again.message == error.message
+                    && error.code != NOT_SUPPORTED
+                    && error.cause != Cause::OurLimit =>
+            {
                 Err(error.without_place())
             }
             with_samples => Ok(with_samples.map_err(|_| error.without_place())),

@@ -6,6 +6,8 @@ use std::ops::Range;
 use pgwire::error::{ErrorInfo, PgWireError};
 use trefoil_client::query::QueryError;
 use trefoil_client::upload::Failure;
+use trefoil_protocol::query::Refusal;
+use trefoil_sandbox::planning::{Cause, Read};
 
 /// The network is unavailable.
 pub const CONNECTION_FAILURE: &str = "08006";
@@ -57,11 +59,20 @@ pub struct Error {
     pub span: Option<Range<usize>>,
     /// Where they begin, in characters from 1.
     position: Option<usize>,
+    /// What the planner on this machine has found, if it has read the query.
+    pub(crate) cause: Cause,
 }
 
 impl Error {
     pub(crate) fn new(code: &'static str, message: impl Display) -> Error {
-        Error { code, message: message.to_string(), hint: None, span: None, position: None }
+        Error {
+            code,
+            message: message.to_string(),
+            hint: None,
+            span: None,
+            position: None,
+            cause: Cause::Other,
+        }
     }
 
     /// The failure of a query that was sent with `prefix_len` bytes before the client's own `text`.
@@ -79,6 +90,16 @@ impl Error {
         let own =
             |span: Range<usize>| Some(span.start.checked_sub(prefix_len)?..span.end.checked_sub(prefix_len)?);
         Error { hint: help, ..Error::new(code, message) }.at(span.and_then(own), text)
+    }
+
+    /// What the planner on this machine has `found` of a `text` that had `prefix_len` bytes before it.
+    pub(crate) fn of_reading<T>(
+        found: Result<Read<T>, Refusal>,
+        prefix_len: usize,
+        text: &str,
+    ) -> Result<T, Error> {
+        let found = found.unwrap_or_else(|stopped| Err((Cause::Other, stopped)));
+        found.map_err(|(cause, refusal)| Error { cause, ..Error::of_query(refusal.into(), prefix_len, text) })
     }
 
     /// The same error at another place, if `text` has it.

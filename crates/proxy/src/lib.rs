@@ -49,7 +49,7 @@ pub use answer::Answer;
 pub use error::{CONNECTION_FAILURE, DATA_CORRUPTED, Error};
 use handlers::Queries;
 use login::{Handlers, Secret};
-pub use names::FindNames;
+pub use names::{FindColumns, FindNames};
 pub use script::Script;
 pub use session::{Network, Outcome, Session};
 pub use syntax::CheckSyntax;

@@ -1,11 +1,13 @@
 //! Which views and saved tables a query reads. A word of it may only be a column, an alias or a `WITH` of that name, so
 //! the planner's parser is asked.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_protocol::query::Refusal;
 use trefoil_sandbox::{self as sandbox, Work};
+use trefoil_schema::Schema;
 use trefoil_sql::Names;
 
 use crate::error::Error;
@@ -23,6 +25,22 @@ impl Work for FindNames {
 
     fn run(self) -> Result<Self::Output, Refusal> {
         Ok(self.0.iter().map(|query| trefoil_sql::names_read(query).ok()).collect())
+    }
+}
+
+/// Finds the places of the columns that a query reads of each table, if all its names mean something.
+#[derive(Serialize, Deserialize)]
+pub struct FindColumns {
+    pub(crate) schema: Arc<Schema>,
+    pub(crate) sql: String,
+}
+
+impl Work for FindColumns {
+    const NAME: &str = "columns";
+    type Output = Option<BTreeMap<String, BTreeSet<usize>>>;
+
+    fn run(self) -> Result<Self::Output, Refusal> {
+        Ok(trefoil_sql::columns_read(&self.schema, &self.sql).ok())
     }
 }
 

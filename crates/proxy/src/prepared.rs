@@ -3,9 +3,10 @@
 use std::sync::OnceLock;
 
 use postgres_types::Type;
+use trefoil_sandbox::planning::Cause;
 
 use crate::answer::Answer;
-use crate::error::{BAD_QUERY, Error, INVALID_TEXT, NOT_SUPPORTED};
+use crate::error::{Error, INVALID_TEXT};
 use crate::parameter::Parameter;
 use crate::session::Session;
 use crate::text::{Literal, Text};
@@ -73,11 +74,9 @@ impl Prepared {
 
     /// An error in a text from [`Prepared::with`], for the client, which has seen only the statement.
     pub fn blame(&self, error: Error) -> Error {
-        match error.code {
+        match error.cause {
             _ if self.parameters.is_empty() => error,
-            BAD_QUERY | NOT_SUPPORTED if error.message.contains("' is not a valid ") => {
-                Error::new(INVALID_TEXT, error.message)
-            }
+            Cause::InvalidText => Error::new(INVALID_TEXT, error.message),
             _ => error.without_place(),
         }
     }

@@ -594,7 +594,7 @@ impl Session {
             return Ok(None);
         }
         let (schema, mut views) = (self.likely_schema().await, self.views()?);
-        // The catalog has one schema, in which that name is taken.
+        // The catalog finds a table by its name alone, so it leaves out one that a temporary one hides.
         views = views
             .iter()
             .filter(|view| !hidden::is_hidden(view, &views) && !view.is_extract())

@@ -403,13 +403,13 @@ pub async fn describe(
 ) -> Result<(Vec<Heading>, ZoneUse), Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
     let described = sandbox::run(&Describe { schema, sql, marks_suppression }).await;
-    described.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
+    Error::of_reading(described, prefix_len, query.text)
 }
 
 /// As [`describe`], while the file of the views is locked.
 fn columns(views: &[View], query: &Text<'_>, schema: &Schema) -> Result<Vec<Heading>, Error> {
     let (sql, prefix_len) = spelled_out(views, query, "");
-    sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql, marks_suppression: false })
-        .map(|(columns, _)| columns)
-        .map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))
+    let described =
+        sandbox::run_blocking(&Describe { schema: schema.clone().into(), sql, marks_suppression: false });
+    Ok(Error::of_reading(described, prefix_len, query.text)?.0)
 }

@@ -49,7 +49,8 @@ impl WithViews {
         tables::adopt(profile, notes, &views, sql).await;
         let whole = WithViews::of(profile, &views, Dates::today(sql), pinned).await?;
         if !whole.inserted.is_empty() {
-            tables::zoned::check_reading(profile, &views, &Text::new(sql)?, "UTC").await?;
+            let schema = async { Ok(schema_of(profile, whole.snapshot).await?) };
+            tables::zoned::check_reading(profile, &views, &Text::new(sql)?, schema, "UTC").await?;
         }
         Ok(whole)
     }

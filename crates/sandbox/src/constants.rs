@@ -10,7 +10,7 @@ use trefoil_schema::{Schema, Sizes};
 use crate::Work;
 use crate::planning::refusal;
 
-/// Finds the error that a row raises, in a query that reads no table of the schema.
+/// Finds how many rows a query has that reads no table of the schema, or the error that one of them raises.
 #[derive(Serialize, Deserialize)]
 pub struct Compute {
     pub schema: Arc<Schema>,
@@ -19,14 +19,18 @@ pub struct Compute {
 
 impl Work for Compute {
     const NAME: &str = "compute";
-    type Output = Option<String>;
+    type Output = Result<usize, String>;
 
-    fn run(self) -> Result<Option<String>, Refusal> {
+    fn run(self) -> Result<Self::Output, Refusal> {
         let sizes = Sizes::new(&self.schema, vec![0; self.schema.tables.len()]);
         let query =
             trefoil_plan::compile(&self.schema, &sizes, &self.sql, &Options::default()).map_err(refusal)?;
         let outputs =
             trefoil_gates::plain::evaluate(&query.graph, |_, _, _| unreachable!("it reads no table"));
-        Ok(query.result.decode(&outputs[0]).err().map(|error| error.to_string()))
+        Ok(query
+            .result
+            .decode(&outputs[0])
+            .map(|answer| answer.rows.len())
+            .map_err(|error| error.to_string()))
     }
 }

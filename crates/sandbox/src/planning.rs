@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_operators::Heading;
-use trefoil_plan::{Cause, CostModel, Options, Parameter, PlanError, Query as Plan, TableOptions};
-pub use trefoil_plan::{TableColumn, ZoneUse, without_settings};
+pub use trefoil_plan::{Cause, TableColumn, ZoneUse, without_settings};
+use trefoil_plan::{CostModel, Options, Parameter, PlanError, Query as Plan, Sources, TableOptions};
 use trefoil_protocol::query::Refusal;
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
@@ -23,8 +23,6 @@ const MAX_EXCHANGING_PAIRS: u64 = 1 << 26;
 
 /// The rows of a party that is as fast as the default cost model says.
 const DEFAULT_PARTY_ROWS: usize = 75_000_000;
-
-const LACKS_VOCABULARY: &str = "the query must wait: ";
 
 /// Compiles `sql` as far as the `permit` allows, for a network with these `links`. It needs a stack of [`STACK_BYTES`].
 pub fn plan(
@@ -94,15 +92,12 @@ fn cost_model(sizes: &Sizes, links: Links) -> CostModel {
 pub(crate) fn refusal(error: PlanError) -> Refusal {
     let PlanError { message, span, help, cause } = error;
     match cause {
-        Cause::NoVocabulary => Failure::Unavailable(format!("{LACKS_VOCABULARY}{message}")).into(),
+        Cause::NoVocabulary => Refusal::NoVocabulary(message),
         Cause::NotStored(place) => Refusal::TableMissing(place),
-        Cause::OurLimit | Cause::UntypedNull | Cause::Other => Refusal::Sql { message, span, help },
+        Cause::OurLimit | Cause::UntypedNull | Cause::InvalidText | Cause::Other => {
+            Refusal::Sql { message, span, help }
+        }
     }
-}
-
-/// Whether the query could be planned if this machine had the vocabulary.
-pub fn lacks_vocabulary(refusal: &Refusal) -> bool {
-    matches!(refusal, Refusal::Failed(Failure::Unavailable(why)) if why.starts_with(LACKS_VOCABULARY))
 }
 
 /// Refuses a query on a snapshot of `schema` that the `newest` schema's declarations forbid. It changes no plan, so the
@@ -122,6 +117,9 @@ pub fn check_open(schema: &Schema, closed: &BTreeMap<String, String>, sql: &str)
     why.map_or(Ok(()), |why| Err(Failure::Refused(why.clone()).into()))
 }
 
+/// What was found in a query's text, or what is wrong with that.
+pub type Read<T> = Result<T, (Cause, Refusal)>;
+
 /// Finds the columns that a query, with no settings before it, would return, and what a time zone could change in it.
 #[derive(Serialize, Deserialize)]
 pub struct Describe {
@@ -132,10 +130,11 @@ pub struct Describe {
 
 impl Work for Describe {
     const NAME: &str = "describe";
-    type Output = (Vec<Heading>, ZoneUse);
+    type Output = Read<(Vec<Heading>, ZoneUse)>;
 
-    fn run(self) -> Result<(Vec<Heading>, ZoneUse), Refusal> {
-        trefoil_plan::describe(&self.schema, &self.sql, self.marks_suppression).map_err(refusal)
+    fn run(self) -> Result<Self::Output, Refusal> {
+        let described = trefoil_plan::describe(&self.schema, &self.sql, self.marks_suppression);
+        Ok(described.map_err(|error| (error.cause, refusal(error))))
     }
 }
 
@@ -175,11 +174,15 @@ pub struct Surveyed {
 
 impl Work for Survey {
     const NAME: &str = "survey";
-    type Output = Surveyed;
+    type Output = Read<Surveyed>;
 
-    fn run(self) -> Result<Surveyed, Refusal> {
-        let (columns, sources) = trefoil_plan::survey(&self.schema, &self.sql).map_err(refusal)?;
-        Ok(Surveyed { columns, saved: sources.saved, has_schema_table: sources.has_schema_table })
+    fn run(self) -> Result<Self::Output, Refusal> {
+        Ok(match trefoil_plan::survey(&self.schema, &self.sql) {
+            Ok((columns, Sources { saved, has_schema_table, .. })) => {
+                Ok(Surveyed { columns, saved, has_schema_table })
+            }
+            Err(error) => Err((error.cause, refusal(error))),
+        })
     }
 }
 

@@ -23,12 +23,14 @@ pub struct SqlError {
 }
 
 /// The kinds of [`SqlError`] that some caller handles.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum Cause {
     /// Trefoil cannot do it, though the query may be right.
     OurLimit,
     /// A bare NULL could have several types.
     UntypedNull,
+    /// A quoted text is no value of the type that it needs.
+    InvalidText,
     /// This machine cannot read the vocabulary.
     NoVocabulary,
     /// The saved table with this place in the text has to be stored first.

@@ -20,6 +20,7 @@ mod extract;
 mod failing_constants;
 mod interval;
 mod meaning;
+mod months;
 mod names;
 mod normalize;
 mod places;
@@ -44,13 +45,14 @@ pub use error::{Cause, SqlError};
 pub use extract::MAX_EXTRACT_ROWS;
 pub use failing_constants::FailingConstant;
 pub use meaning::means_the_same;
-pub use names::{Names, names_read};
+pub use months::days_in;
+pub use names::{Names, columns_read, names_read};
 pub use normalize::{Name, normalize, simplify};
 pub use places::Places;
 pub use regex::Regex;
 use saved::{Definition, Reader};
 pub use saved::{MAX_ROWS, MAX_TABLES, Sources, Stored, StoredKind};
-pub use ties::{Ties, break_ties};
+pub use ties::{Ties, break_ties, depends_on_ties};
 pub use tree::*;
 
 /// How deep queries, and expressions, may nest. The planners recurse on both.

@@ -1,14 +1,17 @@
-//! The names that a query takes from outside itself. No schema is needed to find them.
+//! The names that a query takes from outside itself.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 
-use datafusion_sql::sqlparser::ast::{Expr, Query, Select, SelectItem, TableFactor, Visit, Visitor};
+use datafusion_sql::sqlparser::ast::{
+    Expr, Query, Select, SelectItem, TableFactor, Visit, Visitor, visit_expressions,
+};
 use datafusion_sql::sqlparser::tokenizer::{Span, Token};
 use serde::{Deserialize, Serialize};
+use trefoil_schema::Schema;
 
-use crate::bind::fold;
-use crate::{SqlError, on_large_stack, query_of, saved, tokens};
+use crate::bind::{self, fold};
+use crate::{Reader, SqlError, names_in, on_large_stack, query_of, saved, tokens};
 
 /// What a query may read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +24,7 @@ pub struct Names {
     pub columns: BTreeSet<String>,
 }
 
-/// Finds the names that a query reads.
+/// Finds the names that a query reads, with no schema.
 pub fn names_read(text: &str) -> Result<Names, SqlError> {
     on_large_stack(|| {
         let tokens = saved::as_plain_ctes(tokens::read(text)?);
@@ -32,6 +35,34 @@ pub fn names_read(text: &str) -> Result<Names, SqlError> {
             _ => None,
         });
         Ok(Names { columns: columns.collect(), ..walk.found })
+    })
+}
+
+/// For each table that a query names outside the saved ones' definitions, the places of the columns that it reads.
+/// Tables with one name, or with one alias at the same depth, have those of each other too.
+pub fn columns_read(schema: &Schema, text: &str) -> Result<BTreeMap<String, BTreeSet<usize>>, SqlError> {
+    on_large_stack(|| {
+        let mut tokens = tokens::read(text)?;
+        let definitions = Reader::new(schema, text, false).take_definitions(&mut tokens)?;
+        let (after_as, mut query) = (tokens::after_as(&tokens::words(&tokens)), query_of(tokens, text)?);
+        let bound =
+            bind::bind(&mut query, &names_in(schema, &definitions), text, &after_as, &bind::Merges::new())?;
+        // The binder has spelled out each `*` and each USING, and has named each column by its place.
+        let mut places = BTreeMap::<String, BTreeSet<usize>>::new();
+        _ = visit_expressions(&query, |expr| {
+            if let Expr::CompoundIdentifier(parts) = expr
+                && let [qualifier, column] = &parts[..]
+            {
+                let place = column.value.strip_prefix('c').and_then(|place| place.parse::<usize>().ok());
+                places.entry(qualifier.value.clone()).or_default().extend(place);
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        let mut read = BTreeMap::<String, BTreeSet<usize>>::new();
+        for (table, qualifier) in bound.qualifiers {
+            read.entry(table).or_default().extend(places.get(&qualifier).into_iter().flatten());
+        }
+        Ok(read)
     })
 }
 

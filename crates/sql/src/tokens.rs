@@ -43,6 +43,11 @@ pub(crate) fn read(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
                 prepared.push(token);
                 continue;
             }
+            // The parser knows only the newer way to name an argument.
+            Token::Assignment => {
+                prepared.push(like(Token::RArrow));
+                continue;
+            }
             // The parser would take it for an alias.
             Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("isnull") => {
                 return Err(SqlError::unsupported("ISNULL").help("write IS NULL").at(token.span, text));

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use trefoil_client::explain::Explain;
 use trefoil_coordinator::Compile;
-use trefoil_proxy::{CheckSyntax, FindNames, MeansTheSame};
+use trefoil_proxy::{CheckSyntax, FindColumns, FindNames, MeansTheSame};
 use trefoil_sandbox::constants::Compute;
 use trefoil_sandbox::planning::{Describe, HasNoRows, Survey, TypeParameters};
 use trefoil_sandbox::{self as sandbox, COMMAND, Work, serve};
@@ -32,6 +32,7 @@ pub fn serve_if_child() -> Option<ExitCode> {
         Explain::NAME => serve::<Explain>(),
         Describe::NAME => serve::<Describe>(),
         Compute::NAME => serve::<Compute>(),
+        FindColumns::NAME => serve::<FindColumns>(),
         FindNames::NAME => serve::<FindNames>(),
         HasNoRows::NAME => serve::<HasNoRows>(),
         MeansTheSame::NAME => serve::<MeansTheSame>(),

@@ -90,13 +90,17 @@ fn a_dropped_table_whose_snapshot_is_erased_comes_back_for_a_refresh() {
 
 /// See journal/bugs/B5784.
 #[test]
-#[should_panic(expected = "A query on it has it made again")]
-fn known_issue_revert_fails_once_after_a_patient_has_left_the_dropped_table_s_snapshot() {
+fn a_table_comes_back_after_a_patient_has_left_its_snapshot() {
     let network = Network::loaded(&[]);
     run(&network, "CREATE TABLE t AS SELECT person FROM visits; DROP TABLE t").succeeds();
     let list = network.write("list.csv", "person\n2\n");
     Ended::of(network.client("withdraw --wait", "hospital-1").arg("--patients").arg(list)).succeeds();
     run(&network, "REVERT TABLE t").succeeds();
+    let people = run(
+        &network,
+        "REPAIR TABLES; SELECT COUNT(*) > 0 AS has_rows, BOOL_OR(person = 2) AS has_left FROM t",
+    );
+    assert_eq!(people.succeeds().lines().last(), Some("t,f"));
 }
 
 #[test]

@@ -104,7 +104,7 @@ async fn a_child_is_stopped_at_its_limits() {
         let ended = sandbox::run_within(&describe(sql), limits).await;
         assert!(matches!(ended, Err(Stopped::OverLimit)), "{ended:?}");
     }
-    assert_eq!(sandbox::run(&describe(COUNT.into())).await.unwrap().0[0].name, "count");
+    assert_eq!(sandbox::run(&describe(COUNT.into())).await.unwrap().unwrap().0[0].name, "count");
 }
 
 #[test]

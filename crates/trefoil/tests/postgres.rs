@@ -399,8 +399,7 @@ fn a_name_in_public_removes_nothing_temporary() {
 
 /// See journal/bugs/U15.
 #[test]
-#[should_panic(expected = "it is listed in public")]
-fn known_issue_the_catalog_lists_a_temporary_table_in_public() {
+fn the_catalog_lists_a_temporary_table_in_a_schema_of_its_own() {
     let network = Network::loaded(&[]);
     let proxy = Proxy::start(&network);
     let mut client = proxy.connect();
@@ -408,6 +407,13 @@ fn known_issue_the_catalog_lists_a_temporary_table_in_public() {
     let listing =
         "SELECT 1 FROM information_schema.tables WHERE table_schema = 'public' AND table_name = 'scratch'";
     assert!(client.query(listing, &[]).unwrap().is_empty(), "it is listed in public");
+    for found in [
+        "SELECT 1 FROM information_schema.columns WHERE table_schema = ANY (current_schemas(true)) AND table_name = 'scratch'",
+        "SELECT 1 FROM pg_class WHERE oid = 'pg_temp.scratch'::regclass AND relnamespace = pg_my_temp_schema()",
+        "SELECT 1 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE relpersistence = 't' AND pg_table_is_visible(c.oid)",
+    ] {
+        assert_eq!(client.query(found, &[]).unwrap().len(), 1, "{found}");
+    }
 }
 
 #[test]

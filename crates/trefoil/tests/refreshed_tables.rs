@@ -294,12 +294,30 @@ fn a_word_that_only_has_the_name_of_a_zoned_column_does_not_read_it() {
 
 /// See journal/bugs/B4169.
 #[test]
-#[should_panic(expected = "time zone UTC")]
-fn known_issue_another_table_s_column_counts_as_the_zoned_one_of_its_name() {
+fn nor_does_another_table_s_column_of_that_name() {
     let network = Network::loaded(&[]);
-    run(&network, "CREATE TABLE months AS SELECT DATE_TRUNC('month', day) AS day FROM visits").succeeds();
-    let sql = "SELECT (SELECT COUNT(*) FROM months), (SELECT COUNT(visits.day) FROM visits)";
-    run(&network, &format!("SET TIME ZONE 'America/New_York'; {sql}")).succeeds();
+    let script = "CREATE TABLE months AS SELECT person, DATE_TRUNC('month', day) AS day FROM visits;
+                  CREATE VIEW whole AS SELECT * FROM months; CREATE VIEW people AS SELECT person FROM months";
+    run(&network, script).succeeds();
+    let in_new_york = |sql: &str| run(&network, &format!("SET TIME ZONE 'America/New_York'; {sql}"));
+    for sql in [
+        "SELECT (SELECT COUNT(*) FROM months), (SELECT COUNT(visits.day) FROM visits)",
+        "SELECT MIN(day) FROM (SELECT * FROM visits) AS v JOIN people USING (person)",
+    ] {
+        in_new_york(sql).succeeds();
+    }
+    for sql in [
+        "SELECT MIN(day) FROM whole",
+        "SELECT MIN(b) FROM months AS m (a, b)",
+        "SELECT COUNT(*) FROM visits NATURAL JOIN months",
+        "SELECT COUNT(*) FROM visits JOIN months USING (day)",
+        "SELECT COUNT(*) FROM visits WHERE EXISTS (SELECT 1 FROM months WHERE EXTRACT(HOUR FROM day) = 19)",
+        "SELECT COUNT(*) OVER w FROM months WINDOW w AS (PARTITION BY day)",
+        "SELECT COUNT(*) FILTER (WHERE day > DATE '2020-01-01') FROM months",
+        "SELECT * FROM months",
+    ] {
+        in_new_york(sql).fails(2, &["time zone UTC"]);
+    }
 }
 
 /// See journal/bugs/W5151.

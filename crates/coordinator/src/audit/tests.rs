@@ -374,6 +374,21 @@ async fn a_party_offers_no_more_than_the_rest_of_a_budget() {
     assert!(offer(&first, BUDGET.unwrap() - 6).is_some(), "a charged offer counts twice");
 }
 
+/// See journal/bugs/U31.
+#[tokio::test]
+#[should_panic(expected = "its bits are gone")]
+async fn known_issue_a_new_coordinator_forgets_an_offer() {
+    let ([catalog, store], ada) = (folders(), ada());
+    let earlier = open(&catalog, &store).await;
+    let offered = earlier.admit(question(&ada, 0)).unwrap().set_aside(&bits(6).into(), BUDGET).unwrap();
+    assert!(offered.is_some());
+    drop((offered, earlier));
+    let audit = open(&catalog, &store).await;
+    let charge = |nonce| audit.admit(question(&ada, nonce)).unwrap().charge(bits(6), None, BUDGET);
+    _ = charge(1);
+    charge(0).expect("its bits are gone");
+}
+
 #[tokio::test]
 async fn freed_bits_go_to_the_earliest_query_that_still_waits() {
     let ([catalog, store], ada) = (folders(), ada());

@@ -191,6 +191,7 @@ impl Leases {
             digest: position.digest,
             present_number,
             was_leased,
+            is_erased: Some(history.erasure_of(number).is_some()),
         }))
     }
 

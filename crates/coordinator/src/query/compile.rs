@@ -11,7 +11,7 @@ use trefoil_protocol::query::Refusal;
 use trefoil_protocol::retention::RetentionRequest;
 use trefoil_protocol::tables::{TableShares, may_read_stored};
 use trefoil_sandbox::permit::Permit;
-use trefoil_sandbox::planning::{check_newest, check_open, lacks_vocabulary, plan_with};
+use trefoil_sandbox::planning::{check_newest, check_open, plan_with};
 use trefoil_sandbox::{Limits, Work};
 use trefoil_schema::{Schema, Sizes};
 use trefoil_store::upload::Failure;
@@ -249,14 +249,19 @@ impl Queries {
         work: &Compile,
         max_wait: Duration,
     ) -> Result<(Compiled, Turn), Refusal> {
+        // Clients of the last release do not know that refusal.
+        let for_clients = |refusal| match refusal {
+            Refusal::NoVocabulary(_) => Failure::Unavailable(refusal.to_string()).into(),
+            other => other,
+        };
         match (self.planners.run(&query.researcher, work, max_wait).await, &work.schema.vocabulary) {
-            (Err(refusal), Some(vocabulary)) if lacks_vocabulary(&refusal) => {
+            (Err(refusal @ Refusal::NoVocabulary(_)), Some(vocabulary)) => {
                 let repair = tokio::time::timeout(max_wait, self.vocabularies.repair(vocabulary.id));
-                repair.await.map_err(|_| refusal)??;
+                repair.await.map_err(|_| for_clients(refusal))??;
                 let work = Compile { schema: self.vocabularies.attach(&work.schema), ..work.clone() };
-                self.planners.run(&query.researcher, &work, max_wait).await
+                self.planners.run(&query.researcher, &work, max_wait).await.map_err(for_clients)
             }
-            (planned, _) => planned,
+            (planned, _) => planned.map_err(for_clients),
         }
     }
 }

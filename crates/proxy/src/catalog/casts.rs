@@ -4,7 +4,7 @@ use postgres_types::Type;
 use trefoil_schema::Datum;
 
 use super::Result;
-use super::contents::Contents;
+use super::contents::{Contents, PUBLIC, TEMPORARY};
 use super::value::{Value, as_name};
 use crate::text::Text;
 use crate::types::{self, element_of};
@@ -167,11 +167,17 @@ impl Contents {
 
     fn relation_named(&self, text: &str) -> Option<Value> {
         let of_catalog = |name: &str| self.tables.get(name).map(|table| table.oid.into());
-        let of_public = |name: &str| self.find("pg_class", ("relname", &name.into()), "oid");
+        let of_own = |name: &str, column| self.find("pg_class", ("relname", &name.into()), column);
+        let of_schema = |name, schema: i64| {
+            of_own(name, "oid").filter(|_| of_own(name, "relnamespace") == Some(schema.into()))
+        };
         match &Text::new(text).ok()?.words()[..] {
-            [name] => of_catalog(name).or_else(|| of_public(name)),
+            [name] => of_catalog(name).or_else(|| of_own(name, "oid")),
             [schema, _, name] if schema == "pg_catalog" => of_catalog(name),
-            [schema, _, name] if schema == "public" => of_public(name),
+            [schema, _, name] if schema == PUBLIC.0 => of_schema(name, PUBLIC.1),
+            [schema, _, name] if ["pg_temp", TEMPORARY.0].contains(&schema.as_str()) => {
+                of_schema(name, TEMPORARY.1)
+            }
             _ => None,
         }
     }

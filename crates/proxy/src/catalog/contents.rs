@@ -15,6 +15,9 @@ use crate::{answer, types};
 /// Where PostgreSQL begins to number a user's tables.
 const FIRST_OID: i64 = 16_384;
 const HEAP_OID: i64 = 2;
+/// The name and the OID of each schema that has tables.
+pub const PUBLIC: (&str, i64) = ("public", 2200);
+pub const TEMPORARY: (&str, i64) = ("pg_temp_1", FIRST_OID - 1);
 /// For one question. A step is a row that is looked at, or 64 bytes that are made.
 const MAX_STEPS: usize = 5_000_000;
 /// A type's modifier packs a length, or a precision and a scale, and then adds this.
@@ -108,7 +111,16 @@ impl Contents {
         let mut contents = Contents { tables: FIXED.clone(), settings, steps: Cell::new(0) };
         for table in schema.all_tables() {
             contents.add("pg_tables", [("tablename", table.name.as_str().into())]);
-            contents.add_relation(&table.name, false, table.columns.iter().map(Attribute::of).collect());
+            contents.add_relation(
+                PUBLIC,
+                &table.name,
+                false,
+                table.columns.iter().map(Attribute::of).collect(),
+            );
+        }
+        if views.iter().any(|view| view.is_temporary) {
+            contents.add("pg_namespace", [("nspname", TEMPORARY.0.into()), ("oid", TEMPORARY.1.into())]);
+            contents.add("information_schema.schemata", cells([("schema_name", TEMPORARY.0)]));
         }
         for view in &views {
             let columns = view.columns.iter().map(|it| Attribute {
@@ -118,12 +130,15 @@ impl Contents {
                 digits: None,
                 is_required: false,
             });
-            let name = || view.name.as_str().into();
+            let (name, schema) = (view.name.as_str(), if view.is_temporary { TEMPORARY } else { PUBLIC });
             match view.table {
-                Some(_) => contents.add("pg_tables", [("tablename", name())]),
-                None => contents.add("pg_views", [("viewname", name()), ("definition", view.query().into())]),
+                Some(_) => contents.add("pg_tables", cells([("schemaname", schema.0), ("tablename", name)])),
+                None => {
+                    let names = cells([("schemaname", schema.0), ("viewname", name)]);
+                    contents.add("pg_views", names.chain([("definition", view.query().into())]))
+                }
             }
-            contents.add_relation(&view.name, view.table.is_none(), columns.collect());
+            contents.add_relation(schema, name, view.table.is_none(), columns.collect());
         }
         for (name, value) in contents.settings.all() {
             contents.add("pg_settings", [("name", name.into()), ("setting", value.into())]);
@@ -135,17 +150,28 @@ impl Contents {
         self.tables.get_mut(table).expect("the catalog has the table").add(cells);
     }
 
-    fn add_relation(&mut self, name: &str, is_view: bool, columns: Vec<Attribute<'_>>) {
+    fn add_relation(&mut self, schema: (&str, i64), name: &str, is_view: bool, columns: Vec<Attribute<'_>>) {
         let oid = FIRST_OID + self.tables["pg_class"].rows.len() as i64;
+        let (persistence, of_table) =
+            if schema == TEMPORARY { ("t", "LOCAL TEMPORARY") } else { ("p", "BASE TABLE") };
         let (kind, in_words, method, identity) =
-            if is_view { ("v", "VIEW", 0, "n") } else { ("r", "BASE TABLE", HEAP_OID, "d") };
-        let numbers = [("oid", oid), ("relam", method), ("relnatts", columns.len() as i64)];
-        let texts = [("relname", name), ("relkind", kind), ("relreplident", identity)];
+            if is_view { ("v", "VIEW", 0, "n") } else { ("r", of_table, HEAP_OID, "d") };
+        let numbers =
+            [("oid", oid), ("relnamespace", schema.1), ("relam", method), ("relnatts", columns.len() as i64)];
+        let texts = [
+            ("relname", name),
+            ("relkind", kind),
+            ("relpersistence", persistence),
+            ("relreplident", identity),
+        ];
         self.add("pg_class", cells(numbers).chain(cells(texts)));
-        self.add("information_schema.tables", cells([("table_name", name), ("table_type", in_words)]));
+        self.add(
+            "information_schema.tables",
+            cells([("table_schema", schema.0), ("table_name", name), ("table_type", in_words)]),
+        );
         for (column, number) in columns.iter().zip(1..) {
             self.add_attribute(oid, number, column);
-            self.add_column(name, number, column);
+            self.add_column([schema.0, name], number, column);
         }
     }
 
@@ -160,7 +186,7 @@ impl Contents {
         self.add("pg_attribute", cells(numbers).chain(cells(of_type)).chain(own));
     }
 
-    fn add_column(&mut self, table: &str, number: i64, column: &Attribute<'_>) {
+    fn add_column(&mut self, [schema, table]: [&str; 2], number: i64, column: &Attribute<'_>) {
         let (radix, (precision, scale)) = match column.ty {
             Type::INT2 => (Some(2), (Some(16), Some(0))),
             Type::INT4 => (Some(2), (Some(32), Some(0))),
@@ -180,6 +206,7 @@ impl Contents {
             ("datetime_precision", time_digits.map(|it| it.1)),
         ];
         let texts = [
+            ("table_schema", schema),
             ("table_name", table),
             ("column_name", column.name),
             ("is_nullable", if column.is_required { "NO" } else { "YES" }),
@@ -195,6 +222,11 @@ impl Contents {
         let table = &self.tables[table];
         let place = table.place_of(column);
         table.rows.iter().find(|row| row[place] == *key).map(|row| row[table.place_of(wanted)].clone())
+    }
+
+    /// Whether the session has anything in its temporary schema.
+    pub fn has_temporary(&self) -> bool {
+        self.find("pg_namespace", ("oid", &TEMPORARY.1.into()), "oid").is_some()
     }
 
     /// A recursive query may have no end.

@@ -2,7 +2,7 @@
 
 use postgres_types::Type;
 
-use super::contents::{Contents, MODIFIER_BASE};
+use super::contents::{Contents, MODIFIER_BASE, PUBLIC, TEMPORARY};
 use super::value::Value;
 use super::{Result, casts, refuse_if};
 use crate::{settings, types};
@@ -36,10 +36,15 @@ pub const FUNCTIONS: &[(&str, &str, &str, Body)] = &[
     ("version", "", "text", Constant(VERSION)),
     ("current_schema", "", "name", Constant("public")),
     ("current_database current_catalog current_user session_user user", "", "name", Constant(OWNER)),
-    ("current_schemas", "bool", "_name", Strict(|_, it| Ok(schemas(it[0].is_true())))),
+    ("current_schemas", "bool", "_name", Strict(|all, it| Ok(schemas(all, it[0].is_true())))),
     ("current_setting", "text", "text", Strict(current_setting)),
     ("set_config", "text text bool", "text", Strict(set_config)),
-    ("pg_my_temp_schema", "", "oid", Strict(|_, _| Ok(0.into()))),
+    (
+        "pg_my_temp_schema",
+        "",
+        "oid",
+        Strict(|all, _| Ok(if all.has_temporary() { TEMPORARY.1 } else { 0 }.into())),
+    ),
     ("pg_backend_pid", "", "int4", Strict(|_, _| Ok(i64::from(std::process::id()).into()))),
     ("pg_advisory_unlock_all", "", "void", Constant("")),
     ("pg_encoding_to_char", "int4", "name", Strict(|_, it| known((it[0].int() == 6).then(|| "UTF8".into())))),
@@ -126,10 +131,9 @@ fn exists(contents: &Contents, table: &str, oid: &Value) -> Value {
     contents.find(table, ("oid", oid), "oid").map(|_| true).into()
 }
 
-fn schemas(with_catalog: bool) -> Value {
-    Value::Array(
-        with_catalog.then_some("pg_catalog").into_iter().chain(["public"]).map(Value::from).collect(),
-    )
+fn schemas(contents: &Contents, with_implicit: bool) -> Value {
+    let implicit = contents.has_temporary().then_some(TEMPORARY.0).into_iter().chain(["pg_catalog"]);
+    Value::Array(implicit.filter(|_| with_implicit).chain([PUBLIC.0]).map(Value::from).collect())
 }
 
 fn current_setting(contents: &Contents, arguments: &[Value]) -> Result<Value> {

@@ -87,7 +87,7 @@ async fn check_cells(table: &Table, places: &[usize], list: &str, reading: &Read
             listed(some.iter().enumerate().map(|(at, (cell, _))| format!("({cell}) AS c{at}")))
         );
         // A cell that names a view cannot be read by itself.
-        if let Ok(found) = sandbox::run(&Survey { schema: reading.schema.clone(), sql }).await {
+        if let Ok(Ok(found)) = sandbox::run(&Survey { schema: reading.schema.clone(), sql }).await {
             some.iter()
                 .zip(&found.columns)
                 .try_for_each(|(&(_, place), given)| check_assignable(&table.columns[place], given))?;
@@ -125,13 +125,10 @@ pub(super) async fn check_ranges(
         let limit = 1_i128 << (own - 1);
         let is_beyond = format!("CAST(c{place} AS {ty}) NOT BETWEEN -{limit} AND {}", limit - 1);
         let sql = format!(
-            "WITH part({columns}) AS TABLE ({}\n) SELECT 1 / CASE WHEN {is_beyond} THEN 0 ELSE 1 END FROM part",
+            "WITH part({columns}) AS TABLE ({}\n) SELECT 1 FROM part WHERE {is_beyond} LIMIT 1",
             reading.sql
         );
-        if readable::check_constants(reading.schema.clone(), sql)
-            .await
-            .is_err_and(|it| it.message.contains("division by zero"))
-        {
+        if readable::check_constants(reading.schema.clone(), sql).await.is_ok_and(|rows| rows > 0) {
             return Err(Error::new(DATA_EXCEPTION, format!("{ty} out of range")));
         }
     }

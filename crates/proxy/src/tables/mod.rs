@@ -128,7 +128,7 @@ impl Table {
 
 async fn columns_of(query: &str, schema: &Arc<Schema>) -> Result<Vec<TableColumn>, Error> {
     let found = sandbox::run(&Survey { schema: schema.clone(), sql: query.to_owned() }).await;
-    Ok(found.map_err(|refusal| Error::of_query(refusal.into(), usize::MAX, ""))?.columns)
+    Ok(Error::of_reading(found, usize::MAX, "")?.columns)
 }
 
 /// The schema with every column as `nullable` as that, and without the rows of its public tables.
@@ -177,7 +177,7 @@ impl Reading {
     async fn under(schema: &Arc<Schema>, views: &[View], query: &Text<'_>) -> Result<Reading, Error> {
         let (sql, prefix_len) = views::spelled_out(views, query, "");
         let found = sandbox::run(&Survey { schema: schema.clone(), sql: sql.clone() }).await;
-        let found = found.map_err(|refusal| Error::of_query(refusal.into(), prefix_len, query.text))?;
+        let found = Error::of_reading(found, prefix_len, query.text)?;
         Ok(Reading { found, sql, schema: schema.clone(), zone_use: ZoneUse::default(), snapshot: None })
     }
 

@@ -29,9 +29,9 @@ pub(super) fn sendable(definition: String) -> Result<String, Error> {
     Ok(definition)
 }
 
-/// Computes a query of constants on this machine, for the error that a row may raise.
-pub(super) async fn check_constants(schema: Arc<Schema>, sql: String) -> Result<(), Error> {
+/// Computes a query of constants on this machine, for the error that a row may raise. Returns the number of its rows.
+pub(super) async fn check_constants(schema: Arc<Schema>, sql: String) -> Result<usize, Error> {
     let raised = sandbox::run(&Compute { schema, sql }).await;
     let raised = raised.map_err(|refusal| Error::of_query(refusal.into(), usize::MAX, ""))?;
-    raised.map_or(Ok(()), |error| Err(Error::new(DATA_EXCEPTION, error)))
+    raised.map_err(|error| Error::new(DATA_EXCEPTION, error))
 }

@@ -106,7 +106,14 @@ impl Tables<'_> {
             let profile = &self.network.profile;
             let has_its_snapshot = match leases::verify_table(profile, "the earlier table", &table).await {
                 Err(lost) if lost.code == NOT_SUPPORTED => false,
-                verified => verified.and(Ok(RetentionClient::new(profile)?.is_retained(number).await?))?,
+                Err(error) => return Err(error),
+                Ok(()) => {
+                    // Until the parties have made an erased snapshot again, they would only say to wait.
+                    let parties = RetentionClient::new(profile)?;
+                    let is_erased =
+                        parties.identify(number).await?.is_some_and(|it| it.is_erased == Some(true));
+                    !is_erased && parties.is_retained(number).await?
+                }
             };
             if has_its_snapshot {
                 self.keep(&mut table, number, false, std::slice::from_ref(&earlier)).await?;

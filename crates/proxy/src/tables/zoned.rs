@@ -5,13 +5,14 @@
 
 use std::sync::Arc;
 
+use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{TableColumn, ZoneUse};
 use trefoil_schema::Schema;
 use trefoil_wire::Profile;
 
 use super::{Reading, Table, legacy, quoted};
 use crate::error::{BAD_QUERY, Error};
-use crate::names;
+use crate::names::{self, FindColumns};
 use crate::text::Text;
 use crate::views::{self, View};
 use crate::zone::Zone;
@@ -44,7 +45,7 @@ pub(crate) async fn check_query(
     schema: &Arc<Schema>,
     zone: &str,
 ) -> Result<ZoneUse, Error> {
-    let reads_zoned_time = check_reading(profile, views, query, zone).await?;
+    let reads_zoned_time = check_reading(profile, views, query, async { Ok(schema.clone()) }, zone).await?;
     check_use(views, query, schema, zone, reads_zoned_time).await
 }
 
@@ -69,13 +70,14 @@ pub(crate) async fn check_reading(
     profile: &Profile,
     views: &[View],
     query: &Text<'_>,
+    schema: impl Future<Output = Result<Arc<Schema>, Error>>,
     zone: &str,
 ) -> Result<bool, Error> {
     let is_concerned = |view: &&View| view.table.as_ref().is_some_and(|table| involves_a_zone(table, zone));
     if !views::used_by(views, query).iter().any(is_concerned) {
         return Ok(false);
     }
-    let (read, mut reads_any) = (names::read_by(views, query).await?, false);
+    let (read, mut named) = (names::read_by(views, query).await?, Vec::new());
     let between =
         read.views.iter().filter(|view| view.table.is_none()).map(|view| Text::new(&view.definition));
     let between = between.collect::<Result<Vec<_>, _>>()?;
@@ -84,8 +86,21 @@ pub(crate) async fn check_reading(
         let takes_all = between.iter().chain([query]).any(|text| text.takes_all_columns(name));
         let may_read = |column: &TableColumn| takes_all || read.columns.contains(&column.name);
         let table = legacy::with_zones(profile, name, table.clone()).await?;
-        for column in table.columns.iter().filter(|column| column.is_zoned && may_read(column)) {
-            check_column(name, &table, column, zone)?;
+        let is_named = |&place: &usize| table.columns[place].is_zoned && may_read(&table.columns[place]);
+        named.push((name, Vec::from_iter((0..table.columns.len()).filter(is_named)), table));
+    }
+    if named.iter().all(|(_, places, _)| places.is_empty()) {
+        return Ok(false);
+    }
+    // A word or a `*` may be another table's. Where the planner cannot say, as in a `FIT`, it is taken for this one's.
+    let last = query.statement_places().next_back().unwrap_or_default();
+    let sql = views::spelled_out(views, &Text::new(&query.text[last])?, "").0;
+    let bound = sandbox::run(&FindColumns { schema: schema.await?, sql }).await.ok().flatten();
+    let mut reads_any = false;
+    for (name, places, table) in named {
+        let read = bound.as_ref().and_then(|tables| tables.get(name));
+        for place in places.into_iter().filter(|place| read.is_none_or(|read| read.contains(place))) {
+            check_column(name, &table, &table.columns[place], zone)?;
             reads_any = true;
         }
     }

@@ -235,13 +235,14 @@ impl Binder<'_> {
         alias.iter().try_for_each(|alias| self.check_alias(alias))?;
         let (table, columns, span) = match alias.take() {
             Some(alias) => (fold(&alias.name), self.renamed(columns, &alias.columns)?, alias.name.span),
-            None => (own, columns, Span::empty()),
+            None => (own.clone(), columns, Span::empty()),
         };
         if self.scope().columns.iter().any(|column| column.table.as_ref() == Some(&table)) {
             return self.reject(format!("two tables here are both called {table}"), span);
         }
         // The level in the name keeps an inner table from hiding an outer one.
         let qualifier = format!("{table}@{}", self.scopes.len());
+        self.qualifiers.insert((own, qualifier.clone()));
         let mut definitions = Vec::new();
         for (place, name) in columns.into_iter().enumerate() {
             let sources = vec![[qualifier.clone(), format!("c{place}")]];

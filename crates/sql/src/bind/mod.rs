@@ -77,6 +77,8 @@ pub(crate) struct BoundQuery {
     pub materialized: BTreeSet<String>,
     /// Which of its columns are known to have no time zone, if that was asked and some may have one.
     pub plain: Option<Vec<bool>>,
+    /// The name of each table in a FROM clause, with what qualifies its columns there.
+    pub qualifiers: BTreeSet<(String, String)>,
 }
 
 /// How a column that USING merges gets the common type, where the one that it would keep is narrower.
@@ -101,7 +103,8 @@ pub(crate) fn bind(
     merges: &Merges,
 ) -> Result<BoundQuery> {
     let mut binder = Binder::new(schema, text, after_as, merges);
-    Ok(BoundQuery { headings: binder.query(query)?, materialized: binder.materialized, plain: None })
+    let headings = binder.query(query)?;
+    Ok(BoundQuery { headings, materialized: binder.materialized, plain: None, qualifiers: binder.qualifiers })
 }
 
 struct Binder<'a> {
@@ -121,6 +124,8 @@ struct Binder<'a> {
     ctes: Vec<CommonTable>,
     /// See [`BoundQuery::materialized`].
     materialized: BTreeSet<String>,
+    /// See [`BoundQuery::qualifiers`].
+    qualifiers: BTreeSet<(String, String)>,
     /// How often a shared CTE has been named so far.
     shared_uses: usize,
     /// How often a table has been named that is neither the vocabulary's nor a list.
@@ -168,6 +173,7 @@ impl<'a> Binder<'a> {
             scopes,
             ctes,
             materialized: BTreeSet::new(),
+            qualifiers: BTreeSet::new(),
             shared_uses: 0,
             other_uses: 0,
             depth: 0,

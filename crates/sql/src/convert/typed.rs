@@ -173,7 +173,10 @@ impl Typed {
             (_, Type::Boolean) => schema::Type::Boolean,
             _ => schema::Type::BigInt,
         };
-        let invalid = || SqlError::new(format!("'{text}' is not a valid {}", model.type_name()));
+        let invalid = || {
+            SqlError::new(format!("'{text}' is not a valid {}", model.type_name()))
+                .because(Cause::InvalidText)
+        };
         // The readers take more than PostgreSQL does: any kind of space, and a fraction for any number.
         let fits = match model.kind {
             Kind::Number(ty) if let Some(range) = ty.range() => {

@@ -8,14 +8,19 @@ use trefoil_schema::calendar::MICROS_PER_DAY;
 use super::typed::{exactly, unify};
 use super::*;
 use crate::interval::Interval;
-use Arithmetic::Add;
+use Arithmetic::{Add, Subtract};
 
 /// The functions of one partition and order.
 struct Over {
     partition: Vec<ColumnId>,
     order: Vec<SortKey>,
     functions: Vec<(ColumnId, WindowFunction)>,
+    /// For each function whose frame is one of several [`Frames`], the value in the frame that a row has.
+    choices: Vec<(ColumnId, Scalar)>,
 }
+
+/// A frame, or else the few that it can be, each with the condition under which a row has it. A month is 28 to 31 days.
+type Frames = Vec<(Scalar, Frame)>;
 
 impl Converter<'_> {
     pub(super) fn window(&mut self, node: &df::Window) -> Result<Output> {
@@ -33,7 +38,7 @@ impl Converter<'_> {
                 let mut keys = self.exprs(&ours.partition_by, &mut input)?;
                 let partition = self.keys(&mut input.rel, &mut keys)?;
                 let order = self.sort_keys(&ours.order_by, &mut input)?;
-                windows.push((ours, Over { partition, order, functions: Vec::new() }));
+                windows.push((ours, Over { partition, order, functions: Vec::new(), choices: Vec::new() }));
             }
             let mark = self.folding.mark();
             let value = self.window_call(&call.fun, ours, &mut windows[place].1, &mut input);
@@ -81,7 +86,7 @@ impl Converter<'_> {
             let keys = over.order.iter_mut().chain(&mut input.order);
             keys.filter(|key| key.column == unchecked).for_each(|key| key.column = checked);
         }
-        let frame = frame(&call.window_frame, &over.order, key.as_ref())?;
+        let frames = frames(&call.window_frame, &over.order, key.as_ref())?;
         for bound in [&call.window_frame.start_bound, &call.window_frame.end_bound] {
             if let WindowFrameBound::Preceding(distance) | WindowFrameBound::Following(distance) = bound
                 && let ScalarValue::Utf8(Some(distance)) = distance
@@ -93,8 +98,14 @@ impl Converter<'_> {
         if let WindowFunctionDefinition::AggregateUDF(_) = function {
             let formula =
                 self.aggregate_call(name, &call.args, call.distinct, call.filter.as_deref(), input)?;
-            let framed = |(id, aggregate)| (id, WindowFunction::Aggregate(aggregate, frame));
-            over.functions.extend(formula.aggregates.into_iter().map(framed));
+            for (id, aggregate) in formula.aggregates {
+                over.add_framed(
+                    id,
+                    &frames,
+                    |frame| WindowFunction::Aggregate(aggregate.clone(), frame),
+                    &mut self.ids,
+                );
+            }
             return Ok(formula.value);
         }
         let arguments = self.exprs(&call.args, input)?;
@@ -103,11 +114,16 @@ impl Converter<'_> {
         }
         let (function, kind) = match name {
             "lag" | "lead" => shift(if name == "lag" { -1 } else { 1 }, arguments)?,
-            "first_value" => {
-                exactly(arguments).map(|[x]| (WindowFunction::FirstValue(x.scalar, frame), x.kind))?
-            }
-            "last_value" => {
-                exactly(arguments).map(|[x]| (WindowFunction::LastValue(x.scalar, frame), x.kind))?
+            "first_value" | "last_value" => {
+                let end = if name == "first_value" {
+                    WindowFunction::FirstValue
+                } else {
+                    WindowFunction::LastValue
+                };
+                let [Typed { scalar, kind }] = exactly(arguments)?;
+                let id = self.ids.fresh(scalar.ty());
+                over.add_framed(id, &frames, |frame| end(scalar.clone(), frame), &mut self.ids);
+                return Ok(Typed { scalar: id.into(), kind: of_column(kind) });
             }
             "propensity" | "matched_pair" => {
                 let function = WindowFunction::Adjustment(adjustment(name, arguments, over)?);
@@ -127,7 +143,7 @@ impl Converter<'_> {
         if call.args.len() == 3 {
             self.zone_use.note_merge(kind);
         }
-        let kind = if matches!(kind, Kind::Null | Kind::Literal) { Kind::Plain } else { kind };
+        let kind = of_column(kind);
         match function {
             WindowFunction::Shift { argument, offset: 0, .. } => Ok(Typed { scalar: argument, kind }),
             function => Ok(Typed { scalar: over.add(function, &mut self.ids), kind }),
@@ -142,9 +158,28 @@ impl Over {
         id.into()
     }
 
+    /// Makes `id` the value of a `function` of a frame.
+    fn add_framed(
+        &mut self,
+        id: ColumnId,
+        frames: &Frames,
+        function: impl Fn(Frame) -> WindowFunction,
+        ids: &mut ColumnIds,
+    ) {
+        if let [(_, only)] = frames[..] {
+            return self.functions.push((id, function(only)));
+        }
+        let mut branches = Vec::from_iter(
+            frames.iter().map(|(when, frame)| (when.clone(), self.add(function(*frame), ids))),
+        );
+        // A row with no date meets no condition, and has the same rows in any of them.
+        let (_, last) = branches.pop().expect("there are several");
+        self.choices.push((id, Scalar::Case { branches, otherwise: Box::new(last) }));
+    }
+
     /// `rel` with the functions' columns. Peers stay in the order `given`, in which the rows come.
     fn apply(self, mut rel: Rel, given: &[SortKey], ids: &mut ColumnIds) -> Rel {
-        let Over { partition, order, mut functions } = self;
+        let Over { partition, order, mut functions, choices } = self;
         let finer = refined(order.clone(), &partition, given);
         // A RANGE frame has all of a row's peers or none, so each can stand for the first or the last of them.
         let mut of_peers = Vec::new();
@@ -170,8 +205,13 @@ impl Over {
                 rel = Rel::Window { input: Box::new(rel), partition: partition.clone(), order, functions };
             }
         }
-        rel
+        rel.extend(choices)
     }
+}
+
+/// The kind that a value has once it is a column.
+fn of_column(kind: Kind) -> Kind {
+    if matches!(kind, Kind::Null | Kind::Literal) { Kind::Plain } else { kind }
 }
 
 /// Whether the function's value depends on the order among peers, and its frame does not.
@@ -250,26 +290,52 @@ fn ranking(
 }
 
 /// `key` is what the rows are ordered by, if the frame is measured in that.
-fn frame(frame: &df::WindowFrame, order: &[SortKey], key: Option<&Typed>) -> Result<Frame> {
+fn frames(frame: &df::WindowFrame, order: &[SortKey], key: Option<&Typed>) -> Result<Frames> {
     let unit = match frame.units {
         WindowFrameUnits::Rows => FrameUnit::Rows,
         WindowFrameUnits::Range => FrameUnit::Range,
         WindowFrameUnits::Groups => return Err(SqlError::unsupported("a GROUPS frame")),
     };
-    let end = |bound: &WindowFrameBound| match bound {
-        _ if bound.is_unbounded() => Ok(Bound::Unbounded),
-        // Without an order, all rows are peers.
-        WindowFrameBound::CurrentRow if unit == FrameUnit::Range && order.is_empty() => Ok(Bound::Unbounded),
-        WindowFrameBound::CurrentRow => Ok(Bound::Offset(0)),
-        WindowFrameBound::Preceding(distance) => offset(distance, key).map(|offset| Bound::Offset(-offset)),
-        WindowFrameBound::Following(distance) => offset(distance, key).map(Bound::Offset),
+    let always = |bound| Result::Ok(vec![(Scalar::TRUE, bound)]);
+    let reach = |distance: &ScalarValue, sign: i64| {
+        let (months, rest) = offset(distance, key)?;
+        if months == 0 {
+            return always(Bound::Offset(sign * rest));
+        }
+        let (date, is_later) = (Scalar::from(order[0].column), (sign > 0) != order[0].descending);
+        let months = if is_later { months } else { -months };
+        let length = Scalar::Call(Function::AddMonths(months), vec![date.clone()]).arithmetic(Subtract, date);
+        let lengths = days_in(months.into()).ok_or_else(|| SqlError::unsupported("a frame of 400 years"))?;
+        let of_length = |days: i128| {
+            let when = length.clone().compare(Comparison::Eq, Scalar::integer(days));
+            (when, Bound::Offset(sign * (days.abs() as i64 + rest)))
+        };
+        Ok(lengths.map(of_length).collect())
     };
-    let frame = Frame { unit, start: end(&frame.start_bound)?, end: end(&frame.end_bound)? };
-    Ok(if (frame.start, frame.end) == (Bound::Unbounded, Bound::Unbounded) { Frame::WHOLE } else { frame })
+    let end = |bound: &WindowFrameBound| match bound {
+        _ if bound.is_unbounded() => always(Bound::Unbounded),
+        // Without an order, all rows are peers.
+        WindowFrameBound::CurrentRow if unit == FrameUnit::Range && order.is_empty() => {
+            always(Bound::Unbounded)
+        }
+        WindowFrameBound::CurrentRow => always(Bound::Offset(0)),
+        WindowFrameBound::Preceding(distance) => reach(distance, -1),
+        WindowFrameBound::Following(distance) => reach(distance, 1),
+    };
+    let (starts, ends) = (end(&frame.start_bound)?, end(&frame.end_bound)?);
+    let frames = starts.iter().flat_map(|start| ends.iter().map(move |end| (start, end)));
+    let frames = frames.map(|((first, start), (second, end))| {
+        let frame = Frame { unit, start: *start, end: *end };
+        let is_whole = (frame.start, frame.end) == (Bound::Unbounded, Bound::Unbounded);
+        (Scalar::all([first.clone(), second.clone()]), if is_whole { Frame::WHOLE } else { frame })
+    });
+    Ok(frames.collect())
 }
 
-/// A frame's offset, in rows or in units of the order key.
-fn offset(distance: &ScalarValue, key: Option<&Typed>) -> Result<i64> {
+/// A frame's offset: some months, and then rows or units of the order key.
+fn offset(distance: &ScalarValue, key: Option<&Typed>) -> Result<(i32, i64)> {
+    let refusal = || SqlError::unsupported(format!("a frame that reaches '{distance}' in this order"));
+    let mut whole_months = 0;
     let units = match (distance, key) {
         (ScalarValue::UInt64(rows), _) => rows.map(i128::from),
         (ScalarValue::Utf8(Some(text)), Some(key)) if key.is_time() => {
@@ -279,7 +345,13 @@ fn offset(distance: &ScalarValue, key: Option<&Typed>) -> Result<i64> {
                 i128::from(days) * day + i128::from(micros),
                 if key.kind == Kind::Instant { 1 } else { day },
             );
-            (months == 0 && micros % unit == 0).then_some(micros / unit)
+            // At the end of a month, a later time can have an earlier bound. PostgreSQL's frames never move back, so they
+            // then depend on the other rows.
+            if months != 0 && key.kind == Kind::Instant {
+                return Err(refusal().help("write it in days, such as '365 days', or order by the date"));
+            }
+            whole_months = months;
+            (months >= 0 && micros % unit == 0).then_some(micros / unit)
         }
         (ScalarValue::Utf8(Some(text)), Some(Typed { scalar, kind: Kind::Number(ty) }))
             if text.is_ascii() && (!ty.is_integer() || text.trim().parse::<i64>().is_ok()) =>
@@ -292,5 +364,5 @@ fn offset(distance: &ScalarValue, key: Option<&Typed>) -> Result<i64> {
         _ => None,
     };
     let units = units.and_then(|units| i64::try_from(units).ok()).filter(|&units| units >= 0);
-    units.ok_or_else(|| SqlError::unsupported(format!("a frame that reaches '{distance}' in this order")))
+    Ok((whole_months, units.ok_or_else(refusal)?))
 }

@@ -148,7 +148,8 @@ impl Notes {
     pub(super) fn note_reach(&mut self, distance: Interval) {
         self.found.counts_hours |= distance.micros != 0;
         self.found.reads_hours = true;
-        let ((first, last), days) = (self.days(), i64::from(distance.days).abs());
+        let ((first, last), days) =
+            (self.days(), i64::from(distance.days).abs() + 31 * i64::from(distance.months).abs());
         self.add_days((first.saturating_sub(days), last.saturating_add(days)));
     }
 

@@ -102,7 +102,7 @@ def rollbacks():
         assert count() == (3 if is_set else 4), messages
         proxy.execute("RESET ALL"), judge.execute("RESET ALL")
 
-    views = "SELECT viewname FROM pg_views WHERE schemaname = 'public' AND viewname <> 'temp' ORDER BY 1"
+    views = "SELECT viewname FROM pg_views WHERE schemaname = 'public' ORDER BY 1"
     for statement in """
         CREATE VIEW v AS SELECT 1 AS n; CREATE VIEW w AS SELECT n + 10 AS n FROM v; CREATE TEMP VIEW temp AS SELECT 0 AS n;
         BEGIN; CREATE OR REPLACE VIEW v AS SELECT 2 AS n; SAVEPOINT a; CREATE VIEW x AS SELECT 3;

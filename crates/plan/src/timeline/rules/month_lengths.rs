@@ -1,17 +1,12 @@
 //! A window of months or years.
 
-use std::ops::RangeInclusive;
-
-use trefoil_sql::{Arithmetic, Comparison, Function, Scalar};
+use trefoil_sql::{Arithmetic, Comparison, Function, Scalar, days_in};
 
 use super::{Context, NotApplicable, OtherShape, Rule};
 use crate::timeline::logical::form::Form;
 use crate::timeline::logical::linear::Linear;
 use crate::timeline::logical::lookup::Lookup;
 use crate::timeline::logical::scalars::replaced;
-
-/// The calendar repeats after so many months.
-const MONTHS_IN_CYCLE: usize = 400 * 12;
 
 /// `date + n months` is `date + d` for one of at most four numbers of days `d`. Each makes a plain window.
 pub struct MonthLengths;
@@ -55,24 +50,6 @@ fn added_months(form: &Form, conditions: &[Scalar]) -> Option<(Scalar, Scalar, i
         });
     }
     found
-}
-
-/// The days that adding `months` can move a date. Where a month is too short for the day, the move is
-/// between those from the first of its own month and from the first of the next.
-fn days_in(months: i128) -> Option<RangeInclusive<i128>> {
-    let count = usize::try_from(months.abs()).ok().filter(|count| (1..MONTHS_IN_CYCLE).contains(count))?;
-    let length = |month: usize| {
-        let year = month / 12;
-        let is_leap = year.is_multiple_of(4) && (!year.is_multiple_of(100) || year.is_multiple_of(400));
-        [31, 28 + i128::from(is_leap), 31, 30, 31, 30, 31, 31, 30, 31, 30, 31][month % 12]
-    };
-    let mut days: i128 = (0..count).map(length).sum();
-    let (mut least, mut most) = (days, days);
-    for first in 0..MONTHS_IN_CYCLE {
-        days += length(first + count) - length(first);
-        (least, most) = (least.min(days), most.max(days));
-    }
-    Some(if months > 0 { least..=most } else { -most..=-least })
 }
 
 #[cfg(test)]
