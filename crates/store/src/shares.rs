@@ -2,20 +2,19 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use trefoil_bits::Plane;
 
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, STRETCHES};
 use crate::object::Header;
-use crate::{Commitment, Dataset, Digest, Folder, Object, ObjectId, StoreError};
+use crate::sealed::{PREFIX_BYTES, SEALED_FORMAT};
+use crate::{Commitment, Dataset, Digest, Folder, Key, Object, ObjectId, Permit, StoreError};
 
-/// More folders than one merge ever takes in.
+/// A store with no more folders is listed by single ones.
 const MAX_SINGLE_LISTINGS: usize = 200;
-/// Long listings that run side by side. With more, a small server answers so late that each request is sent twice.
-const STRETCHES: usize = 8;
 /// About as many batches as one page of a listing has the objects of.
 const FOLDERS_PER_PAGE: usize = 100;
 /// Of listings and small reads, whose time is all latency.
@@ -32,6 +31,23 @@ impl Shares {
     }
 
     /// Stores an object durably. Its name fixes its content, so writing it again can only repair it.
+    pub async fn put_under(
+        &self,
+        permit: Permit,
+        folder: Folder,
+        object: &Object,
+    ) -> Result<ObjectId, StoreError> {
+        if self.0.local_root.is_none() && permit.format < SEALED_FORMAT {
+            // The release before could not read a sealed one.
+            self.0.check_permit(permit.name).await?;
+            return self.put(folder, object).await;
+        }
+        let id = object.id_in(folder);
+        self.0.put_claimed(&path(&id), vec![object.bytes().clone()], permit.name).await?;
+        Ok(id)
+    }
+
+    /// The same where no node runs, as in a backup or a restore. No erasure could stop this write.
     pub async fn put(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
         let id = object.id_in(folder);
         self.0.objects.put(&path(&id), object.bytes().clone().into()).await?;
@@ -40,8 +56,9 @@ impl Shares {
 
     /// Reads and checks a whole object.
     pub async fn get(&self, id: &ObjectId) -> Result<Object, StoreError> {
-        let read = async { self.0.objects.get(&path(id)).await?.bytes().await };
-        let bytes = self.explain(id, 0, read.await).await?;
+        let path = path(id);
+        let read = async { self.0.unseal(&path, self.0.objects.get(&path).await?.bytes().await?).await };
+        let (bytes, _) = self.explain(id, 0, read.await).await?;
         check(*id, move |id| Object::verify(&id, bytes)).await
     }
 
@@ -62,22 +79,47 @@ impl Shares {
         if !header.has_body() {
             return check(*id, move |_| header.implied_planes(&wanted)).await;
         }
-        let bodies = self.bodies(id, planes).await?;
-        check(*id, move |_| wanted.iter().zip(bodies).map(|(&p, body)| header.plane(p, &body)).collect())
-            .await
+        let known = header.key.lock().clone();
+        let read = self.read_bodies(id, header.clone(), known.clone(), wanted.clone()).await;
+        if let Err(StoreError::Damaged(_)) = read {
+            // The object may have been written again since its header was read.
+            let key = self.header(id).await?.key.lock().clone();
+            if key != known {
+                header.key.lock().clone_from(&key);
+                return self.read_bodies(id, header, key, wanted).await;
+            }
+        }
+        read
     }
 
     /// Reads and checks an object's header.
     pub async fn header(&self, id: &ObjectId) -> Result<Header, StoreError> {
-        let prefix = self.0.objects.get_range(&path(id), 0..id.size.header_bytes() as u64).await;
-        let prefix = self.explain(id, 1, prefix).await?;
-        Header::verify(id, &prefix).ok_or_else(|| StoreError::damaged(id))
+        let (path, start) = (path(id), 0..(PREFIX_BYTES + id.size.header_bytes()) as u64);
+        let read = async { self.0.unseal(&path, self.0.objects.get_range(&path, start).await?).await };
+        let (start, key) = self.explain(id, 1, read.await).await?;
+        let header = Header::verify(id, &start).ok_or_else(|| StoreError::damaged(id))?;
+        *header.key.lock() = key;
+        Ok(header)
     }
 
-    async fn bodies(&self, id: &ObjectId, planes: &[usize]) -> Result<Vec<Bytes>, StoreError> {
+    async fn read_bodies(
+        &self,
+        id: &ObjectId,
+        header: Header,
+        key: Option<Key>,
+        planes: Vec<usize>,
+    ) -> Result<Vec<Plane>, StoreError> {
+        let shift = if key.is_some() { PREFIX_BYTES } else { 0 };
         let ranges = planes.iter().map(|&plane| id.size.plane_range(plane));
-        let ranges: Vec<_> = ranges.map(|range| range.start as u64..range.end as u64).collect();
-        self.explain(id, id.size.object_bytes(), self.0.get_ranges(&path(id), &ranges).await).await
+        let ranges: Vec<_> = ranges.map(|it| (shift + it.start) as u64..(shift + it.end) as u64).collect();
+        let bodies = self.0.get_ranges(&path(id), &ranges).await;
+        let bodies = self.explain(id, shift + id.size.object_bytes(), bodies).await?;
+        let plane = move |id: ObjectId, plane, body| match &key {
+            Some(key) => header.plane(plane, &key.apply(id.size.plane_range(plane).start as u64, body)),
+            None => header.plane(plane, &body),
+        };
+        check(*id, move |id| planes.into_iter().zip(bodies).map(|(at, body)| plane(id, at, body)).collect())
+            .await
     }
 
     /// Tells a lost, truncated or unreadable object, which can be repaired, from a store that is out of order.
@@ -114,7 +156,7 @@ impl Shares {
 
     /// The folders of batches. There is one for each, so no call should wait for this listing.
     pub async fn raw_folders(&self) -> Result<Vec<Folder>, StoreError> {
-        self.folders_in(Folder::UPLOADS).await
+        Ok(parse_folders(self.0.many_folders_in(Folder::UPLOADS).await?))
     }
 
     /// The folders of batches and of timelines.
@@ -123,7 +165,7 @@ impl Shares {
     }
 
     async fn folders_in(&self, root: &str) -> Result<Vec<Folder>, StoreError> {
-        Ok(self.0.folders_in(root).await?.iter().filter_map(|path| Folder::parse(path.as_ref())).collect())
+        Ok(parse_folders(self.0.folders_in(root).await?))
     }
 
     /// Those of `folders` that exist.
@@ -141,44 +183,43 @@ impl Shares {
         Ok(files.iter().filter_map(|file| Digest::parse(file.filename()?)).collect())
     }
 
-    /// The names of the objects in these folders, and perhaps in others. Years of uploads are listed in several stretches at once.
-    pub async fn list_all(
-        &self,
-        mut folders: BTreeSet<Folder>,
-    ) -> Result<BTreeSet<(Folder, Commitment)>, StoreError> {
+    /// The names of the objects in these folders. Its time does not depend on what else the store has.
+    pub async fn list_each(&self, folders: BTreeSet<Folder>) -> Result<Listed, StoreError> {
+        let list = |folder: Folder| async move { self.0.files_in(&folder.to_string()).await }.boxed();
+        objects_in(folders.into_iter().map(list).collect()).await
+    }
+
+    /// The same and perhaps others, for folders that are most of the store. That is listed in several stretches at once.
+    pub async fn list_all(&self, mut folders: BTreeSet<Folder>) -> Result<Listed, StoreError> {
         let is_sweep = folders.len() > MAX_SINGLE_LISTINGS;
         let name = |folder: Folder| folder.to_string()[Folder::UPLOADS.len() + 1..].to_owned();
         let mut raw = Vec::from_iter(folders.extract_if(.., |it| is_sweep && it.is_raw()).map(name));
         raw.sort();
-        let mut listings = Vec::new();
-        for stretch in raw.chunks(raw.len().div_ceil(STRETCHES).max(FOLDERS_PER_PAGE)) {
-            listings.push(self.0.files_in_each(Folder::UPLOADS, stretch).boxed());
-        }
-        for folder in folders {
-            listings.push(async move { self.0.files_in(&folder.to_string()).await }.boxed());
-        }
-        let parse = |file: &Path| {
-            let (folder, name) = file.as_ref().rsplit_once('/')?;
-            Some((Folder::parse(folder)?, Digest::parse(name)?))
-        };
-        let (mut found, mut listings) =
-            (BTreeSet::new(), futures::stream::iter(listings).buffer_unordered(REQUESTS_AT_ONCE));
-        while let Some(files) = listings.try_next().await? {
-            found.extend(files.iter().filter_map(parse));
-        }
+        let stretches = raw.chunks(raw.len().div_ceil(STRETCHES).max(FOLDERS_PER_PAGE));
+        let stretches = stretches.map(|names| self.0.files_in_each(Folder::UPLOADS, names).boxed());
+        let (mut found, others) =
+            futures::try_join!(objects_in(stretches.collect()), self.list_each(folders))?;
+        found.extend(others);
         Ok(found)
     }
 
     /// The objects of `party` in `datasets` that have no file. The files are not read.
     pub async fn missing(&self, party: usize, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
-        let wanted = || datasets.iter().flat_map(|dataset| dataset.objects_of_party(party)).map(|(_, id)| id);
-        let present = self.list_all(wanted().map(|id| id.folder).collect()).await?;
-        Ok(wanted().filter(|id| !present.contains(&(id.folder, id.commitment))).collect())
+        Ok(unlisted(party, datasets, &self.list_each(folders_of(datasets)).await?))
+    }
+
+    /// The same for datasets that are [most of the store](Shares::list_all).
+    pub async fn missing_of_all(
+        &self,
+        party: usize,
+        datasets: &[Dataset],
+    ) -> Result<Vec<ObjectId>, StoreError> {
+        Ok(unlisted(party, datasets, &self.list_all(folders_of(datasets)).await?))
     }
 
     /// Those of `objects` that have no file with their header. Their planes are not read.
     pub async fn without_header(&self, objects: Vec<ObjectId>) -> Result<Vec<ObjectId>, StoreError> {
-        let present = &self.list_all(objects.iter().map(|id| id.folder).collect()).await?;
+        let present = &self.list_each(objects.iter().map(|id| id.folder).collect()).await?;
         let if_lacking = |id: ObjectId| async move {
             if !present.contains(&(id.folder, id.commitment)) {
                 return Ok(Some(id));
@@ -201,7 +242,7 @@ impl Shares {
         self.0.delete_names(&folder.to_string(), self.files_besides(folder, keep).await?).await
     }
 
-    /// Whether a folder has anything, whole or half written, of other objects than these.
+    /// Whether a folder has an object, whole or half written, or a key for one, besides these.
     pub async fn has_more_than(
         &self,
         folder: Folder,
@@ -230,10 +271,41 @@ impl Shares {
     ) -> Result<Vec<String>, StoreError> {
         let mut names = self.0.all_names_in(&folder.to_string()).await?;
         names.retain(|name| {
-            name.split('#').next().and_then(Digest::parse).is_some_and(|it| !objects.contains(&it))
+            name.split(['#', '.']).next().and_then(Digest::parse).is_some_and(|it| !objects.contains(&it))
         });
         Ok(names)
     }
+}
+
+/// Objects that have a file.
+type Listed = BTreeSet<(Folder, Commitment)>;
+
+async fn objects_in(
+    listings: Vec<BoxFuture<'_, Result<Vec<Path>, StoreError>>>,
+) -> Result<Listed, StoreError> {
+    let parse = |file: &Path| {
+        let (folder, name) = file.as_ref().rsplit_once('/')?;
+        Some((Folder::parse(folder)?, Digest::parse(name)?))
+    };
+    let (mut found, mut listings) =
+        (Listed::new(), futures::stream::iter(listings).buffer_unordered(REQUESTS_AT_ONCE));
+    while let Some(files) = listings.try_next().await? {
+        found.extend(files.iter().filter_map(parse));
+    }
+    Ok(found)
+}
+
+fn parse_folders(paths: Vec<Path>) -> Vec<Folder> {
+    paths.iter().filter_map(|path| Folder::parse(path.as_ref())).collect()
+}
+
+fn folders_of(datasets: &[Dataset]) -> BTreeSet<Folder> {
+    datasets.iter().filter(|dataset| !dataset.chunks.is_empty()).map(|dataset| dataset.folder).collect()
+}
+
+fn unlisted(party: usize, datasets: &[Dataset], listed: &Listed) -> Vec<ObjectId> {
+    let wanted = datasets.iter().flat_map(|dataset| dataset.objects_of_party(party)).map(|(_, id)| id);
+    wanted.filter(|id| !listed.contains(&(id.folder, id.commitment))).collect()
 }
 
 fn path(id: &ObjectId) -> Path {

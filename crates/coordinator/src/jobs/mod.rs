@@ -12,8 +12,8 @@ mod crashes;
 mod folders;
 mod job;
 pub(crate) mod job_table;
-mod late_writes;
 mod membership;
+mod permits;
 mod saved_plans;
 mod scratch_room;
 mod stagnation;
@@ -21,14 +21,15 @@ mod suspicion;
 #[cfg(test)]
 mod tests;
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
-use trefoil_gates::Outputs;
+use tokio::sync::{Semaphore, watch};
+use trefoil_gates::{Outputs, Stage};
 use trefoil_protocol::job::{Class, JobError, JobId, JobSpec, Outcome, Plan, Sink};
 use trefoil_protocol::links::Neighbour;
 use trefoil_protocol::parcel;
@@ -36,7 +37,7 @@ use trefoil_protocol::parcel::Parcel;
 use trefoil_protocol::query::MAX_OUTAGE;
 use trefoil_protocol::schedule::{SchedulerCommand, StoreRoom, WorkerId};
 use trefoil_protocol::status::Status;
-use trefoil_protocol::summary::GraphSummary;
+use trefoil_protocol::summary::{GraphSummary, StageSummary, TaskCost};
 use trefoil_protocol::work::WorkerEvent;
 use trefoil_scheduler::SCHEDULING_PARTY;
 use trefoil_store::{Folder, Scratch, StoreError};
@@ -50,13 +51,14 @@ use self::job_table::JobTable;
 use self::scratch_room::ScratchRoom;
 use crate::ownership::WorkerCheck;
 
-/// Scratch files are deleted once their job has not been open for one to two such periods.
-const SWEEP_PERIOD: Duration = MAX_OUTAGE;
-const LATE_SWEEP_PERIOD: Duration = Duration::from_millis(500);
+/// How often the files of jobs that are not open are looked at.
+const SWEEP_PERIOD: Duration = Duration::from_secs(15);
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_PAUSE: Duration = Duration::from_millis(500);
 const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
+/// Planning the check of a batch with wide rows takes a hundred megabytes.
+const PLANNED_AT_ONCE: usize = 4;
 /// The largest plan, and the largest result. Each travels as one message.
 const MAX_MESSAGE_BYTES: u64 = 2 * trefoil_plan::MAX_RESULT_BITS / 8;
 
@@ -69,12 +71,14 @@ pub(crate) struct Prepared {
     plan: Arc<Plan>,
     encoded_bytes: usize,
     result_bytes: u64,
+    /// Of its largest task, with that task's program.
+    task_bytes: u64,
     compressed: bytes::Bytes,
     origin: Option<saved_plans::Origin>,
 }
 
 impl Prepared {
-    pub fn new(spec: JobSpec) -> Self {
+    pub fn new(mut spec: JobSpec) -> Self {
         let id = spec.id();
         let is_merge = spec.sink.merge().is_some() && spec.class == Class::Background;
         let plan_bytes = spec.graph.memory_bytes();
@@ -92,33 +96,30 @@ impl Prepared {
         };
         let result_bytes =
             spec.graph.outputs.iter().filter(|_| matches!(spec.sink, Sink::Return)).map(returned).sum();
+        // The stages are nearly all of a plan's memory. Only workers run them, and unpack their own.
+        let stages = std::mem::take(&mut spec.graph.stages);
+        let task_bytes = |(stage, own): (&Stage, &StageSummary)| {
+            let pieces = stage.count_pieces(stage.chunks / 2) as u64;
+            own.cost.working_bytes + parcel::unpacked_bytes(stage) + pieces * TaskCost::PIECE_BYTES
+        };
+        let task_bytes = stages.iter().zip(&summary.stages).map(task_bytes).fold(0, u64::max);
         let plan = Arc::new(Plan { summary: summary.into(), spec });
-        let encoded = trefoil_store::encode(&plan);
-        let (encoded_bytes, compressed) = (encoded.len(), parcel::compress(&encoded));
+        let (compressed, encoded_bytes) = parcel::pack(&plan, stages);
         Self {
             id,
             planning_skew: Duration::ZERO,
             plan,
             encoded_bytes,
             result_bytes,
+            task_bytes,
             compressed,
             origin: None,
         }
     }
 
-    /// Drops the stages, which are nearly all of a plan's memory. Only workers run them, and unpack their own.
-    pub fn without_programs(mut self) -> Self {
-        if let Some(plan) = Arc::get_mut(&mut self.plan) {
-            plan.spec.graph.stages = Vec::new();
-        }
-        self
-    }
-
     /// Roughly, the memory that the coordinator needs for it, without its programs.
     pub fn plan_bytes(&self) -> u64 {
-        let tasks = self.plan.summary.tasks.iter();
-        let summary_bytes: usize = tasks.map(|task| task.memory_bytes()).sum();
-        (self.compressed.len() + summary_bytes) as u64
+        self.compressed.len() as u64 + self.plan.memory_bytes()
     }
 
     /// The same with its result, which is copied to be sent.
@@ -128,11 +129,11 @@ impl Prepared {
 
     /// Refuses a job that would break a connection or kill a worker, and so harm other jobs.
     pub fn check_size(&self, worker_bytes: u64) -> Result<(), JobError> {
-        let Plan { spec, summary } = &*self.plan;
-        let task_bytes = summary.stages.iter().map(|stage| stage.cost.working_bytes).max().unwrap_or(0);
-        // Every worker unpacks the plan. A merge's may be larger than a researcher's, since no one chooses it.
-        let plan_bytes =
-            if spec.class == Class::Background { self.compressed.len() } else { self.encoded_bytes };
+        // A merge's plan may be larger than a researcher's, since no one chooses it.
+        let (plan_bytes, smaller_task) = match self.plan.spec.class {
+            Class::Background => (self.compressed.len(), "an operator must raise the workers' --memory-mib"),
+            Class::Query(_) => (self.encoded_bytes, "split the query, or give workers more memory"),
+        };
         let limits = [
             (
                 "the padded result",
@@ -141,7 +142,7 @@ impl Prepared {
                 "aggregate it further, or add a LIMIT",
             ),
             ("the plan", plan_bytes as u64, MAX_MESSAGE_BYTES, "split the query"),
-            ("one task", task_bytes, worker_bytes, "split the query, or give workers more memory"),
+            ("one task", self.task_bytes, worker_bytes, smaller_task),
         ];
         match limits.into_iter().find(|(_, bytes, most, _)| bytes > most) {
             Some((what, bytes, most, help)) => Err(JobError::TooLarge(format!(
@@ -168,16 +169,29 @@ impl Prepared {
     }
 }
 
+async fn prepare(planned: impl FnOnce() -> JobSpec + Send + 'static) -> Result<Prepared, JobError> {
+    let prepare = || {
+        let spec = planned();
+        trefoil_worker::check_seeds(&spec).map(|()| Prepared::new(spec))
+    };
+    let prepared = tokio::task::spawn_blocking(prepare).await;
+    let prepared = prepared.map_err(|error| JobError::Unavailable(error.to_string()))?;
+    prepared.map_err(|fault| JobError::TooLarge(fault.to_string()))
+}
+
 /// Runs jobs. Clones share one state.
 #[derive(Clone)]
 pub struct Jobs {
     job_table: Arc<Mutex<JobTable>>,
     scratch: Scratch,
     worker_check: Arc<WorkerCheck>,
+    planning: Arc<Semaphore>,
     /// Whether the workers have had time to bring what they did for the last coordinator.
     workers_are_back: watch::Sender<bool>,
     /// The jobs that had files in the store when it was last swept. `None` before the first time.
     left_behind: Arc<Mutex<Option<Vec<String>>>>,
+    /// It is locked while the permit is renewed.
+    renewing: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Jobs {
@@ -188,8 +202,10 @@ impl Jobs {
             job_table,
             scratch,
             worker_check: Arc::default(),
+            planning: Semaphore::new(PLANNED_AT_ONCE).into(),
             workers_are_back: watch::Sender::new(false),
             left_behind: Arc::default(),
+            renewing: Arc::default(),
         })
     }
 
@@ -198,10 +214,22 @@ impl Jobs {
     /// A background job stays open for a minute after this has returned or been dropped. Running it again, even on
     /// a new coordinator, carries on from its finished tasks.
     pub async fn run(&self, spec: JobSpec) -> Result<Outcome, JobError> {
-        let prepare = || trefoil_worker::check_seeds(&spec).map(|()| Prepared::new(spec).without_programs());
-        let prepared = tokio::task::spawn_blocking(prepare).await;
-        let prepared = prepared.map_err(|error| JobError::Unavailable(error.to_string()))?;
-        let prepared = prepared.map_err(|fault| JobError::TooLarge(fault.to_string()))?;
+        self.run_prepared(prepare(|| spec).await?).await
+    }
+
+    /// The same for a job of which hundreds may be asked for at once. It is `planned` in its turn.
+    pub(crate) async fn run_in_turn(
+        &self,
+        planned: impl FnOnce() -> JobSpec + Send + 'static,
+    ) -> Result<Outcome, JobError> {
+        let (asked, turn) = (Instant::now(), self.planning.acquire().await);
+        // The other parties may have their jobs in another order.
+        let prepared = Prepared { planning_skew: asked.elapsed(), ..prepare(planned).await? };
+        drop(turn);
+        self.run_prepared(prepared).await
+    }
+
+    async fn run_prepared(&self, prepared: Prepared) -> Result<Outcome, JobError> {
         let mut view = self.open(&prepared).await?;
         let ended = view.wait_for(|view| view.ended.is_some()).await.ok().and_then(|view| view.ended.clone());
         ended.unwrap_or_else(|| Err(JobError::Unavailable("the coordinator is stopping".into())))
@@ -256,6 +284,11 @@ impl Jobs {
     /// Closes the jobs that have read the raw shares in `folder`, so that their checkpoints can go with those.
     pub(crate) fn end_readers_of(&self, folder: Folder) {
         self.job_table.lock().end_jobs(|spec| spec.datasets.iter().any(|it| it.folder == folder));
+    }
+
+    /// The plans of the jobs whose files an erasure spares.
+    pub(crate) fn plans_with_files(&self) -> Vec<(JobId, Arc<Plan>)> {
+        self.job_table.lock().plans_with_files()
     }
 
     /// Ends a job for all who watch it.
@@ -353,7 +386,7 @@ impl Jobs {
                 self.job_table.lock().tick();
             }
         };
-        tokio::join!(take_commands, watch, self.sweep_scratch(), self.sweep_late_writes());
+        tokio::join!(take_commands, watch, self.sweep_scratch());
     }
 
     /// Keeps track of the room for checkpoints, for ever. It is `limit_mib`, if the operator has set that.
@@ -388,46 +421,35 @@ impl Jobs {
         if is_needed { Ok(()) } else { self.scratch.delete_job(job).await }
     }
 
-    /// Whether a worker that has been silent may just now be writing the shares of a job that has ended.
-    pub(crate) fn has_late_writes(&self) -> bool {
-        self.job_table.lock().late_writes.jobs().next().is_some()
-    }
-
-    /// Whether a worker still writes a cut of a job that has ended. No query waits for such a write, but an erasure does.
-    pub(crate) fn saves_for_ended_job(&self) -> bool {
-        self.job_table.lock().saves_for_ended_job()
-    }
-
-    async fn sweep_late_writes(&self) {
-        loop {
-            tokio::time::sleep(LATE_SWEEP_PERIOD).await;
-            let jobs = Vec::from_iter(self.job_table.lock().late_writes.jobs());
-            for job in jobs {
-                // What cannot be deleted now is swept later.
-                _ = self.delete_unless_needed(&job.to_string()).await;
-            }
-        }
-    }
-
-    /// Deletes what the jobs of crashed coordinators left behind.
+    /// Deletes what the jobs of crashed coordinators left behind, and what has arrived after its job's end.
     async fn sweep_scratch(&self) {
-        let mut unclaimed = Vec::new();
+        let mut unclaimed_since = HashMap::new();
         loop {
             let found = self.scratch.jobs().await.ok();
             self.left_behind.lock().clone_from(&found);
-            let open = self.job_table.lock().job_names();
-            let (old, new): (Vec<_>, _) = found
-                .into_iter()
-                .flatten()
-                .filter(|job| !open.contains(job))
-                .partition(|job| unclaimed.contains(job));
-            for job in old {
-                if let Err(error) = self.delete_unless_needed(&job).await {
+            if let Some(mut found) = found {
+                let (known, now) = (self.job_table.lock().job_names(), tokio::time::Instant::now());
+                found.retain(|job| !known.contains(job));
+                let since = |job: String| unclaimed_since.remove_entry(&job).unwrap_or((job, now));
+                unclaimed_since = found.into_iter().map(since).collect();
+            }
+            for (job, since) in &unclaimed_since {
+                if let Err(error) = self.sweep_job(job, since.elapsed()).await {
                     tracing::warn!(job, %error, "cannot delete scratch files");
                 }
             }
-            unclaimed = new;
             tokio::time::sleep(SWEEP_PERIOD).await;
         }
+    }
+
+    /// A job that was cut off may come back for its files until the longest outage is over, if any are of use.
+    async fn sweep_job(&self, job: &str, unclaimed_for: Duration) -> Result<(), StoreError> {
+        let is_useless = async || {
+            Ok::<_, StoreError>(self.scratch.list(job).await?.iter().all(|it| checkpoint::needs_record(it)))
+        };
+        if unclaimed_for >= MAX_OUTAGE || unclaimed_for >= SWEEP_PERIOD && is_useless().await? {
+            self.delete_unless_needed(job).await?;
+        }
+        Ok(())
     }
 }

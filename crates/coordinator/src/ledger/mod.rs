@@ -41,6 +41,7 @@ mod rematch;
 mod remerge;
 mod repair;
 pub mod resolve;
+mod revision;
 mod room;
 mod running;
 mod schemas;
@@ -53,9 +54,11 @@ mod test_query;
 #[cfg(test)]
 pub(crate) mod tests;
 mod token_keys;
+mod transfers;
 mod undoing;
 mod unique_keys;
 mod uploads;
+mod writing;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

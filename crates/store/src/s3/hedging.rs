@@ -4,11 +4,18 @@
 //! until the second is answered, since it may only be slow. Either may take effect late, like a write of a coordinator that
 //! has been replaced, but only whole: each write has a checksum.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use object_store::client::{HttpClient, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::path::Path;
+use object_store::{ObjectStore, PutOptions};
 use reqwest::Method;
+
+use crate::StoreError;
 
 /// For the head of an answer. Its body may take longer.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -19,6 +26,41 @@ const MIN_BYTES_PER_S: f64 = 65536.0;
 #[derive(Clone)]
 pub(crate) struct Garbled;
 
+/// Counts how often the library has sent a write, which is not hedged.
+#[derive(Clone, Default)]
+struct Sends(Arc<AtomicUsize>);
+
+/// Writes a small file of which no copy can arrive later: one that was sent once, and answered. So each further try has a
+/// `fresh` file, with a path of its own. Returns the one that counts.
+pub(crate) async fn put_once<T>(
+    objects: &dyn ObjectStore,
+    fresh: impl Fn() -> (T, Bytes),
+    path_of: impl Fn(&T) -> Path,
+) -> Result<T, StoreError> {
+    let put = || async {
+        for _ in 0..super::MAX_RETRIES {
+            let ((file, bytes), sends, mut options) = (fresh(), Sends::default(), PutOptions::default());
+            options.extensions.insert(sends.clone());
+            objects.put_opts(&path_of(&file), bytes.into(), options).await?;
+            if sends.0.load(Ordering::SeqCst) <= 1 {
+                return Ok(file);
+            }
+        }
+        Err(StoreError::Inconsistent("takes no new file at the first try"))
+    };
+    let hedge = |silences| {
+        Box::pin(async move {
+            tokio::time::sleep(SILENCE * silences).await;
+            put().await
+        })
+    };
+    tokio::select! {
+        biased;
+        written = put() => written,
+        Ok((file, _)) = futures::future::select_ok([1, 3, 7].map(hedge)) => Ok(file),
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Hedging(pub(super) HttpClient);
 
@@ -27,6 +69,10 @@ impl HttpService for Hedging {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         if request.extensions().get::<Garbled>().is_some() {
             *request.body_mut() = vec![0; request.body().content_length()].into();
+        }
+        if let Some(Sends(count)) = request.extensions().get() {
+            count.fetch_add(1, Ordering::SeqCst);
+            return self.0.execute(request).await;
         }
         let copy = request.clone();
         let hedge = async {
@@ -53,9 +99,6 @@ impl HttpService for Hedging {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-    use std::sync::atomic::{AtomicUsize, Ordering};
-
     use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
     use tokio::net::{TcpListener, TcpStream};
     use tokio::time::{sleep, timeout};
@@ -110,6 +153,29 @@ mod tests {
         let rule = move |number, _: &str| if number == 0 { (delay, FILE) } else { (Duration::ZERO, later) };
         let (location, requests) = server(Arc::new(rule)).await;
         (Scratch::open(&location).unwrap(), requests)
+    }
+
+    /// One page of a whole listing costs as much as a thousand single ones. See journal/bugs/X4661.
+    #[tokio::test]
+    async fn a_job_s_batches_are_looked_for_without_a_listing_of_the_others() {
+        let wide = Arc::new(AtomicUsize::new(0));
+        let count = wide.clone();
+        let rule = move |_, request: &str| {
+            count.fetch_add(
+                usize::from(request.contains("uploads%2F&") || request.contains("uploads%2F ")),
+                Ordering::SeqCst,
+            );
+            (Duration::ZERO, NO_FILES)
+        };
+        let shares = crate::Shares::open(&server(Arc::new(rule)).await.0).unwrap();
+        let batch = |number: u32| {
+            let folder = crate::Folder::Upload(crate::Digest::of("a batch", &number));
+            crate::Dataset { folder, chunks: vec![Default::default()], ..crate::Dataset::empty() }
+        };
+        let batches = Vec::from_iter((0..300).map(batch));
+        assert_eq!((shares.missing(0, &batches).await.unwrap().len(), wide.load(Ordering::SeqCst)), (600, 0));
+        assert_eq!(shares.missing_of_all(0, &batches).await.unwrap().len(), 600);
+        assert!(wide.load(Ordering::SeqCst) > 0);
     }
 
     #[tokio::test]
