@@ -172,6 +172,11 @@ a hang, S security, B or K another broken promise, and T a fault of the tests.
 - [simulation](simulation.md): whole networks in simulated time, cut at the C library.
 - [test-time](test-time.md): why the checks took half an hour, and what each remedy gained.
 - [promises-of-0.4](promises-of-0.4.md): this release's promises under load and faults, and those that were not exercised.
+- [faults-at-full-size](faults-at-full-size.md): power cuts, erasure and restores at 75 million rows.
+- [late-writes](late-writes.md): permits and claims, by which no write outlasts an erasure.
+- [one-account-of-memory](one-account-of-memory.md): where a worker's bytes were, and how attempts wait for them.
+- [revisions-beside-merges](revisions-beside-merges.md): a retained snapshot that is made again while uploads go in.
+- [branches-and-matches](branches-and-matches.md): what unions and outer joins told of a few patients.
 - [last-check](last-check.md): a verdict on every promise, the long runs, and what the fixes of 6f922d06's bugs cost.
 - [fault-runs](fault-runs.md): past runs under faults, on one machine and on many; dead links, long jobs, and a year of nights.
 - [outside-check](outside-check.md): the earlier runs of the check of all promises, and what each broke.

@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-573 are fixed, 31 are open in part, 27 are open, and 4 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+603 are fixed, 32 are open in part, 14 are open, and 5 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -304,7 +304,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | X1842 | open in part | Merges starve beside other programs, and begin again at each takeover |
 | X253 | open | A study's join passes 120 s under faults, since its planning begins again at each takeover |
 | X1841 | open in part | So does a model |
-| X2610 | open | A merge of 42,000 rows takes 4 GB on a worker of 1 GB |
+| X2610 | fixed | A merge of 42,000 rows takes 4 GB on a worker of 1 GB |
 | B2611 | fixed | A long query loses its checkpoints if their listing fails |
 | B2612 | fixed | `log resolve` exits 0 without dropping a page that it cannot read |
 | B2613 | fixed | The container's sources lack a file that the program needs |
@@ -568,7 +568,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W4166 | open in part | A table whose zone is not noted is read as filled in UTC |
 | W4167 | fixed | An old table's temporary source is taken for a lasting one |
 | L4168 | fixed | `REVERT TABLE` misses a dropped table after release 0.3.0 has used the notes |
-| B4169 | open in part | Any word that is a zoned column's name counts as reading it |
+| B4169 | fixed | Any word that is a zoned column's name counts as reading it |
 | S4185 | a limit of the design | Another group's losses hide the one patient who loses a value |
 | B4200 | fixed | A full etcd stayed full for ten minutes if one member was slow to compact |
 | K4220 | fixed | A sum by setting within a cohort takes more gates than in 0.3.0 |
@@ -599,7 +599,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | X4581 | fixed | After years of batches, `withdraw --wait` always failed |
 | X4600 | fixed | Closing idle gate connections broke the peer's attempts |
 | T4660 | fixed | Four planted bugs had lost their places |
-| X4661 | open | After three years of batches, a night has not been shown to end |
+| X4661 | open in part | After three years of batches, a night has not been shown to end |
 | K4662 | fixed | A lost worker can cost a long job much of its work |
 | B4663 | fixed | A test backed up only once after a discard |
 | X4664 | open | A rewrite that is tried again leaves the first try's objects |
@@ -609,7 +609,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | B4781 | fixed | A result with `HAVING` that had too many rows blamed a small cell first |
 | B4782 | fixed | After a restore, `dev up` waited without naming `reopen` |
 | B4783 | fixed | Just after `reopen`, a query exited 3 and asked for `reopen` |
-| X4784 | open | Uploads wait for the revision that a query has asked for |
+| X4784 | fixed | Uploads wait for the revision that a query has asked for |
 | X4785 | a limit of the design | A query's scratch outlived a restart of the network |
 | B4786 | fixed | A `LIMIT` was advised where it saved nothing |
 | B4787 | fixed | Two sessions that stored one table were told that the network files differ |
@@ -689,7 +689,7 @@ K1524 and those with a U are older, and had not been listed.
 | W5357 | fixed | A console's code page was stored as control characters |
 | L5358 | fixed | Two stray quotes swallowed the rows between them |
 | L5359 | fixed | A foreign table was read as empty during a reload |
-| B5360 | open | A window's frame of months or years is refused |
+| B5360 | fixed | A window's frame of months or years is refused |
 | S5361 | fixed | Row numbers in a list of one column were hashed with the identifiers |
 | W5362 | fixed | A control character before a code was stored |
 | S5400 | fixed | SeaweedFS kept the shares whose erasure was confirmed |
@@ -701,7 +701,7 @@ K1524 and those with a U are older, and had not been listed.
 | W5501 | fixed | The places of changes were lost with the three catalogs |
 | S5502 | fixed | Erased shares were back after a power cut |
 | B5503 | fixed | `status` missed the loss of a ticket's snapshot |
-| S5504 | open in part | A paused worker writes after an erasure |
+| S5504 | fixed | A paused worker writes after an erasure |
 | W5521 | fixed | `SET intervalstyle = 'sql_standard'` was ignored |
 | W5522 | fixed | A ticket skipped the check of the time zone |
 | L5523 | fixed | Statements after a `COPY FROM` of the extended protocol were dropped |
@@ -741,8 +741,8 @@ K1524 and those with a U are older, and had not been listed.
 | W5700 | fixed | A comparison opened with its first model |
 | B5701 | fixed | Earlier runs were lined up by position |
 | B5702 | fixed | A terminated demo left its nodes running |
-| B5703 | open | Small faults of the console, and of a whole study |
-| S5720 | open | A branch of a union brings one patient's value into a sum |
+| B5703 | open in part | Small faults of the console, and of a whole study |
+| S5720 | fixed | A branch of a union brings one patient's value into a sum |
 | B5740 | fixed | The guard of a refresh went by a small night |
 | S5741 | fixed | A misspelled list that came with a refresh vouched for its second try |
 | S5742 | fixed | A list overtook a waiting deletion, and the patient's key stayed |
@@ -754,43 +754,62 @@ K1524 and those with a U are older, and had not been listed.
 | W5781 | fixed | Two sources with swapped names passed for unchanged |
 | W5782 | fixed | A refresh skipped rows that a deletion had read |
 | W5783 | fixed | A temporary view was refreshed on a table that it no longer read |
-| B5784 | open | `REVERT TABLE` fails once if patients have left the dropped table's snapshot |
+| B5784 | fixed | `REVERT TABLE` fails once if patients have left the dropped table's snapshot |
 | B6040 | fixed | A worker that came back had lost its outputs |
 | B6041 | fixed | Fetches dialled a silent holder in turn, and took minutes to fail |
 | B6080 | fixed | After lost disks, the rewrite of a refresh had its hospital's uploads refused |
 | T6081 | fixed | The outside check demanded an answer that the manual withholds |
 | B6082 | fixed | Uploads could wait for a rewrite, a change of the schema and a revision in a row |
 | S6120 | fixed | Replacing all parties' disks in turn ended a hospital's open steps |
-| B6121 | open | After an interrupted statement, the parties can differ on whether a loss is made good |
+| B6121 | fixed | After an interrupted statement, the parties can differ on whether a loss is made good |
 | B6160 | fixed | Each task that shuffled read all its job's salts from the store |
 | B6161 | open | A party's lost store costs a running job its cuts |
 | X6162 | open | A count of joined pairs in one of two ranges uses up the planner's steps |
-| S6200 | open | While a party has no worker, a merge's parts keep an abandoned upload's rows |
-| T6201 | open | The tests of a merge's progress no longer meet a timeline that lacks its structures |
+| S6200 | fixed | While a party has no worker, a merge's parts keep an abandoned upload's rows |
+| T6201 | fixed | The tests of a merge's progress no longer meet a timeline that lacks its structures |
 | S6220 | fixed | A finished query's checkpoints outlasted an erasure while its client stayed |
-| S6221 | open in part | A slow write of a cut landed after its query had ended, and after an erasure |
-| T6240 | open | No test of a plan checks the places of the rows that a compaction drops |
-| S6260 | open | New disks at all parties forget a reported list of a hospital without rows |
+| S6221 | fixed | A slow write of a cut landed after its query had ended, and after an erasure |
+| B6222 | fixed | One party's slow cut was blamed on the scheduler |
+| T6240 | fixed | No test of a plan checks the places of the rows that a compaction drops |
+| S6260 | fixed | New disks at all parties forget a reported list of a hospital without rows |
 | S6261 | fixed | A retained snapshot answered with a withdrawn patient, after a table had got its patient column |
 | S6262 | fixed | Rows from before the first check value escaped the fix of S5540 |
 | S6263 | fixed | A refresh without the key passed a list, and stored bare record numbers |
-| B6264 | open | After one list that matched nobody, right lists exit 5 |
-| B6266 | open | A table stays closed if a hospital with a list has left the network |
-| S6267 | open | An answer that gives up snapshots and names nobody makes good a list that is reported later |
+| B6264 | fixed | After one list that matched nobody, right lists exit 5 |
+| B6265 | open | A hospital's lists exit 5 until one of their patients has had a row |
+| B6266 | fixed | A table stays closed if a hospital with a list has left the network |
+| S6267 | fixed | An answer that gives up snapshots and names nobody makes good a list that is reported later |
+| B6400 | fixed | Two starts at the same moment passed for a moved start |
+| B6401 | fixed | A Ctrl-C at the start of a statement was heard only once that had ended |
+| W6520 | a limit of the design | A deletion that was erased with its patient does not apply to a later replacement |
+| B6540 | fixed | Padding hid a short refresh from its guard |
+| B6600 | fixed | A corrupt party's reports could fill the scheduler's memory |
+| S6620 | fixed | One corrupt party could hide from a rebuilt party what was due |
+| S6680 | fixed | An outer join brought one patient's values in twice |
 | U1 | fixed | A repeat knew its start only by its resume token |
 | U2 | fixed | A loss that was reported after `reopen` stopped no query |
 | U3 | fixed | An interrupted upload outlasted an erasure |
 | U4 | fixed | A new list that took the name of a lost and ended one passed for it |
 | U5 | fixed | A restore brought a withdrawn study back, unless its steward remembered it in time |
 | U6 | fixed | Disks were replaced on the word of a listing |
+| U8 | open | If both honest parties go back to images of their disks, a withdrawal is undone until a receipt shows it |
 | U9 | fixed | Any unknown S3 server confirmed erasures |
 | U10 | fixed | A list passed over a table that had lost its patient column, and exited 0 |
 | U12 | open in part | A new unique key was in force over rows that shared it |
 | U13 | fixed | After a change of the token key, people counted twice and no answer said so |
-| U14 | open in part | An offer could follow an old comparison, and a stale export counted twice |
-| U15 | open in part | What W3905 and W3904 had left |
+| U14 | fixed | An offer could follow an old comparison, and a stale export counted twice |
+| U15 | fixed | What W3905 and W3904 had left |
+| U16 | fixed | No test checked the bounds that only size a counter or a sort |
+| U17 | fixed | An outer join's condition, or a join on the patient, told of a few patients |
+| U19 | open in part | Clients together had no bound, and a hospital had no quota |
+| U20 | fixed | An audit called a party's account restored although the party had lost nothing |
 | U21 | fixed | Each lost disk called the merge off |
 | U22 | open | An exchange between a thousand chunks is slow, or has not been shown to be quick |
 | U23 | fixed | Healthy workers were suspected |
 | U24 | open in part | A few faulty workers doubled the p95 |
+| U25 | fixed | Workers passed `--memory-mib`, and coordinators had no bound |
 | U26 | open in part | A standby took over from a coordinator that nobody had paused |
+| U30 | fixed | `explain` gave only party 0's bytes |
+| U31 | open in part | A repair exited 0, and a replaced coordinator forgets its offers |
+| U33 | open in part | Tests of faults were loosened |
+| U34 | open in part | Some mechanisms had met no check |
