@@ -43,7 +43,8 @@ fn relay(mut client: TcpStream, server: &str, loss: &Mutex<Loss>) -> io::Result<
         let text = String::from_utf8_lossy(&buffer[..length]);
         let (line, mut loss) = (text.lines().next().unwrap_or_default(), loss.lock().unwrap());
         match &*loss {
-            Loss::Due(start) if line.starts_with(start) => {
+            // A lost key is never sent again. The store's own tests lose those.
+            Loss::Due(start) if line.starts_with(start) && !line.contains(".key-") => {
                 (*loss, is_swallowing) = (Loss::Swallowed(line.into()), true);
             }
             Loss::Swallowed(lost) if lost == line => *loss = Loss::Over,
