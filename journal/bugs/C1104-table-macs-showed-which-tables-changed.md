@@ -12,6 +12,6 @@ Found by an attack on the argument of [C1210](C1210-a-stale-export-was-counted-t
 **Attacks that failed.** One party cannot invent a batch, hide one, bring back a withdrawn one, or pass the name off as known: each takes two equal lists. It can refuse to answer, which stops an upload as it always could.
 A repeat, and a lost batch that is sent again, are not compared, since two honest parties list their name. If only one has the entry yet, the rows are compared with the same batches as on the first try.
 
-**What stays.** Only acknowledged batches are sure to be listed by two. A proposer can hold back Monday's entry, so that Monday's upload exits 3, and let Tuesday's copy pass the check. The guide says to repeat such an upload before the next.
+**What stayed.** A proposer could hold back Monday's entry, and let Tuesday's copy pass the check. That was [U14](U14-an-offer-could-follow-an-old-comparison.md).
 
 **Tests.** `the_workload_makes_the_same_traffic_on_other_data`, `two_tries_under_one_name_do_not_show_which_tables_differ` and `a_key_is_checked_within_each_new_batch`.
