@@ -40,7 +40,7 @@ In 0.4.0 any refresh with `--opt-outs` was an answer, and the party worked out f
 
 S5581, S6120, S6260, S6267, S6620 and B6121 had one cause. A party's record mixed what it was told with verdicts and counters, so it could not be handed on, and each kind of step needed a rule of its own.
 
-**The invariant.** A reported loss is made good only by answers in the log that have all that it had. One was given with that loss in its question. Or one has the hospital's state of a later time, and one of a later time has the patients of a lost list. Until then the loss stays open at an honest party, whichever disks are replaced.
+**The invariant.** A reported loss is made good only by answers in the log that have all that it had. One was given with that loss in its question, or has the hospital's state of a later time. And for as long as a retained snapshot needs them, one has the patients of a lost list. Until then the loss stays open at an honest party, whichever disks are replaced.
 
 The record now has only losses and answers, which can be merged in any order. A party gets them back after a rebuild, and works out what is due as it did before.
 
@@ -52,13 +52,13 @@ The record now has only losses and answers, which can be merged in any order. A 
 | A party is not ready while the other two differ | After an interrupted report from a machine that is gone, no party would ever be ready. |
 | **From either, under the party's own seal** | Chosen. |
 
-**A wrong guess.** A party at first kept its own note of a statement against another party's word that the restore was open. One of seven seeds then lost the question at the party that the statement had missed. It now awaits the hospital again.
+**A wrong guess.** A party at first kept its own note of a statement against another party's word that the restore was open. One of seven seeds then lost the question at the party that the statement had missed. It now awaits the hospital again. And an answer at first settled all that was in its question, although a later lease can ask for more ([S6723](bugs/S6723-a-later-lease-kept-an-erased-patient.md)).
 
 ## The model
 
 `coordinator/src/continuity/model` runs the real record and the real advice on plain sets. It takes every history of three changes after a retained snapshot, and cuts each at every point.
 Either all three parties go back, and each lost receipt is on one of two machines or on none. Or two go back, and the later shares are lost, with a batch of another hospital.
-Then come reports, true, mistaken and interrupted statements, answers, answers that name nobody or give up snapshots, withdrawals, and each operator's word and each party's signature on its own. Up to three surprises fall between them: a scheduled refresh, a new list under a lost one's name, new disks at all parties in turn, without their keys or beside a liar, or a second restore.
+Then come reports, true, mistaken and interrupted statements, answers, answers that name nobody or give up snapshots, withdrawals, a late lease, and each operator's word and each party's signature on its own. Up to three surprises fall between them: a scheduled refresh, a new list under a lost one's name, new disks at all parties in turn, without their keys or beside a liar, or a second restore.
 
 | when | what must hold |
 | --- | --- |

@@ -4,15 +4,16 @@
 
 **How it shows.** A hospital deletes a patient's row by its key, and withdraws the batch that had the row. Or it sends the deletion after the patient was erased, which includes sending a lost or replaced one again. The key then stays in the shares until the hospital refreshes, or withdraws the deletion.
 
-**No erasure can take just that key.** Take two histories. In both, a batch B with other rows is live, a deletion of the key K follows, and the patient P opts out. In the first, K was the key of a row of P that is no longer stored. In the second, K is that of another patient's row, which B has left out by mistake.
+**No erasure can take just that key,** while later corrections apply to a replacement. Take two histories. In both, a batch B with other rows is live, a deletion of the key K follows, and the patient P opts out. In the first, K was the key of a row of P that is no longer stored. In the second, K is that of another patient's row, which B has left out by mistake.
 The parties hold the same in both, since withdrawn and erased rows leave no trace, so they do the same. In the second, the hospital then replaces B by a file that has the row, and the deletion must apply to it. So K stays in the first too.
 
-**Each way around it gives up more.**
+**So it is a trade,** and each other way gives up more.
 
 | way | what it costs |
 | --- | --- |
 | Erase every key that names no row | Any patient's opt-out would bring another's deleted row back with a replacement. |
 | The same, and refuse to replace an older batch afterwards | Whether a key went is secret, so one opt-out would end `--replaces` for every batch that a correction has followed. |
+| At a withdrawal, erase the keys that named only that batch's rows | Each withdrawal would rewrite all later corrections, and could not go without reading a lost batch. A replacement would lose those corrections. It does not help a deletion that comes after the erasure. |
 | Keep each withdrawn row's key with its patient | A withdrawal would no longer erase. It does not help a deletion that comes after the erasure. |
 | Demand the patient beside each deleted key | A source that has deleted a row often knows only its key. A hospital can have this already, by a key that includes the patient. |
 | Store a keyed hash of the key | The parties must hash each later row in the same way, so two of them can still test guesses. |

@@ -6,7 +6,7 @@
 //! restore undoes is due again.
 //!
 //! **A reported loss is made good only by answers in the log that have all that it had.** One was given with that loss in
-//! its question. Or one has the hospital's state of a later time, and one of a later time has the patients of a lost list.
+//! its question, or has the hospital's state of a later time. And one has the patients of a lost list that a snapshot needs.
 //! Until then the loss stays open, whichever disks are replaced: `knowledge` hands on the very facts that decide it.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -54,8 +54,11 @@ pub(crate) struct Announced {
     pub(crate) gives_up_snapshots: bool,
     /// False once a later restore has been answered by a statement.
     pub(crate) is_last: bool,
-    /// The [`fingerprint`] of each loss that was in its question, or that it had made good when that was reported.
+    /// The [`fingerprint`] of each loss that was in its question, or that it had made good when that was reported. A
+    /// snapshot that is retained later may still need the patients of such a list.
     pub(crate) made_good: BTreeSet<u64>,
+    /// True if those lists were sent again by themselves, as 0.4.0 asked.
+    pub(crate) follows_lists: bool,
 }
 
 /// Stands for a loss in each of a hospital's tries. Only that hospital could bring a collision about.
@@ -128,24 +131,25 @@ impl HospitalRecord {
         (!self.losses.iter().any(is_its_end)).then_some(name)
     }
 
-    /// The refresh with which this known `loss` was made good.
+    /// If this known `loss` is made good, the refresh that has the hospital's state of a later time.
     fn made_good_by(&self, loss: &Loss, now: &Situation) -> Option<Digest> {
-        if let Some((answer, _)) = self.answers(now).find(|(it, _)| it.made_good.contains(&fingerprint(loss)))
-        {
-            return Some(answer.refresh);
-        }
+        let is_noted = |answer: &Announced| answer.made_good.contains(&fingerprint(loss));
         let has_state = |(answer, rows): &(&Announced, &Logged)| {
-            self.follows(answer, rows, loss, now)
-                && (now.has_list_beside(rows) || self.missing_list(loss).is_none())
+            is_noted(answer)
+                || self.follows(answer, rows, loss, now)
+                    && (now.has_list_beside(rows) || self.missing_list(loss).is_none())
         };
-        let with_state = self.answers(now).find(has_state)?;
-        let Some(list) = self.forgotten_list(loss, now) else { return Some(with_state.0.refresh) };
-        let has_patients = |(answer, rows): &(&Announced, &Logged)| {
-            (loss.snapshot.number <= rows.added || loss.time_s < rows.time_s)
-                && (answer.gives_up_snapshots || answer.lists.contains(list))
+        let has_patients = |list: &String| {
+            self.answers(now).any(|(answer, rows)| {
+                let has_them = answer.gives_up_snapshots || answer.lists.contains(list);
+                match is_noted(answer) {
+                    true => has_them || answer.follows_lists,
+                    false => has_them && (loss.snapshot.number <= rows.added || loss.time_s < rows.time_s),
+                }
+            })
         };
-        let with_patients = self.answers(now).find(has_patients)?;
-        Some(std::cmp::max_by_key(with_state, with_patients, |(_, rows)| rows.added).0.refresh)
+        let (answer, _) = self.answers(now).find(has_state)?;
+        self.forgotten_list(loss, now).is_none_or(has_patients).then_some(answer.refresh)
     }
 
     /// Whether an `answer`, which knew nothing of the `loss`, has the hospital's state of a later time. A log that had the
@@ -313,6 +317,7 @@ impl HospitalRecord {
             gives_up_snapshots,
             is_last: true,
             made_good,
+            follows_lists: false,
         });
         Ok(())
     }
@@ -409,6 +414,36 @@ mod tests {
         now.batches.push(refresh(0, 1));
         (1..100).for_each(|identity| announce(&mut record, identity, &now));
         assert_eq!((record.answers.len(), record.is_awaited(&now)), (1 + MAX_TRIES, false));
+    }
+
+    /// See journal/bugs/S6723.
+    #[test]
+    fn a_snapshot_that_is_retained_after_the_question_still_needs_the_patients_of_a_lost_list() {
+        let snapshot = Position { number: 3, ..Position::default() };
+        let losses = [Lost::List, Lost::Withdrawal].map(|lost| Loss {
+            time_s: 2,
+            change: lost("out".into()),
+            snapshot,
+        });
+        let rows = Logged { kind: Kind::Rows, ..refresh(0, 1) };
+        let (mut record, mut now) =
+            (HospitalRecord::default(), Situation { head: 1, batches: vec![rows], ..Situation::default() });
+        record.note_losses(&losses, &now);
+        announce(&mut record, 1, &now);
+        (now.head, now.batches[0].superseded) = (4, Some(4));
+        now.batches.push(refresh(1, 4));
+        record.note_losses(&losses, &now);
+        assert!(record.dues(&now).is_empty());
+
+        now.retained.push(1);
+        assert!(record.withheld(&now).iter().any(|it| it.contains(&1)));
+        let Question { code, lists, .. } = record.question(&now, &BTreeMap::new());
+        assert_eq!(lists, ["out".to_owned()].into());
+        record
+            .announce(&Answer { code, refresh: Digest([2; 32]), lists, ..Answer::default() }, &now)
+            .unwrap();
+        now.batches.push(refresh(2, 5));
+        assert!(record.dues(&now).is_empty());
     }
 
     #[test]

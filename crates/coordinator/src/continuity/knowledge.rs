@@ -28,7 +28,7 @@ impl Knowledge {
         let differing =
             BTreeSet::from_iter(one.losses.symmetric_difference(&other.losses).map(|it| it.snapshot));
         let losses = one.losses.iter().filter(|it| !differing.contains(&it.snapshot)).cloned().collect();
-        let terms = |it: &Announced| (it.refresh, it.lists.clone(), it.gives_up_snapshots);
+        let terms = |it: &Announced| (it.refresh, it.lists.clone(), it.gives_up_snapshots, it.follows_lists);
         let mut seconded = BTreeMap::from_iter(other.answers.iter().map(|it| (terms(it), it)));
         let in_both = |answer: &Announced| {
             let second = seconded.remove(&terms(answer))?;

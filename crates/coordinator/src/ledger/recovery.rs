@@ -207,7 +207,9 @@ impl Ledger {
 
     /// What `status` says then.
     pub(crate) fn why_newest_is_withheld(&self) -> Option<String> {
-        let why = self.check_not_withheld(self.head().number).err()?;
+        let head = self.head().number;
+        let newest = self.log.history().without_revisions(head);
+        let why = self.check_not_withheld(newest).err()?;
         Some(format!(
             "{why}. To go on without it, all three operators name it in `trefoil reopen --without-hospitals`"
         ))

@@ -74,6 +74,7 @@ impl HospitalRecord {
                 None => record.answers.push(Announced { refresh, made_good, ..Announced::default() }),
             }
         }
+        record.answers.iter_mut().for_each(|it| it.follows_lists = true);
         record
     }
 

@@ -319,3 +319,15 @@ fn known_issue_disk_images_undo_a_withdrawal_until_its_receipt_is_reported() {
     assert_eq!(it.try_query("").0, Some(3));
     assert_ne!(unreported, "5,1 6,1 7,1", "the patient is back");
 }
+
+/// See journal/bugs/B6725.
+#[test]
+fn a_revision_of_a_withheld_snapshot_leaves_the_parties_ready() {
+    let (it, kept) = reopened_on_a_wrong_statement(|it| it.withdraw("1", "out", "7"));
+    assert_eq!(it.advice("1"), [REFRESH]);
+    it.reopen_with("--without-hospitals 1");
+    assert_eq!(it.rows(), "20,1");
+    it.withdraw("2", "out", "20");
+    eventually(|| unwrapped(&it.try_query(&format!("--snapshot {kept}")).1).contains("as snapshot"));
+    it.site.ok("status --profile ada");
+}

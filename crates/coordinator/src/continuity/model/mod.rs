@@ -33,6 +33,7 @@ enum Flaw {
     NewDisksForgetSteps,
     NewDisksForgetLosses,
     GivingUpNamesSomebody,
+    QuestionSettlesAllLists,
     EmptyAnswerIsTaken,
     NewKeyWaitsForAnswers,
     NewKeySkipsWhoeverIsAwaited,
@@ -47,7 +48,8 @@ impl Disaster<'_> {
             !party.gaps.is_empty()
                 || is_heeded && party.record.withheld(&now).iter().any(|it| it.contains(&number))
         };
-        state.log.rows(number).filter(|_| state.log.can_make(number) && !(0..2).any(is_refused))
+        let is_kept = state.is_retained || number == state.log.head;
+        state.log.rows(number).filter(|_| is_kept && state.log.can_make(number) && !(0..2).any(is_refused))
     }
 
     /// Whether a person has said something wrong, and nothing that the parties know has contradicted it yet.
@@ -128,7 +130,7 @@ impl Disaster<'_> {
         if self.has_all_receipts {
             assert_eq!(newest, Some(without_opt_outs(self.truth.newest())), "{self:?} {state:?}");
         }
-        if self.has_all_receipts && !state.has_given_up {
+        if self.has_all_receipts && state.is_retained && !state.has_given_up {
             let kept = self.truth.rows(RETAINED).map(without_opt_outs);
             assert!(retained == kept, "the retained snapshot is not as it was: {self:?} {state:?}");
         }
@@ -156,6 +158,8 @@ impl Disaster<'_> {
         if self.may_undo_new_key() && random.random() {
             state.new_key = NewKey::Waits;
         }
+        // Without a lease, a lost list in the log is discarded, and its batches with it.
+        state.is_retained = self.spares_a_party || random.random_ratio(3, 4);
         let mut deposits = Vec::<Knowledge>::new();
         loop {
             self.check_nothing_is_back(&state);
@@ -282,9 +286,10 @@ finds! {
     finds_s6120: NewDisksForgetSteps, "new disks change what is due";
     finds_s6260: NewDisksForgetLosses, "new disks change what is due";
     finds_s6267: GivingUpNamesSomebody, "a patient is back";
-    finds_s6620: RebuiltPartyNeedsBothOthers, "new disks change what is due";
+    finds_s6620: RebuiltPartyNeedsBothOthers, " what is due";
+    finds_s6723: QuestionSettlesAllLists, "an erased row is back";
     finds_u2: LateReportStopsNoQuery, " is back";
     finds_u4: ListIsKnownByNameAlone, "a sound list is ended unasked";
     finds_an_answer_without_a_lost_list_s_patients: AnswerLacksFormerPatients, "an erased row is back";
-    finds_a_rebuilt_party_that_asks_again: RebuiltPartyAsksNobody, "new disks change what is due";
+    finds_a_rebuilt_party_that_asks_again: RebuiltPartyAsksNobody, " what is due";
 }

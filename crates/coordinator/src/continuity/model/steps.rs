@@ -38,6 +38,7 @@ pub(super) enum Move {
     ConfirmWhatIsListed,
     Answer(OptOuts),
     BringNewKey,
+    Retain,
     /// The batch with this place in the advice.
     Withdraw(usize),
     Surprise(Surprise),
@@ -88,7 +89,7 @@ impl Move {
                 Self::Withdraw(at),
             ]
         };
-        let others = [Self::LeaveOut, Self::ConfirmWhatIsListed, Self::BringNewKey];
+        let others = [Self::LeaveOut, Self::ConfirmWhatIsListed, Self::BringNewKey, Self::Retain];
         let answers = [AsPrinted, GivingUpSnapshots, Nobody, NobodyAndGivingUp].map(Self::Answer);
         let surprises = [ScheduledJob, NewList, Restore, RestoreOfFirstBackups, Rebuild, RebuildBesideLiar]
             .map(Self::Surprise);
@@ -124,6 +125,8 @@ pub(super) struct State {
     /// The lists that such an answer was asked about, and has given up.
     pub(super) waived: BTreeSet<String>,
     pub(super) new_key: NewKey,
+    /// False until a researcher asks for that.
+    pub(super) is_retained: bool,
     /// Whether a person's answer has exited 0, and nothing has been lost or reported since.
     has_answered: bool,
     pub(super) has_given_up: bool,
@@ -135,7 +138,9 @@ pub(super) struct State {
 
 impl State {
     pub(super) fn now(&self, party: usize) -> Situation {
-        self.log.situation(self.parties[party].gaps.clone())
+        let mut now = self.log.situation(self.parties[party].gaps.clone());
+        now.retained.retain(|_| self.is_retained);
+        now
     }
 
     pub(super) fn is_awaited(&self) -> bool {
@@ -189,6 +194,7 @@ impl Disaster<'_> {
             has_named_nobody: false,
             waived: [].into(),
             new_key: NewKey::None,
+            is_retained: true,
             has_answered: false,
             has_given_up: false,
             other_waits: self.spares_a_party,
@@ -249,6 +255,8 @@ impl Disaster<'_> {
             record.announce(&answer, now).is_ok() && record.admit(record.step_of(refresh, now), now)
         });
         assert!(is_taken, "the printed answer is refused: {self:?} {state:?}");
+        let announced = state.parties.iter_mut().flat_map(|it| &mut it.record.answers);
+        announced.for_each(|it| it.follows_lists = self.has(Flaw::QuestionSettlesAllLists));
         let all = self.truth.batches.iter().chain(&state.log.batches);
         let named = Patients::from_iter(
             all.filter(|it| lists.contains(&it.logged.name)).flat_map(|it| it.patients.clone()),
@@ -447,6 +455,10 @@ impl Disaster<'_> {
                 if state.advice().lists.is_empty() => {}
             Move::Answer(given) if state.advice().takes_refresh() => _ = self.answer(&mut next, given),
             Move::BringNewKey => self.bring_new_key(&mut next),
+            Move::Retain => {
+                next.is_retained = true;
+                next.has_answered &= state.is_awaited() || !next.is_awaited();
+            }
             Move::Withdraw(place) => self.withdraw(&mut next, state.advice().withdrawals().nth(place)?),
             Move::Surprise(surprise) if state.surprises > 0 => {
                 let is_ready = || self.read(state, state.log.head).is_some();
