@@ -77,13 +77,7 @@ async fn saved(
     };
     let name = if folded.is_empty() { name.into() } else { trefoil_proxy::quoted(folded) };
     let room = max_rows.map_or(String::new(), |rows| format!("WITH (max_rows = {rows})"));
-    execute(
-        &session,
-        &format!("CREATE TABLE {name}\n{room} AS {cohort}"),
-        Format::Table,
-        &mut crate::script::Interrupts::listen()?,
-    )
-    .await?;
+    execute(&session, &format!("CREATE TABLE {name}\n{room} AS {cohort}"), Format::Table).await?;
     Ok(session.views()?.iter().find(|view| view.name == *folded).and_then(trefoil_proxy::View::snapshot))
 }
 

@@ -172,16 +172,7 @@ pub type Show<'a> = &'a (dyn Fn(Progress) + Sync);
 
 /// Waits for `work` with a progress line. Ctrl-C drops it, and gives `interrupted` as the failure.
 pub async fn watch<T>(interrupted: &str, work: impl AsyncFnOnce(Show<'_>) -> T) -> Result<T, Failure> {
-    watch_until(tokio::signal::ctrl_c(), interrupted, work).await
-}
-
-/// The same, for a caller that is listening for Ctrl-C already, so that none is missed.
-pub async fn watch_until<T>(
-    interrupt: impl Future,
-    interrupted: &str,
-    work: impl AsyncFnOnce(Show<'_>) -> T,
-) -> Result<T, Failure> {
-    let line = Line::new("Planning");
+    let (interrupt, line) = (crate::interrupt::next(), Line::new("Planning"));
     let show = |progress: Progress| match (progress, progress.queue_notice()) {
         (Progress { charge: Some(charge), .. }, _) => line.say(&charge.to_string()),
         (Progress { total: 0, .. }, _) => {}
@@ -190,8 +181,9 @@ pub async fn watch_until<T>(
         (Progress { done, total, .. }, _) => line.advancing("Computing", done as u64, total as u64),
     };
     tokio::select! {
+        biased;
+        () = interrupt => {}
         ended = work(&show) => return Ok(ended),
-        _ = interrupt => {}
     }
     tokio::time::sleep(FAREWELL).await;
     Err(Failure::new(Exit::Interrupted, interrupted))

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tokio::signal::unix::{Signal, SignalKind, signal};
 use trefoil_client::query::QueryError;
 use trefoil_proxy::{Outcome, Script as Statements, Session, Text, WithViews};
 
-use crate::failure::{Blame, Exit, Failure};
+use crate::failure::{Exit, Failure};
 use crate::files::ProfileOption;
+use crate::interrupt;
 use crate::output::{self, Format};
-use crate::query::{CANCELLED, Show, explain_failure, watch_until};
+use crate::query::{CANCELLED, Show, explain_failure, watch};
 
 const REST_CANCELLED: &str = "the statements that were left are cancelled";
 
@@ -45,10 +45,10 @@ impl Script<'_> {
         session: &Session,
         sql: &'t str,
     ) -> Result<Option<(&'t str, WithViews)>, Failure> {
-        let (script, mut interrupts) = (Statements::new(session, sql)?, Interrupts::listen()?);
+        let script = Statements::new(session, sql)?;
         let (format, mut is_whole) = (self.format.unwrap_or(Format::Table), true);
         for statement in &script.statements {
-            is_whole &= execute(session, statement, format, &mut interrupts).await?;
+            is_whole &= execute(session, statement, format).await?;
         }
         if !is_whole && script.last_query.is_none() {
             return Err(Failure::bad_input(
@@ -57,7 +57,7 @@ impl Script<'_> {
         }
         let last = script.last_query.unwrap_or_default();
         let whole = script.ending().await.map_err(|error| explain_failure(error, last))?;
-        interrupts.check(session).await?;
+        check_interrupt(session)?;
         Ok(whole.map(|whole| (last, whole)))
     }
 
@@ -101,23 +101,13 @@ pub fn check_last_query(sql: &str, option: &str) -> Result<(), Failure> {
     Err(Failure::bad_input(format!("with {option}, a script must end with its query")))
 }
 
-/// Hears Ctrl-C through a run of statements, also while one that cannot be cancelled is at work.
-pub struct Interrupts(Signal);
-
-impl Interrupts {
-    pub fn listen() -> Result<Interrupts, Failure> {
-        signal(SignalKind::interrupt()).map(Interrupts).or_unavailable("listening for Ctrl-C")
+/// Fails, with the session's transaction, if there has been a Ctrl-C.
+fn check_interrupt(session: &Session) -> Result<(), Failure> {
+    if interrupt::take() {
+        session.fail();
+        return Err(Failure::new(Exit::Interrupted, REST_CANCELLED));
     }
-
-    /// Fails, with the session's transaction, if there has been one.
-    pub async fn check(&mut self, session: &Session) -> Result<(), Failure> {
-        tokio::select! {
-            biased;
-            _ = tokio::task::unconstrained(self.0.recv()) => session.fail(),
-            () = std::future::ready(()) => return Ok(()),
-        }
-        Err(Failure::new(Exit::Interrupted, REST_CANCELLED))
-    }
+    Ok(())
 }
 
 /// Ends a session, and says so if that undoes anything.
@@ -129,19 +119,13 @@ pub async fn close(session: &Session) {
 }
 
 /// Runs one statement with a progress line, and writes its answer. Returns whether it has left nothing undone.
-pub async fn execute(
-    session: &Session,
-    statement: &str,
-    format: Format,
-    interrupts: &mut Interrupts,
-) -> Result<bool, Failure> {
-    interrupts.check(session).await?;
+pub async fn execute(session: &Session, statement: &str, format: Format) -> Result<bool, Failure> {
+    check_interrupt(session)?;
     let mut is_whole = true;
     let started = Instant::now();
     let execute = async |show: Show<'_>| session.confirm(statement, show).await;
     // The statement may be cancelled before it has begun, and that fails its transaction too.
-    let outcome =
-        watch_until(interrupts.0.recv(), CANCELLED, execute).await.inspect_err(|_| session.fail())?;
+    let outcome = watch(CANCELLED, execute).await.inspect_err(|_| session.fail())?;
     match outcome.map_err(|error| failure_in(statement, error))? {
         Outcome::Rows(answer) => {
             output::print(&answer.rows, format)?;
@@ -157,7 +141,7 @@ pub async fn execute(
     }
     tokio::select! {
         () = session.settle() => Ok(is_whole),
-        _ = interrupts.0.recv() => {
+        () = interrupt::next() => {
             session.fail();
             Err(Failure::new(Exit::Interrupted, REST_CANCELLED))
         }

@@ -16,7 +16,7 @@ use trefoil_schema::{Column, Domain};
 use crate::failure::{Blame, Failure};
 use crate::files::ProfileOption;
 use crate::output::{Format, excerpt, grid};
-use crate::script::{Interrupts, close, execute, failure_in};
+use crate::script::{close, execute, failure_in};
 
 const HISTORY_FILE: &str = "shell-history";
 const HELP: &str = r"SELECT ...;                    ask a query; Tab completes, and Ctrl-C cancels it on the cluster
@@ -38,7 +38,6 @@ struct Shell {
     network: Arc<Network>,
     session: Session,
     format: Format,
-    interrupts: Interrupts,
 }
 
 pub async fn run(profile: ProfileOption) -> Result<(), Failure> {
@@ -70,7 +69,7 @@ async fn converse(shell: &mut Shell) -> Result<(), Failure> {
         };
         if is_typed {
             // An earlier Ctrl-C was meant for earlier statements.
-            shell.interrupts = Interrupts::listen()?;
+            crate::interrupt::take();
         }
         if let Some(history) = &history {
             _ = editor.add_history_entry(entry.trim()).and_then(|_| editor.append_history(history));
@@ -92,18 +91,13 @@ async fn converse(shell: &mut Shell) -> Result<(), Failure> {
 impl Shell {
     async fn new(profile: &ProfileOption) -> Result<Shell, Failure> {
         let network = Arc::new(profile.network().await?);
-        Ok(Shell {
-            session: Session::new(network.clone()),
-            network,
-            format: Format::Table,
-            interrupts: Interrupts::listen()?,
-        })
+        Ok(Shell { session: Session::new(network.clone()), network, format: Format::Table })
     }
 
     async fn obey(&mut self, entry: &str) -> Result<(), Failure> {
         let Some(command) = entry.strip_prefix('\\') else {
             for statement in Text::new(entry)?.statements_with_models() {
-                execute(&self.session, statement, self.format, &mut self.interrupts).await?;
+                execute(&self.session, statement, self.format).await?;
             }
             return Ok(());
         };

@@ -11,12 +11,13 @@ use crate::audit::now_s;
 use crate::tests::message::Message;
 
 /// How many of these are sent, and when, depends on timing: heartbeats, polls, news of attempts, and passing errors.
-const UNTIMED: [&str; 29] = [
+const UNTIMED: [&str; 30] = [
     "report",
     "order: Heartbeat",
     "order: Prioritise",
     "order: Drop",
     "order: Save",
+    "order: CutGetsOn",
     "order: Evict",
     "order: Finish",
     "request: Log",
