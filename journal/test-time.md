@@ -153,3 +153,5 @@ These are all the runs of `.ci/run` since 93b05b7f, on 32 virtual cores. The las
 | 917910b8 | eight builds and their tests, at a load of 200 to 600 | 1,875 | stopped after nine tenths of the tests. Links to unwritten pages and one simulation failed, as they would every time. So did a set-up's upload that timed out, a browser that crashed, and two tests in which a coordinator was deposed unasked, which were not traced. The machine had run out of memory |
 | c35f77ba | four testers | 571 | stopped, since it would fail every time: an unoptimised coordinator overflowed its stack, the judge's grammar had one name twice, and a transcript had a new poll |
 | 977e7b74 | four testers, and some checks of types | 858 | passed |
+| 03207f81 | little | 900 | passed, and in 1,396 s on another machine |
+| 64743004 | two testers, and some checks of types | 1,160 | fourteen tests and mypy failed, as they would every time. The outside check kept every promise, but by chance its self-test forged a share that may be lost. That forgery is mended, and CI leaves the self-test out, as it did before |
