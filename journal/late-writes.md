@@ -29,10 +29,11 @@ All but the last were weighed on paper.
 
 - **The key's own write can be late,** which the first sketch missed. The library repeats a request, and we hedge it. A second copy of the key could land after the erasure, beside a late object. So a key counts only if it was sent once.
 - **A key's file has a random name.** With a fixed one, a late first try would replace the key of a confirmed share.
+- **We took a random key for each write to be harmless,** and saw a late write's landing on a later one as rare and repairable. A test of real processes lost a batch by it ([L6700](bugs/L6700-a-late-write-replaced-a-confirmed-share.md)). So the claim is now only a mask for a key that never changes.
 - **One permit, and not one for each job.** A short query would otherwise wait for a write to the store.
 - **The permit is a file that must exist,** and not a number that must not have risen. A number begins again when the store is lost.
 - **Two searches.** With one, a job could end between the renewal and the search, and keep a valid permit.
-- **Workers keep headers,** which had never been stale. Now a repair changes an object's key, so a failed read looks at the header again.
+- **Workers keep headers,** which had never been stale. Now a repair may seal an object, so a failed read looks at the header again.
 
 ## What it costs
 
@@ -41,10 +42,10 @@ These are counted, and not timed.
 | | before | now |
 | --- | --- | --- |
 | a write to a folder | | one more look at a file |
-| requests to write an object on S3 | 1 | 3, one after another |
+| requests to write an object on S3 | 1 | 4, in three round trips |
 | to read one, or its header | 1 | 2. Planes take no more, once a worker has the header |
 | to write, read and delete a checkpoint on S3 | 2, 2, 2 | 4, 3, 3 |
-| files for each object on S3 | 1 | 2, so listings of objects are twice as long |
+| files for each object on S3 | 1 | 3, so listings of objects are three times as long |
 | censuses at the end of `--wait` | 1 | 2 |
 
 Sealing takes one pass of AES and one copy of the object. A store that is emptied under running nodes takes no shares for up to a second. After a takeover, a job's writes wait until it is opened again.

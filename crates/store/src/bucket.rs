@@ -141,13 +141,27 @@ impl Bucket {
         Ok(self.objects.list(Some(&folder.into())).map_ok(|meta| meta.location).try_collect().await?)
     }
 
+    /// The same with their sizes.
+    pub(crate) async fn sized_files_in(&self, folder: &str) -> Result<Vec<(Path, u64)>, StoreError> {
+        Ok(self
+            .objects
+            .list(Some(&folder.into()))
+            .map_ok(|meta| (meta.location, meta.size))
+            .try_collect()
+            .await?)
+    }
+
     /// The files in the folders of `root` that have these names, which must be in order, and perhaps other files.
     /// On S3 one page of a listing serves all the folders that it reaches, and the next begins at the next of them.
-    pub(crate) async fn files_in_each(&self, root: &str, names: &[String]) -> Result<Vec<Path>, StoreError> {
-        let (mut files, mut rest) = (Vec::<Path>::new(), names);
+    pub(crate) async fn files_in_each(
+        &self,
+        root: &str,
+        names: &[String],
+    ) -> Result<Vec<(Path, u64)>, StoreError> {
+        let (mut files, mut rest) = (Vec::<(Path, u64)>::new(), names);
         let Some(s3) = &self.s3 else {
             for name in names {
-                files.extend(self.files_in(&format!("{root}/{name}")).await?);
+                files.extend(self.sized_files_in(&format!("{root}/{name}")).await?);
             }
             return Ok(files);
         };
@@ -157,12 +171,12 @@ impl Bucket {
             let options = PaginatedListOptions { offset, page_token, ..Default::default() };
             let page = s3.objects.list_paginated(Some(&prefix), options).await?;
             let first_new = files.len();
-            files.extend(page.result.objects.into_iter().map(|meta| meta.location));
+            files.extend(page.result.objects.into_iter().map(|meta| (meta.location, meta.size)));
             page_token = page.page_token;
             if page_token.is_none() {
                 break;
             }
-            if let Some(last) = files[first_new..].last().map(Path::as_ref) {
+            if let Some(last) = files[first_new..].last().map(|(path, _)| path.as_ref()) {
                 // All files of a folder come before its name and the character that follows the slash.
                 rest = &rest[rest.partition_point(|name| *last > *format!("{prefix}{name}0"))..];
                 page_token.take_if(|_| rest.first().is_some_and(|name| *last < *format!("{prefix}{name}")));
@@ -234,7 +248,7 @@ impl Bucket {
         Ok(files.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
-    async fn get(&self, path: &Path) -> object_store::Result<Option<Bytes>> {
+    pub(crate) async fn get(&self, path: &Path) -> object_store::Result<Option<Bytes>> {
         match self.objects.get(path).await {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => found?.bytes().await.map(Some),

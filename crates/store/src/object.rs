@@ -143,7 +143,7 @@ impl Object {
 pub struct Header {
     size: ChunkSize,
     bytes: Bytes,
-    /// That of its file, if that was sealed when it was last seen. A repair changes it, and clones learn that together.
+    /// That of its file, if that was sealed when it was last seen. A repair may seal it, and clones learn that together.
     pub(crate) key: Arc<Mutex<Option<Key>>>,
 }
 
@@ -208,6 +208,11 @@ impl ChunkSize {
     /// The length of an object that holds its planes. No object of this size is longer.
     pub fn object_bytes(self) -> usize {
         self.plane_range(self.planes).start
+    }
+
+    /// The lengths that an object of this size can have.
+    pub(crate) fn object_lengths(self) -> [usize; 3] {
+        [self.object_bytes(), FIXED_BYTES + SEED_BYTES, FIXED_BYTES + START_BYTES]
     }
 
     fn has_start(self) -> bool {

@@ -4,13 +4,12 @@
 //! *permit* is still in the store, and only then writes through the claim. Once the claim is deleted, that write gives nothing.
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::bucket::Bucket;
-use crate::{Scratch, StoreError};
+use crate::{Key, Scratch, StoreError};
 
 const PERMITS: &str = "probe/permits";
 
@@ -66,25 +65,23 @@ impl Bucket {
         }
     }
 
-    /// Writes a file with shares through a claim. On S3 the file is sealed, and its key is the claim. In a folder the claim
+    /// Writes a file with shares through a claim. On S3 the file is sealed, and the mask of its key is the claim. In a folder the claim
     /// is the file under its temporary name, which cannot be renamed once it is deleted.
     pub(crate) async fn put_claimed(
         &self,
         path: &Path,
         parts: Vec<Bytes>,
         permit: PermitName,
+        lasting_key: Option<Key>,
     ) -> Result<(), StoreError> {
         if self.local_root.is_none() {
-            let claim = self.put_key(path).await?;
+            let claim = self.put_mask(path).await?;
             if let Err(error) = self.check_permit(permit).await {
-                // Nothing was sealed under this key, so it only takes room.
+                // Nothing depends on it, so it only takes room.
                 _ = self.delete(vec![claim.path(path)]).await;
                 return Err(error);
             }
-            let sealed =
-                tokio::task::spawn_blocking(move || claim.seal(parts)).map_err(object_store::Error::from);
-            self.objects.put(path, sealed.await?).await?;
-            return Ok(());
+            return Ok(self.put_sealed(path, parts, claim, lasting_key).await?);
         }
         // The library would wait for the disk on the caller's thread.
         let (objects, path, runtime) =

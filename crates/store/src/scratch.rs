@@ -59,7 +59,7 @@ impl Scratch {
         parts: Vec<Bytes>,
         permit: Permit,
     ) -> Result<(), StoreError> {
-        self.0.put_claimed(&path(job, name), parts, permit.name).await
+        self.0.put_claimed(&path(job, name), parts, permit.name, None).await
     }
 
     /// Reads a whole file.

@@ -1,6 +1,6 @@
 //! A party's share objects.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt};
@@ -10,7 +10,7 @@ use trefoil_bits::Plane;
 
 use crate::bucket::{Bucket, STRETCHES};
 use crate::object::Header;
-use crate::sealed::{PREFIX_BYTES, SEALED_FORMAT};
+use crate::sealed::{PREFIX_BYTES, SEALED_FORMAT, file_of_key};
 use crate::{Commitment, Dataset, Digest, Folder, Key, Object, ObjectId, Permit, StoreError};
 
 /// A store with no more folders is listed by single ones.
@@ -40,18 +40,26 @@ impl Shares {
         if self.0.local_root.is_none() && permit.format < SEALED_FORMAT {
             // The release before could not read a sealed one.
             self.0.check_permit(permit.name).await?;
-            return self.put(folder, object).await;
+            return self.put_plain(folder, object).await;
         }
         let id = object.id_in(folder);
-        self.0.put_claimed(&path(&id), vec![object.bytes().clone()], permit.name).await?;
+        let (bytes, header_bytes) = (object.bytes().clone(), id.size.header_bytes());
+        let key = Key::of_object(&bytes[..header_bytes.min(bytes.len())]);
+        self.0.put_claimed(&path(&id), vec![bytes], permit.name, Some(key)).await?;
         Ok(id)
     }
 
     /// The same where no node runs, as in a backup or a restore. No erasure could stop this write.
-    pub async fn put(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
+    pub(crate) async fn put_plain(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
         let id = object.id_in(folder);
         self.0.objects.put(&path(&id), object.bytes().clone().into()).await?;
         Ok(id)
+    }
+
+    /// The same for tests. A node has no way to write without a permit.
+    #[cfg(feature = "testing")]
+    pub async fn put(&self, folder: Folder, object: &Object) -> Result<ObjectId, StoreError> {
+        self.put_plain(folder, object).await
     }
 
     /// Reads and checks a whole object.
@@ -185,12 +193,20 @@ impl Shares {
 
     /// The names of the objects in these folders. Its time does not depend on what else the store has.
     pub async fn list_each(&self, folders: BTreeSet<Folder>) -> Result<Listed, StoreError> {
-        let list = |folder: Folder| async move { self.0.files_in(&folder.to_string()).await }.boxed();
+        Ok(self.find_each(folders).await?.into_keys().collect())
+    }
+
+    async fn find_each(&self, folders: BTreeSet<Folder>) -> Result<Found, StoreError> {
+        let list = |folder: Folder| async move { self.0.sized_files_in(&folder.to_string()).await }.boxed();
         objects_in(folders.into_iter().map(list).collect()).await
     }
 
     /// The same and perhaps others, for folders that are most of the store. That is listed in several stretches at once.
-    pub async fn list_all(&self, mut folders: BTreeSet<Folder>) -> Result<Listed, StoreError> {
+    pub async fn list_all(&self, folders: BTreeSet<Folder>) -> Result<Listed, StoreError> {
+        Ok(self.find_all(folders).await?.into_keys().collect())
+    }
+
+    async fn find_all(&self, mut folders: BTreeSet<Folder>) -> Result<Found, StoreError> {
         let is_sweep = folders.len() > MAX_SINGLE_LISTINGS;
         let name = |folder: Folder| folder.to_string()[Folder::UPLOADS.len() + 1..].to_owned();
         let mut raw = Vec::from_iter(folders.extract_if(.., |it| is_sweep && it.is_raw()).map(name));
@@ -198,14 +214,14 @@ impl Shares {
         let stretches = raw.chunks(raw.len().div_ceil(STRETCHES).max(FOLDERS_PER_PAGE));
         let stretches = stretches.map(|names| self.0.files_in_each(Folder::UPLOADS, names).boxed());
         let (mut found, others) =
-            futures::try_join!(objects_in(stretches.collect()), self.list_each(folders))?;
+            futures::try_join!(objects_in(stretches.collect()), self.find_each(folders))?;
         found.extend(others);
         Ok(found)
     }
 
-    /// The objects of `party` in `datasets` that have no file. The files are not read.
+    /// The objects of `party` in `datasets` that have no file, or are sealed and have no key. The files are not read.
     pub async fn missing(&self, party: usize, datasets: &[Dataset]) -> Result<Vec<ObjectId>, StoreError> {
-        Ok(unlisted(party, datasets, &self.list_each(folders_of(datasets)).await?))
+        Ok(unlisted(party, datasets, &self.find_each(folders_of(datasets)).await?))
     }
 
     /// The same for datasets that are [most of the store](Shares::list_all).
@@ -214,7 +230,7 @@ impl Shares {
         party: usize,
         datasets: &[Dataset],
     ) -> Result<Vec<ObjectId>, StoreError> {
-        Ok(unlisted(party, datasets, &self.list_all(folders_of(datasets)).await?))
+        Ok(unlisted(party, datasets, &self.find_all(folders_of(datasets)).await?))
     }
 
     /// Those of `objects` that have no file with their header. Their planes are not read.
@@ -280,17 +296,25 @@ impl Shares {
 /// Objects that have a file.
 type Listed = BTreeSet<(Folder, Commitment)>;
 
-async fn objects_in(
-    listings: Vec<BoxFuture<'_, Result<Vec<Path>, StoreError>>>,
-) -> Result<Listed, StoreError> {
-    let parse = |file: &Path| {
-        let (folder, name) = file.as_ref().rsplit_once('/')?;
+/// The same, with the length of each file that has no key beside it.
+type Found = BTreeMap<(Folder, Commitment), Option<u64>>;
+type Listing<'a> = BoxFuture<'a, Result<Vec<(Path, u64)>, StoreError>>;
+
+async fn objects_in(listings: Vec<Listing<'_>>) -> Result<Found, StoreError> {
+    let parse = |file: &str| {
+        let (folder, name) = file.rsplit_once('/')?;
         Some((Folder::parse(folder)?, Digest::parse(name)?))
     };
     let (mut found, mut listings) =
-        (Listed::new(), futures::stream::iter(listings).buffer_unordered(REQUESTS_AT_ONCE));
+        (Found::new(), futures::stream::iter(listings).buffer_unordered(REQUESTS_AT_ONCE));
     while let Some(files) = listings.try_next().await? {
-        found.extend(files.iter().filter_map(parse));
+        let with_keys = BTreeSet::from_iter(files.iter().filter_map(|(key, _)| file_of_key(key)));
+        for (file, length) in &files {
+            let Some(object) = parse(file.as_ref()) else { continue };
+            // A listing may run on into another's folders, and end between an object and its key.
+            let known = found.entry(object).or_insert(Some(*length));
+            known.take_if(|_| with_keys.contains(file.as_ref()));
+        }
     }
     Ok(found)
 }
@@ -303,9 +327,14 @@ fn folders_of(datasets: &[Dataset]) -> BTreeSet<Folder> {
     datasets.iter().filter(|dataset| !dataset.chunks.is_empty()).map(|dataset| dataset.folder).collect()
 }
 
-fn unlisted(party: usize, datasets: &[Dataset], listed: &Listed) -> Vec<ObjectId> {
+fn unlisted(party: usize, datasets: &[Dataset], found: &Found) -> Vec<ObjectId> {
+    let is_whole = |id: &ObjectId, keyless: Option<u64>| {
+        let [is_plain, is_sealed] = [0, PREFIX_BYTES]
+            .map(|prefix| id.size.object_lengths().iter().any(|it| Some((prefix + it) as u64) == keyless));
+        is_plain || !is_sealed
+    };
     let wanted = datasets.iter().flat_map(|dataset| dataset.objects_of_party(party)).map(|(_, id)| id);
-    wanted.filter(|id| !listed.contains(&(id.folder, id.commitment))).collect()
+    wanted.filter(|id| !found.get(&(id.folder, id.commitment)).is_some_and(|&it| is_whole(id, it))).collect()
 }
 
 fn path(id: &ObjectId) -> Path {

@@ -36,11 +36,13 @@ fn after<'a>(files: &'a [Vec<u8>], magic: &'a [u8]) -> impl Iterator<Item = &'a 
 
 /// The sealed objects whose keys are in the same `files`.
 fn unsealed(files: &[Vec<u8>]) -> Vec<Vec<u8>> {
-    let keys =
-        after(files, b"trefoilk").filter_map(|it| Some((it.get(8..24)?, decode::<Key>(it.get(24..)?)?)));
-    let keys = BTreeMap::from_iter(keys);
+    let masks = BTreeMap::from_iter(
+        after(files, b"trefoilk").filter_map(|it| Some((it.get(8..24)?, it.get(24..40)?))),
+    );
     let unseal = |file: &[u8]| {
-        let (key, contents) = (keys.get(file.get(8..24)?)?, &file[24..]);
+        let (mask, contents) = (masks.get(file.get(8..24)?)?, file.get(40..)?);
+        let key: Key =
+            decode(&Vec::from_iter(mask.iter().zip(&file[24..]).map(|(mask, masked)| mask ^ masked)))?;
         let start =
             |length: usize| key.apply(0, contents[..length.min(contents.len())].to_vec().into()).to_vec();
         let header = Some(start(25)).filter(|it| it.len() == 25 && it.starts_with(b"trefoil2"))?;

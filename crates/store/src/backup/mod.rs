@@ -171,7 +171,7 @@ async fn copy_objects(
             return Ok(Some((id, 0)));
         }
         let Some(object) = read(source, id).await? else { return Ok(None) };
-        target.put(id.folder, &object).await?;
+        target.put_plain(id.folder, &object).await?;
         drop(object);
         let written = read(target, id).await?.ok_or(NOT_READ_BACK)?;
         Ok::<_, StoreError>(Some((id, written.bytes().len() as u64)))

@@ -39,13 +39,14 @@ impl Server {
             (words.next()?, reqwest::Url::parse(&format!("http://s3{}", words.next()?)).ok()?);
         let (path, plain) = (url.path()["/shares".len()..].trim_start_matches('/'), String::new());
         if let Some((_, prefix)) = url.query_pairs().find(|(name, _)| name == "prefix") {
-            let entry = |key| {
+            let entry = |(key, file): (_, &Vec<u8>)| {
+                let size = file.len();
                 format!(
-                    "<Contents><Key>{key}</Key><Size>1</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
+                    "<Contents><Key>{key}</Key><Size>{size}</Size><LastModified>2027-01-01T00:00:00Z</LastModified></Contents>"
                 )
             };
             let entries =
-                String::from_iter(self.files.keys().filter(|it| it.starts_with(&*prefix)).map(entry));
+                String::from_iter(self.files.iter().filter(|(key, _)| key.starts_with(&*prefix)).map(entry));
             return Some((200, plain, format!("<ListBucketResult>{entries}</ListBucketResult>").into()));
         }
         match method {
@@ -199,10 +200,37 @@ async fn no_write_to_s3_outlasts_an_erasure_however_late_the_server_is() {
         erase_beside_writers(&location, seed, 12, land).await;
         let files = &server.lock().files;
         assert!(files.values().all(|file| !file.windows(SALT.len()).any(|it| it == SALT)), "seed {seed}");
-        files.values().filter(|file| file.starts_with(b"trefoilK")).count() - 1
+        files.iter().filter(|(name, file)| file.starts_with(b"trefoilK") && !name.contains(".key-")).count()
+            - 1
     };
     let late_files: usize = join_all((0..CASES).map(case)).await.into_iter().sum();
     assert!(late_files > 0, "no write has come late");
+}
+
+/// See journal/bugs/L6700.
+#[tokio::test(flavor = "multi_thread")]
+async fn no_late_write_harms_an_object_that_has_been_deleted_and_written_again() {
+    let case = |seed| async move {
+        let (location, server) = start_server().await;
+        let (shares, permit) =
+            (Shares::open(&location).unwrap(), renew(&Scratch::open(&location).unwrap()).await);
+        server.lock().dice = Some(StdRng::seed_from_u64(seed));
+        let (objects, mut ids) = (Vec::from_iter((0..4).map(object)), Vec::new());
+        for _ in 0..2 {
+            shares.retain(FOLDER, &BTreeSet::new()).await.unwrap();
+            ids = join_all(objects.iter().map(|it| shares.put_under(permit, FOLDER, it))).await;
+            server.lock().dice = None;
+        }
+        let late = std::mem::take(&mut server.lock().late);
+        let replaced = late.iter().filter(|(name, _)| !name.contains(".key-")).count();
+        server.lock().files.extend(late);
+        for (number, id) in ids.into_iter().map(Result::unwrap).enumerate() {
+            assert!(shares.get(&id).await.unwrap().bytes() == objects[number].bytes(), "seed {seed}");
+            assert!(shares.read(&id, &[0, 1, 2]).await.unwrap() == planes(number), "seed {seed}");
+        }
+        replaced
+    };
+    assert!(join_all((0..CASES).map(case)).await.into_iter().sum::<usize>() > 0, "no write has come late");
 }
 
 #[tokio::test]
@@ -213,6 +241,10 @@ async fn a_sealed_object_is_read_by_a_header_from_before_its_repair_and_is_damag
     let id =
         shares.put_under(Permit { format: SEALED_FORMAT - 1, ..permit }, FOLDER, &object(0)).await.unwrap();
     assert!(server.lock().files[&id.to_string()] == object(0).bytes()[..], "a rollback could not read it");
+
+    let dataset = [crate::Dataset { folder: FOLDER, size: id.size, chunks: vec![[id.commitment; 3]] }];
+    let is_missing = async || shares.missing(0, &dataset).await.unwrap().contains(&id);
+    assert!(!is_missing().await);
 
     let header = shares.header(&id).await.unwrap();
     for _ in 0..2 {
@@ -227,11 +259,14 @@ async fn a_sealed_object_is_read_by_a_header_from_before_its_repair_and_is_damag
             .lock()
             .files
             .iter_mut()
-            .filter(|(name, _)| name.contains(".key-"))
+            .filter(|(name, _)| name.contains(".key-") && !name.ends_with(".spare"))
             .for_each(|(_, key)| harm(key));
         assert!(matches!(shares.get(&id).await, Err(StoreError::Damaged(_))));
         assert!(matches!(shares.read(&id, &[0]).await, Err(StoreError::Damaged(_))));
     }
+    assert!(!is_missing().await);
+    server.lock().files.retain(|name, _| !name.contains(".key-") || name.ends_with(".spare"));
+    assert!(is_missing().await && matches!(shares.get(&id).await, Err(StoreError::Damaged(_))));
 }
 
 #[tokio::test]
