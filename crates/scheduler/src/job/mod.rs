@@ -529,7 +529,8 @@ impl Job {
             }
             let fits = || fleet.can_hold(&placement.workers, &self.claim(id, name.task, attempt.ahead));
             let may_have_borrowed = must_shrink && self.tasks[name.task].tries <= BORROWING_TRIES;
-            if may_have_borrowed && !attempt.has_reached(Progress::Computed) && !fits() {
+            let has_outputs = attempt.has_reached(Progress::Computed) || attempt.may_be_settled();
+            if may_have_borrowed && !has_outputs && !fits() {
                 evicted.push(*name);
                 continue;
             }

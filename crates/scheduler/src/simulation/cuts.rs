@@ -1,6 +1,7 @@
 //! What a fault can cost a job, and what the job writes to keep that small.
 
 use test_case::test_case;
+use trefoil_protocol::schedule::Placement;
 
 use super::*;
 
@@ -335,6 +336,28 @@ fn every_merge_with_cuts_ends_whatever_fails(part: usize, parts: usize) {
                 .filter(|job| job.summary.is_merge)
                 .fold((0, 0), |sums, job| (sums.0 + 1, sums.1 + usize::from(!job.saved.is_empty())));
             assert_eq!(saved, merges, "a merge has had no cut");
+        }
+    });
+}
+
+/// See journal/bugs/B6601, which seed 30 has found. These merges take minutes, and may lack memory.
+#[test_matrix([0, 1, 2, 3, 4, 5, 6, 7], 8)]
+fn every_long_merge_ends_whatever_fails(part: usize, parts: usize) {
+    for_each_seed(40, part, parts, |seed, outlines| {
+        let world =
+            storm(seed, &[exchanges(24, 4, cost(3000, 10, 100)), outlines[1].clone()], |world, random| {
+                vary_store(world, random, 50..500);
+                // Several take turns, on workers that may be six times as slow.
+                world.patience = 3600 * SECOND;
+                world.run_for(SECOND * random.random_range(0..8));
+            });
+        for merge in world.jobs.values().filter(|job| job.summary.is_merge) {
+            let is_spilled =
+                |placed: &Placement| placed.checkpoint && !merge.summary.is_final(placed.name.task);
+            assert!(
+                !merge.saved.is_empty() || merge.placements.iter().any(is_spilled),
+                "a merge has stored nothing"
+            );
         }
     });
 }

@@ -80,6 +80,8 @@ pub struct World {
     /// How fast each store takes the writes of cuts, and whether those fail.
     pub store_bytes_per_s: u64,
     pub saves_fail: bool,
+    /// A job that is awaited for longer is taken to be stuck.
+    pub patience: Duration,
     /// As it was last reported.
     store: StoreRoom,
     /// With the bytes that each has yet to write.
@@ -113,6 +115,7 @@ impl World {
             peak_stored_bytes: 0,
             store_bytes_per_s: 1 << 30,
             saves_fail: false,
+            patience: Duration::from_secs(600),
             store: StoreRoom::default(),
             saves: VecDeque::new(),
             priorities: BTreeMap::new(),
@@ -304,7 +307,7 @@ impl World {
 
     /// Runs until `job` is finished, and returns how long it took.
     pub fn finish(&mut self, job: JobId) -> Duration {
-        let deadline = self.now + Duration::from_secs(600);
+        let deadline = self.now + self.patience;
         while self.jobs[&job].took.is_none() {
             assert!(self.now < deadline, "a job is stuck");
             self.step();
