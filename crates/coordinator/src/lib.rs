@@ -18,6 +18,7 @@ mod records;
 mod revocations;
 mod scheduling;
 mod self_test;
+mod starting;
 #[cfg(test)]
 mod testing;
 #[cfg(test)]
@@ -161,47 +162,56 @@ async fn stand_and_serve(
 
     let jobs = Jobs::new(endpoint, &config.store)?;
     let serve = async {
+        let elected = tokio::time::Instant::now();
         term.check_format().await?;
-        ownership::await_answer(|| owner.claim_store()).await?;
-        let upgrades = Upgrades::open(term.clone(), &config.store, endpoint, &own.signing_key).await?;
-        if let Some(release) = upgrades.due() {
-            return Err(NodeError::Superseded(release));
-        }
+        let claim = ownership::await_answer(|| owner.claim_store());
+        let ((), revocations) = tokio::try_join!(claim, StoredRevocations::load(&term, endpoint))?;
         let scratch = Scratch::open(&config.store)?;
-        let renew_token = async {
-            if let Err(error) = scratch.renew_token().await {
-                tracing::warn!(%error, "the store keeps its old token for workers");
+        let open = async {
+            let upgrades = Upgrades::open(term.clone(), &config.store, endpoint, &own.signing_key).await?;
+            if let Some(release) = upgrades.due() {
+                return Err(NodeError::Superseded(release));
             }
-            Ok(())
+            let renew_token = async {
+                if let Err(error) = scratch.renew_token().await {
+                    tracing::warn!(%error, "the store keeps its old token for workers");
+                }
+                Ok(())
+            };
+            let clock = Clock::default();
+            // Clients wait meanwhile, and each of these takes several round trips to the catalog and the store.
+            let ((), keep_alarms, audit, records, enrolment, detached, continuity) = tokio::try_join!(
+                renew_token,
+                jobs.open_alarms(&term, &config.store),
+                Audit::open(term.clone(), &config.store, own.quota.clone()),
+                Records::open(term.clone(), &config.store, endpoint, own, clock.clone()),
+                Enrolment::open(term.clone(), &config.store, endpoint, own),
+                Detached::open(term.clone(), &config.store, own.retention.clone()),
+                Continuity::open(term.clone(), &config.store),
+            )?;
+            let parts = Parts {
+                finalized_format: upgrades.finalized_format(),
+                endpoint: endpoint.clone(),
+                term: term.clone(),
+                shares: shares.clone(),
+                schemas,
+                signing_key: own.signing_key.clone(),
+                jobs: jobs.clone(),
+                timers: own.timers,
+                retention: own.retention.clone(),
+                records,
+                continuity,
+                clock,
+            };
+            let storage = Storage::open(parts, &config.store).await?;
+            Ok((upgrades, keep_alarms, audit, enrolment, detached, storage))
         };
-        let revocations = StoredRevocations::load(&term, endpoint).await?;
-        let clock = Clock::default();
-        // Clients wait meanwhile, and each of these takes several round trips to the catalog and the store.
-        let ((), keep_alarms, audit, records, enrolment, detached, continuity) = tokio::try_join!(
-            renew_token,
-            jobs.open_alarms(&term, &config.store),
-            Audit::open(term.clone(), &config.store, own.quota.clone()),
-            Records::open(term.clone(), &config.store, endpoint, own, clock.clone()),
-            Enrolment::open(term.clone(), &config.store, endpoint, own),
-            Detached::open(term.clone(), &config.store, own.retention.clone()),
-            Continuity::open(term.clone(), &config.store),
-        )?;
-        let (endpoint, term, signing_key) = (endpoint.clone(), term.clone(), own.signing_key.clone());
-        let parts = Parts {
-            finalized_format: upgrades.finalized_format(),
-            endpoint: endpoint.clone(),
-            term: term.clone(),
-            shares: shares.clone(),
-            schemas,
-            signing_key,
-            jobs: jobs.clone(),
-            timers: own.timers,
-            retention: own.retention.clone(),
-            records,
-            continuity,
-            clock,
+        let (upgrades, keep_alarms, audit, enrolment, detached, storage) = tokio::select! {
+            opened = Box::pin(open) => opened?,
+            // This crate's own tests take a coordinator that listens for one that has started.
+            never = starting::keep_clients_waiting(endpoint, own.listen, elected), if !cfg!(test) => match never {},
         };
-        let storage = Storage::open(parts, &config.store).await?;
+        let endpoint = endpoint.clone();
         // Only the coordinator in charge listens, which is how everyone finds it.
         let listener = trefoil_node::asynchronous(listen_when_free(own.listen).await?)?;
         prober.note_listening();
@@ -270,6 +280,7 @@ impl Coordinator {
             self.jobs.attend(endpoint),
             self.jobs.keep_records(&self.term),
             self.jobs.watch_store_room(self.queries.retention().checkpoints_mib),
+            self.jobs.watch_logs(&self.term, || self.audit.flush()),
             schedule,
             self.storage.run(),
             self.audit.keep_writing(),

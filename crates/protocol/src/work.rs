@@ -22,6 +22,8 @@ pub enum Command {
     Heartbeat {
         /// Whether any of the party's workers has a busy link.
         links_are_busy: bool,
+        /// Whether the catalog or the audit log has lately waited for a disk, which checkpoints may be keeping busy.
+        disk_is_behind: bool,
     },
     /// A job's plan. It comes before any attempt of the job.
     Job(JobId, Parcel),

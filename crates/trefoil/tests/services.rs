@@ -315,9 +315,7 @@ fn a_coordinator_s_link_to_the_catalog_is_dead_or_slow() {
 
 /// See journal/bugs/B3361.
 #[test]
-#[ignore = "whether a standby listens in time depends on the machine's speed"]
-#[should_panic(expected = "the drain has failed a query")]
-fn known_issue_a_drain_fails_no_query_on_a_slow_catalog_and_store() {
+fn a_drain_fails_no_query_on_a_slow_catalog_and_store() {
     let (mut site, standbys) = aged();
     let ((store, server), standby) = (start_s3(&mut site, "s3"), make_standby(&site, 1, standbys[1]));
     let (nodes, catalog) = (["coordinator-1", &standby, "worker-1"], start_etcd(&mut site));

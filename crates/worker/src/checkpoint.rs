@@ -11,13 +11,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
 use bytes::Bytes;
 use crc_fast::crc64_nvme;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use trefoil_bits::{Plane, Stream};
 use trefoil_mpc::Shared;
 use trefoil_protocol::job::JobId;
@@ -44,6 +45,8 @@ pub(super) struct Checkpoints {
     durable: Scratch,
     reads: Semaphore,
     saves: Semaphore,
+    /// Whether all writes take turns and wait for the disk, so that none piles up in the kernel before the party's logs.
+    is_paced: AtomicBool,
 }
 
 impl Checkpoints {
@@ -54,7 +57,20 @@ impl Checkpoints {
             durable,
             reads: Semaphore::new(READS_AT_ONCE),
             saves: Semaphore::new(SAVES_AT_ONCE),
+            is_paced: false.into(),
         })
+    }
+
+    pub(super) fn set_pacing(&self, is_paced: bool) {
+        self.is_paced.store(is_paced && !self.scratch.is_remote(), Ordering::Relaxed);
+    }
+
+    /// Where outputs go that have no room in memory, and the turn that is held while they do.
+    async fn turn_to_spill(&self) -> (&Scratch, Option<SemaphorePermit<'_>>) {
+        match self.is_paced.load(Ordering::Relaxed) {
+            true => (&self.durable, self.saves.acquire().await.ok()),
+            false => (&self.scratch, None),
+        }
     }
 
     /// A checkpoint's record, and the parts of its outputs that `choose` names once it has seen that.
@@ -164,8 +180,11 @@ fn lay_out(
 
 /// For an attempt that settles only with its checkpoint. Without outputs it is the record of a result, which no cut has.
 pub(super) fn write(run: &Run, settlement: &Settlement, outputs: &[Shared]) -> Result<(), Fault> {
-    let Checkpoints { scratch, durable, .. } = &run.worker.checkpoints;
-    let scratch = if outputs.is_empty() { durable } else { scratch };
+    let checkpoints = &run.worker.checkpoints;
+    let (scratch, _turn) = match outputs {
+        [] => (&checkpoints.durable, None),
+        _ => run.wait(async { Ok(checkpoints.turn_to_spill().await) })?,
+    };
     run.wait(run.spawn(lay_out(scratch.clone(), run.attempt, settlement.clone(), outputs)))
 }
 
@@ -272,6 +291,19 @@ mod tests {
         assert!(recover(&scratch, JobId::default()).await.unwrap().is_empty());
         std::os::unix::fs::symlink("scratch", store.path().join("scratch")).unwrap();
         assert!(recover(&scratch, JobId::default()).await.is_err());
+    }
+
+    /// See journal/bugs/K1870.
+    #[tokio::test]
+    async fn spills_take_turns_and_wait_for_the_disk_only_while_that_is_behind() {
+        let store = tempfile::tempdir().unwrap();
+        let writer = Checkpoints::open(store.path().to_str().unwrap()).unwrap();
+        for is_behind in [false, true, false] {
+            writer.set_pacing(is_behind);
+            let turns = Vec::from_iter((0..100).filter_map(|_| writer.turn_to_spill().now_or_never()));
+            assert_eq!(turns.len(), if is_behind { SAVES_AT_ONCE } else { 100 });
+            assert!(turns.iter().all(|(scratch, _)| std::ptr::eq(*scratch, &writer.durable) == is_behind));
+        }
     }
 
     /// See journal/bugs/K1523.

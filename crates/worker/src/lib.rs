@@ -349,7 +349,10 @@ impl Worker {
         let mut holdings = self.holdings.lock();
         holdings.last_heard = Some(Instant::now());
         match command {
-            Command::Heartbeat { links_are_busy } => self.links.set_busy(links_are_busy),
+            Command::Heartbeat { links_are_busy, disk_is_behind } => {
+                self.links.set_busy(links_are_busy);
+                self.checkpoints.set_pacing(disk_is_behind);
+            }
             Command::Job(job, parcel) => {
                 let share = Arc::new(JobShare::new(&self.resources));
                 let plan = OpenJob::new(job, parcel, share);

@@ -43,6 +43,8 @@ const PROBATION: Duration = Duration::from_secs(30);
 const OBSTACLE_STANDS: Duration = Duration::from_secs(60);
 /// A status names a worker that has gone for this long, unless another has come from its machine.
 const MISSED_FOR: Duration = Duration::from_secs(3600);
+/// For so long after a log has waited for the disk, workers write no faster than that does.
+const PACING_LASTS: Duration = Duration::from_secs(30);
 /// More than there can be jobs.
 const MAX_PRIORITIES: usize = 4096;
 
@@ -127,6 +129,8 @@ pub struct JobTable {
     /// Whether the coordinator, or every worker, gets no answer from the store.
     pub(super) lacks_store: bool,
     availability: Availability,
+    /// When the catalog or the audit log was last seen to wait for a write.
+    pub(super) disk_was_behind: Option<Instant>,
 }
 
 /// Jobs.
@@ -159,6 +163,7 @@ impl JobTable {
             lost_workers: VecDeque::new(),
             lacks_store: false,
             availability: Availability::new(now),
+            disk_was_behind: None,
         }
     }
 
@@ -404,7 +409,8 @@ impl JobTable {
         if now - self.last_heartbeat >= COORDINATOR_HEARTBEAT {
             self.last_heartbeat = now;
             self.report(Report::Heartbeat);
-            self.command_all(&Command::Heartbeat { links_are_busy });
+            let disk_is_behind = self.disk_was_behind.is_some_and(|at| now - at < PACING_LASTS);
+            self.command_all(&Command::Heartbeat { links_are_busy, disk_is_behind });
         }
         self.watch_workers(links_are_busy, now);
         self.lost_workers.pop_front_if(|(_, since)| now - *since > MISSED_FOR);

@@ -40,6 +40,7 @@ use trefoil_protocol::status::Status;
 use trefoil_protocol::summary::{GraphSummary, StageSummary, TaskCost};
 use trefoil_protocol::work::WorkerEvent;
 use trefoil_scheduler::SCHEDULING_PARTY;
+use trefoil_store::catalog::Term;
 use trefoil_store::{Folder, Scratch, StoreError};
 use trefoil_wire::reconnecting::{ConnectionEvent, ReconnectingClient};
 use trefoil_wire::{Channel, Endpoint, Service, stretched};
@@ -56,6 +57,8 @@ const SWEEP_PERIOD: Duration = Duration::from_secs(15);
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
 const RECOVERY_PAUSE: Duration = Duration::from_millis(500);
+/// A sound disk takes this long over a record only if much else is before it.
+const SLOW_WRITE: Duration = Duration::from_secs(2);
 const STORE_ROOM_PERIOD: Duration = Duration::from_secs(2);
 /// Planning the check of a batch with wide rows takes a hundred megabytes.
 const PLANNED_AT_ONCE: usize = 4;
@@ -400,6 +403,16 @@ impl Jobs {
                 limit_mib.map(|mib| mib.saturating_mul(1 << 20)).or(of_free_space).unwrap_or(u64::MAX);
             self.job_table.lock().set_store_room(StoreRoom { bytes, is_remote: self.scratch.is_remote() });
             tokio::time::sleep(STORE_ROOM_PERIOD).await;
+        }
+    }
+
+    /// Has the workers pace their checkpoints whenever the logs, which may share their disk, are slow to `flush`. It never ends.
+    pub(crate) async fn watch_logs<F: Future>(&self, term: &Term, flush: impl Fn() -> F) {
+        loop {
+            if tokio::time::timeout(SLOW_WRITE, flush()).await.is_err() || term.since_renewal() > SLOW_WRITE {
+                self.job_table.lock().disk_was_behind = Some(Instant::now());
+            }
+            tokio::time::sleep(SLOW_WRITE / 4).await;
         }
     }
 

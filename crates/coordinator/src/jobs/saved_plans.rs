@@ -3,6 +3,8 @@
 //! The file is named by a digest of all that the planner was given, and goes with the job. It holds nothing secret.
 //! If it cannot be written or read, the query is planned again.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -11,8 +13,9 @@ use trefoil_wire::stretched;
 
 use super::{Jobs, OPENING_TIMEOUT, Prepared};
 
-/// A smaller plan is soon made again.
+/// A plan is soon made again if it is smaller than this, and has taken less time.
 const MIN_BYTES: usize = 1 << 20;
+const MIN_TIME: Duration = Duration::from_secs(2);
 
 /// What a plan was made from, and what else came of that.
 #[derive(Serialize, Deserialize)]
@@ -22,10 +25,15 @@ pub(super) struct Origin {
 }
 
 impl Prepared {
-    /// Has a large plan saved when its job is opened.
-    pub fn save_as(&mut self, inputs: impl FnOnce() -> Digest, other_outputs: &impl Serialize) {
+    /// Has a plan that is large, or `took` long, saved when its job is opened.
+    pub fn save_as(
+        &mut self,
+        inputs: impl FnOnce() -> Digest,
+        other_outputs: &impl Serialize,
+        took: Duration,
+    ) {
         let origin = || Origin { inputs: inputs(), other_outputs: encode(other_outputs) };
-        self.origin = (self.compressed.len() >= MIN_BYTES).then(origin);
+        self.origin = (self.compressed.len() >= MIN_BYTES || took >= stretched(MIN_TIME)).then(origin);
     }
 }
 

@@ -3,6 +3,7 @@
 //! A revision takes as long as a first load. Its jobs therefore take no number, and store their parts in a folder that no
 //! entry will list. Once they have ended, a short merge copies the result into a folder of its own, and that is signed.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -131,7 +132,7 @@ impl Commit {
                         self.revising.0.send_replace(Some((first.clone(), Revised::of(&order))));
                         self.erasures.wake();
                         let given_up = async { _ = state.wait_for(|state| !is_first(state)).await };
-                        _ = self.keeping_parts(&order, &Default::default(), given_up).await;
+                        _ = self.keeping_parts(&order, &BTreeMap::new(), given_up).await;
                     }
                     Ok(Ending::Postponed | Ending::Forgotten(_)) => {}
                     Ok(Ending::Spoiled(failure)) | Err(failure) => {
@@ -230,7 +231,7 @@ impl Commit {
                 }
                 read => read?,
             };
-            Ok(shares.put(copy.folder, &object).await.map(drop)?)
+            self.ledger.store_share(copy.folder, &object).await?.then_some(()).ok_or_else(outdated)
         };
         let missing = futures::stream::iter(self.ledger.missing(copies).await?);
         missing.map(Ok).try_for_each_concurrent(OBJECTS_AT_ONCE, copy).await

@@ -237,8 +237,9 @@ impl Queries {
         {
             return Ok((Compiled { job, layout, charged_bits, read, made }, None));
         }
+        let began = Instant::now();
         let (mut it, turn) = self.plan_in_turn(query, work, max_wait).await?;
-        it.job.save_as(inputs, &(&it.layout, it.charged_bits, &it.read, &it.made));
+        it.job.save_as(inputs, &(&it.layout, it.charged_bits, &it.read, &it.made), began.elapsed());
         Ok((it, Some(turn)))
     }
 

@@ -92,6 +92,38 @@ async fn a_job_outlives_workers_and_coordinators() {
     }
 }
 
+/// See journal/bugs/B6161.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "it begins again")]
+async fn known_issue_a_job_keeps_its_cuts_when_one_party_loses_its_store() {
+    let (graph, mut rig) = (stirring(30), Rig::new(SHAPE).await.start([1; PARTIES], SCANT_MIB));
+    let job = Prepared::new(rig.spec(&graph, 0, Class::Background));
+    let views = try_join_all(rig.jobs.values().map(|jobs| jobs.open(&job))).await.unwrap();
+    eventually(async || views[1].borrow().tasks.0 >= 60).await;
+    rig.workers.remove(&(1, 0));
+    let scratch = rig.party_dir(1).join("store/scratch");
+    rig.start_coordinator_after(1, |_| std::fs::remove_dir_all(scratch).unwrap());
+    assert!(rig.jobs[&1].open(&job).await.unwrap().borrow().tasks.0 > 0, "it begins again");
+}
+
+/// See journal/bugs/X1841.
+#[tokio::test]
+async fn a_small_plan_is_kept_for_the_next_coordinator_only_if_it_took_long() {
+    let rig = Rig::new(SHAPE).await;
+    let config = rig.keys.coordinator(0, 0, &rig.party_dir(0)).unwrap();
+    let start = || Jobs::new(&config.endpoint().unwrap(), &config.store).unwrap();
+    for took_s in [0, 60] {
+        let mut job = Prepared::new(rig.spec(&stirring(1), took_s, Class::Query("ada".into())));
+        let inputs = job.id;
+        job.save_as(|| inputs, &(), Duration::from_secs(took_s.into()));
+        start().save_plan(&job).await;
+        assert_eq!(
+            start().saved_plan::<()>(inputs).await.map(|(saved, ())| saved.id),
+            (took_s > 0).then_some(job.id)
+        );
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn damaged_checkpoints_are_made_again() {
     let (graph, rig) = (stirring(12), Rig::new(SHAPE).await.start([1; PARTIES], SCANT_MIB));

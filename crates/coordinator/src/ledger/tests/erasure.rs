@@ -244,18 +244,18 @@ async fn a_query_keeps_only_its_own_snapshot_and_the_batches_of_that() {
 }
 
 /// An object that no entry lists, in the folder of the rewritten batch, as a try that a crash has cut short leaves.
-async fn with_a_stray_object() -> (Cluster, std::path::PathBuf) {
-    let (cluster, _) = with_a_rewrite().await;
+async fn with_a_stray_object() -> (Cluster, Folder, std::path::PathBuf) {
+    let (cluster, old) = with_a_rewrite().await;
     let folder = cluster.newest(1).await.change.added[0].folder();
     let stray = cluster.path(1, &format!("store/{folder}/{}", Digest::default()));
     fs::write(&stray, "shares").unwrap();
-    (cluster, stray)
+    (cluster, old, stray)
 }
 
 /// See journal/bugs/X4664.
 #[tokio::test]
 async fn no_object_of_an_interrupted_rewrite_outlasts_the_next_erasure() {
-    let (cluster, stray) = with_a_stray_object().await;
+    let (cluster, _, stray) = with_a_stray_object().await;
     withdraw_patient(&cluster, "late", 2).await;
     await_erasure(&cluster.hospitals[&1], "late").await.unwrap();
     assert!(!stray.exists());
@@ -263,19 +263,17 @@ async fn no_object_of_an_interrupted_rewrite_outlasts_the_next_erasure() {
 
 /// See journal/bugs/X4664.
 #[tokio::test]
-#[should_panic(expected = "it stays")]
-async fn known_issue_an_object_of_an_interrupted_rewrite_stays_with_its_batch() {
-    let (cluster, stray) = with_a_stray_object().await;
-    // The second of these goes in a sweep that has begun after the first has ended.
-    for nonce in 0..2 {
-        let rival =
-            cluster.path(1, &format!("store/{}", Folder::Rewrite { snapshot: 3, id: Digest([nonce; 32]) }));
-        fs::create_dir(&rival).unwrap();
-        eventually(async || {
-            cluster.ledger(1).custodian.lacks_room.store(true, std::sync::atomic::Ordering::Relaxed);
-            !rival.exists()
-        })
-        .await;
-    }
+async fn the_objects_of_an_interrupted_rewrite_go_with_the_batch_s_old_shares() {
+    let (cluster, old, stray) = with_a_stray_object().await;
+    let listed =
+        || Vec::from_iter(files_under(stray.parent().unwrap()).into_iter().filter(|it| *it != stray));
+    let (before, old) = (listed().len(), cluster.path(1, &format!("store/{old}")));
+    // As if it had crashed before its first sweep after the entry.
+    cluster.kill_node(1, "coordinator");
+    fs::create_dir(&old).unwrap();
+    fs::write(old.join(Digest::default().to_string()), "shares").unwrap();
+    cluster.start_node(1, "coordinator");
+    eventually(async || !old.exists()).await;
     assert!(!stray.exists(), "it stays");
+    assert_eq!((before, listed().len()), (4, 4));
 }
