@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_store::upload::{AtStake, Failure, StoredBatch, TableMacs};
-use trefoil_store::{Batch, BatchKind, BatchName, Fate, History, Manifest};
+use trefoil_store::{Batch, BatchKind, BatchName, Digest, Fate, Folder, History, Manifest, encode};
 
 use super::Ledger;
 use super::intake::{PendingChange, Stage};
@@ -160,6 +160,28 @@ impl Ledger {
         offered
     }
 
+    /// Whether this party has signed for a batch that may yet go in beside this one, and that it no longer lists. A
+    /// signature cannot be called back, so that lasts until the log has an entry of its number.
+    pub(super) fn has_signed_unlisted(&self, own: &BatchName) -> bool {
+        let mut signed = self.custodian.signed_for(self.next_number());
+        signed.retain(|&it| {
+            matches!(it, Folder::Upload(_)) && self.log.history().sharing_since(it, 0).is_none()
+        });
+        if signed.is_empty() {
+            return false;
+        }
+        let hospitals = BTreeSet::from_iter(self.intake.hospitals().into_values());
+        let is_no_rival = |it: &PendingChange| {
+            it.name().hospital != own.hospital
+                || it.name() == own
+                || matches!(it, PendingChange::Resend { .. })
+        };
+        let changes = hospitals.into_iter().flat_map(|it| self.intake.changes_of(it).0).map(|it| it.pending);
+        let others = changes.filter(is_no_rival).filter_map(|it| it.batch().cloned());
+        others.chain(self.offered_by(own.hospital)).for_each(|batch| _ = signed.remove(&batch.folder()));
+        !signed.is_empty()
+    }
+
     /// Those of the batch with this name if it is in the log, or else of all others that it is compared with.
     pub(super) fn table_macs(&self, name: &BatchName) -> TableMacs {
         let (offered, history) = (self.offered_by(name.hospital), self.log.history());
@@ -174,13 +196,20 @@ impl Ledger {
             .collect()
     }
 
+    /// This party's secret for each nonce of a hospital. With another party's, it lets any of that hospital's profiles read
+    /// the batch's MACs.
+    pub(super) fn mac_secrets(&self, hospital: u32) -> impl Fn(Digest) -> Digest + use<> {
+        let key = self.parts.signing_key.secret("trefoil secrets of batches' MACs");
+        move |nonce| Digest(blake3::keyed_hash(&key, &encode(&(hospital, nonce))).into())
+    }
+
     pub(super) async fn at_stake(
         self: &Arc<Self>,
         hospital: u32,
         replaced: Option<String>,
         own: Option<String>,
     ) -> Result<AtStake, Failure> {
-        let schemas = self.schemas_in_force();
+        let (schemas, secret) = (self.schemas_in_force(), self.mac_secrets(hospital));
         let (mut at_stake, replaced, erased, latest) = {
             let (offered, history) = (self.offered_by(hospital), self.log.history());
             let earlier = Earlier::new(&history, hospital, &offered);
@@ -200,6 +229,7 @@ impl Ledger {
                 last_refresh: earlier.last_refresh().map(|(_, fate)| fate.added.number),
                 stored: Some(earlier.stored(|it| schemas.contains(&it.manifest.schema))),
                 versions: Some(schemas),
+                mac_secrets: Some(earlier.compared().map(|it| (it.nonce, secret(it.nonce))).collect()),
                 ..AtStake::default()
             };
             let replaced = replaced.filter(|(it, _)| history.is_live(&it.name));

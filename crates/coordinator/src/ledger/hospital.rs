@@ -161,6 +161,7 @@ impl UploadSession {
             Request::Confirm(last) => self.ledger.confirm(self.hospital, &last).await.map(|()| Reply::Noted),
             Request::List(after) => self.list(after).await,
             Request::TableMacs(name) => self.table_macs(name).await.map(Reply::TableMacs),
+            Request::MacSecret(nonce) => Ok(Reply::MacSecret(self.ledger.mac_secrets(self.hospital)(nonce))),
             Request::AtStake(replaced, own) => self.at_stake(replaced, own).await.map(Reply::AtStake),
             Request::Erase(name) => self.await_erasure(BatchName { hospital: self.hospital, name }).await,
             Request::LastChange => self.ledger.last_change_by(self.hospital).await.map(Reply::LastChange),
@@ -249,6 +250,10 @@ impl UploadSession {
             }
             // It is listed before it looks, so of two batches at least one meets the other.
             ledger.intake.touch(&pending.digest());
+            if compared.is_some() && ledger.has_signed_unlisted(&batch.name) {
+                tokio::join!(ledger.ask_for_empty_entry(ledger.next_number()), tokio::time::sleep(POLL));
+                return Ok(Reply::Noted);
+            }
             if compared.is_some_and(|it| it != comparison_of(&ledger.table_macs(&batch.name))) {
                 return Ok(Reply::CompareAgain);
             }
@@ -642,6 +647,7 @@ fn check_size(request: &Request) -> Result<(), Failure> {
         }
         Request::Announce
         | Request::Places
+        | Request::MacSecret(_)
         | Request::Confirm(StatedChange::Nothing)
         | Request::CheckErasing
         | Request::LastChange
