@@ -39,6 +39,14 @@ impl Circuit {
         self.notes::<Claims>().0 = Some(claims);
     }
 
+    /// Does `work`, and keeps none of its claims.
+    pub fn without_claims<T>(&mut self, work: impl FnOnce(&mut Circuit) -> T) -> T {
+        let claims = self.notes::<Claims>().0.take();
+        let done = work(self);
+        self.notes::<Claims>().0 = claims;
+        done
+    }
+
     /// The claims that these `outputs` rest on. The others are those of plans that were not taken.
     pub fn claims_under(&mut self, outputs: &[Wire]) -> Vec<Claim> {
         let Some(claims) = self.notes::<Claims>().0.take() else { return Vec::new() };

@@ -53,7 +53,7 @@ pub fn by_kind(emitter: &mut Emitter<'_, '_>, path: AccessPath, by_kind: &Matchi
         let folded = timeline.fold_of_kind(c, scan.window, kinds, op, bits)?;
         Some(op.mask(c, has_date, &folded))
     };
-    fold(c, scan.kind, scan.max_rows, &argument, sources, &reach).ok_or(Obstacle::WideEquality)
+    fold_in_window(c, scan, &argument, sources, &reach).ok_or(Obstacle::WideEquality)
 }
 
 /// In each row, what it has of the values that must match, if no row has two of any.
@@ -138,8 +138,20 @@ pub fn along(c: &mut Circuit, timeline: &Timeline, scan: &Scan, inputs: &Inputs)
         };
         Some(op.mask(c, inputs.has_date, &folded))
     };
-    fold(c, scan.kind, scan.max_rows, &inputs.argument, inputs.sources, &reach)
-        .ok_or(Obstacle::SlidingExtreme)
+    fold_in_window(c, scan, &inputs.argument, inputs.sources, &reach).ok_or(Obstacle::SlidingExtreme)
+}
+
+/// The [`fold`] of a `scan`. The bound for a window of one day holds at its targets, but other rows may meet two days.
+fn fold_in_window(
+    c: &mut Circuit,
+    scan: &Scan,
+    argument: &Value,
+    sources: Wire,
+    reach: segments::Reach<'_>,
+) -> Option<Value> {
+    let Interval { low, high } = scan.window.days;
+    let folded = |c: &mut Circuit| fold(c, scan.kind, scan.max_rows, argument, sources, reach);
+    if low.is_some() && low == high { c.without_claims(folded) } else { folded(c) }
 }
 
 /// Whether a term is 1 in every row, so that its sum is a count.
