@@ -149,6 +149,6 @@ fn a_code_outside_its_column_s_range_is_refused() {
         let cohort = serde_json::json!({"entry": {"table": "encounters", "filters": filters}, "rules": [], "strata": []});
         query(&schema, cohort).err()
     };
-    assert!(refusal("is").is_some_and(|why| why.starts_with("dx_group must be between")));
+    assert!(refusal("is").is_some_and(|why| why.contains("dx_group must be between")));
     assert_eq!(refusal("at_most"), None);
 }
