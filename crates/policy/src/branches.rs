@@ -54,19 +54,36 @@ impl Guard<'_> {
                     && !keys.iter().all(|key| self.known.patients.contains(key)) =>
             {
                 for &flag in &inherited[0] {
-                    let id = self.ids.fresh(Type::Boolean);
-                    aggregates.push((id, Aggregate::new(AggregateFunction::Min, flag.into())));
-                    self.known.flags.insert(id);
-                    self.known.branches.insert(id);
+                    // Two small branches can have the same rows, so with three, each also answers for all that it has.
+                    // A flag that an earlier grouping has made is only passed on, or a chain of unions would double them.
+                    let functions = match (self.known.grouped_branches.contains(&flag), inherited[0].len()) {
+                        (true, _) => &[AggregateFunction::Max][..],
+                        (_, ..=2) => &[AggregateFunction::Min],
+                        _ => &[AggregateFunction::Min, AggregateFunction::Max],
+                    };
+                    for &function in functions {
+                        let id = self.ids.fresh(Type::Boolean);
+                        aggregates.push((id, Aggregate::new(function, flag.into())));
+                        for known in [
+                            &mut self.known.flags,
+                            &mut self.known.branches,
+                            &mut self.known.grouped_branches,
+                        ] {
+                            known.insert(id);
+                        }
+                    }
                 }
             }
             Rel::UnionAll { .. } => {
                 for (branch, inner) in inherited.iter().enumerate() {
                     for flag in inner.iter().map(|&id| id.into()).chain([Scalar::TRUE]) {
                         let mut values = vec![Scalar::FALSE; inherited.len()];
+                        let is_grouped =
+                            flag.reads_only(&self.known.grouped_branches) && flag != Scalar::TRUE;
                         values[branch] = flag;
                         let id = self.add_to_union(node, values);
                         self.known.branches.insert(id);
+                        self.known.grouped_branches.extend(is_grouped.then_some(id));
                     }
                 }
             }

@@ -8,6 +8,7 @@ use trefoil_sql::{
     Rel, Scalar, Type, WindowFunction, simplify,
 };
 
+use crate::complements::is_not_true;
 use crate::{Guard, coalesce};
 
 /// What a value can be in place of the data's own.
@@ -206,7 +207,12 @@ impl Guard<'_> {
         let wins = |(choice, operand): (&StandIn, &Scalar)| {
             Scalar::all([choice.is_own(operand), operand.clone().compare(Comparison::Eq, extreme.clone())])
         };
-        StandIn::of_choice(&choices, || Scalar::any(choices.iter().zip(operands).map(wins)))
+        // In self-service a value at the cap counts with those beyond it, which add the same.
+        let caps = operands.iter().filter(|it| it.columns().is_empty() && self.is_self_service());
+        let is_uncapped = caps.map(|cap| is_not_true(cap.clone().compare(Comparison::Eq, extreme.clone())));
+        StandIn::of_choice(&choices, || {
+            Scalar::all(is_uncapped.chain([Scalar::any(choices.iter().zip(operands).map(wins))]))
+        })
     }
 
     /// Of a function that is NULL if any operand is. It is a constant where all of them are.

@@ -87,6 +87,8 @@ pub(crate) struct Known<'a> {
     pub terms: BTreeMap<ColumnId, Vec<Scalar>>,
     /// The flags that say which branch of a union a row comes from.
     pub branches: ColumnSet,
+    /// Those among them that a grouping has made.
+    pub grouped_branches: ColumnSet,
     /// For a support that is one of the query's own counts of patients, that count.
     pub counts: BTreeMap<ColumnId, ColumnId>,
     /// For a group's own count of patients, the upper bounds of the supports that do not bear on whether it is large.

@@ -127,7 +127,12 @@ impl Guard<'_> {
     fn terms_in_total(&self, total: &Aggregate, branches: &ColumnSet) -> Vec<Aggregate> {
         let (Aggregate { argument, filter, .. }, mut terms) = (total, Vec::new());
         terms.extend(self.terms(argument).into_iter().filter(|_| total.function != AggregateFunction::Count));
-        terms.extend(self.brought_into(total, branches));
+        let brought = self.brought_into(total, branches);
+        // Two branches can have the same extreme, and then neither decides it. So each is also held against all the others.
+        if picks_a_row(total) && brought.len() > 2 {
+            terms.extend(branches.iter().map(|&flag| !Scalar::from(flag)));
+        }
+        terms.extend(brought);
         if !picks_a_row(total) {
             return terms.into_iter().map(|term| any_of(Scalar::all([filter.clone(), term]))).collect();
         }

@@ -165,3 +165,19 @@ fn nor_does_any_lost_match(part: u64, parts: u64) {
     let seeds = seeds(100).filter(|seed| seed % parts == part);
     judge_random_steps([1, 10, 20].map(only_visits), seeds, (MATCHING, UNMATCHING), &[FLAGGED]);
 }
+
+/// See journal/bugs/S6720.
+#[test]
+fn nor_does_a_branch_that_is_written_twice() {
+    let (usual, rare) = ("SELECT * FROM {r} WHERE day = 1", "SELECT * FROM {r} WHERE ({if}) IS NOT TRUE");
+    let steps = [
+        format!("{usual} UNION {rare} UNION {rare}"),
+        format!("{usual} UNION ({rare} UNION ALL {rare})"),
+        format!("{rare} UNION {rare} UNION {usual}"),
+        format!(
+            "SELECT who, MAX(x) AS x FROM ({usual} UNION ALL {rare} UNION ALL {usual} UNION ALL {rare}) AS u GROUP BY 1"
+        ),
+    ];
+    let cases = steps.map(|step| (above(&step, VISITS), CELLS[0]));
+    assert_eleven_are_needed(&mut [10, 11].map(visits), cases, &CONDITIONS[..1]);
+}

@@ -230,3 +230,24 @@ fn rows_that_lose_or_tie_pad_no_way() {
     two_rows(1).hides(&queries);
     two_rows(11).answers(&queries);
 }
+
+/// See journal/bugs/B6542.
+#[test]
+fn a_few_at_the_cap_count_with_those_beyond_it() {
+    let ddl = "CREATE TABLE t (patient_id INT NOT NULL, days INT CHECK (days BETWEEN 0 AND 999)); CREATE INDEX ON t (patient_id);";
+    let rows = [Vec::from_iter((1..=60).map(|who| format!("{who},{who}")))];
+    let mut network = Network::of(Disclosure::self_service(11), ddl, |schema| data_of(schema, &rows));
+    for sql in [
+        "SELECT SUM(#) FROM t",
+        "SELECT AVG(v) FROM (SELECT patient_id, SUM(#) AS v FROM t GROUP BY 1) AS own",
+    ] {
+        for value in
+            ["LEAST(days, 12)", "LEAST(days, 49)", "GREATEST(days, 30)", "GREATEST(LEAST(days, 40), 20)"]
+        {
+            network.answers(&[&sql.replace('#', value)]);
+        }
+        for value in ["LEAST(days, 11)", "LEAST(days, 50)", "GREATEST(days, 50)"] {
+            network.hides(&[&sql.replace('#', value)]);
+        }
+    }
+}
