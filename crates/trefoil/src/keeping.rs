@@ -136,7 +136,10 @@ pub struct Discard {
 pub async fn discard(Discard { profile, ticket }: Discard) -> Result<(), Failure> {
     let retention = RetentionClient::new(&profile.load()?)?;
     if retention.parked().await?.iter().all(|parked| parked.ticket != ticket) {
-        return Err(Failure::bad_input(format!("you have no query with the ticket {ticket}")));
+        let why = format!(
+            "you have no query with the ticket {ticket}; it may be discarded already, or have expired"
+        );
+        return Err(Failure::bad_input(why));
     }
     Ok(retention.discard(ticket).await?)
 }

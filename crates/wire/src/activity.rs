@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::stretched;
 
@@ -14,6 +14,8 @@ use crate::stretched;
 const MAX_EXTENSION: u32 = 20;
 /// Nor is it drawn out by more than their bytes would take at this rate, so a trickle gains nothing.
 const MIN_BYTES_PER_S: f64 = 8192.0;
+/// Any timer may be so late.
+const LEAST_OVERSLEEP: Duration = Duration::from_millis(10);
 
 /// Clones share it.
 #[derive(Clone)]
@@ -90,7 +92,7 @@ impl Activity {
             (state.transfer.clamp(began, earned) + timeout).min(began + timeout * MAX_EXTENSION)
         };
         loop {
-            sleep_until(deadline()).await;
+            sleep_awake(deadline(), timeout).await;
             if deadline() <= Instant::now() {
                 return;
             }
@@ -98,6 +100,37 @@ impl Activity {
     }
 }
 
+/// Sleeps until a `deadline`. A process that was stopped past it has not looked at its sockets, so it then sleeps as long
+/// again as it has overslept, up to `most`.
+pub(crate) async fn sleep_awake(deadline: Instant, most: Duration) {
+    let due = deadline.max(Instant::now());
+    sleep_until(deadline).await;
+    if due.elapsed() > LEAST_OVERSLEEP {
+        sleep(due.elapsed().min(most)).await;
+    }
+}
+
 fn time_for(bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / MIN_BYTES_PER_S)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+    use tokio::time::advance;
+
+    use super::*;
+
+    /// See journal/bugs/B6523.
+    #[tokio::test(start_paused = true)]
+    async fn a_process_that_was_stopped_looks_again_before_it_gives_up() {
+        let (activity, timeout) = (Activity::new(), Duration::from_secs(8));
+        let mut expiry = std::pin::pin!(activity.expire(Instant::now(), timeout));
+        assert!(poll!(&mut expiry).is_pending());
+        advance(100 * timeout).await;
+        assert!(poll!(&mut expiry).is_pending(), "its own pause counts as the peer's silence");
+        let resumed = Instant::now();
+        expiry.await;
+        assert!(resumed.elapsed() <= stretched(timeout) + LEAST_OVERSLEEP);
+    }
 }

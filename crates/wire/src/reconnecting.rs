@@ -5,9 +5,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
-use crate::activity::Activity;
+use crate::activity::{Activity, sleep_awake};
 use crate::{Channel, Endpoint, Party, Peak, Sender, Service, WireError, stretched};
 
 /// How often a coordinator speaks on a tether when it has nothing to say.
@@ -113,7 +113,7 @@ impl ReconnectingClient {
         let expiry = async {
             match activity {
                 Some(activity) => activity.expire(began, timeout).await,
-                None => sleep_until(began + stretched(timeout)).await,
+                None => sleep_awake(began + stretched(timeout), timeout).await,
             }
         };
         let event = tokio::select! {
