@@ -301,7 +301,8 @@ impl<'a> Text<'a> {
     }
 
     /// The text with spaces for the schema before each view's name, unless a CTE or an alias may have that name too.
-    pub(crate) fn without_schema(&self, is_view: impl Fn(&str) -> bool) -> String {
+    /// `is_view` is asked of a schema and a name.
+    pub(crate) fn without_schema(&self, is_view: impl Fn(&str, &str) -> bool) -> String {
         let (mut text, words) = (self.text.to_owned(), self.words());
         let opens = |at| {
             self.token(at) == Some(&Token::LParen)
@@ -315,10 +316,11 @@ impl<'a> Text<'a> {
             matches!(self.token(at - 1), Some(Token::Word(_) | Token::RParen))
                 && !self.is_any_of(at - 1, &[Keyword::SELECT, Keyword::FROM, Keyword::JOIN, Keyword::WHERE])
         };
-        for at in (0..words.len().saturating_sub(2)).filter(|&at| self.after_schema(at) > at) {
+        for at in (0..words.len().saturating_sub(2)).filter(|&at| self.token(at + 1) == Some(&Token::Period))
+        {
             let (name, has_column) = (&words[at + 2], self.token(at + 3) == Some(&Token::Period));
             let is_ambiguous = || defined.contains(&name) || has_column && self.alone(name).any(may_be_alias);
-            if is_view(name) && !is_ambiguous() {
+            if is_view(&words[at], name) && !is_ambiguous() {
                 let schema = self.tokens[at].1.start..self.tokens[at + 2].1.start;
                 text.replace_range(schema.clone(), &" ".repeat(schema.len()));
             }

@@ -12,6 +12,7 @@ use trefoil_sandbox as sandbox;
 use trefoil_sandbox::planning::{Describe, ZoneUse};
 use trefoil_schema::Schema;
 
+use crate::catalog::is_temporary_schema;
 use crate::command::NewView;
 use crate::draft::{Draft, conflict};
 use crate::error::{
@@ -381,11 +382,12 @@ pub fn spelled_out(views: &[View], query: &Text<'_>, settings: &str) -> (String,
     (format!("{settings}{open}{}{close}", with_own_names(views, query)), settings.len() + open.len())
 }
 
-/// A view becomes a common table expression, which has no schema. With one, a name means no temporary view.
+/// A view becomes a common table expression, which has no schema. In `public`, a name means no temporary view.
 fn unqualified(views: &[View], query: &Text<'_>) -> String {
-    query.without_schema(|name| {
-        named(views, name).is_some_and(|view| !view.is_temporary && !view.is_extract())
-            && named(views, &hidden::alias(name)).is_none()
+    query.without_schema(|schema, name| match named(views, name).filter(|view| !view.is_extract()) {
+        Some(view) if view.is_temporary => is_temporary_schema(schema),
+        Some(_) => schema == "public" && named(views, &hidden::alias(name)).is_none(),
+        None => false,
     })
 }
 

@@ -42,7 +42,10 @@ impl<'a> Words<'_, 'a> {
     pub fn name(&mut self) -> Result<String, Error> {
         let own = self.text.after_schema(self.at);
         let name = if std::mem::replace(&mut self.at, own) < own { self.word()? } else { self.unreserved()? };
-        if self.rest().starts_with('.') {
+        if self.rest().starts_with('.') && crate::catalog::is_temporary_schema(&name) {
+            return Err(Error::new(NOT_SUPPORTED, format!("only a query may name the schema {name}"))
+                .with_hint("write the name alone, which means the temporary table if there is one"));
+        } else if self.rest().starts_with('.') {
             return Err(Error::new(NOT_SUPPORTED, format!("there is no schema {name}, but only public")));
         }
         Ok(name)

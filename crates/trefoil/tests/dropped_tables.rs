@@ -124,3 +124,22 @@ fn a_table_that_the_last_release_kept_inside_its_successor_comes_back() {
         assert_eq!(reverted(&network), "n\n7\n");
     }
 }
+
+/// See journal/bugs/X6541.
+#[test]
+fn the_notes_do_not_grow_with_the_square_of_repeated_deletions() {
+    let network = Network::loaded(&[]);
+    let script = "CREATE VIEW people AS SELECT person FROM visits; CREATE TABLE t AS SELECT 0 AS n, person FROM visits";
+    run(&network, script).succeeds();
+    let codes = Vec::from_iter((1000..2500).map(|code| code.to_string())).join(", ");
+    let repeat = format!(
+        "DELETE FROM t WHERE n = 1; INSERT INTO t SELECT 1, person FROM people WHERE person NOT IN ({codes});"
+    );
+    let [earlier, later] = [(); 2].map(|()| {
+        run(&network, &repeat.repeat(10)).succeeds();
+        std::fs::metadata(network.path().join("profiles/researcher.notes/views.json")).unwrap().len()
+    });
+    assert!(later < 3 * earlier, "{earlier} bytes have become {later}");
+    let undone = run(&network, &format!("{}SELECT SUM(n) FROM t", "REVERT TABLE t; ".repeat(8)));
+    assert_eq!(undone.succeeds().lines().last(), Some("4"));
+}

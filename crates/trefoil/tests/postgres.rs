@@ -414,6 +414,20 @@ fn the_catalog_lists_a_temporary_table_in_a_schema_of_its_own() {
     ] {
         assert_eq!(client.query(found, &[]).unwrap().len(), 1, "{found}");
     }
+    client.batch_execute("INSERT INTO scratch VALUES (7); CREATE TABLE lasting (n INT)").unwrap();
+    for schema in ["pg_temp", "\"pg_temp_1\""] {
+        let read = client.query_one(&format!("SELECT n FROM {schema}.scratch"), &[]).unwrap();
+        assert_eq!(read.get::<_, i32>(0), 7);
+        assert!(client.query(&format!("SELECT n FROM {schema}.lasting"), &[]).is_err());
+    }
+}
+
+/// See journal/bugs/B6722.
+#[test]
+#[should_panic(expected = "only a query may name the schema")]
+fn known_issue_a_temporary_table_is_not_dropped_under_its_schema() {
+    let network = Network::loaded(&[]);
+    Proxy::start(&network).psql("CREATE TEMP TABLE scratch (n INT); DROP TABLE pg_temp.scratch").succeeds();
 }
 
 #[test]

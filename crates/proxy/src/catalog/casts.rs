@@ -175,9 +175,7 @@ impl Contents {
             [name] => of_catalog(name).or_else(|| of_own(name, "oid")),
             [schema, _, name] if schema == "pg_catalog" => of_catalog(name),
             [schema, _, name] if schema == PUBLIC.0 => of_schema(name, PUBLIC.1),
-            [schema, _, name] if ["pg_temp", TEMPORARY.0].contains(&schema.as_str()) => {
-                of_schema(name, TEMPORARY.1)
-            }
+            [schema, _, name] if super::is_temporary_schema(schema) => of_schema(name, TEMPORARY.1),
             _ => None,
         }
     }

@@ -71,6 +71,11 @@ pub struct Question {
     pub settings: Settings,
 }
 
+/// Whether it is a name of the schema that has the session's temporary tables.
+pub fn is_temporary_schema(name: &str) -> bool {
+    ["pg_temp", contents::TEMPORARY.0].contains(&name)
+}
+
 /// Whether it names the catalog, and is short and plain enough to be parsed here. Any other statement is left to the
 /// planner, which has bounds of its own.
 pub fn may_concern(text: &Text<'_>) -> bool {
@@ -142,7 +147,9 @@ impl Question {
         let own: Vec<&String> =
             tables.chain(self.views.iter().map(|it| &it.name)).chain(&names.ctes).collect();
         let is_catalog = |name: &String| {
-            name.starts_with("pg_") && !own.contains(&name) || name.starts_with("information_schema.")
+            let is_temporary = name.split_once('.').is_some_and(|(schema, _)| is_temporary_schema(schema));
+            name.starts_with("pg_") && !own.contains(&name) && !is_temporary
+                || name.starts_with("information_schema.")
         };
         (names.tables.iter().any(is_catalog) || names.tables.is_empty() && names.calls_catalog)
             .then_some(query)

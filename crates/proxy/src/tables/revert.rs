@@ -8,7 +8,7 @@ use tokio::task::block_in_place;
 use trefoil_client::retention::RetentionClient;
 
 use super::replay::Day;
-use super::version::Link;
+use super::version::{Link, Rows};
 use super::{Table, Tables, dropped, leases};
 use crate::error::{BAD_QUERY, Error, NOT_SUPPORTED, UNDEFINED_TABLE};
 use crate::views::View;
@@ -17,6 +17,10 @@ use crate::views::View;
 const MAX_BYTES: usize = 2_000_000;
 /// A script may replace a table every night, and every query reads the notes.
 const MAX_REPLACEMENTS: usize = 4;
+/// Each version has a copy of the statements whose rows are all deleted, since a refresh may give them rows again.
+/// This bounds those copies, but for the newest versions' own.
+const MAX_DELETED_BYTES: usize = 250_000;
+const SURE_VERSIONS: usize = 4;
 
 /// What gives a table the rows that it had before one statement.
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,6 +44,14 @@ impl Undo {
 
     fn bytes(&self) -> usize {
         size_of::<Undo>() + self.version().map_or(0, |earlier| size_of::<View>() + earlier.definition.len())
+    }
+
+    /// The bytes of the statements that its version keeps beside its text.
+    fn deleted_bytes(&self) -> usize {
+        let changes =
+            self.version().and_then(|earlier| earlier.table.as_ref()).map_or(&[][..], |it| &it.changes);
+        let deleted = changes.iter().filter(|change| change.rows == Rows::Absent);
+        deleted.map(|change| serde_json::to_vec(change).expect("all keys are strings").len()).sum()
     }
 }
 
@@ -79,11 +91,15 @@ impl Table {
 
     fn note(&mut self, undo: Undo) {
         self.way_back.push(undo);
-        let (mut bytes, mut replacements) = (0, 0);
+        let (mut bytes, mut replacements, mut versions, mut deleted_bytes) = (0, 0, 0, 0);
         let forgotten = self.way_back.iter().rposition(|undo| {
             bytes += undo.bytes();
             replacements += usize::from(matches!(undo, Undo::Replacement(_)));
-            bytes > MAX_BYTES || replacements > MAX_REPLACEMENTS
+            versions += usize::from(undo.version().is_some());
+            deleted_bytes += undo.deleted_bytes();
+            bytes > MAX_BYTES
+                || replacements > MAX_REPLACEMENTS
+                || versions > SURE_VERSIONS && deleted_bytes > MAX_DELETED_BYTES
         });
         self.way_back.drain(..forgotten.map_or(0, |place| place + 1));
     }
