@@ -415,9 +415,10 @@ fn the_catalog_lists_a_temporary_table_in_a_schema_of_its_own() {
         assert_eq!(client.query(found, &[]).unwrap().len(), 1, "{found}");
     }
     client.batch_execute("INSERT INTO scratch VALUES (7); CREATE TABLE lasting (n INT)").unwrap();
+    let alone = client.query_one("SELECT n FROM scratch", &[]).unwrap();
     for schema in ["pg_temp", "\"pg_temp_1\""] {
-        let read = client.query_one(&format!("SELECT n FROM {schema}.scratch"), &[]).unwrap();
-        assert_eq!(read.get::<_, i32>(0), 7);
+        let read = client.query_one(&format!("SELECT n FROM {schema}.scratch WHERE n = 7"), &[]).unwrap();
+        assert_eq!(read.columns()[0].type_(), alone.columns()[0].type_());
         assert!(client.query(&format!("SELECT n FROM {schema}.lasting"), &[]).is_err());
     }
 }
