@@ -142,6 +142,7 @@ fn a_frame_of_months_follows_the_calendar(part: usize, parts: usize) {
         ("COUNT(*)", "d NULLS FIRST RANGE BETWEEN INTERVAL '11 months' FOLLOWING AND UNBOUNDED FOLLOWING"),
         ("COUNT(*)", "d RANGE BETWEEN INTERVAL '1 year' PRECEDING AND INTERVAL '1 year' FOLLOWING"),
         ("COUNT(*)", "d::timestamp DESC RANGE BETWEEN CURRENT ROW AND INTERVAL '2 months' FOLLOWING"),
+        ("COUNT(*)", "d RANGE BETWEEN INTERVAL '1 month' PRECEDING AND INTERVAL '1 month' FOLLOWING"),
     ]
     .into_iter()
     .skip(part)

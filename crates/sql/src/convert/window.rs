@@ -1,5 +1,7 @@
 //! Window functions.
 
+use std::collections::BTreeMap;
+
 use datafusion_common::ScalarValue;
 use datafusion_expr::expr::WindowFunctionParams;
 use datafusion_expr::{WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition};
@@ -8,6 +10,7 @@ use trefoil_schema::calendar::MICROS_PER_DAY;
 use super::typed::{exactly, unify};
 use super::*;
 use crate::interval::Interval;
+use crate::months::days_in_both;
 use Arithmetic::{Add, Subtract};
 
 /// The functions of one partition and order.
@@ -296,7 +299,8 @@ fn frames(frame: &df::WindowFrame, order: &[SortKey], key: Option<&Typed>) -> Re
         WindowFrameUnits::Range => FrameUnit::Range,
         WindowFrameUnits::Groups => return Err(SqlError::unsupported("a GROUPS frame")),
     };
-    let always = |bound| Result::Ok(vec![(Scalar::TRUE, bound)]);
+    // An end is some months away, and has a bound for each number of days that they can be.
+    let always = |bound| Result::Ok((0, BTreeMap::from([(0, (Scalar::TRUE, bound))])));
     let reach = |distance: &ScalarValue, sign: i64| {
         let (months, rest) = offset(distance, key)?;
         if months == 0 {
@@ -308,9 +312,9 @@ fn frames(frame: &df::WindowFrame, order: &[SortKey], key: Option<&Typed>) -> Re
         let lengths = days_in(months.into()).ok_or_else(|| SqlError::unsupported("a frame of 400 years"))?;
         let of_length = |days: i128| {
             let when = length.clone().compare(Comparison::Eq, Scalar::integer(days));
-            (when, Bound::Offset(sign * (days.abs() as i64 + rest)))
+            (days, (when, Bound::Offset(sign * (days.abs() as i64 + rest))))
         };
-        Ok(lengths.map(of_length).collect())
+        Ok((months, lengths.map(of_length).collect()))
     };
     let end = |bound: &WindowFrameBound| match bound {
         _ if bound.is_unbounded() => always(Bound::Unbounded),
@@ -322,9 +326,9 @@ fn frames(frame: &df::WindowFrame, order: &[SortKey], key: Option<&Typed>) -> Re
         WindowFrameBound::Preceding(distance) => reach(distance, -1),
         WindowFrameBound::Following(distance) => reach(distance, 1),
     };
-    let (starts, ends) = (end(&frame.start_bound)?, end(&frame.end_bound)?);
-    let frames = starts.iter().flat_map(|start| ends.iter().map(move |end| (start, end)));
-    let frames = frames.map(|((first, start), (second, end))| {
+    let ((to_start, starts), (to_end, ends)) = (end(&frame.start_bound)?, end(&frame.end_bound)?);
+    let frames = days_in_both([to_start, to_end]).into_iter().map(|[start, end]| {
+        let ((first, start), (second, end)) = (&starts[&start], &ends[&end]);
         let frame = Frame { unit, start: *start, end: *end };
         let is_whole = (frame.start, frame.end) == (Bound::Unbounded, Bound::Unbounded);
         (Scalar::all([first.clone(), second.clone()]), if is_whole { Frame::WHOLE } else { frame })
