@@ -20,7 +20,7 @@ use crate::{Folder, Object, Shares};
 const FOLDER: Folder = Folder::Timelines { snapshot: 1, nonce: 0 };
 const SALT: [u8; 32] = *b"this salt stands for all shares.";
 const CASES: u64 = 12;
-const WRITERS: usize = 16;
+const WRITERS: usize = 24;
 
 /// An S3 server's state.
 struct Server {
@@ -154,8 +154,9 @@ async fn erase_beside_writers(location: &str, seed: u64, most_steps: usize, eras
             _ => scratch.put_shares("job", &number.to_string(), vec![SALT.to_vec().into()], permit).await,
         }
     };
-    let pauses =
-        (1..=WRITERS).map(|number| pause_after(dice.random_range(0..most_steps), write(number).boxed()));
+    // Some end before the erasure, and leave only the requests that the server has yet to carry out.
+    let mut steps = || if dice.random_ratio(1, 3) { usize::MAX } else { dice.random_range(0..most_steps) };
+    let pauses = (1..=WRITERS).map(|number| pause_after(steps(), write(number).boxed()));
     let paused = join_all(pauses).await;
 
     // The coordinator goes on until a search finds nothing.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use trefoil_protocol::schedule::Placement;
 use trefoil_store::catalog::{self, Term};
@@ -161,14 +162,17 @@ async fn after_a_takeover_a_worker_writes_only_for_a_job_that_is_opened_again() 
     let (jobs, store) = (&scheduler.rig.jobs[&0], scheduler.rig.party_dir(0).join("store"));
     eventually(async || !jobs.worker_ids().is_empty()).await;
     jobs.renew_permit(None, async { Ok(()) }).await.unwrap();
-    jobs.job_table.lock().command_all(&trefoil_protocol::work::Command::Save(job.id, name));
-    // Its claim has made the folder.
     let folder = store.join(format!("scratch/{}", job.id));
-    eventually(async || fs::read_dir(&folder).is_ok_and(|files| files.count() == 0)).await;
-    assert!(checkpoint::recover(&jobs.scratch, job.id).await.unwrap().is_empty());
+    fs::create_dir_all(&folder).and_then(|()| fs::File::open(&folder)?.set_modified(UNIX_EPOCH)).unwrap();
+    jobs.job_table.lock().command_all(&trefoil_protocol::work::Command::Save(job.id, name));
+    // Its claim comes and goes.
+    eventually(async || folder.metadata().unwrap().modified().unwrap() > UNIX_EPOCH).await;
+    let is_saved = async || checkpoint::recover(&jobs.scratch, job.id).await.unwrap().len() == 1;
+    eventually(async || fs::read_dir(&folder).unwrap().count() == 0 || is_saved().await).await;
+    assert!(!is_saved().await);
 
     let _view = jobs.open(&job).await.unwrap();
-    eventually(async || checkpoint::recover(&jobs.scratch, job.id).await.unwrap().len() == 1).await;
+    eventually(is_saved).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
