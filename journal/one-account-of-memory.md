@@ -38,3 +38,21 @@ So most of the excess was not in planes. It was in the heaps of idle threads, in
 
 The claims never pass their limit by more than the earliest attempt's, and the outputs that such attempts have left. That the process then stays within the stated bound is measured.
 It could pass it if one task takes over a third of a worker while the rest is full, and the store has no room for that job's outputs or they are other jobs'.
+
+## What it costs
+
+Two million rows, one worker of 3,000 MiB a party, 5 ms each way, and four cores of a busy machine. `bench/hour --clients 4 --count 20` ran on the old and the new program in turn, and every answer was right.
+
+| | old | new |
+| --- | --- | --- |
+| p95, s | 2.58, 2.88, 3.21 | 2.57, 2.52, 2.67 |
+| the workers' processor time, s | 26.3, 27.1, 25.9 | 25.4, 24.1, 26.8 |
+| a worker's peak, MiB | 1,272, 1,233, 1,258 | 1,151, 1,113, 1,142 |
+
+It was not timed at full size. A worker that is short of memory is slower than it was, since it no longer takes more.
+
+## Pushed further
+
+- **530 batches of one hospital** lost a patient who was in all of them in 18 s. A worker of 200 MiB peaked at 220, and a coordinator at 347.
+- **A union of sorts** still has one task for all of them: 203 MiB for one window over 60,000 rows, and 754 for four. We guessed at gaps in the arena, and counted about 2%. It is the sorts' widest round, which they share. Such a query is refused on a worker that is too small. Splitting a stage into its independent parts would let it run.
+- **A file system of 24 MiB** showed [B6640](bugs/B6640-a-merge-s-cut-filled-a-small-store.md).

@@ -93,13 +93,20 @@ impl Capacity {
 pub struct StoreRoom {
     /// For those of all queries together.
     pub bytes: u64,
+    /// What its disk has left. That bounds the cuts of merges.
+    pub free_bytes: u64,
     /// Whether it is S3, which is far slower to read than a folder.
     pub is_remote: bool,
 }
 
+impl StoreRoom {
+    /// A folder that never fills.
+    pub const UNBOUNDED: Self = Self { bytes: u64::MAX, free_bytes: u64::MAX, is_remote: false };
+}
+
 impl Default for StoreRoom {
     fn default() -> Self {
-        Self { bytes: u64::MAX, is_remote: false }
+        Self::UNBOUNDED
     }
 }
 

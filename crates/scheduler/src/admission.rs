@@ -157,7 +157,11 @@ impl Grant {
         let awaits_lull = is_beyond_lane && !job.has_begun() && !job.is_background() && !job.is_overdue;
         Self {
             memory_bytes,
-            cut_bytes: if job.is_background() { u64::MAX } else { cut_bytes },
+            cut_bytes: if job.is_background() {
+                background_cut_bytes(job, spilled_bytes, fleet)
+            } else {
+                cut_bytes
+            },
             max_waiting_bytes: room_bytes.max(job.held.total()),
             fits: peak_bytes <= room_bytes,
             awaits_lull,
@@ -195,6 +199,20 @@ fn background_memory_bytes(job: &Job, free_bytes: u64, fleet: &Fleet) -> u64 {
     } else {
         free_bytes.min(spare_bytes.max(least_bytes))
     }
+}
+
+/// The cuts of a check or a merge have all that the disk has left, beside what the job has yet to store. A cut stays until its
+/// readers have ended, so one in that room would keep them from ever ending.
+fn background_cut_bytes(job: &Job, spilled_bytes: u64, fleet: &Fleet) -> u64 {
+    let summary = job.summary();
+    let finals = summary
+        .finals
+        .iter()
+        .filter(|&&task| summary.is_merge && summary.tasks[task].stage >= job.first_stage_left);
+    // A party stores one of its two shares, for two chunks in three.
+    let stored_bytes = finals.map(|&task| summary.stage_of(task).cost.output_bytes).sum::<u64>() / 3;
+    let room_bytes = fleet.store_free_bytes().saturating_add(job.cuts.bytes + job.held.store);
+    room_bytes.saturating_sub(stored_bytes + spilled_bytes)
 }
 
 /// What `job` could have if the others took so much. Short jobs have some memory that is beyond the long ones' reach.

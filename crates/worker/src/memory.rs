@@ -26,6 +26,9 @@ const MAX_CACHE_TWELFTHS: u64 = 5;
 /// Claims may go beyond the setting by an eighth and so much. The rest of the stated bound is for the program, its
 /// threads and connections, and the gaps between blocks.
 const SPARE_BYTES: u64 = 128 << 20;
+/// A claim of no more never waits, so that no large task holds up a self-test or the check of a night. The scheduler's
+/// bound on the number of attempts is enough for these.
+const NEGLIGIBLE_BYTES: u64 = 256 << 10;
 
 /// What a worker's memory is promised to.
 pub struct Memory {
@@ -83,6 +86,9 @@ impl Memory {
 
     /// Claims so many `bytes` if they fit, with room for so many `later_bytes` beside them.
     pub fn claim_if_free(self: &Arc<Self>, bytes: u64, later_bytes: u64) -> Option<Claim> {
+        if bytes <= NEGLIGIBLE_BYTES {
+            return Some(self.claim(bytes));
+        }
         let most_bytes = self.for_claims_bytes().checked_sub(later_bytes)?;
         let with_it = |claimed: u64| Some(claimed + bytes).filter(|&all| all <= most_bytes);
         self.claimed_bytes.fetch_update(Relaxed, Relaxed, with_it).ok()?;
@@ -169,7 +175,9 @@ mod tests {
         let half = claim(third, SPARE_BYTES / 2).now_or_never().unwrap();
         let mut waiting = claim(second, SPARE_BYTES);
         assert!((&mut waiting).now_or_never().is_none());
-        drop(claim(first, 2 * SPARE_BYTES).now_or_never().unwrap());
+        let beyond = claim(first, 2 * SPARE_BYTES).now_or_never().unwrap();
+        assert!(claim(third, NEGLIGIBLE_BYTES).now_or_never().is_some());
+        drop(beyond);
         memory.wake_waiting();
         assert!((&mut waiting).now_or_never().is_none());
         drop(half);

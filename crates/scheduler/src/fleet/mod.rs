@@ -246,6 +246,10 @@ impl Fleet {
         self.crews.iter().map(|crew| crew.store.bytes).fold(u64::MAX, u64::min)
     }
 
+    pub fn store_free_bytes(&self) -> u64 {
+        self.crews.iter().map(|crew| crew.store.free_bytes).fold(u64::MAX, u64::min)
+    }
+
     pub fn has_remote_store(&self) -> bool {
         self.crews.iter().any(|crew| crew.store.is_remote)
     }

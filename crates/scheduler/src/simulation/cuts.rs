@@ -140,7 +140,7 @@ fn a_job_cuts_where_least_waits_and_its_readers_do_not_wait() {
     let summary = chain((0..70).map(stage));
     let took = [0, u64::MAX].map(|bytes| {
         let mut world = World::new([2; PARTIES]);
-        world.report_all(Report::Store(StoreRoom { bytes, is_remote: true }));
+        world.report_all(Report::Store(StoreRoom { bytes, is_remote: true, ..StoreRoom::UNBOUNDED }));
         world.store_bytes_per_s = 8 * MIB;
         let job = submit(&mut world, &summary);
         let took = world.finish(job);
@@ -156,7 +156,7 @@ fn a_job_cuts_where_least_waits_and_its_readers_do_not_wait() {
 fn a_worker_that_is_lost_late_in_a_sort_costs_under_a_minute(is_merge: bool, percent: u32) {
     let (mut world, summary) =
         (World::new([2; PARTIES]), if is_merge { as_merge(sort(75)) } else { sort(75) });
-    world.report_all(Report::Store(StoreRoom { bytes: 300 * MIB, is_remote: true }));
+    world.report_all(Report::Store(StoreRoom { bytes: 300 * MIB, is_remote: true, ..StoreRoom::UNBOUNDED }));
     let job = submit(&mut world, &summary);
     world.run_for(150 * SECOND * percent / 100);
     lose_worker(&mut world, 1, 0);
@@ -236,7 +236,7 @@ fn a_job_waits_for_a_slow_store_only_as_far_as_the_promise_needs() {
 #[test_case(u64::MAX, false, 1, 40; "its writes hang")]
 fn a_query_runs_on_without_cuts_if(bytes: u64, fails: bool, bytes_per_s: u64, delay_s: u32) {
     let mut world = World::new([2; PARTIES]);
-    world.report_all(Report::Store(StoreRoom { bytes, is_remote: true }));
+    world.report_all(Report::Store(StoreRoom { bytes, is_remote: true, ..StoreRoom::UNBOUNDED }));
     (world.saves_fail, world.store_bytes_per_s) = (fails, bytes_per_s);
     let (job, took) = ask(&mut world, &sort(50));
     assert!(took < (104 + delay_s) * SECOND, "{took:?}");
@@ -247,19 +247,44 @@ fn a_query_runs_on_without_cuts_if(bytes: u64, fails: bool, bytes_per_s: u64, de
 fn a_cut_gives_its_room_to_a_query_that_needs_it_and_to_a_disk_that_fills() {
     for is_needed_by_a_query in [false, true] {
         let mut world = World::new([2; PARTIES]);
-        world.report_all(Report::Store(StoreRoom { bytes: 850 * MIB, is_remote: true }));
+        world.report_all(Report::Store(StoreRoom {
+            bytes: 850 * MIB,
+            is_remote: true,
+            ..StoreRoom::UNBOUNDED
+        }));
         let job = submit(&mut world, &chain(vec![(2.0, 400, true); 50]));
         world.run_for(55 * SECOND);
         assert_eq!(world.stored_tasks(job).len(), CHUNKS);
         let large =
             is_needed_by_a_query.then(|| submit(&mut world, &chain([(1.0, 1900, true), (1.0, 1200, true)])));
         if large.is_none() {
-            world.report_all(Report::Store(StoreRoom { bytes: 300 * MIB, is_remote: true }));
+            world.report_all(Report::Store(StoreRoom {
+                bytes: 300 * MIB,
+                is_remote: true,
+                ..StoreRoom::UNBOUNDED
+            }));
         }
         world.run_for(SECOND / 2);
         assert!(world.stored_tasks(job).is_empty());
         assert!(large.is_none_or(|large| world.finish(large) < 10 * SECOND));
         world.finish(job);
+    }
+}
+
+/// See journal/bugs/B6640.
+#[test]
+fn a_merge_takes_no_cut_in_the_room_that_its_timeline_needs() {
+    // Each cut takes 240 MiB, and the timeline 80.
+    for (free_mib, is_cut) in [(300, false), (340, true)] {
+        let mut summary = Arc::into_inner(as_merge(chain(vec![(2.0, 240, true); 60]))).unwrap();
+        let last = summary.stages[59].tasks.clone();
+        summary.add_stage(cost(1, 5, 240 / CHUNKS as u64), last.map(|task| vec![task]).collect());
+        summary.set_outputs([61].into_iter());
+        let mut world = World::new([2; PARTIES]);
+        world.report_all(Report::Store(StoreRoom { free_bytes: free_mib * MIB, ..StoreRoom::UNBOUNDED }));
+        let job = submit(&mut world, &Arc::new(summary));
+        world.finish(job);
+        assert_eq!(!written_stages(&world, job).is_empty(), is_cut);
     }
 }
 
@@ -360,7 +385,11 @@ fn any_sort(random: &mut StdRng, mut seconds: f64) -> Arc<GraphSummary> {
 fn in_the_busiest_hour_no_fault_costs_a_long_job_more_than_a_minute(part: usize, parts: usize) {
     for_each_seed(4, part, parts, |seed, _| {
         let (mut world, mut random) = (World::new([2; PARTIES]), StdRng::seed_from_u64(seed));
-        world.report_all(Report::Store(StoreRoom { bytes: 2000 * MIB, is_remote: seed % 2 == 0 }));
+        world.report_all(Report::Store(StoreRoom {
+            bytes: 2000 * MIB,
+            is_remote: seed % 2 == 0,
+            ..StoreRoom::UNBOUNDED
+        }));
         world.store_bytes_per_s = random.random_range(20..200) * MIB;
         let slowness = random.random_range(1..4);
         world.machines.iter_mut().flat_map(|it| it.values_mut()).for_each(|it| it.handicap = slowness - 1);

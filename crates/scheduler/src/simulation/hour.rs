@@ -10,7 +10,7 @@ const GB: u64 = 1_000_000_000;
 const PARTY: Hardware = Hardware {
     workers: 2,
     each: Capacity { cores: 5, memory_bytes: 13 * GB, link_mbit: None },
-    store: StoreRoom { bytes: 8 * GB, is_remote: false },
+    store: StoreRoom { bytes: 8 * GB, ..StoreRoom::UNBOUNDED },
     work_ns: 0.7,
     step: fluid::STEP,
 };
@@ -203,7 +203,7 @@ fn a_long_query_is_passed_by_one_with_less_work_however_long_it_has_waited() {
 #[test]
 fn expensive_queries_take_turns_and_hear_what_they_wait_for() {
     let mut world = World::new([2; PARTIES]);
-    world.report_all(Report::Store(StoreRoom { bytes: 0, is_remote: false }));
+    world.report_all(Report::Store(StoreRoom { bytes: 0, ..StoreRoom::UNBOUNDED }));
     let cheap = || scan_keeping(16, 100, [0, 0]);
     (0..2).for_each(|_| _ = world.submit(&cheap(), researcher("ada")));
     // The outputs of the last are more than the lane's part of the memory.

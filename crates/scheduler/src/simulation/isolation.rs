@@ -93,7 +93,7 @@ fn an_endless_stream_of_cheap_queries_starves_nothing() {
 fn sorts_wait_for_room_in_the_store_and_are_told_so() {
     // Its outputs are too large to wait in memory.
     let (mut world, sort) = (World::new([1; PARTIES]), sort(72, 4, 10));
-    let room = StoreRoom { bytes: sort.peak_output_bytes() * 11 / 10, is_remote: false };
+    let room = StoreRoom { bytes: sort.peak_output_bytes() * 11 / 10, ..StoreRoom::UNBOUNDED };
     world.report_all(Report::Store(room));
     let jobs = ["ada", "bo", "cy"].map(|name| world.submit(&sort, researcher(name)));
     let mut cheap = None;

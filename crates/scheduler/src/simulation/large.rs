@@ -31,6 +31,22 @@ fn outputs_that_all_tasks_read_stay_in_memory_though_others_came_first() {
     assert!(world.peak_bytes <= CAPACITY.memory_bytes);
 }
 
+/// See journal/bugs/U25.
+#[test]
+fn outputs_leave_room_for_a_task_that_takes_a_whole_worker() {
+    let mut summary = GraphSummary::default();
+    summary.add_stage(cost(4000, 1, 64), vec![vec![]; 20]);
+    summary.add_stage(TaskCost { working_bytes: CAPACITY.memory_bytes, ..cost(1, 1, 0) }, vec![vec![0]]);
+    summary.add_stage(cost(1, 1, 0), vec![(0..21).collect()]);
+    summary.set_outputs([2].into_iter());
+    let mut world = World::new([1; PARTIES]);
+    let job = world.submit(&Arc::new(summary), researcher("ada"));
+    world.finish(job);
+    let kept =
+        world.jobs[&job].placements.iter().filter(|it| it.name.task < 20 && it.stays_in_memory()).count();
+    assert!(kept as u64 * 64 * MIB <= CAPACITY.memory_bytes / 2, "{kept} outputs are in memory");
+}
+
 #[test]
 fn a_large_exchange_is_not_placed_before_its_inputs_exist() {
     for (chunks, is_early) in [(64, true), (256, false)] {
@@ -87,7 +103,7 @@ fn the_lane_keeps_the_cores_busy_beside_cheap_queries_where_memory_is_short() {
 fn outputs_that_would_fit_go_to_the_store_if_tasks_of_many_rounds_need_their_memory() {
     let wait = |store_bytes| {
         let each = Capacity { cores: 8, memory_bytes: 3600 * MIB, link_mbit: None };
-        let store = StoreRoom { bytes: store_bytes, is_remote: true };
+        let store = StoreRoom { bytes: store_bytes, is_remote: true, ..StoreRoom::UNBOUNDED };
         let party = Hardware { workers: 4, each, store, work_ns: 1.0, step: 5 * fluid::STEP };
         let (mut sort, bucket) =
             (GraphSummary::default(), TaskCost { working_bytes: 340 * MIB, ..cost(2000, 2000, 40) });

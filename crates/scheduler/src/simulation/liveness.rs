@@ -17,7 +17,7 @@ fn swelling(work_ms: u64, stages_mib: &[u64]) -> Arc<GraphSummary> {
 
 fn cramped(workers: usize, store_mib: u64) -> World {
     let mut world = World::new([workers; PARTIES]);
-    world.report_all(Report::Store(StoreRoom { bytes: store_mib * MIB, is_remote: false }));
+    world.report_all(Report::Store(StoreRoom { bytes: store_mib * MIB, ..StoreRoom::UNBOUNDED }));
     world
 }
 

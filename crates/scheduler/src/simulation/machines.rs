@@ -10,7 +10,7 @@ use super::*;
 pub const PARTY: Hardware = Hardware {
     workers: 8,
     each: Capacity { cores: 4, memory_bytes: 11_000 * MIB / 3 * 2, link_mbit: None },
-    store: StoreRoom { bytes: 50_000 * MIB, is_remote: true },
+    store: StoreRoom { bytes: 50_000 * MIB, is_remote: true, ..StoreRoom::UNBOUNDED },
     work_ns: 1.0,
     step: fluid::STEP,
 };

@@ -11,7 +11,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn late_in_a_sort(workers: usize) -> (World, JobId, Duration) {
     let new_world = || {
         let mut world = World::new([workers; PARTIES]);
-        world.report_all(Report::Store(StoreRoom { bytes: 0, is_remote: true }));
+        world.report_all(Report::Store(StoreRoom { bytes: 0, is_remote: true, ..StoreRoom::UNBOUNDED }));
         world
     };
     let summary = query_that_sorts(CHUNKS, cost(100 * workers as u64, 20, 8));

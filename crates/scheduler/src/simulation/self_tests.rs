@@ -9,7 +9,7 @@ fn a_self_test_waits_for_no_other_job(output_mib: u64) {
     (0..2).for_each(|_| test.add_stage(cost(1, 1, 1), vec![vec![]]));
     test.set_outputs(0..2);
     let test = Arc::new(test);
-    world.report_all(Report::Store(StoreRoom { bytes: 0, is_remote: false }));
+    world.report_all(Report::Store(StoreRoom { bytes: 0, ..StoreRoom::UNBOUNDED }));
     world.machines[1].values_mut().for_each(|machine| machine.handicap = 9);
     world.submit(&scan_keeping(16, 400, [180, 0]), researcher("ada"));
     for number in 0..12 {

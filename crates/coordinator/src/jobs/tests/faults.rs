@@ -190,7 +190,7 @@ async fn a_job_waits_at_all_three_parties_for_a_store_that_is_down() {
 async fn the_room_for_checkpoints_falls_while_an_earlier_job_is_open() {
     let (graph, rig) = (stirring(2), Rig::new(SHAPE).await.start([1; PARTIES], SCANT_MIB));
     let set_room =
-        |bytes| rig.jobs[&0].job_table.lock().set_store_room(StoreRoom { bytes, is_remote: false });
+        |bytes| rig.jobs[&0].job_table.lock().set_store_room(StoreRoom { bytes, ..StoreRoom::UNBOUNDED });
     set_room(1 << 30);
     run(&rig, &graph, 0).await;
     set_room(1 << 10);
