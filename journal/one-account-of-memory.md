@@ -49,6 +49,7 @@ Two million rows, one worker of 3,000 MiB a party, 5 ms each way, and four cores
 | the workers' processor time, s | 26.3, 27.1, 25.9 | 25.4, 24.1, 26.8 |
 | a worker's peak, MiB | 1,272, 1,233, 1,258 | 1,151, 1,113, 1,142 |
 
+With 12 clients and 80 queries, the p95 was 14.4, 15.2 and 14.0 s before, and 13.7, 16.0 and 15.4 after. The queries an hour were 7,170 to 7,530 before, and 7,190 to 7,400 after.
 It was not timed at full size. A worker that is short of memory is slower than it was, since it no longer takes more.
 
 ## Pushed further

@@ -93,7 +93,7 @@ impl Capacity {
 pub struct StoreRoom {
     /// For those of all queries together.
     pub bytes: u64,
-    /// What its disk has left. That bounds the cuts of merges.
+    /// What its disk would have left without any checkpoint. That bounds the cuts of merges.
     pub free_bytes: u64,
     /// Whether it is S3, which is far slower to read than a folder.
     pub is_remote: bool,

@@ -145,7 +145,8 @@ impl Grant {
         let spilled_bytes = peak_bytes.saturating_sub(memory_bytes).max(job.held.store);
         let stored =
             others.clone().map(|other| promise(other).store + other.cuts.bytes).chain([spilled_bytes]);
-        let cut_bytes = stored.fold(fleet.store_room_bytes(), u64::saturating_sub);
+        let stored_bytes = stored.fold(0, u64::saturating_add);
+        let cut_bytes = fleet.store_room_bytes().saturating_sub(stored_bytes);
         let store_bytes = if job.is_background() { u64::MAX } else { now.store };
         let mut room_bytes =
             if memory_bytes <= now.memory { memory_bytes.saturating_add(store_bytes) } else { now.memory };
@@ -158,7 +159,7 @@ impl Grant {
         Self {
             memory_bytes,
             cut_bytes: if job.is_background() {
-                background_cut_bytes(job, spilled_bytes, fleet)
+                background_cut_bytes(job, stored_bytes, fleet)
             } else {
                 cut_bytes
             },
@@ -201,18 +202,12 @@ fn background_memory_bytes(job: &Job, free_bytes: u64, fleet: &Fleet) -> u64 {
     }
 }
 
-/// The cuts of a check or a merge have all that the disk has left, beside what the job has yet to store. A cut stays until its
+/// The cuts of a check or a merge have all that the disk has left, beside what is `taken` and its timelines. A cut stays until its
 /// readers have ended, so one in that room would keep them from ever ending.
-fn background_cut_bytes(job: &Job, spilled_bytes: u64, fleet: &Fleet) -> u64 {
-    let summary = job.summary();
-    let finals = summary
-        .finals
-        .iter()
-        .filter(|&&task| summary.is_merge && summary.tasks[task].stage >= job.first_stage_left);
-    // A party stores one of its two shares, for two chunks in three.
-    let stored_bytes = finals.map(|&task| summary.stage_of(task).cost.output_bytes).sum::<u64>() / 3;
-    let room_bytes = fleet.store_free_bytes().saturating_add(job.cuts.bytes + job.held.store);
-    room_bytes.saturating_sub(stored_bytes + spilled_bytes)
+fn background_cut_bytes(job: &Job, taken_bytes: u64, fleet: &Fleet) -> u64 {
+    // A party stores one of its two shares for two chunks in three, or for three in four if they are few.
+    let timeline_bytes = if job.summary().is_merge { job.unsettled_final_bytes() / 8 * 3 } else { 0 };
+    fleet.store_free_bytes().saturating_sub(timeline_bytes).saturating_sub(taken_bytes)
 }
 
 /// What `job` could have if the others took so much. Short jobs have some memory that is beyond the long ones' reach.

@@ -398,7 +398,8 @@ impl Jobs {
             let of_free_space = free_bytes.map(|free_bytes| room.update(free_bytes, held_bytes));
             let bytes =
                 limit_mib.map(|mib| mib.saturating_mul(1 << 20)).or(of_free_space).unwrap_or(u64::MAX);
-            let (free_bytes, is_remote) = (free_bytes.unwrap_or(u64::MAX), self.scratch.is_remote());
+            let free_bytes = free_bytes.unwrap_or(u64::MAX).saturating_add(held_bytes);
+            let is_remote = self.scratch.is_remote();
             self.job_table.lock().set_store_room(StoreRoom { bytes, free_bytes, is_remote });
             tokio::time::sleep(STORE_ROOM_PERIOD).await;
         }

@@ -152,6 +152,18 @@ impl Job {
         is_worth_it && self.summary.tasks[task].first_reader.is_none()
     }
 
+    /// Both shares of the results that it has yet to deliver.
+    pub fn unsettled_final_bytes(&self) -> u64 {
+        let is_unsettled =
+            |&&task: &&TaskIndex| self.best.get(task).copied().flatten().is_none_or(|best| !best.is_settled);
+        self.summary
+            .finals
+            .iter()
+            .filter(is_unsettled)
+            .map(|&task| self.summary.stage_of(task).cost.output_bytes)
+            .sum()
+    }
+
     /// Returns whether a cut has got on. A party that says the same twice does not make the job wait any longer.
     pub fn note_saved(&mut self, party: Party, name: AttemptName, is_stored: bool, now: Time) -> bool {
         let Some(attempt) = self.attempts.get_mut(&name) else { return false };

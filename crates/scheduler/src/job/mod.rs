@@ -246,7 +246,7 @@ pub struct Job {
     /// It may have borrowed memory, and has to give that back.
     must_shrink: bool,
     /// The earliest stage that had a task left at its last review.
-    pub first_stage_left: usize,
+    first_stage_left: usize,
     work_left: u64,
     clock: Moment,
     rest: Duration,

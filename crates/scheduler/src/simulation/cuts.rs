@@ -275,7 +275,7 @@ fn a_cut_gives_its_room_to_a_query_that_needs_it_and_to_a_disk_that_fills() {
 #[test]
 fn a_merge_takes_no_cut_in_the_room_that_its_timeline_needs() {
     // Each cut takes 240 MiB, and the timeline 80.
-    for (free_mib, is_cut) in [(300, false), (340, true)] {
+    for (free_mib, is_cut) in [(300, false), (400, true)] {
         let mut summary = Arc::into_inner(as_merge(chain(vec![(2.0, 240, true); 60]))).unwrap();
         let last = summary.stages[59].tasks.clone();
         summary.add_stage(cost(1, 5, 240 / CHUNKS as u64), last.map(|task| vec![task]).collect());
@@ -284,7 +284,9 @@ fn a_merge_takes_no_cut_in_the_room_that_its_timeline_needs() {
         world.report_all(Report::Store(StoreRoom { free_bytes: free_mib * MIB, ..StoreRoom::UNBOUNDED }));
         let job = submit(&mut world, &Arc::new(summary));
         world.finish(job);
-        assert_eq!(!written_stages(&world, job).is_empty(), is_cut);
+        let saved = &world.jobs[&job].saved;
+        let is_whole = |stage: usize| (0..CHUNKS).all(|chunk| saved.contains(&(stage * CHUNKS + chunk)));
+        assert_eq!((0..60).any(is_whole), is_cut, "{saved:?}");
     }
 }
 

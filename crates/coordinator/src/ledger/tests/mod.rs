@@ -316,6 +316,31 @@ async fn paused_uploaders_do_not_hold_up_their_hospital() {
     upload.await.expect("it never had a turn").unwrap();
 }
 
+/// See journal/bugs/U25.
+#[tokio::test]
+async fn a_large_upload_waits_for_room_and_gets_that_of_a_paused_one() {
+    let cluster = Cluster::start();
+    cluster.upload(1, "first", &[1]).await.unwrap();
+    let (endpoint, mut submit) =
+        (Endpoint::client(&cluster.hospitals[&1]).unwrap(), batch_of_ones(&cluster, 1, 0).0);
+    let upload::Request::SubmitAt(Batch { manifest, .. }, ..) = &mut submit else { unreachable!() };
+    manifest.sizes = trefoil_ingest::batch_sizes(&cluster.schema, &[1 << 24, 16]).unwrap();
+    let (extent, visits) = (manifest.sizes.table_groups[0], &mut manifest.datasets[0]);
+    (visits.size.rows, visits.chunks) = (extent.len, visits.chunks.repeat(extent.chunks));
+    let too_many = (512 << 20) / (5 * visits.size.object_bytes());
+    let connect = || rpc::Client::<_, Result<Reply, Failure>>::coordinator(&endpoint, 2, Service::Storage);
+    let (clients, has_waited) =
+        (Vec::from_iter((0..too_many).map(|_| connect())), &std::cell::Cell::new(false));
+    // Each stays connected, and sends nothing.
+    let begin = async |client: &rpc::Client<_, Result<Reply, Failure>>| {
+        let began = std::time::Instant::now();
+        while !matches!(client.call(&submit, LONG).await.unwrap().unwrap(), Reply::Missing(_)) {}
+        has_waited.set(has_waited.get() || began.elapsed() > Duration::from_secs(5));
+    };
+    futures::future::join_all(clients.iter().map(begin)).await;
+    assert!(has_waited.get(), "{too_many} uploads had room at once");
+}
+
 #[tokio::test]
 async fn no_party_is_lent_the_third_share() {
     let cluster = Cluster::start();
