@@ -145,7 +145,8 @@ impl Grant {
         let spilled_bytes = peak_bytes.saturating_sub(memory_bytes).max(job.held.store);
         let stored =
             others.clone().map(|other| promise(other).store + other.cuts.bytes).chain([spilled_bytes]);
-        let cut_bytes = stored.fold(fleet.store_room_bytes(), u64::saturating_sub);
+        let stored_bytes = stored.fold(0, u64::saturating_add);
+        let cut_bytes = fleet.store_room_bytes().saturating_sub(stored_bytes);
         let store_bytes = if job.is_background() { u64::MAX } else { now.store };
         let mut room_bytes =
             if memory_bytes <= now.memory { memory_bytes.saturating_add(store_bytes) } else { now.memory };
@@ -157,7 +158,11 @@ impl Grant {
         let awaits_lull = is_beyond_lane && !job.has_begun() && !job.is_background() && !job.is_overdue;
         Self {
             memory_bytes,
-            cut_bytes: if job.is_background() { u64::MAX } else { cut_bytes },
+            cut_bytes: if job.is_background() {
+                background_cut_bytes(job, stored_bytes, fleet)
+            } else {
+                cut_bytes
+            },
             max_waiting_bytes: room_bytes.max(job.held.total()),
             fits: peak_bytes <= room_bytes,
             awaits_lull,
@@ -195,6 +200,14 @@ fn background_memory_bytes(job: &Job, free_bytes: u64, fleet: &Fleet) -> u64 {
     } else {
         free_bytes.min(spare_bytes.max(least_bytes))
     }
+}
+
+/// The cuts of a check or a merge have all that the disk has left, beside what is `taken` and its timelines. A cut stays until its
+/// readers have ended, so one in that room would keep them from ever ending.
+fn background_cut_bytes(job: &Job, taken_bytes: u64, fleet: &Fleet) -> u64 {
+    // A party stores one of its two shares for two chunks in three, or for three in four if they are few.
+    let timeline_bytes = if job.summary().is_merge { job.unsettled_final_bytes() / 8 * 3 } else { 0 };
+    fleet.store_free_bytes().saturating_sub(timeline_bytes).saturating_sub(taken_bytes)
 }
 
 /// What `job` could have if the others took so much. Short jobs have some memory that is beyond the long ones' reach.
