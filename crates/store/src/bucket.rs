@@ -18,8 +18,8 @@ use trefoil_wire::stretched;
 
 use crate::StoreError;
 
-/// Long listings that run side by side. With more, a small server answers so late that each request is sent twice.
-pub(crate) const STRETCHES: usize = 8;
+/// Long listings that run side by side. With more, a small server has no time for uploads, and each request is sent twice.
+pub(crate) const STRETCHES: usize = 4;
 const READS_AT_ONCE: usize = 16;
 /// S3 takes no more than 5 GB in one request, and the index of a backup has the whole log.
 const MAX_REQUEST_BYTES: usize = 1 << 30;

@@ -1,5 +1,9 @@
 //! The one way by which a job's outputs leave a worker.
 
+use std::collections::VecDeque;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use trefoil_gates::Outputs;
 use trefoil_mpc::{AttemptId, Session, Shared, Verified, reshare};
 use trefoil_protocol::job::{Delivery, Packed};
@@ -8,6 +12,10 @@ use trefoil_store::{ChunkSize, Commitment, Digest, Folder, Object, Salt, Seed, s
 use trefoil_wire::PARTIES;
 
 use crate::attempt::Run;
+
+const WRITES_AT_ONCE: usize = 32;
+/// As much as each task has beside its inputs and outputs.
+const WRITING_BYTES: usize = trefoil_protocol::summary::TaskCost::FIXED_BYTES as usize;
 
 /// The word of this party's workers that all that an attempt read is settled.
 pub struct SettledInputs(Vec<Lineage>);
@@ -60,6 +68,7 @@ impl Settled {
     pub fn deliver(self, run: &Run, outputs: &[Shared], salts: [Salt; 2]) -> Result<Settlement, Fault> {
         let task = run.plan.summary.task(run.attempt.placement.name.task);
         let groups = run.plan.spec.graph.outputs.iter().enumerate();
+        let mut writes = Writes::default();
         let deliver = |(number, group): (usize, &Outputs)| {
             let planes: Vec<&Shared> = group.indices.iter().map(|&index| &outputs[index]).collect();
             Ok(match run.plan.spec.sink.folder_of(number) {
@@ -75,13 +84,14 @@ impl Settled {
                         Some(holder) => objects_of_move(run, &planes, salts, holder)?,
                         None => self.objects(run, &planes, salts, task.chunk % PARTIES)?,
                     };
-                    Delivery::Stored([store(run, folder, first)?, store(run, folder, second)?])
+                    Delivery::Stored([writes.begin(run, folder, first)?, writes.begin(run, folder, second)?])
                 }
             })
         };
         let sent_before = self.own.sent_bytes();
         let deliveries = groups.filter(|(_, group)| group.stage == task.stage).map(deliver);
         let deliveries = deliveries.collect::<Result<_, Fault>>()?;
+        writes.finish(run)?;
         let sent_bytes = self.lineage.sent_bytes + self.own.sent_bytes() - sent_before;
         Ok(Settlement { lineage: Lineage { sent_bytes, ..self.lineage }, deliveries })
     }
@@ -127,8 +137,27 @@ fn objects_of_move(
     Ok([first?, second?])
 }
 
-fn store(run: &Run, folder: Folder, object: Object) -> Result<Commitment, Fault> {
-    let (shares, permit) = (run.worker.stored.shares().clone(), run.attempt.permit.clone());
-    let put = async move { permit.write(|permit| shares.put_under(permit, folder, &object)).await };
-    Ok(run.wait(run.spawn(put))?.commitment)
+/// A task's writes of objects that are under way, with their bytes. One task of a rewrite stores a thousand small ones.
+#[derive(Default)]
+struct Writes(VecDeque<(usize, BoxFuture<'static, Result<(), Fault>>)>);
+
+impl Writes {
+    /// Begins to store an object, and waits until few enough are under way. A large one is stored by then.
+    fn begin(&mut self, run: &Run, folder: Folder, object: Object) -> Result<Commitment, Fault> {
+        let (shares, permit) = (run.worker.stored.shares().clone(), run.attempt.permit.clone());
+        let (commitment, bytes) = (object.commitment(), object.bytes().len());
+        let put =
+            async move { permit.write(|permit| shares.put_under(permit, folder, &object)).await.map(drop) };
+        self.0.push_back((bytes, run.spawn(put).boxed()));
+        while self.0.len() > WRITES_AT_ONCE
+            || self.0.iter().map(|(bytes, _)| bytes).sum::<usize>() > WRITING_BYTES
+        {
+            self.0.pop_front().map_or(Ok(()), |(_, write)| run.wait(write))?;
+        }
+        Ok(commitment)
+    }
+
+    fn finish(self, run: &Run) -> Result<(), Fault> {
+        self.0.into_iter().try_for_each(|(_, write)| run.wait(write))
+    }
 }
