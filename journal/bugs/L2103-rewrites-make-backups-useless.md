@@ -1,4 +1,4 @@
-# L2103. A batch that was in every backup was lost
+# L2103 (open in part). A batch that was in every backup was lost
 
 - **Found by.** A model's review of backups.
 - **How it showed.** Three backups of different ages had three sharings of it.

@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-603 are fixed, 32 are open in part, 14 are open, and 5 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+618 are fixed, 34 are open in part, 15 are open, and 6 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -423,7 +423,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | W3343 | fixed | A text with a syntax error was committed in part |
 | B3344 | fixed | A warehouse's self-signed certificate was refused |
 | B3360 | fixed | `withdraw --wait` failed for many batches on a slow store |
-| B3361 | open in part | With a slow catalog and store, draining a coordinator failed queries |
+| B3361 | fixed | With a slow catalog and store, draining a coordinator failed queries |
 | W3400 | fixed | Withdrawing a deletion left two rows of one `PRIMARY KEY` |
 | X3401 | fixed | Checks of keys held up all uploads for minutes |
 | X3402 | open in part | The check of keys passed a worker's memory |
@@ -602,7 +602,7 @@ With load averages of 300 to 490 on 32 cores, five tests failed or timed out tha
 | X4661 | open in part | After three years of batches, a night has not been shown to end |
 | K4662 | fixed | A lost worker can cost a long job much of its work |
 | B4663 | fixed | A test backed up only once after a discard |
-| X4664 | open | A rewrite that is tried again leaves the first try's objects |
+| X4664 | fixed | A rewrite that is tried again leaves the first try's objects |
 | B4665 | fixed | An extract's shares were said to be lost at a party that had lost no disk |
 | B4666 | fixed | An audit could name an omission before the forgery that explains it |
 | W4780 | fixed | An aggregate in a window's `FILTER` was answered |
@@ -633,6 +633,7 @@ K1524 and those with a U are older, and had not been listed.
 
 | | state | the bug |
 | --- | --- | --- |
+| C1104 | fixed | The MACs of tables showed which tables had changed |
 | K1524 | open in part | A sort of a billion rows takes many minutes |
 | L5000 | fixed | A refresh that exited 3 dropped a later night when it was repeated |
 | W5001 | fixed | An upload that exited 3 counted twice after a refresh |
@@ -770,6 +771,7 @@ K1524 and those with a U are older, and had not been listed.
 | S6220 | fixed | A finished query's checkpoints outlasted an erasure while its client stayed |
 | S6221 | fixed | A slow write of a cut landed after its query had ended, and after an erasure |
 | B6222 | fixed | One party's slow cut was blamed on the scheduler |
+| T6223 | fixed | The storm of merges "with cuts" had next to none |
 | T6240 | fixed | No test of a plan checks the places of the rows that a compaction drops |
 | S6260 | fixed | New disks at all parties forget a reported list of a hospital without rows |
 | S6261 | fixed | A retained snapshot answered with a withdrawn patient, after a table had got its patient column |
@@ -782,10 +784,23 @@ K1524 and those with a U are older, and had not been listed.
 | B6400 | fixed | Two starts at the same moment passed for a moved start |
 | B6401 | fixed | A Ctrl-C at the start of a statement was heard only once that had ended |
 | W6520 | a limit of the design | A deletion that was erased with its patient does not apply to a later replacement |
+| S6521 | fixed | A key stayed in the shares if two erased patients had had it |
+| B6523 | fixed | A resumed client dropped its finished answer, and blamed a sound party |
 | B6540 | fixed | Padding hid a short refresh from its guard |
+| X6541 | fixed | The notes grew with the square of a table's repeated `DELETE` and `INSERT` |
+| B6542 | fixed | A few patients exactly at the cap withheld a capped sum |
 | B6600 | fixed | A corrupt party's reports could fill the scheduler's memory |
+| B6601 | fixed | A job that gave memory back dropped settled outputs |
 | S6620 | fixed | One corrupt party could hide from a rebuilt party what was due |
+| B6640 | fixed | A merge's cut filled a small store, and the merge never ended |
 | S6680 | fixed | An outer join brought one patient's values in twice |
+| L6700 | fixed | On S3 a late write replaced a confirmed share by one without a key |
+| B6701 | fixed | No listing noticed that a sealed object had lost its key |
+| T6703 | fixed | CI's last step named two profiles on a machine without a packet filter |
+| S6720 | fixed | A rare branch that was written twice still brought one patient's values in |
+| B6721 | fixed | A script's last query still missed a Ctrl-C at its start |
+| B6722 | open in part | A temporary table could not be named in the schema that lists it |
+| B6724 | open in part | A frame of months on both sides could not be planned, and self-service masks some |
 | U1 | fixed | A repeat knew its start only by its resume token |
 | U2 | fixed | A loss that was reported after `reopen` stopped no query |
 | U3 | fixed | An interrupted upload outlasted an erasure |
@@ -801,6 +816,7 @@ K1524 and those with a U are older, and had not been listed.
 | U15 | fixed | What W3905 and W3904 had left |
 | U16 | fixed | No test checked the bounds that only size a counter or a sort |
 | U17 | fixed | An outer join's condition, or a join on the patient, told of a few patients |
+| U18 | a limit of the design | A binding cap shows its setting's count, and a stored move keeps one order |
 | U19 | open in part | Clients together had no bound, and a hospital had no quota |
 | U20 | fixed | An audit called a party's account restored although the party had lost nothing |
 | U21 | fixed | Each lost disk called the merge off |
@@ -809,6 +825,9 @@ K1524 and those with a U are older, and had not been listed.
 | U24 | open in part | A few faulty workers doubled the p95 |
 | U25 | fixed | Workers passed `--memory-mib`, and coordinators had no bound |
 | U26 | open in part | A standby took over from a coordinator that nobody had paused |
+| U27 | open | Twenty billion rows cannot run, and repairs pass through the coordinators |
+| U28 | open | A retry hides a search that ran out of steps, and caps lowered the default of `join_rows` |
+| U29 | open in part | Failures that were seen once, and never traced |
 | U30 | fixed | `explain` gave only party 0's bytes |
 | U31 | open in part | A repair exited 0, and a replaced coordinator forgets its offers |
 | U33 | open in part | Tests of faults were loosened |
