@@ -53,15 +53,47 @@ Three parties, twelve servers and all clients shared three cores, on a machine w
 
 The erasure, the idle minute and the takeovers were not reached with either program. So `withdraw --wait` at this size is tested only by its parts.
 
-**The night at this size is still open.** The coordinators were busy, and the store idle. By reading, the cause is `ledger/earlier.rs`: one answer went seven times through the hospital's 1,095 batches, and each upload asks again every 5 s until it is admitted.
-It now goes through them once. That was neither profiled nor timed again, and each call still grows with the hospital's own batches.
+With 50 listings at once SeaweedFS took over 2 s for each, so all were sent twice.
 
-With 50 listings at once SeaweedFS took over 2 s for each, so all were sent twice. There are now 8, which was not timed again either.
-A rewrite of 512 batches took 85 and 156 s there, of which its job took about 20. The rest went before the job, where each folder is claimed in turn, and uploads wait meanwhile.
+## The second look, with a profile
+
+The night did end, in 13 s, so the one pass in `ledger/earlier.rs` had been enough. What was left was hardly the log, which a start reads in 2 to 3 s. It was the store:
+a page of 1,000 objects costs SeaweedFS as much as 500 listings of single folders, and a page of 1,000 folders a thirtieth of that.
+
+| what grew | now |
+| --- | --- |
+| A start listed all objects twice and all folders twice. Signatures waited for the first listing, and claims for the second. `dev up` listed all folders at each look. | A party signs once its timelines and its latest 100 batches are there, since an empty or old store lacks those. One listing of each kind runs in the background, and only `ready` and the deletion of unknown folders wait. |
+| A job of over 200 batches swept the store, since its folders lie evenly among all others. An erasure did that four times. | Only the inventory sweeps. |
+| A rewrite claimed its 512 folders in turn, and its last task wrote their 1,024 objects in turn. | Both go side by side. |
+| `status` began another whole listing whenever the last had ended, and always took 8 s. | A listing that is too slow for it rests. |
+| Each look at a hospital's batches searched an entry for each, and each look for an erasure went through all batches since. | `History` has indexes. |
+| While rewrites rest, nearly all batches have a list to lose. The status searched for each every second, a rewrite went through them for each hospital, and a start did so for each list. | The index has each batch's first list, and a start builds it once. This was found by reading, and is not in the benchmark. |
+
+**Wrong guesses.** Checkpoints of `History` were to be the cure for a takeover, and would have saved 2 s of 20. And a rewrite's 514 tasks were taken for a stage for each batch. They are one stage, and the time went in the task after it.
+
+`bench/years` on a quiet machine of 32 cores, with stores in memory and release builds. Each network has 1.1 million rows, and the aged ones 109,500 small batches besides. "Before" is 03207f81 and a single run. The others are 6e7adb63, with the range of three runs.
+
+| seconds | aged, before | aged | few batches |
+| --- | --- | --- | --- |
+| three takeovers, until a query has ended | 2.6 | 2.4 to 2.8 | 0.6 to 0.7 |
+| until an upload has ended | 19.4 | 9.2 to 10.3 | 5.5 to 6.2 |
+| until `status` says ready | 25.7 | 14.6 to 17.0 | 5.8 to 6.4 |
+| one upload, with its comparison | 5.0 | 4.9 to 7.5 | 5.5 to 5.9 |
+| a night of 100 hospitals | 9.6 | 9.5 to 13.0 | 8.5 to 10.6 |
+| an erasure | 61.5 | 45.1 to 52.2 | 9.4 to 13.8 |
+| `status` | 8.0 | 0.1 | 0.2 |
+| `batches` | 2.2 | 2.2 to 2.8 | 0.1 |
+| a first backup | | 98 | |
+| a coordinator's memory, in MiB | 532 | 530 to 569 | 217 to 257 |
+
+These runs still wrote a rewrite's objects in turn, and listed eight stretches at once. The copies that age the network have no files of keys, which a store of format 5 would list too.
+On six busy cores the earlier program took 127 s to be ready, and 138 s for an erasure.
 
 ## What still grows
 
-- A takeover reads the whole snapshot log into memory, and then reads each entry's second copy. It also lists all objects before it merges or takes uploads. A checkpoint of `History` would end the first.
-- `trefoil status` lists all objects, since operators replace disks on its word. The daily scrub and each backup read them all, and a backup copies the whole audit log again.
-- A list rewrites all of its hospital's batches, and lists each in the log again. A night reads all of a hospital's standing lists. A refresh puts both back to one batch.
-- A merge passes once over the names of all batches.
+- **A list rewrites each of its hospital's batches by itself, and lists each in the log again.** A start reads all of that, and a coordinator takes about 3 kB for each sharing, with its listings. If 100 hospitals each sent a list every week, the third year would so add 300 MB and 2 s a week.
+- A night reads all of a hospital's opt-out lists, and a job takes 128 batches or lists.
+- A merge anew, or a revision, takes a job for each 128 batches, and each step goes through the choices of all steps before it.
+- `batches` reads the hospital's shares. The proof of an erasure lists all folders, and a start all objects. The daily scrub and each backup read them all, and a backup copies the whole audit log again.
+
+A refresh puts a hospital back to one batch, and can end its lists. **Bundles** would do that unasked, and were not built: a receipt, a withdrawal, a lost batch, a backup's inventory and an erasure's proof all go by one folder for each batch.
