@@ -86,8 +86,12 @@ a page of 1,000 objects costs SeaweedFS as much as 500 listings of single folder
 | a first backup | | 98 | |
 | a coordinator's memory, in MiB | 532 | 530 to 569 | 217 to 257 |
 
-These runs still wrote a rewrite's objects in turn, and listed eight stretches at once. The copies that age the network have no files of keys, which a store of format 5 would list too.
+These runs still wrote a rewrite's objects in turn, and listed eight stretches at once. With 32 writes at once, **an erasure takes 30.1 to 30.9 s, or 2.7 times the median in few batches.** Half of it is three rewrites.
+With four stretches, a takeover serves an upload after 8.4 to 9.1 s, and is ready after 19 to 21. A night takes 9.7 to 10.7 s.
+The copies that age the network have no files of keys, which a store of format 5 would list too.
 On six busy cores the earlier program took 127 s to be ready, and 138 s for an erasure.
+
+**Nights in a row.** Four hospitals sent 76 nights with deletions onto 280,000 encounters, with two erasures, one withdrawal, and two revisions while the nights went on. All 87 answers and both revisions were DuckDB's, and the last nights took under 5 s, as the 30th did. Hundreds have not been run.
 
 ## What still grows
 
