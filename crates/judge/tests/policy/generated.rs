@@ -299,6 +299,14 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
         };
         let whole = network.postgres.run(&counting).unwrap().unwrap().rows;
         let has_small_group = whole.iter().any(is_small);
+        // One branch of a union has two patients. Each stands for a hundred here, which tells the cells that they reach.
+        let [branch, marked] = ["ARRAY[patient_id]", "ARRAY(SELECT generate_series(1000::bigint, 1099))"]
+            .map(|who| format!("zip3 , {who} FROM {FEW}"));
+        let mut reached = Vec::new();
+        if !disclosure.shows_zeros && counting.contains(&branch) {
+            let rows = network.postgres.run(&counting.replace(&branch, &marked)).unwrap().unwrap().rows;
+            reached.extend(rows.iter().filter(|row| patients_in(row) >= 100).map(|row| row[0].clone()));
+        }
         for wanted in &whole {
             let patients = patients_in(wanted);
             let row = rows.iter().find(|row| row[0] == wanted[0]);
@@ -310,11 +318,11 @@ fn every_shown_cell_has_eleven_patients(disclosure: Disclosure, ways: &[&str], c
                 assert_eq!(cell, None, "seed {seed}: all but {} patients: {sql}", 30 - patients);
                 continue;
             }
+            if row.is_some() && reached.contains(&wanted[0]) {
+                assert_eq!(cell, None, "seed {seed}: a branch brings in two patients: {sql}");
+                continue;
+            }
             let Some(cell) = cell else {
-                // One branch of this union brings in the values of two patients.
-                if !disclosure.shows_zeros && row.is_some() && sql.contains(&format!("zip3  FROM {FEW}")) {
-                    continue;
-                }
                 // A row needs patients of its own, and `STEPS` can bring it others. A few who repeat rows bear on its cell.
                 let may_be_hidden = if row.is_some() {
                     wanted[1].is_none() || sql.contains("repeating") || is_bounded
