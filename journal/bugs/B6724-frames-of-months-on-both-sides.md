@@ -5,5 +5,5 @@
 - **Cause.** A window was computed for each of the 16 pairs of lengths, though the calendar has only 7 of them.
 - **Fix.** Only the pairs that some date has are computed (`days_in_both` in `sql/src/months.rs`).
 - **Still open.** Self-service takes a row's choice of length for a choice among values. So a mean of such counts is masked if 1 to 10 patients have a row in a month of 28 days, and their median is refused. A frame in days is shown.
-  No fix was tried, and this part has no test.
-- **Test.** The last case of `a_frame_of_months_follows_the_calendar` in `judge/tests/behaviour.rs`.
+  No fix was tried.
+- **Tests.** The last case of `a_frame_of_months_follows_the_calendar` in `judge/tests/behaviour.rs`, and `known_issue_a_median_over_a_frame_of_months_is_refused` in `judge/tests/policy/matches.rs`.

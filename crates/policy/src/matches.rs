@@ -4,11 +4,12 @@
 //! **The invariant.** Wherever a match bears on a cell, the patients who lose one to a condition are none, or enough, just as
 //! in an inner join. Those who would have none anyway pad no count.
 
-use trefoil_sql::{ColumnSet, Comparison, JoinKind, Rel, Scalar};
+use trefoil_sql::{Aggregate, AggregateFunction, ColumnId, ColumnSet, Comparison, JoinKind, Rel, Scalar};
 
 use crate::Guard;
-use crate::complements::has_conditions;
+use crate::complements::{has_conditions, is_not_true};
 use crate::conditions::without_unmatched;
+use crate::constants::StandIn;
 use crate::filters::Counted;
 use crate::joins::can_repeat;
 use crate::lost_values::makers_of;
@@ -51,6 +52,8 @@ impl Guard<'_> {
                     };
                     let tells_which = !reads_theirs.is_subset(&self.known.patients);
                     counted.extend(self.losing_matches(ours, theirs, on, tells_which));
+                    let flagless = self.without_a_flag(kind, [ours, theirs], on, &read);
+                    counted.extend(flagless.into_iter().map(|rows| (rows, false)));
                     let tested = Scalar::all(self.link_and_others(on, theirs).1).columns();
                     let real = without_unmatched((**theirs).clone(), &tested);
                     if real != **theirs {
@@ -65,6 +68,64 @@ impl Guard<'_> {
         }
         for input in node.inputs() {
             self.follow_matches(input, read.clone(), counted);
+        }
+    }
+
+    /// A patient's `BOOL_OR` asks for a match too, and `BOOL_AND` for one of its negation. For each such flag that is `read`,
+    /// those of `ours` who have rows among `theirs`, but not that match.
+    fn without_a_flag(
+        &mut self,
+        kind: &JoinKind,
+        [ours, theirs]: [&Rel; 2],
+        on: &Scalar,
+        read: &ColumnSet,
+    ) -> Vec<Rel> {
+        let (mut read, mut lacking) = (read.clone(), Vec::new());
+        if self.linked_patient(on, theirs).is_none() {
+            return lacking;
+        }
+        if let JoinKind::Group(totals) = kind {
+            for (_, total) in totals.iter().filter(|it| read.contains(&it.0)) {
+                if let Some(sought) = self.sought_by(total, &total.argument) {
+                    let whole = Scalar::all([on.clone(), total.filter.clone(), sought]);
+                    lacking.push(self.unmatched(ours, theirs, on, &whole));
+                }
+            }
+            return lacking;
+        }
+        let mut flags: Vec<(ColumnId, Scalar)> = Vec::new();
+        theirs.walk(&mut |node| {
+            read.extend(makers_of(&read, node));
+            if let Rel::Aggregate { aggregates, .. } = node {
+                let used =
+                    aggregates.iter().filter(|(id, _)| read.contains(id) && !self.known.flags.contains(id));
+                flags.extend(
+                    used.filter_map(|(id, total)| Some((*id, self.sought_by(total, &(*id).into())?))),
+                );
+            }
+        });
+        for (flag, sought) in flags {
+            let rows = theirs.clone().rewrite(&mut |node| match node {
+                Rel::Aggregate { .. } if node.columns_made().contains(&flag) => {
+                    node.filter(is_not_true(sought.clone()))
+                }
+                node => node,
+            });
+            lacking.push(ours.clone().join(JoinKind::Semi, rows, on.clone()));
+        }
+        lacking
+    }
+
+    /// If one row can settle a `total`, that a `flag` has the value which does.
+    fn sought_by(&self, total: &Aggregate, flag: &Scalar) -> Option<Scalar> {
+        if !self.is_flag(&total.argument) || total.argument.columns().is_empty() || total.is_scale() {
+            return None;
+        }
+        let (is_known, is_set) = (!flag.clone().is_null(), StandIn::Zero.is_own(flag));
+        match total.function {
+            AggregateFunction::Max => Some(Scalar::all([is_known, is_set])),
+            AggregateFunction::Min => Some(Scalar::all([is_known, !is_set])),
+            _ => None,
         }
     }
 

@@ -181,3 +181,42 @@ fn nor_does_a_branch_that_is_written_twice() {
     let cases = steps.map(|step| (above(&step, VISITS), CELLS[0]));
     assert_eleven_are_needed(&mut [10, 11].map(visits), cases, &CONDITIONS[..1]);
 }
+
+/// See journal/bugs/S6726.
+#[test]
+fn nor_does_a_patient_s_flag_lose_its_match_for_a_few() {
+    let day = "EXTRACT(DAY FROM admit_date)";
+    let joined = |flag: String, test: &str| {
+        format!(
+            "SELECT SUM(birth_year) FROM patients LEFT JOIN (SELECT patient_id, {flag} AS f FROM encounters GROUP BY 1) AS v
+             USING (patient_id) WHERE {test}"
+        )
+    };
+    let queries = [
+        joined(format!("BOOL_OR({day} <> 15)"), "f IS NOT TRUE"),
+        joined(format!("BOOL_AND({day} = 15)"), "f IS NOT FALSE"),
+        joined(format!("MAX(CASE WHEN {day} <> 15 THEN 1 ELSE 0 END)"), "COALESCE(f, 0) = 0"),
+        format!(
+            "SELECT SUM(birth_year) FROM patients p
+             WHERE (SELECT BOOL_OR({day} <> 15) FROM encounters e WHERE e.patient_id = p.patient_id) IS NOT TRUE"
+        ),
+    ];
+    let queries = queries.each_ref().map(String::as_str);
+    only_visits(11).answers(&queries);
+    only_visits(10).hides(&queries);
+}
+
+/// See journal/bugs/B6724.
+#[test]
+#[should_panic(expected = "a choice among several values")]
+fn known_issue_a_median_over_a_frame_of_months_is_refused() {
+    let median = |frame| {
+        format!(
+            "SELECT PERCENTILE_DISC(0.5) WITHIN GROUP (ORDER BY n) FROM (SELECT COUNT(*) OVER (PARTITION BY patient_id
+             ORDER BY admit_date RANGE INTERVAL '{frame}' PRECEDING) AS n FROM encounters) AS counts"
+        )
+    };
+    let network = visits(20);
+    assert!(network.ask(&median("30 days")).is_ok());
+    network.ask(&median("1 month")).unwrap();
+}
