@@ -36,8 +36,8 @@ So most of the excess was not in planes. It was in the heaps of idle threads, in
 
 ## What is proved, and what is only measured
 
-The claims never pass their limit by more than the earliest attempt's, and the outputs that such attempts have left. That the process then stays within the stated bound is measured.
-It could pass it if one task takes over a third of a worker while the rest is full, and the store has no room for that job's outputs or they are other jobs'.
+The claims never pass their limit by more than the earliest attempt's, and the outputs that such attempts have left. We first thought that the scheduler keeps a worker from being full beside a large task, and [a test showed otherwise](bugs/B6705-a-large-task-came-on-top-of-a-full-worker.md). Later attempts now leave such a task its room.
+That the process then stays within the stated bound is measured. It could pass it if one task takes nearly all that a worker allows, beside outputs that wait in memory.
 
 ## What it costs
 

@@ -76,3 +76,22 @@ fn sorts_that_fit_only_one_by_one_all_end_and_a_larger_one_is_refused() {
     let worker = peak_mib(&network, "worker");
     assert!(worker <= WORKER_BOUND_MIB, "{worker} MiB");
 }
+
+/// See journal/bugs/B6705.
+#[test]
+#[ignore = "it takes minutes, and 8 GB"]
+#[should_panic(expected = "a worker has had")]
+fn known_issue_a_night_on_wide_rows_passes_the_bound_of_a_small_worker() {
+    let ddl = "CREATE TABLE t (patient_id INT NOT NULL, hospital_id SMALLINT NOT NULL, a INT NOT NULL, note VARCHAR(1000));
+        CREATE INDEX ON t (patient_id);";
+    let network = Network::with_schema(ddl, &["--hospitals", "2", "--memory-mib", "450"]);
+    for (hospital, numbers) in [(1, 0..62_000), (2, 62_000..62_500)] {
+        let rows =
+            String::from_iter(numbers.map(|it| format!("{},{hospital},{it},note {}\n", it / 3, it % 1000)));
+        network
+            .upload_files(hospital, "first", &[("t", &format!("patient_id,hospital_id,a,note\n{rows}"))])
+            .succeeds();
+    }
+    let worker = peak_mib(&network, "worker");
+    assert!(worker <= worker_bound_mib(450), "a worker has had {worker} MiB");
+}

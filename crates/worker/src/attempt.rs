@@ -263,9 +263,11 @@ impl Run<'_> {
         let link = Hangup(self.connect(cost.working_bytes)?);
 
         let _thread = worker.memory.claim(TaskCost::FIXED_BYTES);
+        let need_bytes = self.packed.unpacked_bytes(task.stage) + cost.working_bytes;
+        let mut expected = worker.memory.expect(attempt.place, need_bytes);
         let unpacked = open.stage(task.stage, |bytes| self.claim(bytes, 0))?;
         let (stage, program) = (unpacked.stage(), &unpacked.stage().program);
-        let (pending, lineages) = Inputs::request(self, stage)?;
+        let (pending, lineages) = Inputs::request(self, stage, &mut expected)?;
         let lineages = lineages.shared();
         let handshake = Handshake::exchange(link.0.party, link.0.clone())?;
         attempt.phases.end(Phase::Meeting);
@@ -280,6 +282,7 @@ impl Run<'_> {
         let output_bytes = cost.output_bytes + (2 * program.outputs().len() * Plane::OVERHEAD_BYTES) as u64;
         let mut working = self.claim(tape.attempt_bytes().max(output_bytes), 0)?;
         let claim = Arc::new(working.split_off(output_bytes));
+        drop(expected);
         worker.reports.send(attempt, AttemptState::Going(Progress::Running));
         mesh::lower_priority(GATES_NICENESS);
 

@@ -16,7 +16,7 @@ use crate::attempt::Run;
 use crate::cache::Keep;
 use crate::cuts::{Cut, Joiner};
 use crate::fetch::{Holder, Wanted};
-use crate::memory::Claim;
+use crate::memory::{Claim, Expected};
 use crate::{Worker, checkpoint, fetch};
 
 /// Some places of one plane of a chunk, or of one output of a task.
@@ -130,7 +130,8 @@ impl<'a> Inputs<'a> {
     pub fn request(
         run: &'a Run,
         stage: &'a Stage,
-    ) -> Result<(impl Pending<Self>, impl Pending<Vec<Lineage>>), Fault> {
+        expected: &mut Expected<'_>,
+    ) -> Result<(impl Pending<Self> + use<'a>, impl Pending<Vec<Lineage>> + use<'a>), Fault> {
         let (plan, placement) = (run.plan, &run.attempt.placement);
         let task = plan.summary.task(placement.name.task);
         let parts = Parts { summary: &plan.summary, stage, chunk: task.chunk };
@@ -145,6 +146,7 @@ impl<'a> Inputs<'a> {
         // Inputs that wait for their task's own memory would only be in the way.
         let later_bytes = plan.summary.stages[task.stage].cost.working_bytes;
         let bytes = bytes_to_read(run, &spans, &groups);
+        expected.add(bytes);
         let _claim = run.claim(bytes, later_bytes.saturating_sub(bytes))?;
 
         let (mut tasks, mut made, mut lineages) = (Vec::new(), Vec::new(), Vec::new());

@@ -4,15 +4,17 @@
 //! The scheduler deals out memory by what tasks usually take, and places some that do not fit, so that no job is stuck.
 //! Here an attempt waits until its claim fits. **The attempt that has been here longest never waits.** All workers get
 //! their attempts in the scheduler's one order, and an attempt reads only earlier ones. So the earliest that has not ended
-//! is the first at all three of its workers, and can end: there is no deadlock.
+//! is the first at all three of its workers, and can end: there is no deadlock. The others leave room for the largest
+//! task that has yet to claim its arena, or that one would come on top of a full worker.
 //!
 //! All sizes follow from the plan, so no wait depends on a row.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 
 /// The twelfths of a worker's memory that the cache has to itself. Beside a folder that is about what running tasks have
@@ -38,6 +40,16 @@ pub struct Memory {
     /// An attempt's thread has a low priority, and so must take no lock.
     claimed_bytes: AtomicU64,
     line: watch::Sender<Line>,
+    /// What the large tasks will need, and the most of that. They are few, and only they take the lock.
+    expected: Mutex<BTreeMap<Place, u64>>,
+    most_expected_bytes: AtomicU64,
+}
+
+/// A task that has yet to claim all its memory, until this is dropped. The others leave it room if it is large.
+pub struct Expected<'a> {
+    memory: &'a Memory,
+    place: Place,
+    bytes: u64,
 }
 
 /// The attempts that have not ended.
@@ -60,8 +72,16 @@ pub struct Claim {
 impl Memory {
     pub fn new(bytes: u64, is_store_remote: bool) -> Arc<Self> {
         let own_twelfths = if is_store_remote { OWN_TWELFTHS_WITH_S3 } else { OWN_TWELFTHS_WITH_FOLDER };
-        let (claimed_bytes, line) = Default::default();
-        Arc::new(Self { bytes, own_twelfths, is_store_remote, claimed_bytes, line })
+        let (claimed_bytes, line, expected, most_expected_bytes) = Default::default();
+        Arc::new(Self {
+            bytes,
+            own_twelfths,
+            is_store_remote,
+            claimed_bytes,
+            line,
+            expected,
+            most_expected_bytes,
+        })
     }
 
     /// What the scheduler may give to attempts and their outputs.
@@ -78,6 +98,19 @@ impl Memory {
         (self.bytes / 12 * (12 - self.own_twelfths)).saturating_add(self.bytes / 8 + SPARE_BYTES)
     }
 
+    /// For the attempt at this `place`, which will need so many `bytes`.
+    pub fn expect(&self, place: Place, bytes: u64) -> Expected<'_> {
+        let mut expected = Expected { memory: self, place, bytes: 0 };
+        expected.add(bytes);
+        expected
+    }
+
+    fn change_expected(&self, change: impl FnOnce(&mut BTreeMap<Place, u64>)) {
+        let mut expected = self.expected.lock();
+        change(&mut expected);
+        self.most_expected_bytes.store(expected.values().copied().fold(0, u64::max), Relaxed);
+    }
+
     /// For what cannot wait.
     pub fn claim(self: &Arc<Self>, bytes: u64) -> Claim {
         self.claimed_bytes.fetch_add(bytes, Relaxed);
@@ -89,7 +122,8 @@ impl Memory {
         if bytes <= NEGLIGIBLE_BYTES {
             return Some(self.claim(bytes));
         }
-        let most_bytes = self.for_claims_bytes().checked_sub(later_bytes)?;
+        let most_bytes =
+            self.for_claims_bytes().checked_sub(later_bytes + self.most_expected_bytes.load(Relaxed))?;
         let with_it = |claimed: u64| Some(claimed + bytes).filter(|&all| all <= most_bytes);
         self.claimed_bytes.fetch_update(Relaxed, Relaxed, with_it).ok()?;
         Some(Claim { bytes, memory: self.clone() })
@@ -134,6 +168,28 @@ impl Claim {
     pub fn split_off(&mut self, bytes: u64) -> Claim {
         self.bytes -= bytes;
         Claim { bytes, memory: self.memory.clone() }
+    }
+}
+
+impl Expected<'_> {
+    /// It will need so many `bytes` more.
+    pub fn add(&mut self, bytes: u64) {
+        self.bytes += bytes;
+        if self.is_large() {
+            self.memory.change_expected(|expected| _ = expected.insert(self.place, self.bytes));
+        }
+    }
+
+    fn is_large(&self) -> bool {
+        self.bytes > self.memory.for_claims_bytes() / 8
+    }
+}
+
+impl Drop for Expected<'_> {
+    fn drop(&mut self) {
+        if self.is_large() {
+            self.memory.change_expected(|expected| _ = expected.remove(&self.place));
+        }
     }
 }
 
@@ -183,6 +239,17 @@ mod tests {
         drop(half);
         memory.wake_waiting();
         assert!(waiting.now_or_never().is_some());
+    }
+
+    /// See journal/bugs/B6705.
+    #[test]
+    fn later_attempts_leave_room_for_a_large_task() {
+        let (memory, quarter) = (Memory::new(0, false), SPARE_BYTES / 4);
+        let large = memory.expect(memory.line_up(), 3 * quarter);
+        let others = Vec::from_iter(std::iter::from_fn(|| memory.claim_if_free(quarter / 2, 0)));
+        assert_eq!(others.len(), 2);
+        drop(large);
+        assert!(memory.claim_if_free(3 * quarter, 0).is_some());
     }
 
     /// Each attempt claims its inputs at three workers at random times, reads an earlier one, claims its arena, and ends only

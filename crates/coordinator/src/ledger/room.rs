@@ -46,7 +46,7 @@ impl Uploads {
     }
 
     /// Lets `enter` list a batch, unless it is new and would take its hospital past the operator's quota of rows. An opt-out
-    /// list counts only by itself, so that no patient is kept for the sake of a quota.
+    /// list counts only by itself, so a hospital that is at its quota can still withdraw patients.
     pub(super) fn within_quota<T>(
         &self,
         pending: &PendingChange,
