@@ -1,6 +1,6 @@
 # The bugs of 6f922d06 and later
 
-618 are fixed, 34 are open in part, 15 are open, and 6 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
+621 are fixed, 36 are open in part, 16 are open, and 6 are limits of the design. All were found by models. A fixed bug's file in this folder names its test. [The known issues](../../docs/known-issues.md) name the tests of open ones.
 
 ## The testers' runs
 
@@ -54,6 +54,12 @@
 | 1351c0f7 | merges under losses, and withdrawals that keep the orders up | small networks, and both arguments by reading | S6200, T6201 |
 | 1351c0f7 | outputs, cuts and dealing | small networks with killed workers and a slow store | S6220, S6221 |
 | 1351c0f7 | the new moves and plans | the argument by reading, and queries | T6240 |
+| 03207f81 | the core, against the promises | 1,796 answers under 441 faults; no policy, restores, upgrades or cheating | W6520 to B6523 |
+| 03207f81 | the clients and connectors | 435 queries on skewed data, 707 comparisons of saved tables, 96 variants of files; no JDBC, ODBC or R | B6540 to B6542 |
+| 03207f81 | the operators' tools, [at full size](../faults-at-full-size.md) | 509 answers under power cuts, a rebuild, a restore, and an upgrade from 0.4.0 | B6500, B6501 |
+| 64743004 | the fixes of late writes, revisions and memory | about 590 answers under faults, and an upgrade on SeaweedFS | L6700 to X6706 |
+| 64743004 | the fixes of restores, lists and the policy | 876 uploads, 160 lists, 63 frames; no lying party | S6720 to B6727 |
+| b91971a2 | the fixes of those finds | an upgrade, a backup and a restore on SeaweedFS; a return of erased shares only by reading | X6740, B6741 |
 
 ## Changed tests
 
@@ -784,7 +790,7 @@ K1524 and those with a U are older, and had not been listed.
 | B6400 | fixed | Two starts at the same moment passed for a moved start |
 | B6401 | fixed | A Ctrl-C at the start of a statement was heard only once that had ended |
 | W6520 | a limit of the design | A deletion that was erased with its patient does not apply to a later replacement |
-| S6521 | fixed | A key stayed in the shares if two erased patients had had it |
+| S6521 | open in part | A key stayed in the shares if two erased patients had had it |
 | B6523 | fixed | A resumed client dropped its finished answer, and blamed a sound party |
 | B6540 | fixed | Padding hid a short refresh from its guard |
 | X6541 | fixed | The notes grew with the square of a table's repeated `DELETE` and `INSERT` |
@@ -797,10 +803,16 @@ K1524 and those with a U are older, and had not been listed.
 | L6700 | fixed | On S3 a late write replaced a confirmed share by one without a key |
 | B6701 | fixed | No listing noticed that a sealed object had lost its key |
 | T6703 | fixed | CI's last step named two profiles on a machine without a packet filter |
+| B6704 | fixed | The manual promised too much of `hospital_rows` |
+| B6705 | open in part | A night on wide rows takes a small worker past its bound |
 | S6720 | fixed | A rare branch that was written twice still brought one patient's values in |
 | B6721 | fixed | A script's last query still missed a Ctrl-C at its start |
 | B6722 | open in part | A temporary table could not be named in the schema that lists it |
+| S6723 | fixed | A snapshot that was retained while an answer was on its way kept an erased patient |
 | B6724 | open in part | A frame of months on both sides could not be planned, and self-service masks some |
+| B6725 | fixed | A revision of a withheld snapshot made all three parties not ready |
+| S6726 | fixed | A condition within a patient's flag took the match of one patient |
+| B6727 | open | A whole refresh can seem short on a machine that has no note of the last one |
 | U1 | fixed | A repeat knew its start only by its resume token |
 | U2 | fixed | A loss that was reported after `reopen` stopped no query |
 | U3 | fixed | An interrupted upload outlasted an erasure |

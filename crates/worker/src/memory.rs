@@ -28,6 +28,9 @@ const MAX_CACHE_TWELFTHS: u64 = 5;
 /// Claims may go beyond the setting by an eighth and so much. The rest of the stated bound is for the program, its
 /// threads and connections, and the gaps between blocks.
 const SPARE_BYTES: u64 = 128 << 20;
+/// Small claims that do not fit share a reserve, so that a large task holds up no cheap query.
+const RESERVE_BYTES: u64 = 64 << 20;
+const SMALL_BYTES: u64 = RESERVE_BYTES / 8;
 /// A claim of no more never waits, so that no large task holds up a self-test or the check of a night. The scheduler's
 /// bound on the number of attempts is enough for these.
 const NEGLIGIBLE_BYTES: u64 = 256 << 10;
@@ -39,6 +42,8 @@ pub struct Memory {
     pub is_store_remote: bool,
     /// An attempt's thread has a low priority, and so must take no lock.
     claimed_bytes: AtomicU64,
+    /// Claims on the reserve, which are not among those.
+    reserved_bytes: AtomicU64,
     line: watch::Sender<Line>,
     /// What the large tasks will need, and the most of that. They are few, and only they take the lock.
     expected: Mutex<BTreeMap<Place, u64>>,
@@ -66,18 +71,20 @@ pub struct Place(u64);
 /// Memory that nothing else may take, until this is dropped.
 pub struct Claim {
     bytes: u64,
+    is_of_reserve: bool,
     memory: Arc<Memory>,
 }
 
 impl Memory {
     pub fn new(bytes: u64, is_store_remote: bool) -> Arc<Self> {
         let own_twelfths = if is_store_remote { OWN_TWELFTHS_WITH_S3 } else { OWN_TWELFTHS_WITH_FOLDER };
-        let (claimed_bytes, line, expected, most_expected_bytes) = Default::default();
+        let (claimed_bytes, reserved_bytes, line, expected, most_expected_bytes) = Default::default();
         Arc::new(Self {
             bytes,
             own_twelfths,
             is_store_remote,
             claimed_bytes,
+            reserved_bytes,
             line,
             expected,
             most_expected_bytes,
@@ -114,11 +121,21 @@ impl Memory {
     /// For what cannot wait.
     pub fn claim(self: &Arc<Self>, bytes: u64) -> Claim {
         self.claimed_bytes.fetch_add(bytes, Relaxed);
-        Claim { bytes, memory: self.clone() }
+        Claim { bytes, is_of_reserve: false, memory: self.clone() }
     }
 
     /// Claims so many `bytes` if they fit, with room for so many `later_bytes` beside them.
     pub fn claim_if_free(self: &Arc<Self>, bytes: u64, later_bytes: u64) -> Option<Claim> {
+        self.claim_within_limit(bytes, later_bytes).or_else(|| {
+            let with_it =
+                |reserved: u64| Some(reserved + bytes).filter(|all| all + later_bytes <= RESERVE_BYTES);
+            (bytes + later_bytes <= SMALL_BYTES).then_some(())?;
+            self.reserved_bytes.fetch_update(Relaxed, Relaxed, with_it).ok()?;
+            Some(Claim { bytes, is_of_reserve: true, memory: self.clone() })
+        })
+    }
+
+    fn claim_within_limit(self: &Arc<Self>, bytes: u64, later_bytes: u64) -> Option<Claim> {
         if bytes <= NEGLIGIBLE_BYTES {
             return Some(self.claim(bytes));
         }
@@ -126,7 +143,7 @@ impl Memory {
             self.for_claims_bytes().checked_sub(later_bytes + self.most_expected_bytes.load(Relaxed))?;
         let with_it = |claimed: u64| Some(claimed + bytes).filter(|&all| all <= most_bytes);
         self.claimed_bytes.fetch_update(Relaxed, Relaxed, with_it).ok()?;
-        Some(Claim { bytes, memory: self.clone() })
+        Some(Claim { bytes, is_of_reserve: false, memory: self.clone() })
     }
 
     /// Waits until that is so, or until the attempt at this `place` is the first in line.
@@ -167,7 +184,7 @@ impl Claim {
     /// A part of it that lasts by itself.
     pub fn split_off(&mut self, bytes: u64) -> Claim {
         self.bytes -= bytes;
-        Claim { bytes, memory: self.memory.clone() }
+        Claim { bytes, is_of_reserve: self.is_of_reserve, memory: self.memory.clone() }
     }
 }
 
@@ -195,7 +212,8 @@ impl Drop for Expected<'_> {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.memory.claimed_bytes.fetch_sub(self.bytes, Relaxed);
+        let Memory { claimed_bytes, reserved_bytes, .. } = &*self.memory;
+        (if self.is_of_reserve { reserved_bytes } else { claimed_bytes }).fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -239,6 +257,18 @@ mod tests {
         drop(half);
         memory.wake_waiting();
         assert!(waiting.now_or_never().is_some());
+    }
+
+    /// See journal/bugs/X6706.
+    #[test]
+    fn small_claims_go_on_beside_a_task_that_has_passed_the_limit() {
+        let memory = Memory::new(0, false);
+        let _large = memory.claim(2 * SPARE_BYTES);
+        assert!(memory.claim_if_free(SMALL_BYTES, 1).is_none());
+        let mut small = Vec::from_iter(std::iter::from_fn(|| memory.claim_if_free(SMALL_BYTES, 0)));
+        assert_eq!(small.len() as u64 * SMALL_BYTES, RESERVE_BYTES);
+        small.pop();
+        assert!(memory.claim_if_free(SMALL_BYTES, 0).is_some());
     }
 
     /// See journal/bugs/B6705.

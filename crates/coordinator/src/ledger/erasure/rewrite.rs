@@ -187,14 +187,14 @@ impl Rewrite {
             let (lists, refresh) = (next_lists(history, batch), history.superseded_in(&batch.name));
             let Some(needs_earlier) = self.needs_earlier(batch, lists[0]) else { return };
             let lost = furthest_behind.filter(|_| needs_earlier).map(|it| lists_ahead_of(history, batch, it));
-            let lost = lost.unwrap_or_default();
-            // Lists that the job cannot read too are first taken out of the earlier batches, which nothing holds back.
-            let is_taken = lost.len() <= BATCHES_PER_JOB
-                && lost
-                    .iter()
-                    .copied()
-                    .chain(self.lists.first().map(|(it, _)| it))
-                    .all(|it| it.manifest.schema == lists[0].manifest.schema)
+            // With more than a job reads, it goes without them. The earlier batches' next lists could be held by this one.
+            let lost = lost.filter(|it| it.len() <= BATCHES_PER_JOB).unwrap_or_default();
+            // Lists of another schema are first taken out of the earlier batches, whose next lists end with that schema.
+            let is_taken = lost
+                .iter()
+                .copied()
+                .chain(self.lists.first().map(|(it, _)| it))
+                .all(|it| it.manifest.schema == lists[0].manifest.schema)
                 && lists.iter().all(|list| !held.contains(&(refresh, &list.name)));
             let read = [&lost[..], &lists].concat();
             let is_taken = is_taken && wanted(batch, &read, needs_earlier);
