@@ -155,4 +155,4 @@ These are all the runs of `.ci/run` since 93b05b7f, on 32 virtual cores. The las
 | 977e7b74 | four testers, and some checks of types | 858 | passed |
 | 03207f81 | little | 900 | passed, and in 1,396 s on another machine |
 | 64743004 | two testers, and some checks of types | 1,160 | fourteen tests and mypy failed, as they would every time. The outside check kept every promise, but by chance its self-test forged a share that may be lost. That forgery is mended, and CI leaves the self-test out, as it did before |
-| b91971a2 | two testers, and three builds | 1,400 | all 2,990 tests passed |
+| b91971a2 | two testers, and three builds | 1,326 | passed |

@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// Changes whenever a circuit or a message between nodes does. Nodes that differ refuse each other.
-pub(crate) const ENGINE: u32 = 47;
+pub(crate) const ENGINE: u32 = 48;
 /// Changes whenever this release can store something that the one before could not read.
 pub(crate) const STORED: u32 = 5;
 /// Changes whenever something does that a client sends, reads or checks.
