@@ -156,3 +156,4 @@ These are all the runs of `.ci/run` since 93b05b7f, on 32 virtual cores. The las
 | 03207f81 | little | 900 | passed, and in 1,396 s on another machine |
 | 64743004 | two testers, and some checks of types | 1,160 | fourteen tests and mypy failed, as they would every time. The outside check kept every promise, but by chance its self-test forged a share that may be lost. That forgery is mended, and CI leaves the self-test out, as it did before |
 | b91971a2 | two testers, and three builds | 1,326 | passed |
+| 860d9d83 | nothing | 950 | all tests passed. By chance the outside check copied a backup over a file that its own earlier fault had made a socket, and stopped. It now replaces such a file |
